@@ -1,0 +1,1 @@
+//! Replicates the ledger with Raft and mirrors it to every node.

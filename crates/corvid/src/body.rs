@@ -1,0 +1,125 @@
+//! A block's events in the chain's row-wise form, which is what `content_hash` covers.
+//!
+//! A body is its emitting transactions in order. Integers are little-endian.
+//!
+//! ```text
+//! transaction = tx_index:u32 events:u32 tx_hash:[32] event*
+//! event       = event_index:u32 contract:[20] topics:u8 data_len:u32 topic:[32]* data
+//! ```
+
+/// The most topics that an event can have.
+pub const MAX_TOPICS: usize = 4;
+const TX_HEAD_BYTES: usize = 40;
+const EVENT_HEAD_BYTES: usize = 29;
+
+/// One event, borrowed from a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Event<'a> {
+    pub tx_index: u32,
+    pub event_index: u32,
+    pub tx_hash: &'a [u8; 32],
+    pub contract: &'a [u8; 20],
+    pub topics: &'a [[u8; 32]],
+    pub data: &'a [u8],
+}
+
+/// The bytes are not a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the block's body is cut short or malformed")]
+pub struct Malformed;
+
+/// Appends the head of a transaction, which `events` calls of [`put_event`] must follow.
+#[inline]
+pub fn put_transaction(body: &mut Vec<u8>, tx_index: u32, events: u32, tx_hash: &[u8; 32]) {
+    let mut head = [0; TX_HEAD_BYTES];
+    head[..4].copy_from_slice(&tx_index.to_le_bytes());
+    head[4..8].copy_from_slice(&events.to_le_bytes());
+    head[8..].copy_from_slice(tx_hash);
+    body.extend_from_slice(&head);
+}
+
+/// Appends one event of the current transaction.
+#[inline]
+pub fn put_event(body: &mut Vec<u8>, event_index: u32, contract: &[u8; 20], topics: &[[u8; 32]], data: &[u8]) {
+    assert!(topics.len() <= MAX_TOPICS && u32::try_from(data.len()).is_ok());
+    let mut head = [0; EVENT_HEAD_BYTES];
+    head[..4].copy_from_slice(&event_index.to_le_bytes());
+    head[4..24].copy_from_slice(contract);
+    head[24] = topics.len() as u8;
+    head[25..].copy_from_slice(&(data.len() as u32).to_le_bytes());
+    body.extend_from_slice(&head);
+    body.extend_from_slice(topics.as_flattened());
+    body.extend_from_slice(data);
+}
+
+/// Encodes events in the order given. Neighbours with one `tx_index` and `tx_hash` form a transaction.
+pub fn encode(events: &[Event<'_>]) -> Vec<u8> {
+    let mut body = Vec::new();
+    for tx in events.chunk_by(|a, b| (a.tx_index, a.tx_hash) == (b.tx_index, b.tx_hash)) {
+        put_transaction(&mut body, tx[0].tx_index, tx.len() as u32, tx[0].tx_hash);
+        for event in tx {
+            put_event(&mut body, event.event_index, event.contract, event.topics, event.data);
+        }
+    }
+    body
+}
+
+/// Reads a body's events in the order that they stand. It ends after the first error.
+pub fn events(body: &[u8]) -> Events<'_> {
+    Events { rest: body, tx_index: 0, tx_hash: &[0; 32], left_in_tx: 0 }
+}
+
+/// See [`events`].
+pub struct Events<'a> {
+    rest: &'a [u8],
+    tx_index: u32,
+    tx_hash: &'a [u8; 32],
+    left_in_tx: u32,
+}
+
+impl<'a> Events<'a> {
+    #[inline]
+    fn array<const N: usize>(&mut self) -> Option<&'a [u8; N]> {
+        let (head, rest) = self.rest.split_first_chunk()?;
+        self.rest = rest;
+        Some(head)
+    }
+
+    #[inline]
+    fn number(&mut self) -> Option<u32> {
+        self.array().map(|bytes| u32::from_le_bytes(*bytes))
+    }
+
+    #[inline]
+    fn event(&mut self) -> Option<Event<'a>> {
+        if self.left_in_tx == 0 {
+            self.tx_index = self.number()?;
+            self.left_in_tx = self.number().filter(|&events| events > 0)?;
+            self.tx_hash = self.array()?;
+        }
+        self.left_in_tx -= 1;
+        let event_index = self.number()?;
+        let contract = self.array()?;
+        let topic_count = self.array::<1>().map(|&[count]| usize::from(count)).filter(|&count| count <= MAX_TOPICS)?;
+        let data_len = self.number()? as usize;
+        let topics = self.rest.split_off(..topic_count * 32)?.as_chunks().0;
+        let data = self.rest.split_off(..data_len)?;
+        Some(Event { tx_index: self.tx_index, event_index, tx_hash: self.tx_hash, contract, topics, data })
+    }
+}
+
+impl<'a> Iterator for Events<'a> {
+    type Item = Result<Event<'a>, Malformed>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.rest.is_empty() && self.left_in_tx == 0 {
+            return None;
+        }
+        let event = self.event();
+        if event.is_none() {
+            *self = events(&[]);
+        }
+        Some(event.ok_or(Malformed))
+    }
+}

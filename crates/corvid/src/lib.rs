@@ -1,0 +1,29 @@
+//! The Corvid chain's formats and their verification. `docs/corvid.md` specifies the bytes.
+
+mod block;
+pub mod body;
+mod checkpoint;
+pub mod fingerprint;
+mod header;
+mod span;
+pub mod wire;
+
+pub use alloy_primitives::{Address, B256, B512, U256};
+pub use block::{Block, BlockError, VerifiedBlock};
+pub use checkpoint::{CHECKPOINT_INTERVAL, Chain, Checkpoint, ends_on_checkpoint};
+pub use header::Header;
+pub use span::Span;
+
+/// A block's number. The first block is 0.
+pub type Height = u64;
+
+/// Milliseconds since the Unix epoch.
+pub type Millis = u64;
+
+/// Where an event stands in the chain. Positions order as the chain does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub struct Position {
+    pub block: Height,
+    pub tx_index: u32,
+    pub event_index: u32,
+}

@@ -1,0 +1,1 @@
+//! Faults, the oracle, the history checker and benchmarks.

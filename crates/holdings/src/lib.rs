@@ -1,0 +1,1 @@
+//! Balances, statements and reconciliation from an index built during ingest.

@@ -1,0 +1,1 @@
+//! Workers that backfill history and follow the tip.

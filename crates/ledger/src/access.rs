@@ -1,0 +1,62 @@
+//! Who may ask what, and the keys that the cluster has signed with.
+
+use crate::Refusal;
+use corvid::B256;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use std::collections::BTreeSet;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Analyst,
+    Admin,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub name: String,
+    pub role: Role,
+    /// The only funds that the user may see. `None` means all.
+    pub funds: Option<BTreeSet<String>>,
+    pub token_hash: B256,
+}
+
+impl User {
+    /// Tokens are random and 256 bits long, so a fast hash is enough.
+    pub fn hash_token(token: &str) -> B256 {
+        B256::new(Sha256::digest(token).into())
+    }
+
+    pub fn may_see(&self, fund: &str) -> bool {
+        self.funds.as_ref().is_none_or(|funds| funds.contains(fund))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    pub users: OrdMap<String, User>,
+    /// The public half of every signing key, oldest first. Only the last one signs.
+    pub cluster_keys: Vec<B256>,
+}
+
+impl Access {
+    pub fn authenticate(&self, token: &str) -> Option<&User> {
+        let hash = User::hash_token(token);
+        self.users.values().find(|user| user.token_hash == hash)
+    }
+
+    /// Adds, replaces or, given `None`, removes a user.
+    pub(crate) fn set_user(&mut self, name: String, user: Option<User>) -> Result<(), Refusal> {
+        match user {
+            Some(user) => drop(self.users.insert(name, user)),
+            None if self.users.remove(&name).is_some() => {}
+            None => return Err(Refusal::Invalid(format!("there is no user named {name}"))),
+        }
+        if self.users.values().all(|user| user.role != Role::Admin) {
+            return Err(Refusal::Invalid("the cluster must keep an admin".into()));
+        }
+        Ok(())
+    }
+}

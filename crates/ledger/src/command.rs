@@ -1,0 +1,161 @@
+//! Everything that can be asked of the ledger, and everything that it can answer.
+
+use crate::index::IndexWork;
+use crate::{
+    Abi, Access, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileId, Funds, FundsVersion, Gap, Health,
+    Incarnation, Lease, NodeInfo, NodeName, Ownership, Replica, Revision, Segment, Task, Token, User,
+};
+use corvid::{Address, B256, Chain, Checkpoint, Height};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A command under a random ID. A repeat of the ID gets the recorded result and changes nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    pub id: u128,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Gives a new ledger its chain and registries. Does nothing to one that has the same chain already.
+    Found(Box<Genesis>),
+
+    /// Starts a node's new incarnation, and ends the leases of its last.
+    Register(NodeInfo),
+    SetHealth {
+        node: NodeName,
+        incarnation: Incarnation,
+        health: Health,
+    },
+    SetDraining {
+        node: NodeName,
+        draining: bool,
+    },
+    /// Forgets a node and its copies. Refused while it holds a file's only copy, unless `force` is set.
+    RemoveNode {
+        node: NodeName,
+        force: bool,
+    },
+    /// A store's word that it no longer has these copies whole.
+    Lose {
+        node: NodeName,
+        incarnation: Incarnation,
+        copies: Vec<(FileId, CopyName)>,
+    },
+    RaiseReaderFloor(Revision),
+
+    /// Reports published checkpoints. If they leave the tip two behind, the blocks below the newest go to backfill,
+    /// in ranges that end at `cuts`.
+    Settle {
+        checkpoints: Vec<Checkpoint>,
+        cuts: Vec<Height>,
+    },
+    /// Asks for a lease on `task`, or, given `None`, on the lowest pending range that is not known to be faulty.
+    Acquire {
+        node: NodeName,
+        task: Option<Task>,
+    },
+    /// Ends a lease, whether its holder gives it up or has gone silent.
+    Revoke(Epoch),
+    /// Lists `files`, which must be exactly those that `work` brings, and applies it: all of this or nothing.
+    Commit {
+        epoch: Epoch,
+        files: Vec<File>,
+        work: Work,
+    },
+
+    ImportFunds(BTreeMap<String, Vec<Ownership>>),
+    ImportTokens(Vec<(Address, Token)>),
+    AddAbi(Abi),
+    PutUser(User),
+    RemoveUser(String),
+    AddClusterKey(B256),
+}
+
+/// What the chain cannot give again. It founds a cluster, new or restored from a backup.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Genesis {
+    pub chain: Chain,
+    pub access: Access,
+    pub funds: Funds,
+    pub tokens: OrdMap<Address, Token>,
+    pub decoders: Decoders,
+    /// The highest W that an earlier cluster issued. Nothing is answered until W is there again.
+    pub issued: Option<Checkpoint>,
+}
+
+/// What a lease holder did. `Range` ends its lease on reaching its end, `Tip` never does, and the rest always do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Work {
+    /// Accounts for the leased blocks below `through`, a checkpoint border.
+    ///
+    /// Each unbroken run of `segments` starts on a border and ends on one of `checkpoints`. The blocks that they leave
+    /// out become pending again, as faulty, and `gaps` replaces the reports on all of these blocks.
+    Range {
+        through: Height,
+        segments: Vec<Segment>,
+        checkpoints: Vec<Checkpoint>,
+        gaps: Vec<Gap>,
+    },
+    /// Drops every segment and gap that reaches `rollback_from` or higher, then adds `segments` and `gaps`.
+    ///
+    /// A segment may not cross a checkpoint border, and must link to the stored blocks that it touches. Holes may be
+    /// left and filled later. A gap replaces the earlier reports on its blocks.
+    Tip {
+        rollback_from: Option<Height>,
+        segments: Vec<Segment>,
+        gaps: Vec<Gap>,
+    },
+    /// The same blocks as the leased span holds, in other files.
+    Rewrite(Vec<Segment>),
+    /// New outcomes, each under its segment's first block.
+    Decode(Vec<(Height, Decoding)>),
+    Index(IndexWork),
+    /// A copy is dropped only if the file keeps enough on nodes that are up.
+    Copy {
+        added: Vec<(FileId, Replica)>,
+        dropped: Vec<(FileId, NodeName)>,
+    },
+    Archive(FileId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Registered(Incarnation),
+    Granted(Lease),
+    Funds(FundsVersion),
+    Decoder(DecoderVersion),
+}
+
+/// Why a command changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Drop the work: the lease has ended, and someone else may have it.
+    #[error("fenced: lease {0} has ended")]
+    Fenced(Epoch),
+    /// Look for other work.
+    #[error("the work is taken or no longer needed")]
+    Taken,
+    /// Store the files again, under new names.
+    #[error("{0} has restarted or been removed")]
+    StaleIncarnation(NodeName),
+    /// Store the files again, under new names.
+    #[error("file {file} has {copies} copies and needs {required}")]
+    TooFewCopies { file: FileId, copies: usize, required: usize },
+    /// Asking again will not help.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// Returns [`Refusal::Invalid`] with the formatted message unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::Refusal::Invalid(format!($($message)+)));
+        }
+    };
+}
+pub(crate) use require;

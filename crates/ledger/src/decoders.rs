@@ -1,0 +1,50 @@
+//! The registry of ABIs. Each one added makes a decoder version, which takes over once it has caught up with W.
+
+use crate::DecoderVersion;
+use corvid::Height;
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A standard JSON ABI.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abi {
+    pub name: String,
+    pub json: Arc<str>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Decoders {
+    abis: Vector<Abi>,
+    /// The version that W vouches for, and that queries use.
+    pub active: DecoderVersion,
+    /// The newest version's own watermark: every block below this has its outcomes.
+    pub newest_decoded_to: Height,
+}
+
+impl Decoders {
+    pub fn newest(&self) -> DecoderVersion {
+        DecoderVersion(self.abis.len() as u64)
+    }
+
+    /// The versions that a new segment should be decoded with.
+    pub fn wanted(&self) -> Vec<DecoderVersion> {
+        let mut versions = vec![self.active, self.newest()];
+        versions.dedup();
+        versions
+    }
+
+    /// The ABIs of `version`, in the order that they were added.
+    pub fn abis(&self, version: DecoderVersion) -> impl Iterator<Item = &Abi> {
+        self.abis.iter().take(version.0 as usize)
+    }
+
+    /// Adding an ABI that is already there makes no version.
+    pub fn add(&mut self, abi: Abi) -> DecoderVersion {
+        if !self.abis.iter().any(|known| known.json == abi.json) {
+            self.abis.push_back(abi);
+            self.newest_decoded_to = 0;
+        }
+        self.newest()
+    }
+}

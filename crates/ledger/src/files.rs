@@ -1,0 +1,87 @@
+//! The catalogue of files and where their copies are. A copy that is not listed here does not exist.
+
+use crate::{CopyName, FileId, Incarnation, NodeName, Nodes, Refusal, Revision};
+use corvid::B256;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+/// The copies that every file should have.
+pub const COPIES: usize = 3;
+
+/// A store's receipt for one synced, hash-checked copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub node: NodeName,
+    pub incarnation: Incarnation,
+    pub name: CopyName,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    pub id: FileId,
+    pub hash: B256,
+    pub bytes: u64,
+    /// On distinct nodes, the writer's own first. Empty once every copy is known to be lost.
+    pub copies: Vec<Replica>,
+}
+
+impl File {
+    pub fn copy_on(&self, node: &NodeName) -> Option<&Replica> {
+        self.copies.iter().find(|copy| copy.node == *node)
+    }
+
+    pub fn copies_up(&self, nodes: &Nodes) -> usize {
+        self.copies.iter().filter(|copy| nodes.is_up(&copy.node)).count()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Files {
+    by_id: OrdMap<FileId, File>,
+    /// The size of one copy of everything.
+    pub bytes: u64,
+    /// The last revision that took a copy off the list.
+    pub last_unlisted: Revision,
+    /// No running reader holds a view older than this, so what this revision does not list may go.
+    pub reader_floor: Revision,
+}
+
+impl Files {
+    pub fn get(&self, id: FileId) -> Option<&File> {
+        self.by_id.get(&id)
+    }
+
+    /// Every file. Two views share structure, so `diff` between them costs only what changed.
+    pub fn all(&self) -> &OrdMap<FileId, File> {
+        &self.by_id
+    }
+
+    pub(crate) fn list(&mut self, file: File) -> Result<(), Refusal> {
+        self.bytes += file.bytes;
+        match self.by_id.insert(file.id, file) {
+            Some(twin) => Err(Refusal::Invalid(format!("file {} is already listed", twin.id))),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn unlist(&mut self, ids: impl IntoIterator<Item = FileId>, now: Revision) {
+        for file in ids.into_iter().filter_map(|id| self.by_id.remove(&id)) {
+            self.bytes -= file.bytes;
+            self.last_unlisted = now;
+        }
+    }
+
+    /// Does nothing if the file has gone meanwhile, or has a copy on that node.
+    pub(crate) fn add_copy(&mut self, id: FileId, copy: Replica) {
+        if let Some(file) = self.by_id.get_mut(&id).filter(|file| file.copy_on(&copy.node).is_none()) {
+            file.copies.push(copy);
+        }
+    }
+
+    pub(crate) fn drop_copies(&mut self, id: FileId, is_dropped: impl Fn(&Replica) -> bool, now: Revision) {
+        if self.get(id).is_some_and(|file| file.copies.iter().any(&is_dropped)) {
+            self.by_id[&id].copies.retain(|copy| !is_dropped(copy));
+            self.last_unlisted = now;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The names and counters that the ledger hands out.
+
+use serde::{Deserialize, Serialize};
+use std::{fmt, sync::Arc};
+
+macro_rules! counter {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl $name {
+            pub const fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+counter!(
+    /// The fencing token of one grant of a lease. Never reused.
+    Epoch
+);
+counter!(
+    /// One run of a node's process.
+    Incarnation
+);
+counter!(
+    /// How many requests a state has applied. Equal revisions are equal states, on any node.
+    Revision
+);
+counter!(
+    /// A set of ABIs. Version 0 has only the built-in ones, and each added ABI makes the next.
+    DecoderVersion
+);
+counter!(
+    /// A state of the fund registry. Version 0 is empty, and each import makes the next.
+    FundsVersion
+);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeName(Arc<str>);
+
+impl NodeName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<&str> for NodeName {
+    fn from(name: &str) -> Self {
+        Self(name.into())
+    }
+}
+
+impl fmt::Display for NodeName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What a store calls one copy of a file. No two writes share a name, so deleting one never touches another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CopyName {
+    pub epoch: Epoch,
+    pub seq: u64,
+}
+
+/// A file is known for good by the name that it was first written under. Repairs add copies under other names.
+pub type FileId = CopyName;
+
+impl fmt::Display for CopyName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.epoch, self.seq)
+    }
+}

@@ -1,0 +1,93 @@
+//! Who may write what. Every grant has a new epoch, and only a live epoch can commit.
+
+use crate::{CopyName, DecoderVersion, Epoch, NodeName, Refusal, index::IndexTask};
+use corvid::Span;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Task {
+    /// Backfill pending blocks. The span shrinks as its lower part is committed.
+    Range(Span),
+    /// Follow the blocks above the frontier.
+    Tip,
+    /// Store the settled segments of exactly this span anew: to compact them, or because their files are lost.
+    Rewrite(Span),
+    /// Add a decoder version's outcomes to the settled segments of exactly this span.
+    Decode(DecoderVersion, Span),
+    Index(IndexTask),
+    /// Add and drop copies of listed files. Any number of nodes may at once.
+    Copy,
+    /// Add to the query log. Any number of nodes may at once.
+    Archive,
+}
+
+impl Task {
+    fn excludes(&self, other: &Task) -> bool {
+        match (self, other) {
+            (Task::Tip, Task::Tip) => true,
+            (Task::Rewrite(a) | Task::Decode(_, a), Task::Rewrite(b) | Task::Decode(_, b)) => a.overlaps(*b),
+            (Task::Index(a), Task::Index(b)) => a.excludes(b),
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub epoch: Epoch,
+    pub holder: NodeName,
+    pub task: Task,
+    /// Names with a lower sequence number have been published or never can be.
+    pub next_seq: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Leases {
+    live: OrdMap<Epoch, Lease>,
+    last_epoch: Epoch,
+    /// How many commits were refused because their lease had ended.
+    pub fenced_commits: u64,
+}
+
+impl Leases {
+    pub fn get(&self, epoch: Epoch) -> Option<&Lease> {
+        self.live.get(&epoch)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Lease> {
+        self.live.values()
+    }
+
+    pub fn tip(&self) -> Option<&Lease> {
+        self.iter().find(|lease| lease.task == Task::Tip)
+    }
+
+    /// Whether no live lease stands in the way of `task`.
+    pub fn is_free(&self, task: &Task) -> bool {
+        !self.iter().any(|lease| lease.task.excludes(task))
+    }
+
+    /// Whether a commit could still list a copy of this name. Once false, it is false in every later state.
+    pub fn can_publish(&self, name: CopyName) -> bool {
+        name.epoch > self.last_epoch || self.get(name.epoch).is_some_and(|lease| name.seq >= lease.next_seq)
+    }
+
+    pub(crate) fn grant(&mut self, holder: NodeName, task: Task) -> Result<Lease, Refusal> {
+        if !self.is_free(&task) {
+            return Err(Refusal::Taken);
+        }
+        self.last_epoch = self.last_epoch.next();
+        let lease = Lease { epoch: self.last_epoch, holder, task, next_seq: 0 };
+        self.keep(lease.clone());
+        Ok(lease)
+    }
+
+    pub(crate) fn keep(&mut self, lease: Lease) {
+        self.live.insert(lease.epoch, lease);
+    }
+
+    pub(crate) fn take(&mut self, epoch: Epoch) -> Option<Lease> {
+        self.live.remove(&epoch)
+    }
+}

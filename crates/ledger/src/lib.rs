@@ -1,0 +1,41 @@
+//! The ingest log, leases, registries and watermark, as a pure state machine.
+//!
+//! [`State::apply`] takes a [`Request`] and gives an [`Outcome`] or a [`Refusal`]. It reads no clock and does no I/O.
+//! Leases are in `lease`, commits in `commit`, and W in `log`: together they are the trusted core.
+
+mod access;
+mod client;
+mod command;
+mod commit;
+mod decoders;
+mod files;
+mod funds;
+mod gap;
+mod ids;
+pub mod index;
+mod lease;
+mod local;
+mod log;
+pub mod merkle;
+mod nodes;
+mod overseer;
+mod segment;
+mod state;
+mod vitals;
+
+pub use access::{Access, Role, User};
+pub use client::{Grant, Ledger, LedgerError, View};
+pub use command::{Command, Genesis, Outcome, Refusal, Request, Work};
+pub use decoders::{Abi, Decoders};
+pub use files::{COPIES, File, Files, Replica};
+pub use funds::{Funds, Ownership, Token};
+pub use gap::{EventRun, Gap, GapKind};
+pub use ids::{CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, NodeName, Revision};
+pub use lease::{Lease, Leases, Task};
+pub use local::LocalLedger;
+pub use log::{Conflict, IngestLog, Pending, Watermark};
+pub use nodes::{Health, Node, NodeInfo, Nodes, Roles};
+pub use overseer::{HEARTBEAT_INTERVAL, Overseer};
+pub use segment::{Decoding, Segment, Summary};
+pub use state::State;
+pub use vitals::{Heartbeat, Vitals};

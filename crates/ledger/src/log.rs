@@ -1,0 +1,253 @@
+//! The ingest log and its watermark.
+//!
+//! The frontier splits the chain. Below it every block is in a settled segment, pending, or leased as a range, and
+//! every segment links by hash to a signed checkpoint. Above it are the tip owner's segments, which may yet be orphaned.
+//! W moves only over settled segments, and nothing removes those: they are only replaced by the same blocks.
+
+use crate::command::require;
+use crate::merkle::CompactRange;
+use crate::{DecoderVersion, FileId, Gap, Refusal, Segment};
+use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Millis, Span, ends_on_checkpoint};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Everything through `checkpoint` is here.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Watermark {
+    pub checkpoint: Checkpoint,
+    pub time: Millis,
+    pub events: u64,
+    pub tree: CompactRange,
+}
+
+/// Two validly signed checkpoints that cannot both be true.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conflict {
+    pub lower: Checkpoint,
+    /// At the same height as `lower`, or above it and not its descendant.
+    pub other: Checkpoint,
+}
+
+/// Settled blocks that nobody has stored or leased.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pending {
+    pub span: Span,
+    /// A worker has tried every endpoint for them and failed.
+    pub faulty: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IngestLog {
+    /// By first block. They never overlap.
+    pub segments: OrdMap<Height, Arc<Segment>>,
+    /// By height: those at the ends of segments and ranges, and the newest. Record pages hold the rest.
+    pub checkpoints: OrdMap<Height, Checkpoint>,
+    /// By first block.
+    pub pending: OrdMap<Height, Pending>,
+    /// By first block.
+    pub gaps: OrdMap<Height, Vec<Gap>>,
+    /// The first block that is the tip owner's to store.
+    pub frontier: Height,
+    pub watermark: Option<Watermark>,
+    pub conflict: Option<Conflict>,
+    /// Events in all segments, certified or not.
+    pub stored_events: u64,
+}
+
+impl IngestLog {
+    /// The newest checkpoint known.
+    pub fn settled_tip(&self) -> Option<&Checkpoint> {
+        self.checkpoints.get_max().map(|(_, checkpoint)| checkpoint)
+    }
+
+    /// W + 1, or 0 before the first checkpoint.
+    pub fn watermark_end(&self) -> Height {
+        self.watermark.as_ref().map_or(0, |watermark| watermark.checkpoint.end())
+    }
+
+    /// The end of the blocks that answers may be certified for: W + 1, unless a conflict disputes some of them.
+    pub fn certified_end(&self) -> Height {
+        let undisputed = self.conflict.map_or(Height::MAX, |conflict| conflict.lower.end() - CHECKPOINT_INTERVAL);
+        self.watermark_end().min(undisputed)
+    }
+
+    /// The end of the blocks that link unbroken from W, which provisional answers may use.
+    pub fn linked_end(&self) -> Height {
+        self.chain_above_watermark().last().map_or(self.watermark_end(), |segment| segment.span().end)
+    }
+
+    pub fn segment_at(&self, block: Height) -> Option<&Arc<Segment>> {
+        self.segments.get_prev(&block).map(|(_, segment)| segment).filter(|segment| segment.span().contains(block))
+    }
+
+    /// The segments that overlap `span`, in order.
+    pub fn segments_in(&self, span: Span) -> impl DoubleEndedIterator<Item = &Arc<Segment>> {
+        let first = self.segment_at(span.start).map_or(span.start, |segment| segment.span().start);
+        self.segments.range(first..if span.is_empty() { first } else { span.end }).map(|(_, segment)| segment)
+    }
+
+    /// Whether `span` is made of whole, settled segments with no hole among them.
+    pub fn is_settled_run(&self, span: Span) -> bool {
+        let end =
+            self.segments_in(span).try_fold(span.start, |at, next| (next.span().start == at).then(|| next.span().end));
+        !span.is_empty() && span.end <= self.frontier && end == Some(span.end)
+    }
+
+    /// The hash of the block before `end`, if a checkpoint or a segment's border gives it.
+    pub fn hash_before(&self, end: Height) -> Option<B256> {
+        let Some(block) = end.checked_sub(1) else { return Some(B256::ZERO) };
+        let stored = self.segment_at(block).filter(|segment| segment.span().end == end);
+        let signed = self.checkpoints.get(&block).filter(|_| end <= self.frontier);
+        stored.map(|segment| segment.summary.last_hash).or(signed.map(|checkpoint| checkpoint.hash))
+    }
+
+    /// The segments that follow one another, linked by hash, from block `start` whose parent is `parent`.
+    fn chain_from(&self, mut start: Height, mut parent: B256) -> impl Iterator<Item = &Arc<Segment>> {
+        self.segments.range(start..).map(|(_, segment)| segment).take_while(move |segment| {
+            let links = segment.span().start == start && segment.summary.parent == parent;
+            (start, parent) = (segment.span().end, segment.summary.last_hash);
+            links
+        })
+    }
+
+    fn chain_above_watermark(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.chain_from(self.watermark_end(), self.watermark.as_ref().map_or(B256::ZERO, |w| w.checkpoint.hash))
+    }
+
+    /// The checkpoint that signs the last block of `segment`.
+    pub(crate) fn signer_of(&self, segment: &Segment) -> Option<&Checkpoint> {
+        self.checkpoints.get(&segment.span().last()).filter(|checkpoint| checkpoint.hash == segment.summary.last_hash)
+    }
+
+    /// Moves the frontier over the tip's segments as far as a checkpoint signs them.
+    pub(crate) fn settle_tip(&mut self) {
+        let parent = self.hash_before(self.frontier).expect("the frontier stands on a checkpoint");
+        let signed = self.chain_from(self.frontier, parent).filter_map(|segment| self.signer_of(segment)).last();
+        self.frontier = signed.map_or(self.frontier, Checkpoint::end);
+    }
+
+    /// Moves W to the highest checkpoint that linked, settled and decoded segments reach.
+    pub(crate) fn advance_watermark(&mut self, decoder: DecoderVersion) {
+        if self.conflict.is_some() {
+            return;
+        }
+        let (mut tree, mut events) = self.watermark.as_ref().map(|w| (w.tree.clone(), w.events)).unwrap_or_default();
+        let mut reached = None;
+        let ready =
+            |segment: &&Arc<Segment>| segment.span().end <= self.frontier && segment.decodings.contains_key(&decoder);
+        for segment in self.chain_above_watermark().take_while(ready) {
+            tree.append(&segment.summary.leaves);
+            events += segment.summary.stored_events;
+            if let Some(&checkpoint) = self.signer_of(segment) {
+                reached = Some(Watermark { checkpoint, time: segment.summary.last_time, events, tree: tree.clone() });
+            }
+        }
+        if reached.is_some() {
+            self.watermark = reached;
+        }
+    }
+
+    /// Keeps a checkpoint, or the conflict that it reveals.
+    pub(crate) fn note_checkpoint(&mut self, chain: &Chain, checkpoint: Checkpoint) -> Result<(), Refusal> {
+        let known = self.checkpoints.get(&checkpoint.height).copied();
+        if known == Some(checkpoint) {
+            return Ok(());
+        }
+        require!(checkpoint.is_signed_by(chain), "the checkpoint at {} is not signed by this chain", checkpoint.height);
+        let settled = self.hash_before(checkpoint.end()).filter(|_| checkpoint.end() <= self.frontier);
+        if settled.or(known.map(|known| known.hash)).is_some_and(|hash| hash != checkpoint.hash) {
+            self.dispute(checkpoint, checkpoint.height);
+        } else {
+            self.checkpoints.insert(checkpoint.height, checkpoint);
+        }
+        Ok(())
+    }
+
+    /// Records that `lower` is contradicted by the first known checkpoint at or above `from`. The lowest dispute stays.
+    pub(crate) fn dispute(&mut self, lower: Checkpoint, from: Height) {
+        let other = *self.checkpoints.get_next(&from).expect("a checkpoint stands above every settled block").1;
+        if self.conflict.is_none_or(|conflict| lower.height < conflict.lower.height) {
+            self.conflict = Some(Conflict { lower, other });
+        }
+    }
+
+    /// Makes the blocks from the frontier to `end` pending. Returns the files of the tip's segments, which all go.
+    pub(crate) fn hand_to_backfill(&mut self, end: Height, cuts: &[Height]) -> Vec<FileId> {
+        let orphans = self.remove_segments(Span::new(self.frontier, Height::MAX));
+        self.clear_gaps(Span::new(end, Height::MAX));
+        for &cut in cuts.iter().filter(|&&cut| cut < end && ends_on_checkpoint(cut)).chain([&end]) {
+            if cut > self.frontier {
+                self.make_pending(Span::new(self.frontier, cut), false);
+                self.frontier = cut;
+            }
+        }
+        orphans
+    }
+
+    pub(crate) fn make_pending(&mut self, span: Span, faulty: bool) {
+        if !span.is_empty() {
+            self.pending.insert(span.start, Pending { span, faulty });
+        }
+    }
+
+    /// Adds a segment to free blocks, once its records show that what was stored is what the chain committed to.
+    pub(crate) fn insert_segment(&mut self, segment: Segment) -> Result<(), Refusal> {
+        let (span, summary) = (segment.span(), &segment.summary);
+        require!(!span.is_empty() && summary.leaves.is_well_formed(), "the summary of {span} is malformed");
+        require!(self.segments_in(span).next().is_none(), "some of {span} is stored already");
+        require!(summary.is_complete(), "the events stored for {span} are not those that the chain committed to");
+        require!(
+            segment.decodings.values().all(|decoding| decoding.events() == summary.stored_events),
+            "the outcomes for {span} do not account for every event"
+        );
+        let inner: Vec<Height> = self.checkpoints.range(span.start..span.last()).map(|(&height, _)| height).collect();
+        for height in inner {
+            self.checkpoints.remove(&height);
+        }
+        self.clear_gaps(span);
+        self.stored_events += summary.stored_events;
+        self.segments.insert(span.start, Arc::new(segment));
+        Ok(())
+    }
+
+    /// Removes the segments that overlap `span`, and returns their files.
+    pub(crate) fn remove_segments(&mut self, span: Span) -> Vec<FileId> {
+        let removed: Vec<Arc<Segment>> = self.segments_in(span).cloned().collect();
+        for segment in &removed {
+            self.segments.remove(&segment.span().start);
+            self.stored_events -= segment.summary.stored_events;
+        }
+        removed.iter().flat_map(|segment| segment.files()).collect()
+    }
+
+    /// Replaces the reports on the blocks that `gaps` name, which must be free and within `bounds`.
+    pub(crate) fn report_gaps(&mut self, gaps: Vec<Gap>, bounds: Span) -> Result<(), Refusal> {
+        for gap in &gaps {
+            let is_free = bounds.covers(gap.blocks) && self.segments_in(gap.blocks).next().is_none();
+            require!(is_free && !gap.blocks.is_empty(), "no gap can be reported in {}", gap.blocks);
+            self.clear_gaps(gap.blocks);
+        }
+        for gap in gaps {
+            self.gaps.entry(gap.blocks.start).or_default().push(gap);
+        }
+        Ok(())
+    }
+
+    /// Forgets the reports on `span`. One that names more blocks keeps the others.
+    pub(crate) fn clear_gaps(&mut self, span: Span) {
+        let from = self.gaps.range(..span.start).next_back().map_or(span.start, |(&start, _)| start);
+        let touched: Vec<Height> = (self.gaps.range(from..span.end))
+            .filter(|(_, gaps)| gaps.iter().any(|gap| gap.blocks.overlaps(span)))
+            .map(|(&start, _)| start)
+            .collect();
+        let removed: Vec<Gap> = touched.iter().filter_map(|start| self.gaps.remove(start)).flatten().collect();
+        for gap in removed {
+            let below = Span::new(gap.blocks.start, gap.blocks.end.min(span.start));
+            let above = Span::new(gap.blocks.start.max(span.end), gap.blocks.end);
+            for blocks in [below, above].into_iter().filter(|blocks| !blocks.is_empty()) {
+                self.gaps.entry(blocks.start).or_default().push(Gap { blocks, ..gap.clone() });
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The cluster's nodes, as the ledger lists them.
+
+use crate::{Incarnation, NodeName, Refusal};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    pub ledger: bool,
+    pub worker: bool,
+    pub store: bool,
+    pub query: bool,
+}
+
+impl Roles {
+    pub const ALL: Roles = Roles { ledger: true, worker: true, store: true, query: true };
+}
+
+/// What a node says of itself when it starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub name: NodeName,
+    /// The `host:port` at which other nodes call it.
+    pub address: String,
+    pub zone: Option<String>,
+    pub roles: Roles,
+}
+
+/// What the leader last concluded from a node's heartbeats.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    pub up: bool,
+    /// False while its disk is full, slow or failing.
+    pub writable: bool,
+    pub problems: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub info: NodeInfo,
+    pub incarnation: Incarnation,
+    pub health: Health,
+    /// An operator asked for its copies to be moved elsewhere.
+    pub draining: bool,
+}
+
+impl Node {
+    /// Whether new copies may be placed on it.
+    pub fn takes_writes(&self) -> bool {
+        self.info.roles.store && self.health.up && self.health.writable && !self.draining
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Nodes {
+    by_name: OrdMap<NodeName, Node>,
+    last_incarnation: Incarnation,
+}
+
+impl Nodes {
+    pub fn get(&self, name: &NodeName) -> Option<&Node> {
+        self.by_name.get(name)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Node> {
+        self.by_name.values()
+    }
+
+    pub fn is_up(&self, name: &NodeName) -> bool {
+        self.get(name).is_some_and(|node| node.health.up)
+    }
+
+    /// The copies that a commit needs: three, or two while fewer than three stores take writes.
+    pub fn copies_required(&self) -> usize {
+        self.iter().filter(|node| node.takes_writes()).take(crate::COPIES).count().max(2)
+    }
+
+    /// Refuses the word of a process that has been succeeded, whose disk may since have been swapped.
+    pub(crate) fn check_current(&self, name: &NodeName, incarnation: Incarnation) -> Result<(), Refusal> {
+        match self.get(name) {
+            Some(node) if node.incarnation == incarnation => Ok(()),
+            _ => Err(Refusal::StaleIncarnation(name.clone())),
+        }
+    }
+
+    pub(crate) fn register(&mut self, info: NodeInfo) -> Incarnation {
+        self.last_incarnation = self.last_incarnation.next();
+        let draining = self.get(&info.name).is_some_and(|node| node.draining);
+        let health = Health { up: true, writable: true, problems: Vec::new() };
+        self.by_name.insert(info.name.clone(), Node { info, incarnation: self.last_incarnation, health, draining });
+        self.last_incarnation
+    }
+
+    pub(crate) fn get_mut(&mut self, name: &NodeName) -> Result<&mut Node, Refusal> {
+        self.by_name.get_mut(name).ok_or_else(|| Refusal::Invalid(format!("there is no node named {name}")))
+    }
+
+    pub(crate) fn remove(&mut self, name: &NodeName) {
+        self.by_name.remove(name);
+    }
+}

@@ -1,0 +1,108 @@
+//! What the ledger knows of a stored span of blocks.
+
+use crate::{DecoderVersion, FileId, index::SegmentIndex, merkle, merkle::CompactRange};
+use corvid::{B256, Header, Millis, Span};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use std::collections::BTreeMap;
+
+/// Consecutive blocks, stored as immutable files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub summary: Summary,
+    /// The page of ingest records, one for each block.
+    pub records: FileId,
+    pub events: FileId,
+    /// One entry for each decoder version that has passed the anti-join on these events.
+    pub decodings: BTreeMap<DecoderVersion, Decoding>,
+    /// The segment's part of the holdings index.
+    pub index: Option<SegmentIndex>,
+}
+
+impl Segment {
+    pub fn span(&self) -> Span {
+        self.summary.span()
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = FileId> + '_ {
+        let outcomes = self.decodings.values().map(|decoding| decoding.outcomes);
+        [self.records, self.events].into_iter().chain(outcomes).chain(self.index.iter().flat_map(SegmentIndex::files))
+    }
+}
+
+/// One decoder version's account of a segment's events, counted from the stored outcomes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decoding {
+    pub outcomes: FileId,
+    pub decoded: u64,
+    pub no_abi: u64,
+    pub failed: u64,
+}
+
+impl Decoding {
+    pub fn events(&self) -> u64 {
+        self.decoded + self.no_abi + self.failed
+    }
+}
+
+/// A page of records reduced to what advancing W needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub leaves: CompactRange,
+    /// The parent hash of the first block.
+    pub parent: B256,
+    pub last_hash: B256,
+    pub first_time: Millis,
+    pub last_time: Millis,
+    pub committed_events: u64,
+    pub stored_events: u64,
+    /// A digest of each block's event count and content hash as the headers give them.
+    pub committed_content: B256,
+    /// The same digest, of the counts and hashes measured from the stored bytes.
+    pub stored_content: B256,
+}
+
+impl Summary {
+    /// Summarises headers, each with the event count and content hash measured from its stored events.
+    ///
+    /// Gives `None` unless there is a header and each links to the one before.
+    pub fn of<'a>(records: impl IntoIterator<Item = (&'a Header, u32, B256)>) -> Option<Self> {
+        let mut records = records.into_iter().peekable();
+        let first = *records.peek()?.0;
+        let mut leaves = CompactRange::empty_at(first.height);
+        let (mut last_hash, mut last_time) = (first.parent, first.time);
+        let (mut committed_events, mut stored_events) = (0, 0);
+        let (mut committed, mut stored) = (Sha256::new(), Sha256::new());
+        for (header, events, content_hash) in records {
+            if header.height != leaves.span().end || header.parent != last_hash {
+                return None;
+            }
+            leaves.push_leaf(merkle::leaf(header));
+            (last_hash, last_time) = (header.hash(), header.time);
+            committed_events += u64::from(header.event_count);
+            stored_events += u64::from(events);
+            committed = committed.chain_update(header.event_count.to_le_bytes()).chain_update(header.content_hash);
+            stored = stored.chain_update(events.to_le_bytes()).chain_update(content_hash);
+        }
+        Some(Self {
+            leaves,
+            parent: first.parent,
+            last_hash,
+            first_time: first.time,
+            last_time,
+            committed_events,
+            stored_events,
+            committed_content: B256::new(committed.finalize().into()),
+            stored_content: B256::new(stored.finalize().into()),
+        })
+    }
+
+    pub fn span(&self) -> Span {
+        self.leaves.span()
+    }
+
+    /// Whether what was stored equals, in count and content, what the chain committed to.
+    pub fn is_complete(&self) -> bool {
+        self.stored_events == self.committed_events && self.stored_content == self.committed_content
+    }
+}

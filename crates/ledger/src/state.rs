@@ -1,0 +1,220 @@
+//! The whole replicated state, and the dispatch of commands to its parts.
+
+use crate::command::require;
+use crate::index::Index;
+use crate::{
+    Access, Command, Decoders, Epoch, FileId, Files, Funds, Genesis, IngestLog, Lease, Leases, NodeName, Nodes,
+    Outcome, Refusal, Request, Revision, Task, Token,
+};
+use corvid::{Address, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+/// Results kept for retries. A retry that comes later still is applied afresh, and a commit is then refused.
+const REMEMBERED_RESULTS: usize = 32_768;
+
+/// Checkpoints that the tip may fall behind before its blocks go to backfill.
+const TIP_PATIENCE: u64 = 2;
+
+/// Cloning is cheap, because the parts share structure: a clone is a pinned view.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    pub revision: Revision,
+    /// `None` until the ledger is founded.
+    pub chain: Option<Chain>,
+    pub log: IngestLog,
+    pub leases: Leases,
+    pub files: Files,
+    pub nodes: Nodes,
+    pub index: Index,
+    pub funds: Funds,
+    pub tokens: OrdMap<Address, Token>,
+    pub decoders: Decoders,
+    pub access: Access,
+    /// The pieces of the query log, oldest first.
+    pub query_log: Vector<FileId>,
+    /// See [`Genesis::issued`].
+    pub issued: Option<Checkpoint>,
+    results: OrdMap<u128, Result<Outcome, Refusal>>,
+    result_order: Vector<u128>,
+}
+
+impl State {
+    /// Applies a request once, however often it arrives. A refused command changes nothing.
+    pub fn apply(&mut self, request: Request) -> Result<Outcome, Refusal> {
+        self.revision = self.revision.next();
+        if let Some(result) = self.results.get(&request.id) {
+            return result.clone();
+        }
+        let mut next = self.clone();
+        let result = next.execute(request.command);
+        match &result {
+            Ok(_) => {
+                next.advance();
+                assert!(next.log.watermark_end() >= self.log.watermark_end(), "W must never move back");
+                *self = next;
+            }
+            Err(Refusal::Fenced(_)) => self.leases.fenced_commits += 1,
+            Err(_) => {}
+        }
+        self.results.insert(request.id, result.clone());
+        self.result_order.push_back(request.id);
+        if self.result_order.len() > REMEMBERED_RESULTS
+            && let Some(oldest) = self.result_order.pop_front()
+        {
+            self.results.remove(&oldest);
+        }
+        result
+    }
+
+    /// Whether a restored cluster has yet to reach the W that its predecessor issued.
+    pub fn is_restoring(&self) -> bool {
+        self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())
+    }
+
+    /// What a backup keeps.
+    pub fn genesis(&self) -> Option<Genesis> {
+        let issued = self.log.watermark.as_ref().map(|watermark| watermark.checkpoint);
+        Some(Genesis {
+            chain: self.chain?,
+            access: self.access.clone(),
+            funds: self.funds.clone(),
+            tokens: self.tokens.clone(),
+            decoders: self.decoders.clone(),
+            issued: if self.is_restoring() { self.issued } else { issued },
+        })
+    }
+
+    /// Whether reporting `checkpoint` would hand blocks to backfill, so that its report should bring cuts.
+    pub fn leaves_tip_behind(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.end() >= self.log.frontier + TIP_PATIENCE * CHECKPOINT_INTERVAL
+    }
+
+    pub(crate) fn founded_chain(&self) -> Result<Chain, Refusal> {
+        self.chain.ok_or_else(|| Refusal::Invalid("the ledger is not founded yet".into()))
+    }
+
+    fn execute(&mut self, command: Command) -> Result<Outcome, Refusal> {
+        match command {
+            Command::Found(genesis) => self.found(*genesis)?,
+            Command::Register(info) => {
+                self.revoke_all_of(&info.name);
+                return Ok(Outcome::Registered(self.nodes.register(info)));
+            }
+            Command::SetHealth { node, incarnation, health } => {
+                self.nodes.check_current(&node, incarnation)?;
+                self.nodes.get_mut(&node)?.health = health;
+            }
+            Command::SetDraining { node, draining } => self.nodes.get_mut(&node)?.draining = draining,
+            Command::RemoveNode { node, force } => self.remove_node(&node, force)?,
+            Command::Lose { node, incarnation, copies } => {
+                self.nodes.check_current(&node, incarnation)?;
+                for (id, name) in copies {
+                    self.files.drop_copies(id, |copy| copy.node == node && copy.name == name, self.revision);
+                }
+            }
+            Command::RaiseReaderFloor(floor) => self.files.reader_floor = self.files.reader_floor.max(floor),
+            Command::Settle { checkpoints, cuts } => self.settle(&checkpoints, &cuts)?,
+            Command::Acquire { node, task } => return self.acquire(node, task).map(Outcome::Granted),
+            Command::Revoke(epoch) => self.revoke(epoch),
+            Command::Commit { epoch, files, work } => self.commit(epoch, files, work)?,
+            Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),
+            Command::ImportTokens(tokens) => self.tokens.extend(tokens),
+            Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
+            Command::PutUser(user) => self.access.set_user(user.name.clone(), Some(user))?,
+            Command::RemoveUser(name) => self.access.set_user(name, None)?,
+            Command::AddClusterKey(key) => self.access.cluster_keys.push(key),
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Draws the consequences of a change: the frontier, W, and a new decoder's takeover.
+    fn advance(&mut self) {
+        self.log.settle_tip();
+        let newest = self.decoders.newest();
+        if self.decoders.active != newest {
+            let certified = Span::new(self.decoders.newest_decoded_to, self.log.watermark_end());
+            let undecoded = self.log.segments_in(certified).find(|segment| !segment.decodings.contains_key(&newest));
+            match undecoded {
+                Some(segment) => self.decoders.newest_decoded_to = segment.span().start,
+                None => self.decoders.active = newest,
+            }
+        }
+        self.log.advance_watermark(self.decoders.active);
+        if self.decoders.active == newest {
+            self.decoders.newest_decoded_to = self.log.watermark_end();
+        }
+    }
+
+    fn found(&mut self, genesis: Genesis) -> Result<(), Refusal> {
+        if let Some(chain) = self.chain {
+            require!(
+                chain == genesis.chain,
+                "this cluster holds another chain, with ID {} and key {}",
+                chain.id,
+                chain.key
+            );
+            return Ok(());
+        }
+        let Genesis { chain, access, funds, tokens, mut decoders, issued } = genesis;
+        decoders.newest_decoded_to = 0;
+        (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
+        (self.decoders, self.issued) = (decoders, issued);
+        issued.map_or(Ok(()), |checkpoint| self.log.note_checkpoint(&chain, checkpoint))
+    }
+
+    fn settle(&mut self, checkpoints: &[Checkpoint], cuts: &[Height]) -> Result<(), Refusal> {
+        let chain = self.founded_chain()?;
+        checkpoints.iter().try_for_each(|&checkpoint| self.log.note_checkpoint(&chain, checkpoint))?;
+        self.log.settle_tip();
+        if let Some(&newest) = self.log.settled_tip().filter(|newest| self.leaves_tip_behind(newest)) {
+            if let Some(tip) = self.leases.tip() {
+                self.revoke(tip.epoch);
+            }
+            // A range ends on each checkpoint known, so that its blocks are held against it.
+            let known = self.log.checkpoints.range(self.log.frontier..).map(|(_, checkpoint)| checkpoint.end());
+            let mut cuts: Vec<Height> = cuts.iter().copied().chain(known).collect();
+            cuts.sort_unstable();
+            let orphans = self.log.hand_to_backfill(newest.end(), &cuts);
+            self.files.unlist(orphans, self.revision);
+        }
+        Ok(())
+    }
+
+    fn acquire(&mut self, node: NodeName, task: Option<Task>) -> Result<Lease, Refusal> {
+        let fresh =
+            || self.log.pending.values().find(|pending| !pending.faulty).map(|pending| Task::Range(pending.span));
+        let task = task.or_else(fresh).ok_or(Refusal::Taken)?;
+        let is_needed = match &task {
+            Task::Range(span) => self.log.pending.remove(&span.start).is_some_and(|pending| pending.span == *span),
+            Task::Tip => self.log.settled_tip().is_some_and(|newest| !self.leaves_tip_behind(newest)),
+            Task::Rewrite(span) | Task::Decode(_, span) => self.log.is_settled_run(*span),
+            Task::Index(_) | Task::Copy | Task::Archive => true,
+        };
+        if is_needed { self.leases.grant(node, task) } else { Err(Refusal::Taken) }
+    }
+
+    fn revoke(&mut self, epoch: Epoch) {
+        if let Some(Lease { task: Task::Range(span), .. }) = self.leases.take(epoch) {
+            let faulty = self.log.gaps.range(span.heights()).next().is_some();
+            self.log.make_pending(span, faulty);
+        }
+    }
+
+    fn revoke_all_of(&mut self, node: &NodeName) {
+        let held: Vec<Epoch> =
+            self.leases.iter().filter(|lease| lease.holder == *node).map(|lease| lease.epoch).collect();
+        held.into_iter().for_each(|epoch| self.revoke(epoch));
+    }
+
+    fn remove_node(&mut self, node: &NodeName, force: bool) -> Result<(), Refusal> {
+        self.nodes.get_mut(node)?;
+        for file in self.files.all().clone().values().filter(|file| file.copy_on(node).is_some()) {
+            require!(force || file.copies.len() > 1, "{node} holds the only copy of file {}: drain it first", file.id);
+            self.files.drop_copies(file.id, |copy| copy.node == *node, self.revision);
+        }
+        self.revoke_all_of(node);
+        self.nodes.remove(node);
+        Ok(())
+    }
+}

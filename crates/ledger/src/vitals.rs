@@ -1,0 +1,86 @@
+//! What a node tells the leader about itself, outside the replicated log.
+
+use crate::{Epoch, Incarnation, NodeName, Revision};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub node: NodeName,
+    pub incarnation: Incarnation,
+    /// The leases that it is working on.
+    pub leases: Vec<Epoch>,
+    pub writable: bool,
+    pub problems: Vec<String>,
+    /// The revision of the oldest view that it still holds.
+    pub oldest_view: Revision,
+}
+
+/// Where the parts of one node leave their contributions to its heartbeat.
+#[derive(Debug)]
+pub struct Vitals {
+    node: NodeName,
+    current: Mutex<Current>,
+}
+
+#[derive(Debug, Default)]
+struct Current {
+    incarnation: Incarnation,
+    leases: BTreeSet<Epoch>,
+    unwritable: bool,
+    problems: BTreeMap<String, String>,
+}
+
+impl Vitals {
+    pub fn new(node: NodeName) -> Self {
+        Self { node, current: Mutex::default() }
+    }
+
+    pub fn node(&self) -> &NodeName {
+        &self.node
+    }
+
+    /// The incarnation that this process last registered.
+    pub fn incarnation(&self) -> Incarnation {
+        self.current.lock().incarnation
+    }
+
+    pub fn set_incarnation(&self, incarnation: Incarnation) {
+        self.current.lock().incarnation = incarnation;
+    }
+
+    pub fn set_writable(&self, writable: bool) {
+        self.current.lock().unwritable = !writable;
+    }
+
+    /// Raises or clears the problem under `key`, for the cluster's status. Each new wording costs a ledger entry.
+    pub fn set_problem(&self, key: &str, problem: Option<String>) {
+        let problems = &mut self.current.lock().problems;
+        match problem {
+            Some(problem) => problems.insert(key.to_owned(), problem),
+            None => problems.remove(key),
+        };
+    }
+
+    pub(crate) fn set_held(&self, epoch: Epoch, held: bool) {
+        let leases = &mut self.current.lock().leases;
+        if held {
+            leases.insert(epoch)
+        } else {
+            leases.remove(&epoch)
+        };
+    }
+
+    pub fn heartbeat(&self, oldest_view: Revision) -> Heartbeat {
+        let current = self.current.lock();
+        Heartbeat {
+            node: self.node.clone(),
+            incarnation: current.incarnation,
+            leases: current.leases.iter().copied().collect(),
+            writable: !current.unwritable,
+            problems: current.problems.values().cloned().collect(),
+            oldest_view,
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Exact, read-only SQL over one pinned view of the ledger.

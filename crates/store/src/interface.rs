@@ -1,0 +1,38 @@
+//! All that the rest of the system knows about storage.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledger::{CopyName, File, FileId};
+use std::ops::Range;
+
+/// Whose writes go first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Priority {
+    Tip,
+    Bulk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// Try again later, under new names. What was written is unlisted, and is collected.
+    #[error("too few stores took the write: {0}")]
+    TooFewStores(String),
+    /// No copy could be reached and found whole.
+    #[error("no copy of file {file} could be read: {cause}")]
+    Unreadable { file: FileId, cause: String },
+}
+
+#[async_trait]
+pub trait Store: Send + Sync {
+    /// Writes the files to as many nodes as a commit needs, all to the same nodes, in a bounded time.
+    ///
+    /// Each copy in the result is hash-checked and synced, with its directory. The results are in the order given.
+    async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError>;
+
+    /// Reads part of a file from any copy, the local one first, in a bounded time. Every byte is checked.
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError>;
+
+    async fn read_all(&self, file: &File) -> Result<Bytes, StoreError> {
+        self.read(file, 0..file.bytes).await
+    }
+}
