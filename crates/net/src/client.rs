@@ -1,0 +1,243 @@
+//! Calling other nodes.
+
+use crate::credentials::PEER_NAME;
+use crate::wire::{self, Frame, Kind, Socket};
+use crate::{Call, Credentials, CredentialsError};
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use serde::de::DeserializeOwned;
+use std::collections::HashMap;
+use std::{io, sync::Arc, time::Duration};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::{net::TcpStream, time::Instant};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+/// Idle connections kept for each peer: enough for the reads of a few queries at once.
+const IDLE_PER_PEER: usize = 32;
+
+/// The longest wait for a peer's machine to accept. The kernel's own retries back off too far to notice a return.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// What rustls encrypts ahead of the socket. More means fewer system calls for an upload.
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+type Connection = TlsStream<Socket>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// No connection could be made, or it broke. The call may have been handled.
+    #[error("{address} is unreachable: {cause}")]
+    Unreachable { address: String, cause: String },
+    /// The call may have been handled, or may be yet.
+    #[error("{address} did not answer in time")]
+    Timeout { address: String },
+    /// The message is too large, or the peer does not understand it. Asking again will not help.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// When a peer last showed that it was working on an upload.
+#[derive(Debug)]
+pub struct Pulse(Mutex<Instant>);
+
+impl Default for Pulse {
+    fn default() -> Self {
+        Self(Mutex::new(Instant::now()))
+    }
+}
+
+impl Pulse {
+    pub fn silence(&self) -> Duration {
+        self.0.lock().elapsed()
+    }
+}
+
+/// This node's connections to the others. Clones share them.
+#[derive(Clone)]
+pub struct Peers(Arc<Pool>);
+
+struct Pool {
+    calls: TlsConnector,
+    http: TlsConnector,
+    idle: Mutex<HashMap<String, Vec<Connection>>>,
+}
+
+impl Peers {
+    pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
+        let connector = |protocol: &[u8]| {
+            let mut config = credentials.dialling_config()?;
+            config.alpn_protocols = vec![protocol.to_vec()];
+            // All peers go by one name, so a ticket would mostly be shown to a node that did not issue it.
+            config.resumption = rustls::client::Resumption::disabled();
+            Ok::<_, CredentialsError>(TlsConnector::from(Arc::new(config)))
+        };
+        Ok(Self(Arc::new(Pool {
+            calls: connector(wire::CALLS)?,
+            http: connector(wire::HTTP)?,
+            idle: Mutex::default(),
+        })))
+    }
+
+    /// Calls a route made with [`crate::Routes::handle`]. `address` is `host:port`.
+    pub async fn call<C: Call>(&self, address: &str, call: &C, timeout: Duration) -> Result<C::Reply, CallError> {
+        self.upload(address, call, &[], &Pulse::default(), timeout).await
+    }
+
+    /// Calls a route made with [`crate::Routes::handle_upload`], and sends `body` after it, of any size, uncopied.
+    pub async fn upload<C: Call>(
+        &self,
+        address: &str,
+        call: &C,
+        body: &[Bytes],
+        pulse: &Pulse,
+        timeout: Duration,
+    ) -> Result<C::Reply, CallError> {
+        let request = request(call, body)?;
+        let (connection, frame) = self.within(address, timeout, self.begin(address, &request, body, pulse)).await?;
+        match frame {
+            (Kind::Reply, reply) => {
+                self.keep(address, connection);
+                decode(&reply)
+            }
+            other => Err(refusal(other)),
+        }
+    }
+
+    /// Calls a route made with [`crate::Routes::handle_stream`], waiting up to `patience` for each item.
+    ///
+    /// A stream that is cut short ends with an error. Dropping it cancels the peer's work.
+    pub fn stream<C: Call>(
+        &self,
+        address: &str,
+        call: &C,
+        patience: Duration,
+    ) -> BoxStream<'static, Result<C::Reply, CallError>> {
+        let start = (self.clone(), address.to_owned(), request(call, &[]), None::<Connection>);
+        let items = stream::try_unfold(start, move |(peers, address, request, connection)| async move {
+            let first = request.as_ref().map_err(CallError::clone)?;
+            let next = async {
+                match connection {
+                    Some(mut connection) => wire::receive(&mut connection).await.map(|frame| (connection, frame)),
+                    None => peers.begin(&address, first, &[], &Pulse::default()).await,
+                }
+            };
+            match peers.within(&address, patience, next).await? {
+                (connection, (Kind::Item, item)) => {
+                    Ok(Some((decode(&item)?, (peers, address, request, Some(connection)))))
+                }
+                (connection, (Kind::Reply, end)) if end.is_empty() => {
+                    peers.keep(&address, connection);
+                    Ok(None)
+                }
+                (_, other) => Err(refusal(other)),
+            }
+        });
+        items.boxed()
+    }
+
+    /// Opens a connection on which to speak HTTP/2 to the router that the peer gave to [`crate::Routes::mount`].
+    pub async fn connect_http(&self, address: &str) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
+        connect(&self.0.http, address).await
+    }
+
+    /// Sends a call and waits for the first frame that is not a pulse.
+    async fn begin(
+        &self,
+        address: &str,
+        request: &Frame,
+        body: &[Bytes],
+        pulse: &Pulse,
+    ) -> io::Result<(Connection, (Kind, Vec<u8>))> {
+        let idle = self.0.idle.lock().get_mut(address).and_then(Vec::pop);
+        if let Some(mut connection) = idle {
+            match exchange(&mut connection, request, body, pulse).await {
+                Ok(frame) => return Ok((connection, frame)),
+                // The peer has probably restarted since, and is well.
+                Err(_) => self.forget(address),
+            }
+        }
+        let mut connection = Box::pin(connect(&self.0.calls, address)).await?;
+        let frame = exchange(&mut connection, request, body, pulse).await?;
+        Ok((connection, frame))
+    }
+
+    async fn within<T>(
+        &self,
+        address: &str,
+        timeout: Duration,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> Result<T, CallError> {
+        match tokio::time::timeout(timeout, work).await {
+            Ok(result) => {
+                result.map_err(|cause| CallError::Unreachable { address: address.into(), cause: cause.to_string() })
+            }
+            Err(_) => {
+                // If the peer lost power, each of its connections would cost one more timeout.
+                self.forget(address);
+                Err(CallError::Timeout { address: address.into() })
+            }
+        }
+    }
+
+    fn keep(&self, address: &str, connection: Connection) {
+        let mut idle = self.0.idle.lock();
+        let idle = idle.entry(address.to_owned()).or_default();
+        if idle.len() < IDLE_PER_PEER {
+            idle.push(connection);
+        }
+    }
+
+    fn forget(&self, address: &str) {
+        let closed = self.0.idle.lock().remove(address);
+        drop(closed);
+    }
+}
+
+async fn connect(connector: &TlsConnector, address: &str) -> io::Result<Connection> {
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let name = ServerName::try_from(PEER_NAME).expect("the name is well formed");
+    connector.connect_with(name, wire::socket(stream)?, |tls| tls.set_buffer_limit(Some(WRITE_BUFFER_BYTES))).await
+}
+
+async fn exchange(
+    connection: &mut Connection,
+    request: &Frame,
+    body: &[Bytes],
+    pulse: &Pulse,
+) -> io::Result<(Kind, Vec<u8>)> {
+    let (mut reader, mut writer) = tokio::io::split(connection);
+    let listen = async {
+        loop {
+            match wire::receive(&mut reader).await? {
+                (Kind::Pulse, _) => *pulse.0.lock() = Instant::now(),
+                frame => return Ok(frame),
+            }
+        }
+    };
+    let send = async {
+        request.send(&mut writer).await?;
+        for part in body {
+            writer.write_all(part).await?;
+        }
+        writer.flush().await
+    };
+    tokio::try_join!(listen, send).map(|(frame, ())| frame)
+}
+
+fn request<C: Call>(call: &C, body: &[Bytes]) -> Result<Frame, CallError> {
+    let upload_bytes: u64 = body.iter().map(|part| part.len() as u64).sum();
+    Frame::new(Kind::Call, &(C::NAME, upload_bytes, call)).map_err(CallError::Invalid)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, CallError> {
+    postcard::from_bytes(bytes).map_err(|error| CallError::Invalid(format!("cannot decode the reply: {error}")))
+}
+
+fn refusal((kind, payload): (Kind, Vec<u8>)) -> CallError {
+    match kind {
+        Kind::Refusal => decode(&payload).map_or_else(|error| error, CallError::Invalid),
+        _ => CallError::Invalid("the route gives another kind of reply".into()),
+    }
+}

@@ -1,0 +1,221 @@
+//! Answering other nodes.
+
+use crate::wire::{self, Frame, Kind, PULSE_INTERVAL, Socket};
+use crate::{Call, Credentials, CredentialsError};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::stream::{self, BoxStream, Stream, StreamExt};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::service::TowerToHyperService;
+use std::collections::HashMap;
+use std::{io, sync::Arc, time::Duration};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+/// How long a stranger may hold a connection before it has shown a certificate.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The pause after a failure to accept, which is usually for want of file descriptors.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// An upload arrives in pieces of this size, small enough to be still in the processor's cache when they are used.
+const PIECE_BYTES: u64 = 512 << 10;
+
+/// The bytes that follow a call, in pieces. It ends early if the caller goes away.
+pub type Upload = mpsc::Receiver<Bytes>;
+
+type Replies = BoxStream<'static, Frame>;
+type Handler = Box<dyn Fn(&[u8], Upload) -> postcard::Result<Replies> + Send + Sync>;
+
+/// What a node answers. Each `handle` panics if the call's name is taken.
+#[derive(Default)]
+pub struct Routes {
+    handlers: HashMap<&'static str, Handler>,
+    router: axum::Router,
+}
+
+impl Routes {
+    /// The handler runs to its end even if the caller gives up.
+    pub fn handle<C: Call, F>(&mut self, handler: impl Fn(C) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        self.handle_upload(move |call: C, _| handler(call));
+    }
+
+    /// The caller is held back while the handler does not read, and sees a [`crate::Pulse`] until it replies.
+    pub fn handle_upload<C: Call, F>(&mut self, handler: impl Fn(C, Upload) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        self.add(move |call: C, upload| {
+            let reply = handler(call, upload).map(|reply| frame(Kind::Reply, &reply));
+            RunToEnd(Some(reply.boxed())).into_stream().boxed()
+        });
+    }
+
+    /// The stream is polled as fast as the caller reads, and dropped when the caller goes away.
+    pub fn handle_stream<C: Call, S>(&mut self, handler: impl Fn(C) -> S + Send + Sync + 'static)
+    where
+        S: Stream<Item = C::Reply> + Send + 'static,
+    {
+        self.add(move |call: C, _| {
+            let items = handler(call).map(|item| frame(Kind::Item, &item));
+            items.chain(stream::iter([Frame::empty(Kind::Reply)])).boxed()
+        });
+    }
+
+    /// Serves an HTTP/2 or gRPC router on the same port, to [`crate::Peers::connect_http`].
+    pub fn mount(&mut self, router: axum::Router) {
+        self.router = std::mem::take(&mut self.router).merge(router);
+    }
+
+    /// Answers in the background, to holders of a certificate from a trusted authority.
+    pub fn serve(self, listener: TcpListener, credentials: &Credentials) -> Result<Server, CredentialsError> {
+        let mut config = credentials.accepting_config()?;
+        config.alpn_protocols = vec![wire::CALLS.to_vec(), wire::HTTP.to_vec()];
+        config.send_tls13_tickets = 0;
+        Ok(Server(tokio::spawn(Arc::new(self).accept(listener, TlsAcceptor::from(Arc::new(config))))))
+    }
+
+    fn add<C: Call>(&mut self, handler: impl Fn(C, Upload) -> Replies + Send + Sync + 'static) {
+        let handler: Handler = Box::new(move |bytes, upload| Ok(handler(postcard::from_bytes(bytes)?, upload)));
+        assert!(self.handlers.insert(C::NAME, handler).is_none(), "two routes are named {}", C::NAME);
+    }
+
+    async fn accept(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) {
+        let mut connections = JoinSet::new();
+        loop {
+            match listener.accept().await {
+                Ok((stream, from)) => {
+                    let served = self.clone().serve_connection(stream, acceptor.clone());
+                    connections.spawn(served.map(move |end| tracing::trace!(%from, ?end, "a connection ended")));
+                    while connections.try_join_next().is_some() {}
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a peer's connection");
+                    tokio::time::sleep(ACCEPT_BACKOFF).await;
+                }
+            }
+        }
+    }
+
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<()> {
+        let mut connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(wire::socket(stream)?)).await??;
+        if connection.get_ref().1.alpn_protocol() == Some(wire::HTTP) {
+            let service = TowerToHyperService::new(self.router.clone());
+            let http = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            return http.serve_connection(TokioIo::new(connection), service).await.map_err(io::Error::other);
+        }
+        loop {
+            self.answer(&mut connection).await?;
+        }
+    }
+
+    async fn answer(&self, connection: &mut TlsStream<Socket>) -> io::Result<()> {
+        let (kind, request) = wire::receive(connection).await?;
+        let (Kind::Call, Ok(((name, upload_bytes), call))) = (kind, postcard::take_from_bytes::<(&str, u64)>(&request))
+        else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        let (pieces, upload) = mpsc::channel(1);
+        let replies = match self.handlers.get(name) {
+            Some(handler) => handler(call, upload).map_err(|error| format!("cannot decode the call {name}: {error}")),
+            None => {
+                drop(upload);
+                Err(format!("this node does not answer {name}"))
+            }
+        };
+        let replies = replies.unwrap_or_else(|reason| stream::iter([Frame::refusal(reason)]).boxed());
+        drop(request);
+
+        let (mut reader, mut writer) = tokio::io::split(&mut *connection);
+        let mut replying = std::pin::pin!(reply(replies, &mut writer, upload_bytes > 0).fuse());
+        let mut last = None;
+        {
+            let mut receiving = std::pin::pin!(receive_upload(&mut reader, upload_bytes, pieces));
+            tokio::select! {
+                biased;
+                frame = &mut replying => {
+                    last = Some(frame?);
+                    receiving.await?;
+                }
+                received = &mut receiving => received?,
+            }
+        }
+        let last = match last {
+            Some(last) => last,
+            None => tokio::select! {
+                biased;
+                frame = &mut replying => frame?,
+                // The caller sends nothing more before the last frame, so this is the connection's end.
+                _ = reader.read_u8() => return Err(io::ErrorKind::ConnectionAborted.into()),
+            },
+        };
+        last.1.send(last.0).await
+    }
+}
+
+/// Sends all frames but the last, which must wait until the whole upload has been read.
+async fn reply<W: AsyncWrite + Unpin>(mut replies: Replies, to: &mut W, pulses: bool) -> io::Result<(&mut W, Frame)> {
+    loop {
+        let frame = tokio::select! {
+            biased;
+            frame = replies.next() => frame.expect("replies end with a last frame"),
+            () = async { tokio::time::sleep(PULSE_INTERVAL).await }, if pulses => Frame::empty(Kind::Pulse),
+        };
+        if frame.is_last() {
+            return Ok((to, frame));
+        }
+        frame.send(to).await?;
+    }
+}
+
+async fn receive_upload(from: &mut (impl AsyncRead + Unpin), bytes: u64, to: mpsc::Sender<Bytes>) -> io::Result<()> {
+    for start in (0..bytes).step_by(PIECE_BYTES as usize) {
+        let piece = wire::read_exactly(from, PIECE_BYTES.min(bytes - start) as usize).await?;
+        // A handler may reply without reading it all.
+        to.send(piece.into()).await.ok();
+    }
+    Ok(())
+}
+
+fn frame(kind: Kind, value: &impl serde::Serialize) -> Frame {
+    Frame::new(kind, value).unwrap_or_else(Frame::refusal)
+}
+
+/// A handler that moves to a task of its own if it is dropped unfinished. Most never need one.
+struct RunToEnd(Option<futures::future::BoxFuture<'static, Frame>>);
+
+impl Future for RunToEnd {
+    type Output = Frame;
+
+    fn poll(mut self: std::pin::Pin<&mut Self>, context: &mut std::task::Context<'_>) -> std::task::Poll<Frame> {
+        let mut handler = self.0.take().expect("a finished handler is not polled");
+        let polled = handler.poll_unpin(context);
+        self.0 = polled.is_pending().then_some(handler);
+        polled
+    }
+}
+
+impl Drop for RunToEnd {
+    fn drop(&mut self) {
+        if let (Some(handler), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
+            runtime.spawn(handler);
+        }
+    }
+}
+
+/// Routes that are being served. Dropping this leaves them running.
+pub struct Server(JoinHandle<()>);
+
+impl Server {
+    /// Closes the port and every connection.
+    pub async fn stop(self) {
+        self.0.abort();
+        self.0.await.ok();
+    }
+}

@@ -1,0 +1,105 @@
+//! What travels on a connection: frames, each a kind, a 32-bit length and a postcard value.
+//!
+//! The caller sends one `Call` frame, and then the raw bytes of its upload, if any. The callee sends any number of
+//! `Pulse` and `Item` frames, and ends with `Reply` or `Refusal`. The connection is then free for the next call.
+
+use serde::Serialize;
+use socket2::{SockRef, TcpKeepalive};
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+/// The most that one encoded call, reply or streamed item may take. It leaves room for a snapshot of the ledger.
+pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
+
+/// How often a node that is handling an upload shows that it is alive.
+pub const PULSE_INTERVAL: Duration = Duration::from_millis(40);
+
+/// The TLS application protocols. The first carries the version of this format.
+pub(crate) const CALLS: &[u8] = b"ledgerproof/1";
+pub(crate) const HTTP: &[u8] = b"h2";
+
+/// rustls asks its socket for a few KiB at a time, which would be a system call each.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// Idle time after which the kernel probes a connection, so that those of a machine that lost power are freed.
+const KEEPALIVE: Duration = Duration::from_secs(10);
+
+const HEADER_BYTES: usize = 5;
+
+pub(crate) type Socket = BufReader<TcpStream>;
+
+pub(crate) fn socket(stream: TcpStream) -> io::Result<Socket> {
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// The call's name, the length of its upload, and the call.
+    Call,
+    Pulse,
+    Item,
+    /// It is empty at the end of a stream.
+    Reply,
+    Refusal,
+}
+
+/// A frame that is ready to be sent.
+pub(crate) struct Frame(Vec<u8>);
+
+impl Frame {
+    pub fn new(kind: Kind, value: &impl Serialize) -> Result<Self, String> {
+        let unencodable = |error| format!("cannot encode the message: {error}");
+        let length = postcard::experimental::serialized_size(value).map_err(unencodable)?;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(format!("a message of {length} bytes is over the limit of {MAX_MESSAGE_BYTES}"));
+        }
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + length);
+        bytes.push(kind as u8);
+        bytes.extend((length as u32).to_le_bytes());
+        postcard::to_io(value, bytes).map(Self).map_err(unencodable)
+    }
+
+    pub fn empty(kind: Kind) -> Self {
+        Self(vec![kind as u8, 0, 0, 0, 0])
+    }
+
+    pub fn refusal(reason: String) -> Self {
+        Self::new(Kind::Refusal, &reason).expect("a short text can be encoded")
+    }
+
+    pub fn is_last(&self) -> bool {
+        self.0[0] == Kind::Reply as u8 || self.0[0] == Kind::Refusal as u8
+    }
+
+    pub async fn send(&self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        to.write_all(&self.0).await?;
+        to.flush().await
+    }
+}
+
+pub(crate) async fn receive(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(Kind, Vec<u8>)> {
+    let mut header = [0; HEADER_BYTES];
+    from.read_exact(&mut header).await?;
+    let [kind, length @ ..] = header;
+    let kind = [Kind::Call, Kind::Pulse, Kind::Item, Kind::Reply, Kind::Refusal].into_iter().find(|k| *k as u8 == kind);
+    match (kind, u32::from_le_bytes(length) as usize) {
+        (Some(kind), length @ ..=MAX_MESSAGE_BYTES) => Ok((kind, read_exactly(from, length).await?)),
+        _ => Err(io::Error::new(ErrorKind::InvalidData, "malformed frame")),
+    }
+}
+
+/// Unlike `read_exact`, it does not clear the buffer first.
+pub(crate) async fn read_exactly(from: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(length);
+    let mut from = from.take(length as u64);
+    while bytes.len() < length {
+        if from.read_buf(&mut bytes).await? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(bytes)
+}
