@@ -1,0 +1,144 @@
+//! The answers, as they are sent to clients. The caller adds the bound.
+
+use crate::Amount;
+use corvid::{Address, B256, Height};
+use serde::{Deserialize, Serialize};
+
+/// What the token list says of a token. It is for display, and never enters a sum.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub symbol: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decimals: Option<u8>,
+}
+
+/// Events through the bound that no ABI explains. They are in no balance, and may have moved one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undecoded {
+    /// How many name one of the answer's wallets in a topic.
+    pub wallet_events: u64,
+    /// How many of the answer's tokens have emitted any. Their rows are marked `undecoded`.
+    pub tokens: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Balances {
+    /// By token, without zero balances.
+    pub holdings: Vec<Holding>,
+    pub undecoded: Undecoded,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub token: Address,
+    pub amount: Amount,
+    #[serde(flatten)]
+    pub label: Label,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub undecoded: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// The period's first block. Its last is the bound.
+    pub from_block: Height,
+    /// By token: those with a balance or a movement.
+    pub lines: Vec<StatementLine>,
+    pub undecoded: Undecoded,
+}
+
+/// `opening + in - out + joined - left = closing`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementLine {
+    pub token: Address,
+    pub opening: Amount,
+    #[serde(rename = "in")]
+    pub inflow: Amount,
+    #[serde(rename = "out")]
+    pub outflow: Amount,
+    /// The balances that wallets brought with them.
+    pub joined: Amount,
+    /// The balances that wallets took with them.
+    pub left: Amount,
+    pub closing: Amount,
+    /// Moved between the subject's own wallets, which changes no balance.
+    pub internal: Amount,
+    #[serde(flatten)]
+    pub label: Label,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub undecoded: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Movements {
+    /// In chain order. A block's `joined` and `left` rows come before its transfers.
+    pub movements: Vec<Movement>,
+    /// The cursor of the next page, or `None` after the last.
+    pub next: Option<String>,
+    pub undecoded: Undecoded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MovementKind {
+    In,
+    Out,
+    Internal,
+    Joined,
+    Left,
+}
+
+/// A transfer, or the balance of the wallets that joined or left at a block. The latter has no transaction or parties.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Movement {
+    pub block: Height,
+    pub tx_index: Option<u32>,
+    pub event_index: Option<u32>,
+    pub tx_hash: Option<B256>,
+    pub kind: MovementKind,
+    pub token: Address,
+    pub sender: Option<Address>,
+    pub recipient: Option<Address>,
+    pub amount: Amount,
+    /// The subject's balance of `token` after this row.
+    pub balance: Amount,
+    #[serde(flatten)]
+    pub label: Label,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reconciliation {
+    /// How many funds were compared.
+    pub funds: u64,
+    /// How many balances agree.
+    pub matched: u64,
+    /// By fund, then token.
+    pub breaks: Vec<Break>,
+    /// Registered funds that were not compared, because the books do not mention them.
+    pub not_in_books: Vec<String>,
+    pub undecoded: Undecoded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BreakKind {
+    Differs,
+    OnlyInBooks,
+    OnlyOnChain,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Break {
+    pub fund: String,
+    pub token: Address,
+    pub kind: BreakKind,
+    pub books: Amount,
+    pub chain: Amount,
+    /// `books - chain`.
+    pub difference: Amount,
+    #[serde(flatten)]
+    pub label: Label,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub undecoded: bool,
+}

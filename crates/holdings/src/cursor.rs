@@ -1,0 +1,57 @@
+//! A place in a list of movements. It holds the whole question, so any node can serve the next page.
+
+use crate::{HoldingsError, Subject};
+use alloy_primitives::hex;
+use corvid::{Address, B256, Height};
+use ledger::{DecoderVersion, FundsVersion};
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Bytes of a hash after the fields, so that a cursor that was cut or mistyped is refused.
+const CHECK_BYTES: usize = 4;
+
+/// To go on, resolve the bound and versions named here, check that the user may see `subject`, and pass it back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub subject: Subject,
+    pub block: Height,
+    pub block_hash: B256,
+    pub funds: FundsVersion,
+    pub decoder: DecoderVersion,
+    pub(crate) token: Option<Address>,
+    /// The block that the page starts in.
+    pub(crate) from_block: Height,
+    /// The rows of that block that earlier pages gave.
+    pub(crate) skip: u64,
+}
+
+impl Cursor {
+    /// The start of the movements from `from_block` through the bound, of one token or all.
+    pub fn first(as_of: &crate::AsOf, subject: Subject, from_block: Height, token: Option<Address>) -> Self {
+        let crate::AsOf { block, block_hash, funds, decoder, .. } = *as_of;
+        Self { subject, block, block_hash, funds, decoder, token, from_block, skip: 0 }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let fields = postcard::to_stdvec(&(FORMAT_VERSION, self)).map_err(|_| fmt::Error)?;
+        write!(f, "{}{}", hex::encode(&fields), hex::encode(&blake3::hash(&fields).as_bytes()[..CHECK_BYTES]))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = HoldingsError;
+
+    fn from_str(text: &str) -> Result<Self, HoldingsError> {
+        let parse = || {
+            let bytes = hex::decode(text).ok()?;
+            let (fields, check) = bytes.split_last_chunk::<CHECK_BYTES>()?;
+            let (version, cursor): (u8, Self) = postcard::from_bytes(fields).ok()?;
+            (version == FORMAT_VERSION && blake3::hash(fields).as_bytes().starts_with(check)).then_some(cursor)
+        };
+        parse().ok_or_else(|| HoldingsError::Invalid("that is not a cursor: pass a page's `next` unchanged".into()))
+    }
+}

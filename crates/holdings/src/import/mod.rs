@@ -1,0 +1,92 @@
+//! Funds, books and token lists from CSV files as people save them. A file is taken whole or not at all.
+
+mod cell;
+mod sheet;
+
+use crate::Amount;
+use corvid::Address;
+use ledger::{Ownership, Token};
+use sheet::{Column, read_rows};
+use std::collections::BTreeMap;
+
+/// Why a file was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {cause}")]
+pub struct ImportError {
+    /// Counted from 1, as an editor shows it.
+    pub line: u64,
+    pub cause: String,
+}
+
+/// A client's own record of what each fund holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Books {
+    /// By fund. A fund's balances are in token order, and no token is there twice.
+    pub funds: BTreeMap<String, Vec<(Address, Amount)>>,
+}
+
+/// Reads `fund`, `wallet` and optionally `from_block` and `to_block`, for [`ledger::Command::ImportFunds`].
+pub fn funds(bytes: &[u8]) -> Result<BTreeMap<String, Vec<Ownership>>, ImportError> {
+    let columns = [
+        Column::Required("fund"),
+        Column::Required("wallet"),
+        Column::Optional("from_block"),
+        Column::Optional("to_block"),
+    ];
+    let mut funds = BTreeMap::<String, Vec<Ownership>>::new();
+    read_rows(bytes, columns, |_, [fund, wallet, from, to]| {
+        let (from_block, to_block) = (from.parse(cell::block)?.unwrap_or(0), to.parse(cell::block)?);
+        if let Some(to) = to_block.filter(|&to| to <= from_block) {
+            return Err(format!(
+                "to_block {to} must be above from_block {from_block}: it is the first block not owned"
+            ));
+        }
+        let ownership = Ownership { wallet: wallet.parse(cell::address)?, from_block, to_block };
+        rows_of(&mut funds, fund.parse(cell::name)?).push(ownership);
+        Ok(())
+    })?;
+    Ok(funds)
+}
+
+/// Reads `fund`, `token` and `amount`, the last in the token's smallest unit.
+pub fn books(bytes: &[u8]) -> Result<Books, ImportError> {
+    let columns = ["fund", "token", "amount"].map(Column::Required);
+    let mut rows = BTreeMap::<String, Vec<(Address, u64, Amount)>>::new();
+    read_rows(bytes, columns, |line, [fund, token, amount]| {
+        let row = (token.parse(cell::address)?, line, amount.parse(cell::amount)?);
+        rows_of(&mut rows, fund.parse(cell::name)?).push(row);
+        Ok(())
+    })?;
+    let mut books = Books::default();
+    for (fund, mut rows) in rows {
+        rows.sort_unstable_by_key(|&(token, line, _)| (token, line));
+        if let Some([(token, first, _), (_, line, _)]) = rows.array_windows().find(|[a, b]| a.0 == b.0) {
+            let cause = format!("{fund} has token {token:#x} on line {first} too: give one total for each token");
+            return Err(ImportError { line: *line, cause });
+        }
+        books.funds.insert(fund, rows.into_iter().map(|(token, _, amount)| (token, amount)).collect());
+    }
+    Ok(books)
+}
+
+/// Reads `token`, `symbol` and `decimals`, for [`ledger::Command::ImportTokens`].
+pub fn tokens(bytes: &[u8]) -> Result<Vec<(Address, Token)>, ImportError> {
+    let mut tokens = BTreeMap::new();
+    read_rows(bytes, ["token", "symbol", "decimals"].map(Column::Required), |_, [token, symbol, decimals]| {
+        let address = token.parse(cell::address)?;
+        let token = Token { symbol: symbol.parse(cell::name)?.to_owned(), decimals: decimals.parse(cell::decimals)? };
+        match tokens.insert(address, token.clone()) {
+            Some(other) if other != token => Err(format!("an earlier line describes {address:#x} differently")),
+            _ => Ok(()),
+        }
+    })?;
+    Ok(tokens.into_iter().collect())
+}
+
+/// Like `entry`, without copying the name for every row.
+fn rows_of<'a, T>(funds: &'a mut BTreeMap<String, Vec<T>>, fund: &str) -> &'a mut Vec<T> {
+    if !funds.contains_key(fund) {
+        funds.insert(fund.to_owned(), Vec::new());
+    }
+    funds.get_mut(fund).expect("it was just added")
+}
