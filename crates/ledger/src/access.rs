@@ -2,6 +2,7 @@
 
 use crate::Refusal;
 use corvid::B256;
+use ed25519_dalek::SigningKey;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -37,7 +38,9 @@ impl User {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Access {
     pub users: OrdMap<String, User>,
-    /// The public half of every signing key, oldest first. Only the last one signs.
+    /// The Ed25519 secret that signs certificates.
+    pub signing_key: B256,
+    /// The public half of every signing key that the cluster has had, oldest first.
     pub cluster_keys: Vec<B256>,
 }
 
@@ -45,6 +48,12 @@ impl Access {
     pub fn authenticate(&self, token: &str) -> Option<&User> {
         let hash = User::hash_token(token);
         self.users.values().find(|user| user.token_hash == hash)
+    }
+
+    /// Signs with `secret` from now on. The earlier public keys stay listed, so their signatures stay valid.
+    pub fn rotate_key(&mut self, secret: B256) {
+        self.signing_key = secret;
+        self.cluster_keys.push(SigningKey::from_bytes(&secret.0).verifying_key().to_bytes().into());
     }
 
     /// Adds, replaces or, given `None`, removes a user.

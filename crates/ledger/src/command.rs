@@ -71,7 +71,7 @@ pub enum Command {
     AddAbi(Abi),
     PutUser(User),
     RemoveUser(String),
-    AddClusterKey(B256),
+    RotateSigningKey(B256),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.
@@ -118,7 +118,11 @@ pub enum Work {
         added: Vec<(FileId, Replica)>,
         dropped: Vec<(FileId, NodeName)>,
     },
-    Archive(FileId),
+    /// A piece of the query log, which may repeat and so replace an earlier one.
+    Archive {
+        piece: FileId,
+        replaces: Option<FileId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ impl Work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Index(work) => work.files(),
             Work::Copy { .. } => Vec::new(),
-            Work::Archive(file) => vec![*file],
+            Work::Archive { piece, .. } => vec![*piece],
         }
     }
 }
@@ -52,9 +52,9 @@ impl State {
                 self.commit_copies(&lease, added, dropped)?;
                 Vec::new()
             }
-            (Task::Archive, Work::Archive(file)) => {
-                self.query_log.push_back(file);
-                Vec::new()
+            (Task::Archive, Work::Archive { piece, replaces }) => {
+                self.query_log.insert(piece);
+                replaces.and_then(|earlier| self.query_log.remove(&earlier)).into_iter().collect()
             }
             (task, _) => return Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
         };

@@ -7,7 +7,7 @@ use crate::{
     Outcome, Refusal, Request, Revision, Task, Token,
 };
 use corvid::{Address, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 /// Results kept for retries. A retry that comes later still is applied afresh, and a commit is then refused.
@@ -31,8 +31,8 @@ pub struct State {
     pub tokens: OrdMap<Address, Token>,
     pub decoders: Decoders,
     pub access: Access,
-    /// The pieces of the query log, oldest first.
-    pub query_log: Vector<FileId>,
+    /// The pieces of the query log.
+    pub query_log: OrdSet<FileId>,
     /// See [`Genesis::issued`].
     pub issued: Option<Checkpoint>,
     results: OrdMap<u128, Result<Outcome, Refusal>>,
@@ -123,7 +123,7 @@ impl State {
             Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
             Command::PutUser(user) => self.access.set_user(user.name.clone(), Some(user))?,
             Command::RemoveUser(name) => self.access.set_user(name, None)?,
-            Command::AddClusterKey(key) => self.access.cluster_keys.push(key),
+            Command::RotateSigningKey(secret) => self.access.rotate_key(secret),
         }
         Ok(Outcome::Done)
     }
