@@ -1,1 +1,19 @@
-//! The stored form of a span of blocks, its decoding, and the checks on both.
+//! The stored form of a span of blocks, its decoding, and the checks on both. `docs/segments.md` has the formats.
+//!
+//! [`seal`] turns verified blocks into files and proves them complete by reading them back. A [`Reader`] and [`scan`]
+//! read them from a store. A [`Decoder`] says which tables there are.
+#![allow(unused)]
+
+mod api;
+mod error;
+mod table;
+mod transfers;
+
+pub use api::*;
+pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
+pub use table::{Column, Kind, Table};
+pub use transfers::{Transfer, Transfers, Undecoded};
+
+/// The events that a segment of history should hold. Larger ones share more addresses; smaller ones are quicker to
+/// look into.
+pub const SEGMENT_EVENTS: u64 = 500_000;
