@@ -160,7 +160,12 @@ impl<'a> Reader<'a> {
         todo!()
     }
     /// The transfers in `span`: all of them, or those from or to one of `wallets`.
-    pub async fn transfers(self, span: Span, wallets: Option<&[Address]>) -> Result<Transfers, ReadError> {
+    pub async fn transfers(
+        self,
+        decoder: &Arc<Decoder>,
+        span: Span,
+        wallets: Option<&[Address]>,
+    ) -> Result<Transfers, ReadError> {
         todo!()
     }
     /// The transaction hash of the event at each of `positions`.

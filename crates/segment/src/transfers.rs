@@ -11,8 +11,7 @@ pub struct Transfers {
     pub accounts: Vec<Address>,
     /// In chain order.
     pub rows: Vec<Transfer>,
-    /// The events with the Transfer signature that no built-in table takes, in chain order. Like `rows`, they are
-    /// the same for every decoder version.
+    /// The events that the decoder skipped, in chain order. Unlike `rows`, they depend on its version.
     pub undecoded: Vec<Undecoded>,
 }
 
@@ -27,11 +26,11 @@ pub struct Transfer {
     pub amount: U256,
 }
 
-/// What looks like a transfer, but moves no balance.
+/// An event that has no ABI or failed to decode.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Undecoded {
     pub position: Position,
     pub contract: Address,
-    /// The last 20 bytes of `topic1` and `topic2`, as far as it has them.
-    pub parties: Vec<Address>,
+    /// Those of `topic1` to `topic3` that are a well-padded address.
+    pub parties: [Option<Address>; 3],
 }
