@@ -1,1 +1,84 @@
-//! A deterministic simulation of the Corvid chain.
+//! A deterministic simulation of the Corvid chain. `docs/corvid.md` describes its profiles and endpoints.
+
+mod canon;
+mod fault;
+mod fork;
+mod generator;
+mod profile;
+mod random;
+mod registry;
+mod state;
+
+pub use fault::{Fault, FaultKind};
+pub use fork::{ForkKind, MAX_FORK_DEPTH, ScheduledFork};
+pub use profile::{Bursts, Mix, Outsized, Profile};
+
+use anyhow::Result;
+use canon::Canon;
+use corvid::{Block, Chain, Checkpoint, Height, Millis, Span};
+use std::{path::Path, sync::Arc};
+
+/// One replica of a profile's chain. Clones are cheap.
+#[derive(Clone)]
+pub struct Simulator {
+    canon: Arc<Canon>,
+    fund_sizes: Arc<[u64]>,
+    endpoint: u32,
+}
+
+impl Simulator {
+    /// Opens the chain, which on first use of `state_dir` takes one pass over history on every core.
+    pub fn open(profile: Profile, state_dir: impl AsRef<Path>) -> Result<Self> {
+        let profile = profile.checked()?;
+        let fund_sizes = registry::fund_sizes(&profile)?.into();
+        Ok(Self { canon: Arc::new(Canon::open(profile, state_dir.as_ref())?), fund_sizes, endpoint: 0 })
+    }
+
+    /// The replica that a fault's `endpoint` knows by this number. It is 0 unless set.
+    pub fn as_endpoint(&self, endpoint: u32) -> Self {
+        Self { endpoint, ..self.clone() }
+    }
+
+    /// Pins the moment at which the tip starts to grow, which is otherwise that of the first [`Simulator::serve`].
+    pub fn start_at(&self, unix_ms: Millis) -> Result<()> {
+        self.canon.folder.write_clock(state::Clock::new(unix_ms, true))
+    }
+
+    pub fn chain(&self) -> Chain {
+        self.canon.chain()
+    }
+
+    pub fn history_blocks(&self) -> u64 {
+        self.canon.profile.history_blocks
+    }
+
+    /// The name and JSON of each ABI that the chain's contracts publish.
+    pub fn abis(&self) -> Vec<(String, String)> {
+        generator::abi::files()
+    }
+
+    /// The funds file: `fund,wallet,from_block,to_block`.
+    pub fn funds_csv(&self) -> String {
+        registry::funds_csv(&self.canon.profile, &self.canon.generator.population, &self.fund_sizes)
+    }
+
+    /// The token list: `token,symbol,decimals`.
+    pub fn tokens_csv(&self) -> String {
+        registry::tokens_csv(&self.canon.profile, &self.canon.generator.population)
+    }
+
+    /// Canonical blocks, whether or not the tip has reached them.
+    pub fn blocks(&self, span: Span) -> impl Iterator<Item = Block> + Send + use<> {
+        let canon = self.canon.clone();
+        span.heights().scan(None, move |parent, height| {
+            let block = canon.block(height, *parent);
+            *parent = Some(block.header.hash());
+            Some(block)
+        })
+    }
+
+    /// The canonical block at `height`, signed. It is a valid checkpoint only at 63, 127 and so on.
+    pub fn checkpoint(&self, height: Height) -> Checkpoint {
+        self.canon.checkpoint(height)
+    }
+}

@@ -1,0 +1,140 @@
+//! The canonical chain: the generator's drafts, linked from the nearest checkpoint hash.
+
+use crate::{Profile, generator::Generator, state::StateFolder};
+use anyhow::Result;
+use corvid::{B256, Block, CHECKPOINT_INTERVAL as GROUP, Chain, Checkpoint, Header, Height, Span};
+use ed25519_dalek::SigningKey;
+use parking_lot::{Mutex, RwLock};
+use quick_cache::sync::Cache;
+use rayon::prelude::*;
+use std::{convert::Infallible, path::Path, sync::Arc};
+
+/// Groups of 64 blocks drafted in parallel before they are linked. Their headers take 20 MB.
+const GROUPS_PER_BATCH: u64 = 2048;
+/// Groups whose headers are kept for requests that start between checkpoints. They take 40 MB.
+const CACHED_GROUPS: usize = 4096;
+
+pub struct Canon {
+    pub profile: Profile,
+    pub generator: Generator,
+    pub folder: StateFolder,
+    key: SigningKey,
+    /// The hash of block 63, of block 127 and so on, published or not.
+    table: RwLock<Vec<B256>>,
+    extending: Mutex<()>,
+    headers: Cache<u64, Arc<[Header]>>,
+}
+
+impl Canon {
+    pub fn open(profile: Profile, dir: &Path) -> Result<Self> {
+        let generator = Generator::new(&profile)?;
+        let identity = Header::hash_content(&serde_json::to_vec(&(&profile, &generator.extra_events))?);
+        let folder = StateFolder::new(dir, identity)?;
+        let _lock = folder.lock()?;
+        let secret = [profile.seed, profile.chain_id].map(u64::to_le_bytes);
+        let canon = Self {
+            key: SigningKey::from_bytes(&blake3::derive_key("corvid checkpoint key v1", secret.as_flattened())),
+            table: RwLock::new(folder.read_table()?),
+            extending: Mutex::default(),
+            headers: Cache::new(CACHED_GROUPS),
+            profile,
+            generator,
+            folder,
+        };
+        if canon.known_end() < canon.profile.history_blocks {
+            canon.extend_to(canon.profile.history_blocks);
+            canon.folder.write_table(&canon.table.read())?;
+        }
+        Ok(canon)
+    }
+
+    pub fn chain(&self) -> Chain {
+        Chain { id: self.profile.chain_id, key: self.key.verifying_key().to_bytes().into() }
+    }
+
+    /// The exclusive end of the blocks that the table covers.
+    pub fn known_end(&self) -> Height {
+        self.table.read().len() as u64 * GROUP
+    }
+
+    /// Makes the table cover the blocks below `end`, which follows a checkpoint.
+    fn extend_to(&self, end: Height) {
+        if self.known_end() >= end {
+            return;
+        }
+        let _only_writer = self.extending.lock();
+        while let start = self.known_end()
+            && start < end
+        {
+            let batch = start..end.min(start + GROUPS_PER_BATCH * GROUP);
+            let mut headers: Vec<_> =
+                batch.clone().into_par_iter().map(|height| self.generator.canonical(height).block.header).collect();
+            link(&mut headers, self.parent_of(start));
+            for last in headers.iter().skip(GROUP as usize - 1).step_by(GROUP as usize) {
+                self.learn(last);
+            }
+            if batch.end < end && (batch.end / GROUP).is_multiple_of(16 * GROUPS_PER_BATCH) {
+                tracing::info!("hashed {} of {end} blocks", batch.end);
+            }
+        }
+    }
+
+    /// Adds a canonical header to the table if it is the next checkpoint's.
+    pub fn learn(&self, header: &Header) {
+        let mut table = self.table.write();
+        if header.height + 1 == (table.len() as u64 + 1) * GROUP {
+            table.push(header.hash());
+        }
+    }
+
+    /// Saves the hashes of the checkpoints in `span`, so that a restart need not compute them.
+    pub fn save(&self, span: Span) -> std::io::Result<()> {
+        let groups = (span.start / GROUP) as usize..(span.end / GROUP) as usize;
+        let hashes = self.table.read()[groups.clone()].to_vec();
+        self.folder.extend_table(groups.start, &hashes)
+    }
+
+    /// The hash of the block below `height`.
+    pub fn parent_of(&self, height: Height) -> B256 {
+        if height == 0 {
+            B256::ZERO
+        } else if corvid::ends_on_checkpoint(height) {
+            self.extend_to(height);
+            self.table.read()[(height / GROUP - 1) as usize]
+        } else {
+            self.header(height).parent
+        }
+    }
+
+    pub fn header(&self, height: Height) -> Header {
+        let start = height - height % GROUP;
+        let parent = self.parent_of(start);
+        let Ok(headers) = self.headers.get_or_insert_with(&start, || {
+            let mut headers: Vec<_> =
+                (start..start + GROUP).map(|height| self.generator.canonical(height).block.header).collect();
+            link(&mut headers, parent);
+            Ok::<_, Infallible>(headers.into())
+        });
+        headers[(height - start) as usize]
+    }
+
+    /// The block at `height`, given its parent's hash if the caller has it at hand.
+    pub fn block(&self, height: Height, parent: Option<B256>) -> Block {
+        self.generator.canonical(height).link(parent.unwrap_or_else(|| self.parent_of(height)))
+    }
+
+    pub fn sign(&self, height: Height, hash: B256) -> Checkpoint {
+        Checkpoint::sign(&self.key, self.profile.chain_id, height, hash)
+    }
+
+    pub fn checkpoint(&self, height: Height) -> Checkpoint {
+        self.sign(height, self.parent_of(height + 1))
+    }
+}
+
+fn link(headers: &mut [Header], mut parent: B256) {
+    for header in headers {
+        header.parent = parent;
+        parent = header.hash();
+    }
+}

@@ -1,0 +1,151 @@
+//! Derives any block's events from the profile and its height alone.
+
+pub mod abi;
+mod draft;
+mod events;
+pub mod flows;
+pub mod population;
+mod shape;
+
+pub use draft::Draft;
+
+use crate::{
+    Profile,
+    fork::ForkKind,
+    profile::ExtraEvent,
+    random::{Rng, Stream, fraction, scale},
+};
+use anyhow::Result;
+use corvid::{Header, Height};
+use draft::Writer;
+use events::Emitter;
+use flows::Flows;
+use population::Population;
+use shape::Shape;
+
+pub struct Generator {
+    chain_id: u64,
+    pub shape: Shape,
+    pub population: Population,
+    pub extra_events: Vec<ExtraEvent>,
+    flows: Flows,
+    counts: Rng,
+    events: Rng,
+    silent_share: f64,
+    transfer_fraction: u64,
+    /// Where each of [`crate::profile::Mix::others`] but the last ends among random words.
+    mix: [u64; 6],
+    signatures: [[u8; 32]; 9],
+}
+
+/// A number as an ABI word.
+#[inline]
+fn word(value: u128) -> [u8; 32] {
+    let mut word = [0; 32];
+    word[16..].copy_from_slice(&value.to_be_bytes());
+    word
+}
+
+/// The events of an emitting transaction: 1 half of the time, 3.5 on average, and now and then hundreds.
+#[inline]
+fn transaction_size(rng: &mut Rng) -> u64 {
+    let (least, spread) = match rng.below(1000) {
+        0..480 => (1, 1),
+        480..800 => (2, 3),
+        800..975 => (4, 6),
+        975..999 => (10, 24),
+        _ => (34, 400),
+    };
+    least + rng.below(spread)
+}
+
+impl Generator {
+    pub fn new(profile: &Profile) -> Result<Self> {
+        let others = profile.mix.others();
+        let share_up_to = |kind: usize| others[..=kind].iter().sum::<f64>() / others.iter().sum::<f64>();
+        let transfer_fraction = fraction(profile.mix.transfers / profile.mix.total());
+        Ok(Self {
+            chain_id: profile.chain_id,
+            shape: Shape::new(profile)?,
+            population: Population::new(profile),
+            extra_events: profile.read_extra_events()?,
+            flows: Flows::new(profile.seed, scale(transfer_fraction, profile.history_events)),
+            counts: Rng::new(profile.seed, Stream::Counts),
+            events: Rng::new(profile.seed, Stream::Events),
+            silent_share: profile.silent_share,
+            transfer_fraction,
+            mix: std::array::from_fn(|kind| fraction(share_up_to(kind))),
+            signatures: abi::signatures(),
+        })
+    }
+
+    pub fn canonical(&self, height: Height) -> Draft {
+        self.write(height, self.counts.at(height), self.events.at(height), self.flows).finish(self.header(height))
+    }
+
+    /// The block that a doomed branch has at `height`. It is a millisecond late, so that even an empty one differs.
+    pub fn doomed(&self, height: Height, kind: ForkKind) -> Draft {
+        let (counts, salt) = (self.counts.at(height), kind as u64);
+        let (events, flows) = (self.events.at(height).at(salt), self.flows.salted(salt));
+        let writer = match kind {
+            ForkKind::Fresh | ForkKind::Comeback => self.write(height, counts.at(salt), events, flows),
+            ForkKind::SameCounts => self.write(height, counts, events, flows),
+            ForkKind::Returning => self.reversed(height + 1),
+        };
+        writer.finish(Header { time: self.shape.time(height) + 1, ..self.header(height) })
+    }
+
+    fn header(&self, height: Height) -> Header {
+        Header { chain_id: self.chain_id, height, time: self.shape.time(height), ..Header::default() }
+    }
+
+    /// The emitting transactions of a canonical block, last first.
+    fn reversed(&self, height: Height) -> Writer {
+        let block = self.canonical(height).block;
+        let events: Vec<_> = block.events().flatten().collect();
+        let mut out = Writer::new(events.len());
+        for transaction in events.chunk_by(|a, b| a.tx_index == b.tx_index).rev() {
+            out.transaction(transaction.len() as u32, transaction[0].tx_hash);
+            transaction.iter().for_each(|event| out.event(event.contract, event.topics, event.data));
+        }
+        out
+    }
+
+    fn write(&self, height: Height, mut counts: Rng, rng: Rng, flows: Flows) -> Writer {
+        let numbers = self.shape.events(height);
+        let mut left = numbers.end - numbers.start;
+        let [mut next_transfer, end_transfer] = [numbers.start, numbers.end].map(|n| scale(self.transfer_fraction, n));
+        let mut emitter =
+            Emitter { generator: self, rng, out: Writer::new(left as usize), contract: 0, origin: [0; 32] };
+        loop {
+            while counts.chance(self.silent_share) {
+                emitter.out.silent_transaction();
+            }
+            if left == 0 {
+                break;
+            }
+            let left_after = left.saturating_sub(transaction_size(&mut counts));
+            emitter.out.transaction((left - left_after) as u32, &emitter.rng.bytes());
+            emitter.contract = self.population.contracts.rank(emitter.rng.word());
+            emitter.origin = events::padded(self.population.account(emitter.contract, &mut emitter.rng));
+            while left > left_after {
+                // Selection sampling places exactly this block's transfers. Skipping one would break its flow.
+                let transfers_left = end_transfer - next_transfer;
+                if emitter.rng.below(left) < transfers_left {
+                    emitter.transfer(&flows.transfer(next_transfer, &self.population));
+                    next_transfer += 1;
+                    left -= 1;
+                } else {
+                    left -= emitter.other((left - left_after).min(left - transfers_left));
+                }
+            }
+        }
+        let first_extra = self.extra_events.partition_point(|event| event.block < height);
+        for extra in self.extra_events[first_extra..].iter().take_while(|event| event.block == height) {
+            let topics: Vec<_> = extra.topics.iter().map(|topic| topic.0).collect();
+            emitter.out.transaction(1, &emitter.rng.bytes());
+            emitter.out.event(&extra.address.0.0, &topics, &extra.data);
+        }
+        emitter.out
+    }
+}

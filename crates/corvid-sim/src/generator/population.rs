@@ -1,0 +1,77 @@
+//! The contracts and accounts, each a function of its rank in popularity.
+
+use crate::{
+    Profile,
+    random::{Rng, Stream, Zipf, fraction, scale},
+};
+
+/// Accounts ranked above 2^this hold any token. Below that, each halving of activity halves an account's choice.
+const OMNIVORE_BITS: u32 = 7;
+
+/// What an address is for. No address has two roles.
+#[derive(Clone, Copy)]
+pub enum Role {
+    Account,
+    /// An account that one flow or event uses.
+    OneOff,
+    /// A fund's wallet that never appears on the chain.
+    Dormant,
+    Token,
+    /// A token that only one flow uses, so that an amount near 2^256 overflows no balance.
+    ExtremeToken,
+    Collection,
+    Pool,
+    Application,
+}
+
+pub struct Population {
+    addresses: [Rng; 8],
+    pub contracts: Zipf,
+    pub accounts: Zipf,
+    account_count: u64,
+    hot_accounts: u64,
+    hot_below: u64,
+    one_off_above: u64,
+}
+
+impl Population {
+    pub fn new(profile: &Profile) -> Self {
+        Self {
+            addresses: std::array::from_fn(|role| Rng::new(profile.seed, Stream::Addresses).at(role as u64)),
+            contracts: Zipf::new(profile.contract_count(), profile.contract_skew),
+            accounts: Zipf::new(profile.account_count(), profile.account_skew),
+            account_count: profile.account_count(),
+            hot_accounts: profile.hot_accounts,
+            hot_below: fraction(profile.hot_share),
+            one_off_above: !fraction(profile.one_off_share),
+        }
+    }
+
+    #[inline]
+    pub fn address(&self, role: Role, rank: u64) -> [u8; 20] {
+        self.addresses[role as usize].at(rank).bytes()
+    }
+
+    /// Draws an account that deals with the contract of rank `contract`.
+    #[inline]
+    pub fn account(&self, contract: u64, rng: &mut Rng) -> [u8; 20] {
+        let (class, word) = (rng.word(), rng.word());
+        let regular = self.customer(contract, self.accounts.rank(word));
+        let rank = if class < self.hot_below { scale(word, self.hot_accounts) } else { regular };
+        let (role, rank) = if class > self.one_off_above { (Role::OneOff, word) } else { (Role::Account, rank) };
+        self.address(role, rank)
+    }
+
+    /// The account near `rank` that deals with `contract`.
+    ///
+    /// Contracts of like popularity (one power of two of rank) share out each run of accounts between them. So an
+    /// account keeps its Zipf frequency, yet a quiet one meets a single contract of each power of two.
+    #[inline]
+    fn customer(&self, contract: u64, rank: u64) -> u64 {
+        let tier = (contract + 1).ilog2();
+        let run_bits = tier.min((rank + 1).ilog2().saturating_sub(OMNIVORE_BITS));
+        let shuffle = ((rank >> run_bits) ^ (u64::from(tier) << 40)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 28;
+        let mask = (1 << run_bits) - 1;
+        ((rank & !mask) | ((contract ^ shuffle) & mask)).min(self.account_count - 1)
+    }
+}
