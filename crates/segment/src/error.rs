@@ -16,6 +16,12 @@ pub struct AbiError {
 #[error("a segment is damaged: {0}")]
 pub struct Damage(pub String);
 
+/// The damage of a part that cannot be read.
+#[cold]
+pub(crate) fn bad(part: &str) -> Damage {
+    Damage(format!("its {part} cannot be read"))
+}
+
 /// What the anti-join found at a position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Discrepancy {

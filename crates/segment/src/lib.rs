@@ -2,15 +2,21 @@
 //!
 //! [`seal`] turns verified blocks into files and proves them complete by reading them back. A [`Reader`] and [`scan`]
 //! read them from a store. A [`Decoder`] says which tables there are.
-#![allow(unused)]
 
-mod api;
+mod antijoin;
+mod batch;
+mod decode;
 mod error;
+mod files;
+mod reader;
+mod seal;
 mod table;
 mod transfers;
 
-pub use api::*;
+pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
+pub use reader::{AnyOf, Reader, Record, Scan, scan};
+pub use seal::{Outcomes, Sealed, checkpoints, redecode, seal, unseal, verify};
 pub use table::{Column, Kind, Table};
 pub use transfers::{Transfer, Transfers, Undecoded};
 

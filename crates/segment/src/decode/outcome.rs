@@ -1,0 +1,77 @@
+//! What a decoder says of an event.
+
+use corvid::Position;
+
+/// Why an event with a known signature does not decode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    TopicCount,
+    DataShort,
+    DataLong,
+    Offset,
+    Length,
+    AddressPadding,
+    ValuePadding,
+}
+
+/// In the order of their stored codes, each with its text in `undecoded.reason`.
+const FAILURES: [(Failure, &str); 7] = [
+    (Failure::TopicCount, "wrong_topic_count"),
+    (Failure::DataShort, "data_too_short"),
+    (Failure::DataLong, "data_too_long"),
+    (Failure::Offset, "bad_offset"),
+    (Failure::Length, "bad_length"),
+    (Failure::AddressPadding, "bad_address_padding"),
+    (Failure::ValuePadding, "bad_value_padding"),
+];
+
+/// The stored code of the first event table. The codes between the failures and this one are spare.
+const FIRST_TABLE_CODE: u32 = 16;
+
+/// What became of one event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It is a row of the decoder's nth event table. 0 is `transfers`.
+    Decoded(u32),
+    NoAbi,
+    Failed(Failure),
+}
+
+impl Outcome {
+    /// An ERC-20 transfer, in every decoder version.
+    pub const TRANSFER: Self = Self::Decoded(0);
+
+    /// Why it is in `undecoded`, if it is.
+    pub fn reason(self) -> Option<&'static str> {
+        match self {
+            Self::Decoded(_) => None,
+            Self::NoAbi => Some("no_abi"),
+            Self::Failed(failure) => Some(FAILURES[failure as usize].1),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn code(self) -> u32 {
+        match self {
+            Self::NoAbi => 0,
+            Self::Failed(failure) => 1 + failure as u32,
+            Self::Decoded(table) => FIRST_TABLE_CODE.saturating_add(table),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn from_code(code: u32) -> Option<Self> {
+        match code {
+            FIRST_TABLE_CODE.. => Some(Self::Decoded(code - FIRST_TABLE_CODE)),
+            0 => Some(Self::NoAbi),
+            _ => FAILURES.get(code as usize - 1).map(|&(failure, _)| Self::Failed(failure)),
+        }
+    }
+}
+
+/// A decoder's word on the event at a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Row {
+    pub position: Position,
+    pub outcome: Outcome,
+}

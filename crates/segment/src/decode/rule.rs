@@ -1,0 +1,128 @@
+//! One event of an ABI: which raw events it takes, and where its columns are in them.
+
+use super::Failure;
+use super::types::{Scalar, Type, WORD, Word, check_sequence};
+use crate::table::{Kind, Source};
+use alloy_primitives::keccak256;
+use corvid::body::{Event, MAX_TOPICS};
+
+/// Columns in one table, under PostgreSQL's limit of 1,600.
+const MAX_FIELDS: usize = 1000;
+
+#[derive(Debug)]
+pub(crate) struct Rule {
+    pub topic0: Word,
+    /// As in Solidity, such as `Transfer(address indexed sender, address indexed recipient, uint256 amount)`.
+    pub declaration: String,
+    pub fields: Vec<Field>,
+    /// Whether an earlier rule has the same signature and as many topics, and so may take its events first.
+    pub is_shadowed: bool,
+    indexed: Vec<bool>,
+    topics: Vec<Scalar>,
+    data: Vec<Type>,
+    head_bytes: usize,
+}
+
+/// A column to be, under its name in the ABI.
+#[derive(Clone, Debug)]
+pub(crate) struct Field {
+    pub name: String,
+    pub kind: Kind,
+    pub source: Source,
+}
+
+impl Rule {
+    pub fn new(event: &alloy_json_abi::Event) -> Result<Self, String> {
+        let (mut topics, mut data, mut fields, mut head_bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        let (mut types, mut declared) = (Vec::new(), Vec::new());
+        for (nth, input) in event.inputs.iter().enumerate() {
+            let kind = Type::parse(&input.ty, &input.components, 0)?;
+            let name = if input.name.is_empty() { format!("arg{nth}") } else { input.name.clone() };
+            types.push(kind.to_string());
+            declared.push(format!("{kind} {}{name}", if input.indexed { "indexed " } else { "" }));
+            if input.indexed {
+                // Whatever does not fit a topic stands there as its hash.
+                let scalar = if let Type::Scalar(scalar) = kind { scalar } else { Scalar::FixedBytes(32) };
+                topics.push(scalar);
+                fields.push(Field { name, kind: scalar_kind(scalar), source: Source::Topic(topics.len(), scalar) });
+            } else {
+                flatten(name, &kind, Vec::new(), head_bytes, &mut fields);
+                head_bytes += kind.head_bytes();
+                data.push(kind);
+            }
+        }
+        if topics.len() >= MAX_TOPICS {
+            return Err(format!("it has more than {} indexed fields", MAX_TOPICS - 1));
+        }
+        if fields.len() > MAX_FIELDS {
+            return Err(format!("it has more than {MAX_FIELDS} fields"));
+        }
+        Ok(Self {
+            topic0: keccak256(format!("{}({})", event.name, types.join(","))).0,
+            declaration: format!("{}({})", event.name, declared.join(", ")),
+            indexed: event.inputs.iter().map(|input| input.indexed).collect(),
+            is_shadowed: false,
+            fields,
+            topics,
+            data,
+            head_bytes,
+        })
+    }
+
+    /// Whether both take the same raw events, whatever they call the fields.
+    pub fn is_same_as(&self, other: &Rule) -> bool {
+        self.topic0 == other.topic0 && self.indexed == other.indexed
+    }
+
+    pub fn topic_count(&self) -> usize {
+        self.topics.len() + 1
+    }
+
+    /// Checks all of an event but its first topic.
+    #[inline]
+    pub fn check(&self, event: &Event<'_>) -> Result<(), Failure> {
+        if event.topics.len() != self.topic_count() {
+            return Err(Failure::TopicCount);
+        }
+        self.topics.iter().zip(&event.topics[1..]).try_for_each(|(scalar, topic)| scalar.check(topic))?;
+        let len = match (self.data.as_slice(), event.data.first_chunk()) {
+            // Most events are transfers and approvals, which need no walk.
+            ([Type::Scalar(scalar)], Some(word)) => scalar.check(word).map(|()| WORD)?,
+            (types, _) => check_sequence(types.iter(), self.head_bytes, event.data)?,
+        };
+        if len == event.data.len() { Ok(()) } else { Err(Failure::DataLong) }
+    }
+}
+
+/// Makes a field of a value whose head is at byte `at` after `hops`, or one of each member if it is a tuple.
+fn flatten(name: String, kind: &Type, mut hops: Vec<usize>, mut at: usize, fields: &mut Vec<Field>) {
+    if kind.is_dynamic() {
+        hops.push(std::mem::take(&mut at));
+    }
+    let column = match kind {
+        Type::Scalar(scalar) => scalar_kind(*scalar),
+        Type::Bytes => Kind::Bytes,
+        Type::String | Type::Array(..) => Kind::Text,
+        Type::Tuple(members) => {
+            for (nth, (member_name, member)) in members.iter().enumerate() {
+                let suffix = if member_name.is_empty() { nth.to_string() } else { member_name.clone() };
+                flatten(format!("{name}_{suffix}"), member, hops.clone(), at, fields);
+                at += member.head_bytes();
+            }
+            return;
+        }
+    };
+    fields.push(Field { name, kind: column, source: Source::Field { hops, at, kind: kind.clone() } });
+}
+
+fn scalar_kind(scalar: Scalar) -> Kind {
+    match scalar {
+        Scalar::Address => Kind::Address,
+        Scalar::Bool => Kind::Bool,
+        Scalar::Uint(..8) | Scalar::Int(..=8) => Kind::Int64,
+        Scalar::Uint(size) => Kind::Uint(u16::from(size) * 8),
+        Scalar::Int(size) => Kind::Int(u16::from(size) * 8),
+        Scalar::FixedBytes(32) => Kind::Hash,
+        Scalar::FixedBytes(_) | Scalar::Function => Kind::Bytes,
+    }
+}
