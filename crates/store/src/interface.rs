@@ -43,13 +43,3 @@ pub(crate) fn check_range(file: &File, range: &Range<u64>) -> Result<(), StoreEr
     }
     Err(StoreError::Unreadable { file: file.id, cause: format!("{range:?} is not within its {} bytes", file.bytes) })
 }
-
-/// The nodes that are up and hold a copy of `file`, for sending computation to the data.
-///
-/// The order is the same on every node, so that one cache serves a file, and spreads files evenly over their holders.
-pub fn holders<'a>(nodes: &'a ledger::Nodes, file: &File) -> Vec<&'a ledger::Node> {
-    let mut holders: Vec<_> =
-        file.copies.iter().filter_map(|copy| nodes.get(&copy.node)).filter(|node| node.health.up).collect();
-    holders.sort_by_key(|node| !node.takes_writes());
-    holders
-}

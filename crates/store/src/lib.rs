@@ -1,27 +1,26 @@
 //! Immutable, hash-checked files with copies on separate nodes.
+//!
+//! `put` and `read` are the callers' side, and `calls` is what a node answers from its `disk`. In the background each
+//! node looks after the copies that it holds, as the ledger directs: `collect`, `repair` and `scrub`.
 
+mod calls;
+mod changes;
 mod chunks;
+mod collect;
+mod disk;
 mod interface;
 mod memory;
+mod node;
+mod placement;
+mod put;
+mod read;
+mod repair;
+mod scrub;
 
 pub use chunks::{CHUNK_BYTES, file_hash};
-pub use interface::{Priority, Store, StoreError, holders};
+pub use interface::{Priority, Store, StoreError};
 pub use memory::MemoryStore;
 pub use net::durable;
-
-pub struct Config {
-    /// The store's own folder.
-    pub dir: std::path::PathBuf,
-    /// Whether this node has the store role. Without it, it writes to and reads from the others.
-    pub keeps_files: bool,
-}
-
-/// Opens the folder, adds the store's routes and starts its background work.
-pub fn start(
-    _config: Config,
-    _ledger: std::sync::Arc<dyn ledger::Ledger>,
-    _peers: net::Peers,
-    _routes: &mut net::Routes,
-) -> std::io::Result<std::sync::Arc<dyn Store>> {
-    todo!()
-}
+pub use node::{Config, start};
+pub use placement::holders;
+pub use scrub::{CheckReport, NodeCheck, check};

@@ -1,0 +1,121 @@
+//! What stores ask of one another. A failure is a text: the caller's next move is always to try another store.
+
+use crate::disk::Stored;
+use crate::node::{ClusterStore, Local};
+use crate::{Priority, chunks::Sums, scrub};
+use bytes::Bytes;
+use ledger::Incarnation;
+use net::{Call, Routes, Upload};
+use serde::{Deserialize, Serialize};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+use tokio::{sync::Semaphore, time::timeout};
+
+/// Bulk uploads taken at once. Each holds about 2 MiB, and the rest wait in their senders' memory.
+const BULK_UPLOADS: usize = 32;
+
+/// The silence after which an upload gives its place to another.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The most that one [`Read`] may ask for.
+pub(crate) const READ_BYTES: u64 = 1 << 20;
+
+/// The copies' bytes follow, one after another. The reply is the receipt for all of them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Write {
+    pub copies: Vec<Stored>,
+    pub priority: Priority,
+}
+
+impl Call for Write {
+    const NAME: &'static str = "store.write";
+    type Reply = Result<Incarnation, String>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Read {
+    pub copy: Stored,
+    pub range: Range<u64>,
+}
+
+impl Call for Read {
+    const NAME: &'static str = "store.read";
+    type Reply = Result<Bytes, String>;
+}
+
+/// Asks whether all of these copies are there.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Confirm(pub Vec<Stored>);
+
+impl Call for Confirm {
+    const NAME: &'static str = "store.confirm";
+    type Reply = Result<(), String>;
+}
+
+pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
+    let (own, admission) = (store.clone(), Arc::new(Semaphore::new(BULK_UPLOADS)));
+    routes.handle_upload(move |write: Write, upload| {
+        let (node, admission) = (own.node.clone(), admission.clone());
+        async move {
+            let _place = if write.priority == Priority::Bulk { admission.acquire().await.ok() } else { None };
+            let copies = write.copies.into_iter().map(|copy| (copy, None)).collect();
+            node.write_here(copies, write.priority, Vec::new(), Some(upload)).await
+        }
+    });
+    let node = store.node.clone();
+    routes.handle(move |Read { copy, range }| {
+        let node = node.clone();
+        async move {
+            if range.start > range.end || range.end > copy.bytes || range.end - range.start > READ_BYTES {
+                return Err(format!("{range:?} is too much to ask of {}", copy.name));
+            }
+            node.read_here(copy, range).await
+        }
+    });
+    let node = store.node.clone();
+    routes.handle(move |Confirm(copies)| {
+        let node = node.clone();
+        async move {
+            let disk = node.disk().await?;
+            for copy in copies {
+                disk.confirm(copy).await.map_err(|error| error.to_string())?;
+            }
+            Ok(())
+        }
+    });
+    let node = store.node.clone();
+    routes.handle_stream(move |call| scrub::check_here(node.clone(), call));
+}
+
+impl Local {
+    /// Stores copies whose bytes are `at_hand`, or else are yet to arrive, and gives the receipt.
+    pub async fn write_here(
+        &self,
+        copies: VecDeque<(Stored, Option<Sums>)>,
+        priority: Priority,
+        at_hand: Vec<Bytes>,
+        mut upload: Option<Upload>,
+    ) -> Result<Incarnation, String> {
+        if !self.config.keeps_files {
+            return Err("it is not a store".into());
+        }
+        let mut batch = self.disk().await?.batch(copies, priority);
+        let incarnation = self.ledger.vitals().incarnation();
+        let write = async {
+            while let Some(upload) = &mut upload
+                && let Some(piece) = timeout(UPLOAD_PATIENCE, upload.recv()).await?
+            {
+                batch = batch.append(vec![piece]).await?;
+            }
+            if !batch.is_complete() {
+                // The empty part makes the files that have no bytes.
+                batch = batch.append([at_hand, vec![Bytes::new()]].concat()).await?;
+            }
+            batch.sync().await
+        };
+        write.await.map(|()| incarnation).map_err(|error| error.to_string())
+    }
+
+    pub async fn read_here(&self, copy: Stored, range: Range<u64>) -> Result<Bytes, String> {
+        self.disk().await?.read(copy, range).await.map_err(|error| error.to_string())
+    }
+}

@@ -1,0 +1,160 @@
+//! Whether a disk should be written to: it may be full, slow or failing.
+
+use super::{Disk, blocking};
+use ledger::Vitals;
+use parking_lot::Mutex;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{fs, sync::Arc};
+use tokio::time::sleep;
+
+/// Space left for the ledger's log and snapshots: this much, or a tenth of a small disk.
+const RESERVE_BYTES: u64 = 2 << 30;
+
+/// A write is slow if it takes longer than this, plus a second for every [`SLOW_BYTES_PER_SECOND`].
+const SLOW_WRITE: Duration = Duration::from_secs(5);
+const SLOW_BYTES_PER_SECOND: u64 = 5 << 20;
+
+/// A disk has recovered once it writes and syncs this much within [`PROBE_TIME`].
+const PROBE_BYTES: usize = 256 << 10;
+const PROBE_TIME: Duration = Duration::from_secs(1);
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+enum Fault {
+    #[error("the disk is slow")]
+    Slow,
+    #[error("the disk is full")]
+    Full,
+    #[error("the disk fails to write: {0}")]
+    Failing(String),
+    /// The kernel may have dropped the unwritten pages and marked them clean, so a later success would prove nothing.
+    #[error("the disk failed to sync, and takes no writes until the node restarts: {0}")]
+    Broken(String),
+}
+
+pub(crate) struct Health {
+    home: PathBuf,
+    /// The worst since the last recovery.
+    fault: Mutex<Option<Fault>>,
+    /// When each write in progress becomes slow.
+    deadlines: Mutex<Vec<Instant>>,
+}
+
+impl Health {
+    pub(super) fn new(home: PathBuf) -> Self {
+        Self { home, fault: Mutex::default(), deadlines: Mutex::default() }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        *self.fault.lock() == Some(Fault::Slow)
+    }
+
+    /// Whether `bytes` more may be written. A slow disk still takes them: others just stop choosing it.
+    pub(super) fn admit(&self, bytes: u64) -> io::Result<()> {
+        if self.writing(0, || self.room())? < bytes {
+            self.raise(Fault::Full);
+        }
+        match &*self.fault.lock() {
+            None | Some(Fault::Slow) => Ok(()),
+            Some(fault) => Err(io::Error::other(fault.to_string())),
+        }
+    }
+
+    /// Runs a step of a write, and notes if it is slow or fails.
+    pub(super) fn writing<T>(&self, bytes: u64, step: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.timed(bytes, step).inspect_err(|error| match error.kind() {
+            io::ErrorKind::AlreadyExists => {}
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => self.raise(Fault::Full),
+            _ => self.raise(Fault::Failing(error.to_string())),
+        })
+    }
+
+    /// Syncs a file or a folder, to which about `bytes` have been written.
+    pub(super) fn sync(&self, bytes: u64, file: &fs::File) -> io::Result<()> {
+        self.timed(bytes, || file.sync_all()).inspect_err(|error| self.raise(Fault::Broken(error.to_string())))?;
+        match &*self.fault.lock() {
+            Some(fault @ Fault::Broken(_)) => Err(io::Error::other(fault.to_string())),
+            _ => Ok(()),
+        }
+    }
+
+    fn timed<T>(&self, bytes: u64, step: impl FnOnce() -> T) -> T {
+        let deadline = Instant::now() + SLOW_WRITE + Duration::from_secs(bytes / SLOW_BYTES_PER_SECOND);
+        self.deadlines.lock().push(deadline);
+        let result = step();
+        let mut deadlines = self.deadlines.lock();
+        let nth = deadlines.iter().position(|other| *other == deadline).expect("it was added above");
+        deadlines.swap_remove(nth);
+        result
+    }
+
+    fn raise(&self, fault: Fault) {
+        let mut worst = self.fault.lock();
+        *worst = worst.take().max(Some(fault));
+    }
+
+    /// The bytes that may be written before the reserve is reached.
+    fn room(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.home)?;
+        let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
+        Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserve))
+    }
+
+    /// Notices a disk that others have filled, and one that has recovered.
+    fn examine(&self) {
+        let before = self.fault.lock().clone();
+        match (self.writing(0, || self.room()), &before) {
+            (Ok(room), _) if room < PROBE_BYTES as u64 => self.raise(Fault::Full),
+            (Err(_), _) | (_, None | Some(Fault::Broken(_))) => {}
+            (Ok(_), Some(_)) => {
+                let started = Instant::now();
+                if self.probe().is_ok() && started.elapsed() < PROBE_TIME {
+                    self.fault.lock().take_if(|fault| Some(&*fault) == before.as_ref());
+                }
+            }
+        }
+    }
+
+    fn probe(&self) -> io::Result<()> {
+        let mut file = self.writing(0, || fs::File::create(self.home.join("probe")))?;
+        self.writing(0, || file.write_all(&vec![0; PROBE_BYTES]))?;
+        self.sync(0, &file)
+    }
+
+    fn current_fault(&self) -> Option<Fault> {
+        let now = Instant::now();
+        if self.deadlines.lock().iter().any(|deadline| *deadline < now) {
+            self.raise(Fault::Slow);
+        }
+        self.fault.lock().clone()
+    }
+}
+
+impl Disk {
+    /// Keeps the node's heartbeat true to the disk's state, even while the disk hangs.
+    pub async fn watch(self: Arc<Self>, vitals: &Vitals) {
+        let examine = async {
+            loop {
+                let disk = self.clone();
+                blocking(move || disk.health.examine()).await;
+                sleep(WATCH_INTERVAL * 2).await;
+            }
+        };
+        let report = async {
+            let mut reported = None;
+            loop {
+                let fault = self.health.current_fault();
+                if fault != reported {
+                    tracing::warn!(?fault, "the disk's state has changed");
+                    crate::node::report_disk(vitals, fault.as_ref().map(Fault::to_string));
+                    reported = fault;
+                }
+                sleep(WATCH_INTERVAL).await;
+            }
+        };
+        tokio::join!(examine, report);
+    }
+}

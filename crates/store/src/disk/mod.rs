@@ -1,0 +1,185 @@
+//! One node's copies, in `v<format>-<chain>-<cluster>/{files,sums}/<epoch>-<sequence>`.
+//!
+//! A copy is written straight under its final name. A torn one was never acknowledged, so no commit lists it, and it
+//! is collected like any other unlisted file. Whose data a folder holds is in its name, where it cannot rot.
+
+mod health;
+mod reading;
+mod writing;
+
+pub(crate) use reading::ReadError;
+
+use crate::{chunks::Sums, durable};
+use corvid::B256;
+use health::Health;
+use ledger::{CopyName, Epoch, File, FileId, NodeName, State};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::{fs, sync::Arc};
+use tokio::sync::Semaphore;
+
+/// How the name of a cluster's folder starts, in the format that this code reads and writes.
+const FORMAT: &str = "v1-";
+
+/// Memory for chunk hashes. It covers 128 GiB of files.
+const SUMS_CACHE_BYTES: u64 = 64 << 20;
+
+/// What the cache spends on an entry beside the hashes.
+const SUMS_ENTRY_BYTES: u64 = 128;
+
+/// Threads that may be reading, and threads that may be writing bulk. A stuck disk can hold no more.
+const READERS: usize = 64;
+const BULK_WRITERS: usize = 8;
+
+/// All that a store needs to know of one copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub file: FileId,
+    pub name: CopyName,
+    pub hash: B256,
+    pub bytes: u64,
+}
+
+impl Stored {
+    pub fn named(name: CopyName, file: &File) -> Self {
+        Self { file: file.id, name, hash: file.hash, bytes: file.bytes }
+    }
+
+    pub fn on(node: &NodeName, file: &File) -> Option<Self> {
+        file.copy_on(node).map(|replica| Self::named(replica.name, file))
+    }
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl quick_cache::Weighter<B256, Sums> for BySize {
+    fn weight(&self, _: &B256, sums: &Sums) -> u64 {
+        SUMS_ENTRY_BYTES + sums.0.len() as u64
+    }
+}
+
+pub(crate) struct Disk {
+    files: PathBuf,
+    sums: PathBuf,
+    pub health: Health,
+    cached_sums: quick_cache::sync::Cache<B256, Sums, BySize>,
+    readers: Arc<Semaphore>,
+    bulk_writers: Arc<Semaphore>,
+    created: Mutex<Vec<CopyName>>,
+    damaged: Mutex<BTreeSet<(FileId, CopyName)>>,
+}
+
+impl Disk {
+    /// Makes `dir` if it is absent, and refuses it if it holds another format.
+    pub fn prepare(dir: &Path) -> io::Result<()> {
+        durable::create_dir(dir)?;
+        refuse_others(dir, |folder| folder.starts_with(FORMAT), "in a format that this version does not know")
+    }
+
+    /// Fails with [`ErrorKind::InvalidData`] if `dir` holds the files of another cluster than this founded one.
+    pub fn open(dir: &Path, state: &State) -> io::Result<Self> {
+        let own = format!(
+            "{FORMAT}{}-{:032x}",
+            state.chain.map_or(0, |chain| chain.id),
+            state
+                .access
+                .cluster_keys
+                .first()
+                .map_or(0, |key| u128::from_le_bytes(*key.first_chunk().expect("a key has 32 bytes")))
+        );
+        refuse_others(dir, |folder| folder == own, "of another chain or cluster")?;
+        let home = dir.join(own);
+        let (files, sums) = (home.join("files"), home.join("sums"));
+        durable::create_dir(&files)?;
+        durable::create_dir(&sums)?;
+        Ok(Self {
+            files,
+            sums,
+            health: Health::new(home),
+            cached_sums: quick_cache::sync::Cache::with_weighter(4096, SUMS_CACHE_BYTES, BySize),
+            readers: Arc::new(Semaphore::new(READERS)),
+            bulk_writers: Arc::new(Semaphore::new(BULK_WRITERS)),
+            created: Mutex::default(),
+            damaged: Mutex::default(),
+        })
+    }
+
+    /// Every name on disk, with the size of its copy, if there is more to it than a list of chunk hashes.
+    pub fn inventory(&self) -> io::Result<BTreeMap<CopyName, Option<u64>>> {
+        let mut inventory = BTreeMap::new();
+        for folder in [&self.sums, &self.files] {
+            for entry in fs::read_dir(folder)? {
+                let entry = entry?;
+                if let Some(name) = entry.file_name().to_str().and_then(parse_name) {
+                    inventory.insert(name, if *folder == self.files { Some(entry.metadata()?.len()) } else { None });
+                }
+            }
+        }
+        Ok(inventory)
+    }
+
+    pub fn remove(&self, name: CopyName) -> io::Result<()> {
+        [self.sums_path(name), self.path(name)].into_iter().try_for_each(|path| match fs::remove_file(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        })
+    }
+
+    /// The names that writes have begun since the last call.
+    pub fn take_created(&self) -> Vec<CopyName> {
+        std::mem::take(&mut self.created.lock())
+    }
+
+    /// The copies that reads have found absent or damaged since the last call.
+    pub fn take_damaged(&self) -> BTreeSet<(FileId, CopyName)> {
+        std::mem::take(&mut self.damaged.lock())
+    }
+
+    fn path(&self, name: CopyName) -> PathBuf {
+        self.files.join(name.to_string())
+    }
+
+    fn sums_path(&self, name: CopyName) -> PathBuf {
+        self.sums.join(name.to_string())
+    }
+}
+
+fn refuse_others(dir: &Path, is_own: impl Fn(&str) -> bool, what: &str) -> io::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let folder = entry?.file_name().to_string_lossy().into_owned();
+        let is_a_store = folder.strip_prefix('v').is_some_and(|rest| rest.starts_with(|c: char| c.is_ascii_digit()));
+        if is_a_store && !is_own(&folder) {
+            let problem = format!("{} holds files {what}", dir.join(folder).display());
+            return Err(io::Error::new(ErrorKind::InvalidData, problem));
+        }
+    }
+    Ok(())
+}
+
+fn parse_name(text: &str) -> Option<CopyName> {
+    let (epoch, seq) = text.split_once('-')?;
+    Some(CopyName { epoch: Epoch(epoch.parse().ok()?), seq: seq.parse().ok()? })
+}
+
+/// Runs work that waits for the disk, or takes long, away from the async threads.
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and will drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Like [`blocking`], under a permit that is held until the work ends, even if its caller has given up.
+async fn admitted<T: Send + 'static>(limit: Option<&Arc<Semaphore>>, work: impl FnOnce() -> T + Send + 'static) -> T {
+    let permit = match limit {
+        Some(limit) => limit.clone().acquire_owned().await.ok(),
+        None => None,
+    };
+    blocking(move || (work(), permit).0).await
+}

@@ -1,0 +1,138 @@
+//! A node's store: what its parts share, and how they start.
+
+use crate::disk::{Disk, Stored, blocking};
+use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledger::{CopyName, File, Ledger, NodeName, Vitals};
+use net::{Peers, Routes};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+use tokio::{sync::SetOnce, task::JoinSet};
+
+/// How long a request waits for a node that is starting to open its disk.
+const OPENING_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How often a starting node looks whether it is registered, and tries again a folder that it could not open.
+const REGISTRATION_POLL: Duration = Duration::from_millis(10);
+const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How long a node that let us down is tried last. By then the ledger lists it as down, if it is.
+const SUSPICION: Duration = Duration::from_secs(3);
+
+pub struct Config {
+    /// The store's own folder.
+    pub dir: PathBuf,
+    /// Whether this node has the store role. Without it, it takes no new copies, and hands on any that it has.
+    pub keeps_files: bool,
+}
+
+/// Adds the store's routes and starts its background work, which lasts as long as the routes or the result.
+pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> io::Result<Arc<dyn Store>> {
+    Disk::prepare(&config.dir)?;
+    let node = Arc::new(Local { config, ledger, peers, disk: SetOnce::new(), suspects: Mutex::default() });
+    let mut background = JoinSet::new();
+    background.spawn(node.clone().run());
+    let store = Arc::new(ClusterStore { node, _background: background });
+    calls::add_routes(&store, routes);
+    Ok(store)
+}
+
+pub(crate) struct ClusterStore {
+    pub node: Arc<Local>,
+    _background: JoinSet<()>,
+}
+
+#[async_trait]
+impl Store for ClusterStore {
+    async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+        self.node.put(files, priority).await
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.node.read(file, range).await
+    }
+}
+
+/// The node that this process is.
+pub(crate) struct Local {
+    pub config: Config,
+    pub ledger: Arc<dyn Ledger>,
+    pub peers: Peers,
+    disk: SetOnce<Arc<Disk>>,
+    suspects: Mutex<HashMap<NodeName, Instant>>,
+}
+
+impl Local {
+    pub fn name(&self) -> &NodeName {
+        self.ledger.vitals().node()
+    }
+
+    pub async fn disk(&self) -> Result<&Arc<Disk>, String> {
+        timeout(OPENING_PATIENCE, self.disk.wait()).await.map_err(|_| "its data folder is not open".into())
+    }
+
+    pub fn suspect(&self, node: &NodeName) {
+        self.suspects.lock().insert(node.clone(), Instant::now());
+    }
+
+    pub fn is_suspect(&self, node: &NodeName) -> bool {
+        let is_slow = node == self.name() && self.disk.get().is_some_and(|disk| disk.health.is_slow());
+        is_slow || self.suspects.lock().get(node).is_some_and(|since| since.elapsed() < SUSPICION)
+    }
+
+    async fn run(self: Arc<Self>) {
+        while self.ledger.view().chain.is_none() || self.ledger.vitals().incarnation().0 == 0 {
+            sleep(REGISTRATION_POLL).await;
+        }
+        let disk = self.open_disk().await;
+        self.disk.set(disk.clone()).ok();
+        let watch = async {
+            if self.config.keeps_files {
+                disk.clone().watch(self.ledger.vitals()).await;
+            }
+        };
+        tokio::join!(watch, collect::run(&self, &disk), repair::run(&self, &disk), scrub::run(&self, &disk));
+    }
+
+    async fn open_disk(&self) -> Arc<Disk> {
+        let mut has_failed = false;
+        loop {
+            let (dir, view) = (self.config.dir.clone(), self.ledger.view());
+            match blocking(move || Disk::open(&dir, &view)).await {
+                Ok(disk) => {
+                    if has_failed {
+                        report_disk(self.ledger.vitals(), None);
+                    }
+                    return Arc::new(disk);
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut has_failed, true) {
+                        tracing::error!(%error, "the store's folder is refused");
+                    }
+                    report_disk(self.ledger.vitals(), Some(format!("the store's folder is refused: {error}")));
+                    if error.kind() == ErrorKind::InvalidData {
+                        self.disown_copies().await;
+                    }
+                }
+            }
+            sleep(REOPEN_INTERVAL).await;
+        }
+    }
+
+    /// Tells the ledger that whatever it lists here is not here.
+    async fn disown_copies(&self) {
+        let files = self.ledger.view().files.all().clone();
+        let copies = files.values().filter_map(|file| Stored::on(self.name(), file));
+        collect::report_lost(self, copies.map(|copy| (copy.file, copy.name)).collect()).await;
+    }
+}
+
+/// A disk with a problem takes no writes.
+pub(crate) fn report_disk(vitals: &Vitals, problem: Option<String>) {
+    vitals.set_writable(problem.is_none());
+    vitals.set_problem("disk", problem);
+}

@@ -1,0 +1,202 @@
+//! Writing new files to enough stores. One that stalls is not waited for: another is tried beside it.
+
+use crate::calls::Write;
+use crate::chunks::Sums;
+use crate::disk::{Stored, blocking};
+use crate::node::Local;
+use crate::placement::{preference, zone_mates};
+use crate::{Priority, StoreError};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use ledger::{CopyName, File, Incarnation, Node, Nodes, Replica};
+use net::Pulse;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout};
+
+/// How often stalls and changes in the ledger are looked for.
+const TICK: Duration = Duration::from_millis(25);
+
+/// Writes that one put may have under way. When every store is slow, more would only make it worse.
+const MOST_RUNNING: usize = 6;
+
+/// How long to wait, with no store left to try, for the ledger to list a dead one as down and ask for fewer copies.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The wait before a store that failed is tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Files and their bytes, on the way to stores.
+pub(crate) struct Parcel {
+    pub write: Write,
+    pub bytes: Vec<Bytes>,
+}
+
+impl Parcel {
+    pub fn size(&self) -> u64 {
+        self.write.copies.iter().map(|copy| copy.bytes).sum()
+    }
+
+    /// The silence after which a store counts as stalled.
+    fn patience(&self) -> Duration {
+        match self.write.priority {
+            Priority::Tip => net::PULSE_INTERVAL * 4,
+            Priority::Bulk => Duration::from_millis(1500),
+        }
+    }
+
+    /// The time after which a store counts as stalled although it is alive. It allows 10 MB/s.
+    fn allowance(&self) -> Duration {
+        let base =
+            if self.write.priority == Priority::Tip { Duration::from_millis(350) } else { Duration::from_secs(5) };
+        base + Duration::from_micros(self.size() / 10)
+    }
+
+    /// The time after which the write fails.
+    fn limit(&self) -> Duration {
+        Duration::from_secs(10) + self.allowance() * 4
+    }
+}
+
+struct Attempt {
+    store: Node,
+    since: Instant,
+    /// `None` for this node's own disk.
+    pulse: Option<Arc<Pulse>>,
+    outcome: Option<Result<Incarnation, String>>,
+}
+
+impl Attempt {
+    fn receipt(&self, nodes: &Nodes) -> Option<Incarnation> {
+        let current = nodes.get(&self.store.info.name)?.incarnation;
+        // A store may know of its new incarnation before this node does.
+        self.outcome.clone()?.ok().filter(|incarnation| *incarnation >= current)
+    }
+
+    fn is_running(&self) -> bool {
+        self.outcome.is_none()
+    }
+
+    fn is_promising(&self, parcel: &Parcel) -> bool {
+        let is_heard = self.pulse.as_ref().is_none_or(|pulse| pulse.silence() < parcel.patience());
+        self.is_running() && is_heard && self.since.elapsed() < parcel.allowance()
+    }
+
+    /// Whether its store is not to be tried again now.
+    fn bars_retry(&self) -> bool {
+        !matches!(self.outcome, Some(Err(_))) || self.since.elapsed() < RETRY_AFTER
+    }
+}
+
+impl Local {
+    pub async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+        if files.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (parcel, sums) = blocking(move || pack(files, priority)).await;
+        let receipts = self.replicate(&parcel, &sums).await?;
+        let file = |&Stored { name, hash, bytes, .. }| {
+            let replica = |(store, incarnation): &(Node, Incarnation)| Replica {
+                node: store.info.name.clone(),
+                incarnation: *incarnation,
+                name,
+            };
+            File { id: name, hash, bytes, copies: receipts.iter().map(replica).collect() }
+        };
+        Ok(parcel.write.copies.iter().map(file).collect())
+    }
+
+    pub async fn send(&self, address: &str, parcel: &Parcel, pulse: &Pulse) -> Result<Incarnation, String> {
+        let reply = self.peers.upload(address, &parcel.write, &parcel.bytes, pulse, parcel.limit()).await;
+        reply.map_err(|error| error.to_string())?
+    }
+
+    async fn replicate(&self, parcel: &Parcel, sums: &[Sums]) -> Result<Vec<(Node, Incarnation)>, StoreError> {
+        let started = Instant::now();
+        let mut last_progress = started;
+        let mut attempts = Vec::<Attempt>::new();
+        let mut running = FuturesUnordered::new();
+        loop {
+            let nodes = self.ledger.view().nodes.clone();
+            let receipts: Vec<_> =
+                attempts.iter().filter_map(|attempt| Some((attempt.store.clone(), attempt.receipt(&nodes)?))).collect();
+            if receipts.len() >= nodes.copies_required() {
+                let stalled = attempts.iter().filter(|attempt| attempt.is_running() && !attempt.is_promising(parcel));
+                stalled.for_each(|attempt| self.suspect(&attempt.store.info.name));
+                return Ok(receipts);
+            }
+            let is_stuck = running.is_empty() && last_progress.elapsed() > LEDGER_PATIENCE;
+            if is_stuck || started.elapsed() > parcel.limit() {
+                return Err(shortfall(&attempts, receipts.len(), nodes.copies_required()));
+            }
+            while running.len() < MOST_RUNNING
+                && let Some(store) = self.next_store(&nodes, &attempts, parcel)
+            {
+                let (nth, pulse) = (attempts.len(), (store.info.name != *self.name()).then(Arc::default));
+                let write = self.write_to(store.info.address.clone(), pulse.clone(), parcel, sums);
+                running.push(write.map(move |outcome| (nth, outcome)));
+                attempts.push(Attempt { store: store.clone(), since: Instant::now(), pulse, outcome: None });
+            }
+            if running.is_empty() {
+                tokio::time::sleep(TICK).await;
+            } else if let Ok(Some((nth, outcome))) = timeout(TICK, running.next()).await {
+                match outcome {
+                    Ok(_) => last_progress = Instant::now(),
+                    Err(_) => self.suspect(&attempts[nth].store.info.name),
+                }
+                attempts[nth].outcome = Some(outcome);
+            }
+        }
+    }
+
+    /// The store to try next, if those that have answered or are likely to are too few.
+    fn next_store<'a>(&self, nodes: &'a Nodes, attempts: &[Attempt], parcel: &Parcel) -> Option<&'a Node> {
+        let counts = |attempt: &&Attempt| attempt.receipt(nodes).is_some() || attempt.is_promising(parcel);
+        let counted: Vec<&Node> = attempts.iter().filter(counts).map(|attempt| &attempt.store).collect();
+        if counted.len() >= nodes.copies_required() {
+            return None;
+        }
+        let is_free = |store: &&Node| {
+            !attempts.iter().any(|attempt| attempt.store.info.name == store.info.name && attempt.bars_retry())
+        };
+        let stores = preference(nodes, self.name(), parcel.write.copies[0].name.epoch).into_iter().filter(is_free);
+        stores.min_by_key(|store| (self.is_suspect(&store.info.name), zone_mates(store, counted.iter().copied())))
+    }
+
+    async fn write_to(
+        &self,
+        address: String,
+        pulse: Option<Arc<Pulse>>,
+        parcel: &Parcel,
+        sums: &[Sums],
+    ) -> Result<Incarnation, String> {
+        if let Some(pulse) = pulse {
+            return self.send(&address, parcel, &pulse).await;
+        }
+        let copies = parcel.write.copies.iter().copied().zip(sums.iter().cloned().map(Some)).collect();
+        self.write_here(copies, parcel.write.priority, parcel.bytes.clone(), None).await
+    }
+}
+
+fn pack(files: Vec<(CopyName, Bytes)>, priority: Priority) -> (Parcel, Vec<Sums>) {
+    let sums: Vec<Sums> = files.iter().map(|(_, bytes)| Sums::of(bytes)).collect();
+    let copy = |((name, bytes), sums): (&(CopyName, Bytes), &Sums)| Stored {
+        file: *name,
+        name: *name,
+        hash: sums.file_hash(),
+        bytes: bytes.len() as u64,
+    };
+    let write = Write { copies: files.iter().zip(&sums).map(copy).collect(), priority };
+    (Parcel { write, bytes: files.into_iter().map(|(_, bytes)| bytes).collect() }, sums)
+}
+
+fn shortfall(attempts: &[Attempt], receipts: usize, required: usize) -> StoreError {
+    let mut causes = std::collections::BTreeMap::new();
+    for attempt in attempts {
+        let cause = attempt.outcome.as_ref().map_or(Some("no answer"), |outcome| outcome.as_ref().err().map(|e| &**e));
+        if let Some(cause) = cause {
+            causes.entry(&attempt.store.info.name).or_insert(cause);
+        }
+    }
+    let causes: String = causes.iter().map(|(store, cause)| format!("; {store}: {cause}")).collect();
+    StoreError::TooFewStores(format!("{receipts} of the {required} needed{causes}"))
+}

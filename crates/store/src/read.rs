@@ -1,0 +1,101 @@
+//! Reading from whichever copy answers. Its holder checks the bytes, and TLS guards them from there.
+
+use crate::calls::{READ_BYTES, Read};
+use crate::disk::Stored;
+use crate::node::Local;
+use crate::{StoreError, chunks, interface::check_range};
+use bytes::Bytes;
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use ledger::{File, NodeName};
+use std::{ops::Range, time::Duration};
+use tokio::time::{Instant, timeout_at};
+
+/// The wait before another copy is tried beside one that has not answered, plus a microsecond for every
+/// [`HEDGE_BYTES_PER_MICROSECOND`].
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
+const HEDGE_BYTES_PER_MICROSECOND: u64 = 40;
+
+/// How long the last copy is waited for, beyond a few times that.
+const LAST_WAIT: Duration = Duration::from_secs(10);
+
+/// Pieces of a long read that are asked for at once, to cover the round trip.
+const PIECES_IN_FLIGHT: usize = 4;
+
+struct Source {
+    node: NodeName,
+    address: String,
+    copy: Stored,
+}
+
+impl Local {
+    pub async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        check_range(file, &range)?;
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let hedge = HEDGE_AFTER + Duration::from_micros((range.end - range.start) / HEDGE_BYTES_PER_MICROSECOND);
+        let sources = self.sources(file);
+        let (mut running, mut causes) = (FuturesUnordered::new(), Vec::new());
+        for (nth, source) in sources.iter().enumerate() {
+            let range = range.clone();
+            running.push(async move { (source, self.read_from(source, range).await) });
+            let is_last = nth + 1 == sources.len();
+            let deadline = Instant::now() + if is_last { LAST_WAIT + hedge * 8 } else { hedge };
+            while let Ok(Some((answered, result))) = timeout_at(deadline, running.next()).await {
+                match result {
+                    Ok(bytes) => {
+                        let overtaken = sources.iter().take_while(|earlier| earlier.node != answered.node);
+                        let remote = overtaken.filter(|earlier| earlier.node != *self.name());
+                        remote.for_each(|earlier| self.suspect(&earlier.node));
+                        return Ok(bytes);
+                    }
+                    Err(cause) => causes.push(format!("{}: {cause}", answered.node)),
+                }
+                if !is_last {
+                    break;
+                }
+            }
+        }
+        causes.extend((!running.is_empty()).then(|| format!("{} did not answer", running.len())));
+        causes.extend(sources.is_empty().then(|| "every copy is lost".to_owned()));
+        Err(StoreError::Unreadable { file: file.id, cause: causes.join("; ") })
+    }
+
+    /// Best first. Repair may have added copies since the caller's view, and a node listed as down may be back.
+    fn sources(&self, file: &File) -> Vec<Source> {
+        let view = self.ledger.view();
+        let newest = view.files.get(file.id).filter(|newest| newest.hash == file.hash).unwrap_or(file);
+        let former = file.copies.iter().filter(|copy| newest.copy_on(&copy.node).is_none());
+        let replicas = newest.copies.iter().map(|copy| (false, copy)).chain(former.map(|copy| (true, copy)));
+        let mut sources: Vec<_> = replicas
+            .filter_map(|(is_former, replica)| {
+                let (node, is_here) = (view.nodes.get(&replica.node)?, replica.node == *self.name());
+                let rank = (!node.health.up && !is_here, is_former, self.is_suspect(&replica.node), !is_here);
+                let copy = Stored::named(replica.name, file);
+                Some((rank, Source { node: replica.node.clone(), address: node.info.address.clone(), copy }))
+            })
+            .collect();
+        sources.sort_by_key(|(rank, _)| *rank);
+        sources.into_iter().map(|(_, source)| source).collect()
+    }
+
+    async fn read_from(&self, source: &Source, range: Range<u64>) -> Result<Bytes, String> {
+        if source.node == *self.name() {
+            return self.read_here(source.copy, range).await;
+        }
+        let fetch = |range| async move {
+            let reply = self.peers.call(&source.address, &Read { copy: source.copy, range }, LAST_WAIT).await;
+            reply.map_err(|error| error.to_string())?
+        };
+        let length = range.end - range.start;
+        if length <= READ_BYTES {
+            return fetch(range).await;
+        }
+        let mut pieces = stream::iter(chunks::pieces(range, READ_BYTES)).map(fetch).buffered(PIECES_IN_FLIGHT);
+        let mut bytes = Vec::with_capacity(length as usize);
+        while let Some(piece) = pieces.try_next().await? {
+            bytes.extend_from_slice(&piece);
+        }
+        Ok(bytes.into())
+    }
+}

@@ -1,0 +1,167 @@
+//! Finding rot: slowly and always in the background, and at full speed on demand.
+
+use crate::disk::{Disk, ReadError, Stored};
+use crate::node::Local;
+use crate::placement::lot;
+use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
+use ledger::{COPIES, Epoch, FileId, Ledger, LedgerError, Node, NodeName};
+use net::{Call, Peers};
+use serde::{Deserialize, Serialize};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+/// The scrubber's pace. It covers a terabyte in three days, for about 0.2% of a core.
+const SCRUB_BYTES_PER_MICROSECOND: u64 = 4;
+
+/// What even the smallest file counts as, for its seek.
+const LEAST_BYTES: u64 = 128 << 10;
+
+/// The rest between two rounds of a disk.
+const SCRUB_REST: Duration = Duration::from_secs(60);
+
+/// Catalogue entries looked at in one go, which keeps an async thread for well under a millisecond.
+const PAGE_FILES: usize = 1024;
+
+/// Copies that a node checks at once on demand.
+const CONCURRENT_CHECKS: usize = 4;
+
+/// How long a node may take over one copy.
+const CHECK_PATIENCE: Duration = Duration::from_secs(60);
+
+/// What reading every copy in the cluster has shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckReport {
+    pub files: u64,
+    /// Files that were listed with fewer than three copies on nodes that are up, when the check began.
+    pub short_of_copies: u64,
+    /// Files that were listed with no copy.
+    pub lost: Vec<FileId>,
+    pub nodes: Vec<NodeCheck>,
+}
+
+impl CheckReport {
+    /// Whether every file has a copy, and every copy was read and found whole.
+    pub fn is_clean(&self) -> bool {
+        self.lost.is_empty() && self.nodes.iter().all(|node| node.damaged.is_empty() && node.error.is_none())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCheck {
+    pub node: NodeName,
+    /// The copies that were read, and their size.
+    pub copies: u64,
+    pub bytes: u64,
+    /// The files whose copy was absent or damaged. The node reports them to the ledger, and repair follows.
+    pub damaged: Vec<FileId>,
+    /// Why some of its copies were not read.
+    pub error: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Check;
+
+impl Call for Check {
+    const NAME: &'static str = "store.check";
+    /// Each copy, and whether it is whole.
+    type Reply = Result<(Stored, bool), String>;
+}
+
+/// Has every store read all of its copies from its device, and check them against their hashes.
+pub async fn check(ledger: &dyn Ledger, peers: &Peers) -> Result<CheckReport, LedgerError> {
+    let view = ledger.confirmed_view().await?;
+    let files = view.files.all().values();
+    let report = CheckReport {
+        files: files.len() as u64,
+        short_of_copies: files.filter(|file| file.copies_up(&view.nodes) < COPIES).count() as u64,
+        lost: view.files.all().values().filter(|file| file.copies.is_empty()).map(|file| file.id).collect(),
+        nodes: Vec::new(),
+    };
+    let nodes = view.nodes.clone();
+    drop(view);
+    let stores = nodes.iter().filter(|node| node.info.roles.store);
+    Ok(CheckReport { nodes: join_all(stores.map(|store| check_node(peers, store))).await, ..report })
+}
+
+async fn check_node(peers: &Peers, store: &Node) -> NodeCheck {
+    let mut report = NodeCheck { node: store.info.name.clone(), copies: 0, bytes: 0, damaged: Vec::new(), error: None };
+    if !store.health.up {
+        return NodeCheck { error: Some("it is down".into()), ..report };
+    }
+    let mut copies = peers.stream(&store.info.address, &Check, CHECK_PATIENCE);
+    while let Some(checked) = copies.next().await {
+        match checked.map_err(|error| error.to_string()).flatten() {
+            Ok((copy, is_whole)) => {
+                report.copies += 1;
+                report.bytes += copy.bytes;
+                report.damaged.extend((!is_whole).then_some(copy.file));
+            }
+            Err(error) => report.error = Some(error),
+        }
+    }
+    report
+}
+
+pub(crate) fn check_here(node: Arc<Local>, _: Check) -> impl Stream<Item = <Check as Call>::Reply> {
+    let checks = async move {
+        if let Err(error) = node.ledger.confirmed_view().await {
+            return stream::iter([Err(error.to_string())]).left_stream();
+        }
+        let check = copies_after(node.clone(), None).map(move |copy| {
+            let node = node.clone();
+            async move { Ok((copy, is_whole(&node, node.disk().await?, copy, true).await?)) }
+        });
+        check.buffered(CONCURRENT_CHECKS).right_stream()
+    };
+    checks.flatten_stream()
+}
+
+pub(crate) async fn run(node: &Arc<Local>, disk: &Arc<Disk>) {
+    // Each run of the process starts at another file, so that frequent restarts leave none out for ever.
+    let last_epoch = node.ledger.view().files.all().get_max().map_or(0, |(id, _)| id.epoch.0);
+    let draw = lot(Epoch(node.ledger.vitals().incarnation().0), node.name());
+    let mut start = Some(FileId { epoch: Epoch(draw % (last_epoch + 1)), seq: 0 }).filter(|_| last_epoch > 0);
+    loop {
+        if start.is_none() {
+            sleep(SCRUB_REST).await;
+        }
+        let mut copies = std::pin::pin!(copies_after(node.clone(), start.take()));
+        while let Some(copy) = copies.next().await {
+            sleep(Duration::from_micros(copy.bytes.max(LEAST_BYTES) / SCRUB_BYTES_PER_MICROSECOND)).await;
+            if let Err(error) = is_whole(node, disk, copy, false).await {
+                tracing::warn!(copy = %copy.name, error, "cannot scrub a copy");
+            }
+        }
+    }
+}
+
+/// A copy that has been unlisted since it was picked may be gone, and passes.
+async fn is_whole(node: &Local, disk: &Arc<Disk>, copy: Stored, uncached: bool) -> Result<bool, String> {
+    let view = node.ledger.view();
+    if view.files.get(copy.file).and_then(|file| Stored::on(node.name(), file)) != Some(copy) {
+        return Ok(true);
+    }
+    match disk.verify(copy, uncached).await {
+        Ok(()) => Ok(true),
+        Err(ReadError::Damaged(_)) => Ok(false),
+        Err(ReadError::Other(error)) => Err(error.to_string()),
+    }
+}
+
+/// This node's copies of the files after `start`, up to the file that is the last now.
+fn copies_after(node: Arc<Local>, start: Option<FileId>) -> impl Stream<Item = Stored> {
+    let end = node.ledger.view().files.all().get_max().map(|(id, _)| *id);
+    let pages = stream::unfold(start, move |after| {
+        let node = node.clone();
+        async move {
+            tokio::task::yield_now().await;
+            let view = node.ledger.view();
+            let files = view.files.all().range((after.map_or(Unbounded, Excluded), Unbounded));
+            let page: Vec<_> = files.take_while(|(id, _)| Some(**id) <= end).take(PAGE_FILES).collect();
+            let copies: Vec<Stored> = page.iter().filter_map(|(_, file)| Stored::on(node.name(), file)).collect();
+            Some((stream::iter(copies), Some(*page.last()?.0)))
+        }
+    });
+    pages.flatten()
+}
