@@ -2,6 +2,7 @@
 
 use alloy_primitives::{Signed, U256, Uint};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use std::hash::BuildHasher;
 use std::ops::{Add, AddAssign, Neg, Sub};
 use std::{fmt, str::FromStr};
 
@@ -43,6 +44,20 @@ impl Amount {
     /// `None` if the sum does not fit, which no sum of transfers can cause.
     pub fn checked_add(self, other: Self) -> Option<Self> {
         self.0.checked_add(other.0).map(Self)
+    }
+
+    /// A hash for checksums. That of `-x` is the negative of that of `x`, and that of zero is zero.
+    pub(crate) fn digest(&self) -> u64 {
+        if self.is_zero() {
+            return 0;
+        }
+        let odd = foldhash::quality::FixedState::default().hash_one(self.0.unsigned_abs().into_limbs()) | 1;
+        if self.is_negative() { odd.wrapping_neg() } else { odd }
+    }
+
+    /// A count that is kept as an amount.
+    pub(crate) fn as_count(&self) -> u64 {
+        self.0.low_u64()
     }
 
     /// The absolute value, least significant byte first.

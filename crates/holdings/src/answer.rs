@@ -105,6 +105,8 @@ pub struct Movement {
     pub balance: Amount,
     #[serde(flatten)]
     pub label: Label,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub undecoded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! A place in a list of movements. It holds the whole question, so any node can serve the next page.
 
-use crate::{HoldingsError, Subject};
+use crate::{AsOf, HoldingsError, Subject};
 use alloy_primitives::hex;
 use corvid::{Address, B256, Height};
 use ledger::{DecoderVersion, FundsVersion};
@@ -29,9 +29,24 @@ pub struct Cursor {
 
 impl Cursor {
     /// The start of the movements from `from_block` through the bound, of one token or all.
-    pub fn first(as_of: &crate::AsOf, subject: Subject, from_block: Height, token: Option<Address>) -> Self {
-        let crate::AsOf { block, block_hash, funds, decoder, .. } = *as_of;
+    pub fn first(as_of: &AsOf, subject: Subject, from_block: Height, token: Option<Address>) -> Self {
+        let AsOf { block, block_hash, funds, decoder, .. } = *as_of;
         Self { subject, block, block_hash, funds, decoder, token, from_block, skip: 0 }
+    }
+
+    /// Refuses a bound other than the one that the earlier pages had.
+    pub(crate) fn check(&self, as_of: &AsOf) -> Result<(), HoldingsError> {
+        if (self.block, self.block_hash, self.funds, self.decoder)
+            != (as_of.block, as_of.block_hash, as_of.funds, as_of.decoder)
+        {
+            let complaint = format!(
+                "the cursor is for block {} with hash {}, which a fork has replaced, or for other versions: \
+                 start again from the first page",
+                self.block, self.block_hash
+            );
+            return Err(HoldingsError::Invalid(complaint));
+        }
+        as_of.check_start(self.from_block)
     }
 }
 

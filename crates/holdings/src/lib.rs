@@ -1,15 +1,47 @@
-//! Balances, statements and reconciliation from an index built during ingest.
+//! Balances, statements and reconciliation from an index built during ingest. `docs/holdings.md` is the user's guide.
+//!
+//! The index keeps *postings* (`section`) for each fund's *definition*. `roster` makes them from transfers, and
+//! `indexing` writes them beside each segment. `schedule` and `folder` sum those files into levels of folds. To answer
+//! a question, `plan` picks a few files that cover the blocks once, `gather` reads them, and `scan` makes up from the
+//! stored events whatever no file has. So the index only ever makes an answer faster.
 
-#[allow(dead_code)]
 mod amount;
 mod answer;
+mod cache;
 mod cursor;
+mod definition;
+mod emitters;
+mod file;
+mod folder;
+mod gather;
 pub mod import;
+mod indexing;
+mod movements;
+mod plan;
 mod question;
+mod reconcile;
+mod roster;
+mod scan;
+mod schedule;
+mod section;
 mod service;
+mod totals;
 
 pub use amount::{Amount, NotAnAmount};
 pub use answer::*;
 pub use cursor::Cursor;
+pub use indexing::{IndexMismatch, Indexed, audit_segment, index_segment};
+pub use movements::MAX_PAGE_ROWS;
 pub use question::{AsOf, HoldingsError, Subject};
-pub use service::*;
+pub use schedule::backlog;
+pub use service::{Config, Holdings};
+
+/// Runs CPU-heavy work off the async threads, where heartbeats live.
+async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -3,7 +3,6 @@
 use corvid::{Address, B256, Height};
 use ledger::{DecoderVersion, FundsVersion, View};
 use serde::{Deserialize, Serialize};
-use std::fmt;
 
 /// The bound of a question. The caller has decided whether `block` is certified or provisional.
 #[derive(Clone, Debug)]
@@ -16,6 +15,14 @@ pub struct AsOf {
     pub decoder: DecoderVersion,
 }
 
+impl AsOf {
+    /// Refuses a period that starts after the bound.
+    pub(crate) fn check_start(&self, from_block: Height) -> Result<(), HoldingsError> {
+        let complaint = || format!("the period starts at block {from_block}, after its end at block {}", self.block);
+        if from_block <= self.block { Ok(()) } else { Err(HoldingsError::Invalid(complaint())) }
+    }
+}
+
 /// Whose balances are asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -23,15 +30,6 @@ pub enum Subject {
     Fund(String),
     /// Any address, registered or not.
     Wallet(Address),
-}
-
-impl fmt::Display for Subject {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Subject::Fund(name) => write!(f, "fund {name}"),
-            Subject::Wallet(wallet) => write!(f, "wallet {wallet:#x}"),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -64,6 +62,12 @@ impl HoldingsError {
 
 impl From<store::StoreError> for HoldingsError {
     fn from(error: store::StoreError) -> Self {
+        HoldingsError::Unavailable(error.to_string())
+    }
+}
+
+impl From<segment::ReadError> for HoldingsError {
+    fn from(error: segment::ReadError) -> Self {
         HoldingsError::Unavailable(error.to_string())
     }
 }

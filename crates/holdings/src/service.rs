@@ -1,18 +1,25 @@
 //! A node's holdings service.
-#![allow(unused)]
 
-use crate::{AsOf, Balances, Cursor, HoldingsError, Movements, Reconciliation, Statement, Subject, import::Books};
-use corvid::Height;
+use crate::definition::{Definition, Name};
+use crate::emitters::Emitters;
+use crate::folder::Folder;
+use crate::gather::Gatherer;
+use crate::plan::Detail;
+use crate::scan::{Scan, Scanner};
+use crate::section::Piece;
+use crate::totals::{self, Totals};
+use crate::{AsOf, Balances, Holding, HoldingsError, Label, Statement, Subject, Undecoded, compute};
+use corvid::{Address, Height, Span};
 use ledger::{Ledger, State};
 use std::sync::Arc;
 use store::Store;
 
-/// The most rows in a page of movements.
-pub const MAX_PAGE_ROWS: usize = 10_000;
+/// Pieces smaller than this together are summed on the async thread. It takes less time than changing threads.
+const INLINE_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Whether this node takes part in folding the index. Workers should.
+    /// Whether this node folds the index. The work is shared out among the workers, so each of those must.
     pub folds: bool,
     /// Memory for pieces of the index.
     pub cache_bytes: u64,
@@ -24,13 +31,12 @@ impl Default for Config {
     }
 }
 
-/// How many pieces of background work the index still owes. It is 0 once folding has caught up with W.
-pub fn backlog(view: &State) -> u64 {
-    0
-}
-
 /// Every node runs one, whatever its roles: it also scans the node's own segments for the others.
-pub struct Holdings {}
+pub struct Holdings {
+    pub(crate) store: Arc<dyn Store>,
+    pub(crate) gatherer: Arc<Gatherer>,
+    pub(crate) emitters: Emitters,
+}
 
 impl Holdings {
     pub fn start(
@@ -40,11 +46,34 @@ impl Holdings {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        Arc::new(Self {})
+        let scanner = Scanner::new(ledger.clone(), store.clone(), peers);
+        let gatherer = Arc::new(Gatherer::new(store.clone(), scanner, config.cache_bytes));
+        let served = gatherer.clone();
+        routes.handle(move |scan: Scan| {
+            let gatherer = served.clone();
+            async move { gatherer.scanner.serve(scan).await }
+        });
+        if config.folds {
+            tokio::spawn(Folder { ledger, store: store.clone(), gatherer: gatherer.clone() }.run());
+        }
+        Arc::new(Self { store, gatherer, emitters: Emitters::default() })
     }
 
     pub async fn holdings(&self, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {
-        todo!()
+        let definition = self.definition(as_of, subject).await?;
+        let pieces = self.pieces(as_of, &definition, Span::new(0, as_of.block + 1));
+        let (pieces, emitted) = futures::try_join!(pieces, self.emitters.at(&self.gatherer, as_of))?;
+        let is_small = pieces.iter().map(|piece| piece.section.len()).sum::<usize>() < INLINE_BYTES;
+        let (view, block) = (as_of.view.clone(), as_of.block);
+        let answer = move || {
+            let totals = Totals::at(&pieces, block)?;
+            let holding =
+                |(token, amount)| Holding { token, amount, label: label(&view, &token), undecoded: emitted.by(&token) };
+            let holdings: Vec<Holding> = totals.balances.into_iter().map(holding).collect();
+            let tokens = holdings.iter().filter(|holding| holding.undecoded).count() as u64;
+            Ok(Balances { holdings, undecoded: Undecoded { wallet_events: totals.undecoded_events, tokens } })
+        };
+        if is_small { answer() } else { compute(answer).await }
     }
 
     /// The roll-forward from the start of `from_block` through the bound.
@@ -54,21 +83,43 @@ impl Holdings {
         subject: &Subject,
         from_block: Height,
     ) -> Result<Statement, HoldingsError> {
-        todo!()
+        as_of.check_start(from_block)?;
+        let definition = self.definition(as_of, subject).await?;
+        let (mut pieces, period, emitted) = futures::try_join!(
+            self.pieces(as_of, &definition, Span::new(0, from_block)),
+            self.pieces(as_of, &definition, Span::new(from_block, as_of.block + 1)),
+            self.emitters.at(&self.gatherer, as_of),
+        )?;
+        pieces.extend(period);
+        let (view, block) = (as_of.view.clone(), as_of.block);
+        compute(move || {
+            let (mut lines, wallet_events) = totals::roll_forward(&pieces, from_block, block)?;
+            lines
+                .iter_mut()
+                .for_each(|line| (line.label, line.undecoded) = (label(&view, &line.token), emitted.by(&line.token)));
+            let tokens = lines.iter().filter(|line| line.undecoded).count() as u64;
+            Ok(Statement { from_block, lines, undecoded: Undecoded { wallet_events, tokens } })
+        })
+        .await
     }
 
-    /// Up to `limit` movements, from [`Cursor::first`] or from a page's `next`.
-    pub async fn movements(&self, as_of: &AsOf, cursor: &Cursor, limit: usize) -> Result<Movements, HoldingsError> {
-        todo!()
+    pub(crate) async fn definition(&self, as_of: &AsOf, subject: &Subject) -> Result<Arc<Definition>, HoldingsError> {
+        let name = Name::of(subject, &as_of.view.funds, as_of.funds)?;
+        Ok(self.gatherer.define(&as_of.view, vec![name]).await.remove(0))
     }
 
-    /// Compares every fund in the books with the chain, or only `fund`.
-    pub async fn reconcile(
+    /// The fewest pieces that sum to a definition's postings from the blocks of `span`.
+    pub(crate) async fn pieces(
         &self,
         as_of: &AsOf,
-        books: Books,
-        fund: Option<&str>,
-    ) -> Result<Reconciliation, HoldingsError> {
-        todo!()
+        definition: &Arc<Definition>,
+        span: Span,
+    ) -> Result<Vec<Piece>, HoldingsError> {
+        self.gatherer.pieces(&as_of.view, definition, span, Detail::SUMS).await
     }
+}
+
+pub(crate) fn label(view: &State, token: &Address) -> Label {
+    let label = |token: &ledger::Token| Label { symbol: Some(token.symbol.clone()), decimals: Some(token.decimals) };
+    view.tokens.get(token).map(label).unwrap_or_default()
 }

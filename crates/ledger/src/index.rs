@@ -1,7 +1,19 @@
-//! The ledger's part of the holdings index. The index is derived data: it never gates W.
+//! The ledger's part of the holdings index. The index is derived data: it never gates W, and whatever it lacks is read
+//! from the stored events instead.
+//!
+//! Each segment brings a file with the legs of every registered fund. Above those stand levels of folds, each the sum
+//! of a few spans from the level below. Folds cover only blocks through W, whose transfers never change, so they stay
+//! true when segments are rewritten or their borders move.
 
+use crate::command::require;
 use crate::{FileId, FundsVersion, IngestLog, Refusal};
+use corvid::{Height, Span};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use std::{ops::Range, sync::Arc};
+
+/// Levels of folds. With eight spans to a fold, the highest sums 262,144 segments.
+pub const LEVELS: usize = 6;
 
 /// The part of the index that is written with a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,38 +29,137 @@ impl SegmentIndex {
     }
 }
 
-/// Background work on the index.
+/// The funds of registry version `at` whose definitions date from the versions in `since`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IndexTask {}
+pub struct Cohort {
+    pub at: FundsVersion,
+    pub since: Range<FundsVersion>,
+}
+
+/// One cohort's postings over a fold's span.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub cohort: Cohort,
+    /// Each under the lowest key that belongs in it, in order from 0.
+    pub files: Vec<(u128, FileId)>,
+}
+
+impl Part {
+    pub fn file_ids(&self) -> impl Iterator<Item = FileId> + '_ {
+        self.files.iter().map(|&(_, file)| file)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fold {
+    pub span: Span,
+    pub base: Part,
+    /// The funds registered or corrected since the base, so that an import rewrites nothing of the others.
+    pub patch: Option<Part>,
+}
+
+impl Fold {
+    fn file_ids(&self) -> Vec<FileId> {
+        self.base.file_ids().chain(self.patch.iter().flat_map(Part::file_ids)).collect()
+    }
+}
+
+/// Background work on the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexTask {
+    /// Write a segment's own file again, because it is lost or lacks some funds.
+    Segment(Span),
+    Fold {
+        level: usize,
+        span: Span,
+    },
+}
 
 impl IndexTask {
+    pub fn span(&self) -> Span {
+        let (IndexTask::Segment(span) | IndexTask::Fold { span, .. }) = self;
+        *span
+    }
+
     pub(crate) fn excludes(&self, other: &IndexTask) -> bool {
-        self == other
+        let level = |task: &IndexTask| match task {
+            IndexTask::Segment(_) => None,
+            IndexTask::Fold { level, .. } => Some(*level),
+        };
+        level(self) == level(other) && self.span().overlaps(other.span())
     }
 }
 
 /// The result of an [`IndexTask`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IndexWork {}
+pub enum IndexWork {
+    Segment(SegmentIndex),
+    /// Makes the fold, or replaces the whole of one with the same span.
+    Base(Part),
+    Patch(Part),
+}
 
 impl IndexWork {
     /// The files that it refers to, which must be exactly those that its commit lists.
     pub(crate) fn files(&self) -> Vec<FileId> {
-        match *self {}
+        match self {
+            IndexWork::Segment(index) => index.files().collect(),
+            IndexWork::Base(part) | IndexWork::Patch(part) => part.file_ids().collect(),
+        }
     }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Index {}
+pub struct Index {
+    /// Each by first block. The folds of one level never overlap.
+    pub levels: [OrdMap<Height, Arc<Fold>>; LEVELS],
+}
 
 impl Index {
+    pub fn fold_at(&self, level: usize, block: Height) -> Option<&Arc<Fold>> {
+        self.levels[level].get_prev(&block).map(|(_, fold)| fold).filter(|fold| fold.span.contains(block))
+    }
+
     /// Applies finished work, and returns the files that it replaces.
     pub(crate) fn commit(
         &mut self,
-        _task: &IndexTask,
+        task: &IndexTask,
         work: IndexWork,
-        _log: &mut IngestLog,
+        log: &mut IngestLog,
     ) -> Result<Vec<FileId>, Refusal> {
-        match work {}
+        let span = task.span();
+        // Unsettled blocks may have been replaced since they were read.
+        require!(!span.is_empty() && span.end <= log.watermark_end(), "{span} is not certified");
+        match (*task, work) {
+            (IndexTask::Segment(_), IndexWork::Segment(index)) => {
+                let segment = log.segments.get_mut(&span.start).filter(|segment| segment.span() == span);
+                let old = Arc::make_mut(segment.ok_or(Refusal::Taken)?).index.replace(index);
+                Ok(old.iter().flat_map(SegmentIndex::files).collect())
+            }
+            (IndexTask::Fold { level: level @ 0..LEVELS, .. }, IndexWork::Base(base)) => {
+                check_shards(&base)?;
+                let folds = &mut self.levels[level];
+                let neighbour = folds.get_prev(&span.last()).map(|(_, fold)| fold.span);
+                if neighbour.is_some_and(|other| other != span && other.overlaps(span)) {
+                    return Err(Refusal::Taken);
+                }
+                let old = folds.insert(span.start, Arc::new(Fold { span, base, patch: None }));
+                Ok(old.map_or(Vec::new(), |old| old.file_ids()))
+            }
+            (IndexTask::Fold { level: level @ 0..LEVELS, .. }, IndexWork::Patch(patch)) => {
+                check_shards(&patch)?;
+                let fits = |fold: &Fold| fold.span == span && fold.base.cohort.since.end == patch.cohort.since.start;
+                let fold = self.levels[level].get_mut(&span.start).filter(|fold| fits(fold)).ok_or(Refusal::Taken)?;
+                let old = Arc::make_mut(fold).patch.replace(patch);
+                Ok(old.iter().flat_map(Part::file_ids).collect())
+            }
+            _ => Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
+        }
     }
+}
+
+fn check_shards(part: &Part) -> Result<(), Refusal> {
+    let starts_at_zero = part.files.first().is_some_and(|&(key, _)| key == 0);
+    require!(starts_at_zero && part.files.is_sorted_by(|a, b| a.0 < b.0), "a fold's files must share out every key");
+    Ok(())
 }

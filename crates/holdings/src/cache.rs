@@ -1,0 +1,91 @@
+//! Reads sections from the index's files, through this node's memory.
+
+use crate::HoldingsError;
+use crate::definition::Key;
+use crate::file::Head;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use ledger::{File, FileId};
+use moka::future::Cache;
+use std::{ops::Range, sync::Arc};
+use store::Store;
+
+/// The first read of a file. It holds the directory of 1,600 funds, and the whole of most files at the tip.
+const HEAD_BYTES: u64 = 32 << 10;
+
+/// Two wanted sections are read together if no more lies between them. It is about what one more request costs.
+const GAP_BYTES: usize = 64 << 10;
+
+/// What an entry costs beyond its bytes.
+const ENTRY_BYTES: usize = 200;
+
+/// The weight of a cache entry that holds `bytes`.
+pub fn weight(bytes: &Bytes) -> u32 {
+    u32::try_from(bytes.len() + ENTRY_BYTES).unwrap_or(u32::MAX)
+}
+
+/// Files never change, so nothing here is ever stale.
+pub struct Sections {
+    store: Arc<dyn Store>,
+    heads: Cache<FileId, Head>,
+    sections: Cache<(FileId, Key), Bytes>,
+}
+
+impl Sections {
+    pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
+        let heads = Cache::builder().max_capacity(cache_bytes / 3).weigher(|_, head: &Head| weight(&head.bytes));
+        let sections = Cache::builder().max_capacity(cache_bytes / 3 * 2).weigher(|_, bytes| weight(bytes));
+        Self { store, heads: heads.build(), sections: sections.build() }
+    }
+
+    /// The section of each key. One key is a look-up, and is kept. Many are a sweep, which would only evict those.
+    pub async fn read(&self, file: &File, keys: &[Key]) -> Result<Vec<Bytes>, HoldingsError> {
+        let head = self.heads.try_get_with(file.id, self.read_head(file)).await.map_err(Arc::unwrap_or_clone)?;
+        let ranges = keys.iter().map(|&key| head.find(key)).collect::<Result<Vec<_>, _>>()?;
+        match (keys, &ranges[..]) {
+            (&[key], [range]) => match head.slice(range) {
+                Some(section) => Ok(vec![section]),
+                None => {
+                    // A copy, because what the store returns may be a slice of something larger.
+                    let read = async { Ok(Bytes::copy_from_slice(&self.read_range(file, range).await?)) };
+                    let section = self.sections.try_get_with((file.id, key), read).await;
+                    Ok(vec![section.map_err(Arc::<HoldingsError>::unwrap_or_clone)?])
+                }
+            },
+            _ => self.sweep(file, &head, &ranges).await,
+        }
+    }
+
+    async fn read_head(&self, file: &File) -> Result<Head, HoldingsError> {
+        let mut bytes = self.store.read(file, 0..file.bytes.min(HEAD_BYTES)).await?;
+        let end = Head::directory_end(&bytes)?;
+        if end > bytes.len() {
+            bytes = self.read_range(file, &(0..end)).await?;
+        }
+        Ok(Head::new(Bytes::copy_from_slice(&bytes))?)
+    }
+
+    async fn read_range(&self, file: &File, range: &Range<usize>) -> Result<Bytes, HoldingsError> {
+        Ok(self.store.read(file, range.start as u64..range.end as u64).await?)
+    }
+
+    async fn sweep(&self, file: &File, head: &Head, ranges: &[Range<usize>]) -> Result<Vec<Bytes>, HoldingsError> {
+        let mut reads: Vec<Range<usize>> = ranges.iter().filter(|range| head.slice(range).is_none()).cloned().collect();
+        reads.sort_unstable_by_key(|range| range.start);
+        reads.dedup_by(|next, read| {
+            let is_near = next.start <= read.end + GAP_BYTES;
+            if is_near {
+                read.end = read.end.max(next.end);
+            }
+            is_near
+        });
+        let bytes = try_join_all(reads.iter().map(|range| self.read_range(file, range))).await?;
+        let section = |range: &Range<usize>| {
+            head.slice(range).unwrap_or_else(|| {
+                let nth = reads.partition_point(|read| read.start <= range.start) - 1;
+                bytes[nth].slice(range.start - reads[nth].start..range.end - reads[nth].start)
+            })
+        };
+        Ok(ranges.iter().map(section).collect())
+    }
+}

@@ -1,0 +1,129 @@
+//! The sets of wallets that the index keeps a history for.
+
+use crate::{HoldingsError, Subject};
+use corvid::{Address, Height};
+use ledger::{Funds, FundsVersion, Ownership, index::Cohort};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// Names a definition's section in every file. It hashes the definition, so a file is never read as another fund's.
+pub type Key = u128;
+
+/// Names a definition to any node that has the registry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Name {
+    Fund {
+        name: String,
+        /// The version that last changed it.
+        since: FundsVersion,
+    },
+    Wallet(Address),
+    /// Not a holder: its section lists the contracts that emitted undecoded events.
+    Emitters,
+}
+
+impl Name {
+    pub fn of(subject: &Subject, funds: &Funds, version: FundsVersion) -> Result<Self, HoldingsError> {
+        match subject {
+            Subject::Wallet(wallet) => Ok(Name::Wallet(*wallet)),
+            Subject::Fund(_) if version > funds.version => {
+                Err(HoldingsError::Invalid(format!("the fund list has no version {version} yet")))
+            }
+            Subject::Fund(name) => match funds.get(name, version) {
+                Some((since, _)) => Ok(Name::Fund { name: name.clone(), since }),
+                None => Err(HoldingsError::UnknownFund { name: name.clone(), version }),
+            },
+        }
+    }
+
+    /// The members of a cohort. [`Name::Emitters`] counts as dating from version 0.
+    pub fn members<'a>(cohort: &'a Cohort, funds: &'a Funds) -> impl Iterator<Item = Name> + 'a {
+        let current = funds.iter(cohort.at).filter_map(|(name, _)| {
+            let (since, _) = funds.get(name, cohort.at)?;
+            Some(Name::Fund { name: name.to_owned(), since })
+        });
+        current.chain([Name::Emitters]).filter(|name| name.is_in(cohort, funds))
+    }
+
+    pub fn is_in(&self, cohort: &Cohort, funds: &Funds) -> bool {
+        match self {
+            Name::Fund { name, since } => {
+                cohort.since.contains(since) && funds.get(name, cohort.at).is_some_and(|(then, _)| then == *since)
+            }
+            Name::Wallet(_) => false,
+            Name::Emitters => cohort.since.contains(&FundsVersion(0)),
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Name::Fund { name, .. } => write!(f, "fund {name}"),
+            Name::Wallet(wallet) => write!(f, "wallet {wallet:#x}"),
+            Name::Emitters => f.write_str("the list of undecoded events"),
+        }
+    }
+}
+
+/// Every fund of a version, which is what a segment's own file covers.
+pub fn whole_registry(at: FundsVersion) -> Cohort {
+    Cohort { at, since: FundsVersion(0)..at.next() }
+}
+
+#[derive(Debug)]
+pub struct Definition {
+    pub name: Name,
+    pub key: Key,
+    /// Sorted. Those of one wallet neither overlap nor touch, so no balance is counted twice.
+    pub stakes: Vec<Ownership>,
+}
+
+impl Definition {
+    /// `None` if this registry does not have the fund's version yet.
+    pub fn new(name: Name, funds: &Funds) -> Option<Self> {
+        let stakes = match &name {
+            Name::Fund { name, since } => united(funds.get(name, *since).filter(|(then, _)| then == since)?.1),
+            Name::Wallet(wallet) => vec![Ownership { wallet: *wallet, from_block: 0, to_block: None }],
+            Name::Emitters => Vec::new(),
+        };
+        let (kind, title) = match &name {
+            Name::Fund { name, .. } => (0, name.as_str()),
+            Name::Wallet(_) => (1, ""),
+            Name::Emitters => (2, ""),
+        };
+        let mut text = vec![kind];
+        text.extend((title.len() as u64).to_le_bytes());
+        text.extend(title.as_bytes());
+        for stake in &stakes {
+            text.extend(stake.wallet);
+            text.extend(stake.from_block.to_le_bytes());
+            text.extend(end_of(stake).to_le_bytes());
+        }
+        let key = Key::from_le_bytes(*blake3::hash(&text).as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        Some(Self { name, key, stakes })
+    }
+
+    pub fn owns(&self, wallet: Address, block: Height) -> bool {
+        let after = self.stakes.partition_point(|stake| (stake.wallet, stake.from_block) <= (wallet, block));
+        self.stakes[..after].last().is_some_and(|stake| stake.wallet == wallet && stake.covers(block))
+    }
+}
+
+/// The first block at which a wallet is no longer owned.
+pub fn end_of(stake: &Ownership) -> Height {
+    stake.to_block.unwrap_or(Height::MAX)
+}
+
+fn united(sorted: &[Ownership]) -> Vec<Ownership> {
+    let mut stakes: Vec<Ownership> = Vec::with_capacity(sorted.len());
+    for next in sorted.iter().filter(|stake| stake.from_block < end_of(stake)) {
+        match stakes.last_mut() {
+            Some(last) if last.wallet == next.wallet && next.from_block <= end_of(last) => {
+                last.to_block = last.to_block.zip(next.to_block).map(|(a, b)| a.max(b));
+            }
+            _ => stakes.push(*next),
+        }
+    }
+    stakes
+}

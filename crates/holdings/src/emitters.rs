@@ -1,0 +1,73 @@
+//! Which contracts have emitted undecoded events by a block, at the cost of one probe for each token of an answer.
+
+use crate::definition::Name;
+use crate::gather::Gatherer;
+use crate::plan::Detail;
+use crate::{AsOf, HoldingsError, compute, section};
+use corvid::{Address, Height, Span};
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use std::sync::Arc;
+
+/// For each contract, the first block with an undecoded event.
+type Firsts = HashMap<Address, Height>;
+
+/// The first blocks below some certified block. They never change, so the map only grows.
+#[derive(Default)]
+pub struct Emitters {
+    known: Arc<RwLock<Known>>,
+    extending: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Known {
+    end: Height,
+    firsts: Firsts,
+}
+
+/// The contracts that had emitted undecoded events by one block.
+#[derive(Clone)]
+pub struct Emitted {
+    known: Arc<RwLock<Known>>,
+    above_watermark: Arc<Firsts>,
+    block: Height,
+}
+
+impl Emitted {
+    pub fn by(&self, contract: &Address) -> bool {
+        self.known.read().firsts.get(contract).is_some_and(|&first| first <= self.block)
+            || self.above_watermark.contains_key(contract)
+    }
+}
+
+impl Emitters {
+    pub async fn at(&self, gatherer: &Arc<Gatherer>, as_of: &AsOf) -> Result<Emitted, HoldingsError> {
+        let certified_end = as_of.view.log.watermark_end().min(as_of.block + 1);
+        if self.known.read().end < certified_end {
+            let _turn = self.extending.lock().await;
+            let span = Span::new(self.known.read().end, certified_end);
+            let firsts = firsts(gatherer, as_of, span).await?;
+            let mut known = self.known.write();
+            known.end = known.end.max(span.end);
+            firsts.into_iter().for_each(|(contract, first)| _ = known.firsts.entry(contract).or_insert(first));
+        }
+        let above_watermark = Arc::new(firsts(gatherer, as_of, Span::new(certified_end, as_of.block + 1)).await?);
+        Ok(Emitted { known: self.known.clone(), above_watermark, block: as_of.block })
+    }
+}
+
+async fn firsts(gatherer: &Arc<Gatherer>, as_of: &AsOf, span: Span) -> Result<Firsts, HoldingsError> {
+    if span.is_empty() {
+        return Ok(Firsts::default());
+    }
+    let definition = gatherer.define(&as_of.view, vec![Name::Emitters]).await.remove(0);
+    let pieces = gatherer.pieces(&as_of.view, &definition, span, Detail::SUMS).await?;
+    compute(move || {
+        let mut firsts = Firsts::default();
+        section::merge(&pieces, |contract, postings| {
+            firsts.extend(postings.iter().map(|posting| (contract, posting.source)).min());
+        })?;
+        Ok(firsts)
+    })
+    .await
+}

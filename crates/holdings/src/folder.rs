@@ -1,0 +1,169 @@
+//! Does this node's share of the index's background work.
+
+use crate::definition::{Definition, Key, Name};
+use crate::gather::{Caller, Gatherer};
+use crate::plan::Detail;
+use crate::schedule::{self, Job};
+use crate::section::{self, Piece};
+use crate::{HoldingsError, compute, file, index_segment, scan};
+use bytes::Bytes;
+use corvid::Span;
+use futures::{StreamExt, stream};
+use ledger::index::{Cohort, IndexWork, Part};
+use ledger::{File, Grant, Ledger, LedgerError, Refusal, Task, View, Work};
+use std::{sync::Arc, time::Duration};
+use store::{Priority, Store};
+
+/// Jobs that one node runs at once, so that one computes while another waits for disks and the ledger.
+const JOBS_AT_ONCE: usize = 2;
+
+/// How often an idle node looks for a change that could bring work.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long a node waits before it looks again regardless, which is how lost files and failed jobs are taken up.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// About how much a job holds in memory at once, and the size at which a fold's file is cut.
+const BATCH_BYTES: u64 = 32 << 20;
+
+#[derive(Debug, thiserror::Error)]
+enum JobError {
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error(transparent)]
+    Index(#[from] HoldingsError),
+    #[error(transparent)]
+    Store(#[from] store::StoreError),
+    #[error(transparent)]
+    Mismatch(#[from] crate::IndexMismatch),
+}
+
+pub struct Folder {
+    pub ledger: Arc<dyn Ledger>,
+    pub store: Arc<dyn Store>,
+    pub gatherer: Arc<Gatherer>,
+}
+
+impl Folder {
+    pub async fn run(self) {
+        loop {
+            let view = self.ledger.view();
+            let seen = outline(&view);
+            let here = self.ledger.vitals().node().clone();
+            let is_registered = self.ledger.vitals().incarnation().0 > 0;
+            let jobs = compute(move || {
+                let mine = |job: &Job| job.owner(&view) == Some(&here) && view.leases.is_free(&Task::Index(job.task()));
+                schedule::jobs(&view).into_iter().filter(|job| is_registered && mine(job)).collect::<Vec<_>>()
+            });
+            let attempts = stream::iter(jobs.await).map(|job| self.attempt(job));
+            attempts.buffer_unordered(JOBS_AT_ONCE).count().await;
+            let changed = async {
+                while outline(&self.ledger.view()) == seen {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            };
+            tokio::time::timeout(RETRY_INTERVAL, changed).await.ok();
+        }
+    }
+
+    async fn attempt(&self, job: Job) {
+        let result = async {
+            let grant = Grant::acquire(&self.ledger, Some(Task::Index(job.task()))).await?;
+            let result = self.perform(&grant).await;
+            grant.release().await;
+            result
+        };
+        match result.await {
+            Ok(()) | Err(JobError::Ledger(LedgerError::Refused(Refusal::Taken | Refusal::Fenced(_)))) => {}
+            Err(error) => tracing::warn!(?job, %error, "the holdings index will try this job again"),
+        }
+    }
+
+    /// Decides again what the leased span needs, since the view that chose it may have been behind.
+    async fn perform(&self, grant: &Grant) -> Result<(), JobError> {
+        let view = self.ledger.view();
+        let (task, scheduled) = (grant.lease().task.clone(), view.clone());
+        let job = compute(move || schedule::jobs(&scheduled).into_iter().find(|job| Task::Index(job.task()) == task));
+        let (files, work) = match job.await {
+            None => return Ok(()),
+            Some(Job::Segment(span)) => self.index_again(grant, &view, span).await?,
+            Some(Job::Base { level, span, cohort }) => {
+                let (files, part) = self.fold(grant, &view, span, cohort, Detail::SumsBelow(level)).await?;
+                (files, IndexWork::Base(part))
+            }
+            Some(Job::Patch { level, span, cohort }) => {
+                let detail = if level == 0 { Detail::Legs } else { Detail::SumsBelow(level) };
+                let (files, part) = self.fold(grant, &view, span, cohort, detail).await?;
+                (files, IndexWork::Patch(part))
+            }
+        };
+        Ok(grant.commit(files, Work::Index(work)).await?)
+    }
+
+    async fn index_again(&self, grant: &Grant, view: &View, span: Span) -> Result<(Vec<File>, IndexWork), JobError> {
+        let transfers = scan::transfers(&*self.store, view, &view.log.segments[&span.start], span, None).await?;
+        let view = view.clone();
+        let indexed = compute(move || index_segment(&view, span, &transfers)).await?;
+        let name = grant.next_name();
+        let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await?;
+        Ok((files, IndexWork::Segment(indexed.entry(name))))
+    }
+
+    async fn fold(
+        &self,
+        grant: &Grant,
+        view: &View,
+        span: Span,
+        cohort: Cohort,
+        detail: Detail,
+    ) -> Result<(Vec<File>, Part), JobError> {
+        let mut definitions = self.gatherer.define(view, Name::members(&cohort, &view.funds).collect()).await;
+        definitions.sort_unstable_by_key(|definition| definition.key);
+        let batch_size = batch_size(view, definitions.len(), span, detail);
+        let (mut files, mut part) = (Vec::new(), Part { cohort, files: Vec::new() });
+        let (mut sections, mut rest) = (Vec::<(Key, Bytes)>::new(), &definitions[..]);
+        while part.files.is_empty() || !rest.is_empty() {
+            while !rest.is_empty()
+                && sections.iter().map(|(_, section)| section.len() as u64).sum::<u64>() < BATCH_BYTES
+            {
+                let batch = rest.split_off(..batch_size.min(rest.len())).expect("that many are left");
+                sections.extend(self.sections(view, batch, span, detail).await?);
+            }
+            let name = grant.next_name();
+            part.files.push((if part.files.is_empty() { 0 } else { sections[0].0 }, name));
+            let full = std::mem::take(&mut sections);
+            files
+                .extend(self.store.put(vec![(name, compute(move || file::write(&full)).await)], Priority::Bulk).await?);
+        }
+        Ok((files, part))
+    }
+
+    async fn sections(
+        &self,
+        view: &View,
+        batch: &[Arc<Definition>],
+        span: Span,
+        detail: Detail,
+    ) -> Result<Vec<(Key, Bytes)>, HoldingsError> {
+        let pieces = self.gatherer.gather(view, batch, span, detail, Caller::Fold).await?;
+        let combine: fn(&[Piece], Span) -> _ = if detail == Detail::Legs { section::join } else { section::sum };
+        let sections =
+            compute(move || pieces.iter().map(|pieces| combine(pieces, span)).collect::<Result<Vec<_>, _>>());
+        Ok(batch.iter().map(|definition| definition.key).zip(sections.await?).collect())
+    }
+}
+
+/// How many definitions to fold at once, going by the size of the files that a fold of `span` is made from.
+fn batch_size(view: &View, definitions: usize, span: Span, detail: Detail) -> usize {
+    let Detail::SumsBelow(level @ 1..) = detail else { return definitions };
+    let parts =
+        view.index.levels[level - 1].range(span.heights()).flat_map(|(_, fold)| fold.patch.iter().chain([&fold.base]));
+    let bytes: u64 = parts.flat_map(Part::file_ids).filter_map(|id| view.files.get(id)).map(|file| file.bytes).sum();
+    definitions.div_ceil(1 + (bytes / BATCH_BYTES) as usize)
+}
+
+/// What changes whenever there may be new work, other than a loss.
+fn outline(view: &View) -> impl PartialEq + use<> {
+    (view.log.watermark_end(), view.funds.version, view.index.clone())
+}

@@ -1,0 +1,88 @@
+//! The file of the index that is written with each segment.
+
+use crate::definition::{Definition, Name, whole_registry};
+use crate::file::{self, Head};
+use crate::roster::{Roster, Touch};
+use crate::section::{Malformed, Piece};
+use bytes::Bytes;
+use corvid::Span;
+use ledger::{FileId, Funds, FundsVersion, Segment, State, index::SegmentIndex};
+use parking_lot::Mutex;
+use segment::Transfers;
+use std::sync::Arc;
+
+/// A segment's file of the index, read back and checked against the transfers.
+#[derive(Clone, Debug)]
+pub struct Indexed {
+    pub bytes: Bytes,
+    funds: FundsVersion,
+}
+
+impl Indexed {
+    /// The ledger's entry, once the bytes are stored as `file`.
+    pub fn entry(&self, file: FileId) -> SegmentIndex {
+        SegmentIndex { file, funds: self.funds }
+    }
+}
+
+/// The file must not be committed, or trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the holdings index of blocks {0} does not agree with their transfers")]
+pub struct IndexMismatch(pub Span);
+
+/// Indexes all of a segment's transfers for every fund that `view` has. Pure CPU.
+pub fn index_segment(view: &State, span: Span, transfers: &Transfers) -> Result<Indexed, IndexMismatch> {
+    let roster = roster_of(&view.funds, view.funds.version);
+    let touches = roster.touches(transfers);
+    let keys = roster.definitions.iter().map(|definition| definition.key);
+    let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches)).collect::<Vec<_>>());
+    check(&roster, span, &bytes, transfers, &touches)?;
+    Ok(Indexed { bytes, funds: view.funds.version })
+}
+
+/// Checks the stored bytes of `segment.index` against all of the segment's transfers. Pure CPU.
+pub fn audit_segment(
+    view: &State,
+    segment: &Segment,
+    bytes: &Bytes,
+    transfers: &Transfers,
+) -> Result<(), IndexMismatch> {
+    let Some(index) = &segment.index else { return Ok(()) };
+    let roster = roster_of(&view.funds, index.funds);
+    check(&roster, segment.span(), bytes, transfers, &roster.touches(transfers))
+}
+
+fn check(
+    roster: &Roster,
+    span: Span,
+    bytes: &Bytes,
+    transfers: &Transfers,
+    touches: &[Touch],
+) -> Result<(), IndexMismatch> {
+    let agrees = || {
+        let head = Head::new(bytes.clone())?;
+        let piece = |key| Ok(Piece { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources: span });
+        let pieces: Result<Vec<Piece>, Malformed> = roster.definitions.iter().map(|each| piece(each.key)).collect();
+        roster.agrees(&pieces?, transfers, touches)
+    };
+    if agrees() == Ok(true) { Ok(()) } else { Err(IndexMismatch(span)) }
+}
+
+/// Every fund of a version, in the order of their keys.
+fn roster_of(funds: &Funds, version: FundsVersion) -> Arc<Roster> {
+    /// Making a roster costs as much as indexing a segment, and nearly every call wants the newest.
+    static NEWEST: Mutex<Option<(Funds, Arc<Roster>)>> = Mutex::new(None);
+    let make = || {
+        let cohort = whole_registry(version);
+        let members = Name::members(&cohort, funds).filter_map(|name| Definition::new(name, funds));
+        let mut definitions: Vec<Arc<Definition>> = members.map(Arc::new).collect();
+        definitions.sort_unstable_by_key(|definition| definition.key);
+        Arc::new(Roster::new(definitions))
+    };
+    if version != funds.version {
+        return make();
+    }
+    let mut newest = NEWEST.lock();
+    newest.take_if(|(known, _)| known != funds);
+    newest.get_or_insert_with(|| (funds.clone(), make())).1.clone()
+}

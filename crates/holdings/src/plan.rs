@@ -1,0 +1,98 @@
+//! Chooses the fewest files that hold a definition's postings over a span, each block exactly once.
+
+use crate::HoldingsError;
+use crate::definition::{Definition, whole_registry};
+use corvid::{Height, Span};
+use ledger::index::{Cohort, Fold, LEVELS, Part};
+use ledger::{File, FileId, Segment, State};
+use std::sync::Arc;
+
+/// How much a caller needs to know of the blocks within a span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Detail {
+    /// Sums will do, from folds below this level.
+    SumsBelow(usize),
+    /// A posting for every leg.
+    Legs,
+}
+
+impl Detail {
+    pub const SUMS: Detail = Detail::SumsBelow(LEVELS);
+}
+
+pub enum Source<'a> {
+    File(&'a File),
+    /// No file of the index has the definition here, so the segment's events must be read.
+    Events(&'a Arc<Segment>),
+}
+
+/// Covers `span` in order.
+pub fn plan<'a>(
+    view: &'a State,
+    definition: &Definition,
+    span: Span,
+    detail: Detail,
+) -> Result<Vec<(Span, Source<'a>)>, HoldingsError> {
+    let planner = Planner { view, definition };
+    let (mut steps, mut rest) = (Vec::new(), span);
+    while !rest.is_empty() {
+        let step = planner.sums(rest, detail).or_else(|| planner.legs(rest.start));
+        let (end, source) =
+            step.ok_or_else(|| HoldingsError::Unavailable(format!("block {} is not stored", rest.start)))?;
+        steps.push((Span::new(rest.start, end.min(rest.end)), source));
+        rest.start = end;
+    }
+    Ok(steps)
+}
+
+/// The file, unless every copy of it is known to be lost.
+pub fn surviving(view: &State, id: FileId) -> Option<&File> {
+    view.files.get(id).filter(|file| !file.copies.is_empty())
+}
+
+struct Planner<'a, 'b> {
+    view: &'a State,
+    definition: &'b Definition,
+}
+
+impl<'a> Planner<'a, '_> {
+    /// The widest fold that starts where `span` does and stays within it.
+    fn sums(&self, span: Span, detail: Detail) -> Option<(Height, Source<'a>)> {
+        let Detail::SumsBelow(level) = detail else { return None };
+        let folds = self.view.index.levels[..level].iter().rev().filter_map(|folds| folds.get(&span.start));
+        folds.filter(|fold| fold.span.end <= span.end).find_map(|fold| {
+            let file = self.file_of(&fold.base).or_else(|| self.patch_of(fold))?;
+            Some((fold.span.end, Source::File(file)))
+        })
+    }
+
+    /// Something that has every leg of `block`. The patches of the lowest level do, since no segment's file has them.
+    fn legs(&self, block: Height) -> Option<(Height, Source<'a>)> {
+        let segment = self.view.log.segment_at(block)?;
+        let own = segment.index.as_ref().and_then(|index| self.usable(&whole_registry(index.funds), index.file));
+        let patch = || {
+            let fold = self.view.index.fold_at(0, block)?;
+            Some((fold.span.end, Source::File(self.patch_of(fold)?)))
+        };
+        let own = own.map(|file| (segment.span().end, Source::File(file)));
+        // A rewrite may have put a fold's border inside a segment. Stopping there lets the next step use the fold.
+        let border = self.view.index.fold_at(0, block).map_or(Height::MAX, |fold| fold.span.end);
+        let (end, source) = own.or_else(patch).unwrap_or((segment.span().end, Source::Events(segment)));
+        Some((end.min(border), source))
+    }
+
+    fn patch_of(&self, fold: &Fold) -> Option<&'a File> {
+        self.file_of(fold.patch.as_ref()?)
+    }
+
+    fn file_of(&self, part: &Part) -> Option<&'a File> {
+        let &(_, file) = part.files.iter().rfind(|&&(lowest, _)| lowest <= self.definition.key)?;
+        self.usable(&part.cohort, file)
+    }
+
+    /// A file whose holders are all down is passed over, since what it was made from may still be within reach.
+    fn usable(&self, cohort: &Cohort, id: FileId) -> Option<&'a File> {
+        let file = self.view.files.get(id).filter(|file| file.copies_up(&self.view.nodes) > 0)?;
+        self.definition.name.is_in(cohort, &self.view.funds).then_some(file)
+    }
+}

@@ -1,0 +1,103 @@
+//! Compares books with the chain.
+
+use crate::definition::Name;
+use crate::emitters::Emitted;
+use crate::gather::Caller;
+use crate::plan::Detail;
+use crate::service::label;
+use crate::totals::Totals;
+use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Reconciliation, Subject, compute, import::Books};
+use corvid::{Address, Span};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use itertools::{EitherOrBoth, Itertools};
+use ledger::State;
+
+/// Funds whose pieces are read together. More would hold more in memory, and fewer would make more requests.
+const FUNDS_PER_BATCH: usize = 64;
+
+const BATCHES_AT_ONCE: usize = 4;
+
+/// One fund's comparison.
+#[derive(Default)]
+struct Compared {
+    matched: u64,
+    breaks: Vec<Break>,
+    undecoded_events: u64,
+    undecoded_tokens: Vec<Address>,
+}
+
+impl Holdings {
+    /// Compares every fund in the books with the chain, or only `fund`.
+    pub async fn reconcile(
+        &self,
+        as_of: &AsOf,
+        mut books: Books,
+        fund: Option<&str>,
+    ) -> Result<Reconciliation, HoldingsError> {
+        let registry = &as_of.view.funds;
+        let unlisted =
+            registry.iter(as_of.funds).filter(|(name, _)| fund.is_none() && !books.funds.contains_key(*name));
+        let not_in_books = unlisted.map(|(name, _)| name.to_owned()).collect();
+        if let Some(fund) = fund {
+            books.funds.retain(|name, _| name == fund);
+            books.funds.entry(fund.to_owned()).or_default();
+        }
+        let names = books.funds.keys().map(|name| Name::of(&Subject::Fund(name.clone()), registry, as_of.funds));
+        let definitions = self.gatherer.define(&as_of.view, names.collect::<Result<_, _>>()?).await;
+        let emitted = self.emitters.at(&self.gatherer, as_of).await?;
+
+        // In the order of their keys, a batch's sections lie side by side in every file.
+        let funds = definitions.into_iter().zip(books.funds).sorted_unstable_by_key(|(definition, _)| definition.key);
+        let batches: Vec<(Vec<_>, Vec<_>)> = funds.chunks(FUNDS_PER_BATCH).into_iter().map(Iterator::unzip).collect();
+        let compare_batch = |(definitions, books): (Vec<_>, Vec<(String, Vec<_>)>)| {
+            let (view, block, emitted) = (as_of.view.clone(), as_of.block, emitted.clone());
+            async move {
+                let span = Span::new(0, block + 1);
+                let pieces = self.gatherer.gather(&view, &definitions, span, Detail::SUMS, Caller::Question).await?;
+                let compare = move |(pieces, (fund, books)): (Vec<_>, (String, Vec<_>))| {
+                    let compared = compare(&view, &emitted, &fund, &books, Totals::at(&pieces, block)?);
+                    Ok::<_, HoldingsError>((fund, compared))
+                };
+                compute(|| pieces.into_iter().zip(books).map(compare).collect::<Result<Vec<_>, _>>()).await
+            }
+            .boxed()
+        };
+        let batches: Vec<_> = batches.into_iter().map(compare_batch).collect();
+        let compared = stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE).try_concat().boxed().await?;
+        Ok(compute(|| report(compared, not_in_books)).await)
+    }
+}
+
+fn compare(view: &State, emitted: &Emitted, fund: &str, books: &[(Address, Amount)], chain: Totals) -> Compared {
+    let mut compared = Compared { undecoded_events: chain.undecoded_events, ..Compared::default() };
+    for pair in books.iter().copied().merge_join_by(chain.balances, |books, chain| books.0.cmp(&chain.0)) {
+        let (token, kind, books, chain) = match pair {
+            EitherOrBoth::Both((token, books), (_, chain)) => (token, BreakKind::Differs, books, chain),
+            EitherOrBoth::Left((token, books)) => (token, BreakKind::OnlyInBooks, books, Amount::ZERO),
+            EitherOrBoth::Right((token, chain)) => (token, BreakKind::OnlyOnChain, Amount::ZERO, chain),
+        };
+        let undecoded = emitted.by(&token);
+        compared.undecoded_tokens.extend(undecoded.then_some(token));
+        if books == chain {
+            compared.matched += 1;
+        } else {
+            let (fund, difference, label) = (fund.to_owned(), books - chain, label(view, &token));
+            compared.breaks.push(Break { fund, token, kind, books, chain, difference, label, undecoded });
+        }
+    }
+    compared
+}
+
+fn report(mut funds: Vec<(String, Compared)>, not_in_books: Vec<String>) -> Reconciliation {
+    funds.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    let all = || funds.iter().map(|(_, compared)| compared);
+    let tokens: foldhash::HashSet<&Address> = all().flat_map(|fund| &fund.undecoded_tokens).collect();
+    let wallet_events = all().map(|fund| fund.undecoded_events).sum();
+    Reconciliation {
+        funds: funds.len() as u64,
+        matched: all().map(|fund| fund.matched).sum(),
+        undecoded: crate::Undecoded { wallet_events, tokens: tokens.len() as u64 },
+        breaks: funds.into_iter().flat_map(|(_, compared)| compared.breaks).collect(),
+        not_in_books,
+    }
+}

@@ -1,0 +1,181 @@
+//! Makes sections from the stored events, for what the index lacks. The work goes to the nodes that hold the segments.
+
+use crate::definition::{Definition, Name};
+use crate::roster::Roster;
+use crate::section::{self, Piece};
+use crate::{HoldingsError, compute};
+use bytes::Bytes;
+use corvid::Span;
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use ledger::{FileId, Ledger, Node, NodeName, Segment, State, View};
+use segment::{Decoder, Reader, Transfers};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::{num::NonZero, sync::Arc, time::Duration};
+use store::Store;
+use tokio::sync::Semaphore;
+
+/// The most segments in one call. It bounds a reply's size, and the work lost with a node.
+const SEGMENTS_PER_CALL: usize = 32;
+
+/// How long a holder may take over one call before its segments are read from here, from any copy.
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// One segment to scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Target {
+    pub span: Span,
+    /// Tells the segment from any other that has had its span.
+    pub events: FileId,
+    /// Whether sums over the whole segment will do.
+    pub summed: bool,
+}
+
+impl Target {
+    fn segment<'a>(&self, view: &'a State) -> Result<&'a Segment, HoldingsError> {
+        let segment = view.log.segments.get(&self.span.start).filter(|segment| segment.events == self.events);
+        segment.map(Arc::as_ref).ok_or_else(|| HoldingsError::Unavailable(format!("{} is not listed here", self.span)))
+    }
+}
+
+/// The reply has, for each target, a section for each name.
+#[derive(Serialize, Deserialize)]
+pub struct Scan {
+    names: Vec<Name>,
+    targets: Vec<Target>,
+}
+
+impl net::Call for Scan {
+    const NAME: &'static str = "holdings.scan";
+    type Reply = Result<Vec<Vec<Bytes>>, HoldingsError>;
+}
+
+pub struct Scanner {
+    ledger: Arc<dyn Ledger>,
+    store: Arc<dyn Store>,
+    peers: net::Peers,
+    /// One for each segment being read. It bounds memory, and leaves cores for the tip and for look-ups.
+    slots: Semaphore,
+    width: usize,
+}
+
+impl Scanner {
+    pub fn new(ledger: Arc<dyn Ledger>, store: Arc<dyn Store>, peers: net::Peers) -> Self {
+        let width = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2).clamp(2, 8);
+        Self { ledger, store, peers, slots: Semaphore::new(width), width }
+    }
+
+    /// For each target, a section for each definition.
+    pub async fn scan(
+        &self,
+        view: &View,
+        definitions: &[Arc<Definition>],
+        targets: &[Target],
+    ) -> Result<Vec<(Target, Vec<Bytes>)>, HoldingsError> {
+        let mut shares = BTreeMap::<&NodeName, Vec<Target>>::new();
+        let here = self.ledger.vitals().node();
+        for target in targets {
+            let copies = view.files.get(target.events).into_iter().flat_map(|file| &file.copies);
+            let holders = copies.map(|copy| &copy.node).filter(|node| view.nodes.is_up(node));
+            let least_busy = holders.min_by_key(|node| (shares.get(node).map_or(0, Vec::len), *node != here));
+            shares.entry(least_busy.unwrap_or(here)).or_default().push(*target);
+        }
+        let shares = shares.iter().map(|(&holder, targets)| async move {
+            let holder = view.nodes.get(holder).filter(|_| holder != here);
+            let mut found = Vec::new();
+            for targets in targets.chunks(SEGMENTS_PER_CALL) {
+                found.extend(targets.iter().copied().zip(self.scan_on(holder, view, definitions, targets).await?));
+            }
+            Ok::<_, HoldingsError>(found)
+        });
+        Ok(try_join_all(shares).await?.into_iter().flatten().collect())
+    }
+
+    async fn scan_on(
+        &self,
+        holder: Option<&Node>,
+        view: &View,
+        definitions: &[Arc<Definition>],
+        targets: &[Target],
+    ) -> Result<Vec<Vec<Bytes>>, HoldingsError> {
+        if let Some(Node { info, .. }) = holder {
+            let names = definitions.iter().map(|definition| definition.name.clone()).collect();
+            let scan = Scan { names, targets: targets.to_vec() };
+            tokio::select! {
+                reply = self.peers.call(&info.address, &scan, CALL_TIMEOUT) => match reply {
+                    Ok(Ok(sections)) => return Ok(sections),
+                    Ok(Err(error)) => tracing::debug!(holder = %info.name, %error, "a holder could not scan"),
+                    Err(error) => tracing::debug!(holder = %info.name, %error, "a holder could not be reached"),
+                },
+                () = self.until_down(&info.name) => {}
+            }
+        }
+        self.scan_here(view, definitions.to_vec(), targets).await
+    }
+
+    async fn until_down(&self, node: &NodeName) {
+        let mut seen = ledger::Revision(0);
+        loop {
+            let view = self.ledger.view_after(seen).await;
+            if !view.nodes.is_up(node) {
+                return;
+            }
+            seen = view.revision;
+        }
+    }
+
+    pub async fn serve(&self, scan: Scan) -> Result<Vec<Vec<Bytes>>, HoldingsError> {
+        let view = self.ledger.view();
+        let funds = view.funds.clone();
+        let define = move |name| Definition::new(name, &funds).map(Arc::new);
+        let definitions = compute(move || scan.names.into_iter().map(define).collect::<Option<Vec<_>>>()).await;
+        let definitions =
+            definitions.ok_or_else(|| HoldingsError::Unavailable("the fund is not listed here".into()))?;
+        self.scan_here(&view, definitions, &scan.targets).await
+    }
+
+    async fn scan_here(
+        &self,
+        view: &View,
+        definitions: Vec<Arc<Definition>>,
+        targets: &[Target],
+    ) -> Result<Vec<Vec<Bytes>>, HoldingsError> {
+        let (roster, wallets) = compute(|| {
+            let roster = Roster::new(definitions);
+            let wallets = roster.wallets();
+            (Arc::new(roster), wallets)
+        })
+        .await;
+        let scan = |target: Target| {
+            let (roster, wallets) = (roster.clone(), wallets.as_deref());
+            async move {
+                let _slot = self.slots.acquire().await;
+                let transfers = transfers(&*self.store, view, target.segment(view)?, target.span, wallets).await?;
+                compute(move || sections(&roster, target, &transfers)).await
+            }
+        };
+        stream::iter(targets.iter().copied()).map(scan).buffered(self.width).try_collect().boxed().await
+    }
+}
+
+/// A segment's transfers in `span`, of some wallets or all.
+pub async fn transfers(
+    store: &dyn Store,
+    view: &State,
+    segment: &Segment,
+    span: Span,
+    wallets: Option<&[corvid::Address]>,
+) -> Result<Transfers, HoldingsError> {
+    let decoder = Decoder::of(&view.decoders, view.decoders.active);
+    let decoder = decoder.map_err(|error| HoldingsError::Unavailable(error.to_string()))?;
+    Ok(Reader::new(store, view, segment).transfers(&decoder, span, wallets).await?)
+}
+
+fn sections(roster: &Roster, target: Target, transfers: &Transfers) -> Result<Vec<Bytes>, HoldingsError> {
+    let sections = roster.sections(target.span, transfers, &roster.touches(transfers));
+    if !target.summed {
+        return Ok(sections);
+    }
+    let sum = |section| Ok(section::sum(&[Piece { section, sources: target.span }], target.span)?);
+    sections.into_iter().map(sum).collect()
+}

@@ -1,0 +1,144 @@
+//! Works out from a view what the index still owes, and which node should do each piece.
+
+use crate::definition::whole_registry;
+use crate::plan::surviving;
+use corvid::{Height, Span, ends_on_checkpoint};
+use ledger::index::{Cohort, Fold, IndexTask, LEVELS, Part};
+use ledger::{FundsVersion, NodeName, Segment, State};
+
+/// The spans that one fold sums. A look-up reads fewer than this many files from each level.
+const FAN_IN: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Job {
+    Segment(Span),
+    Base { level: usize, span: Span, cohort: Cohort },
+    Patch { level: usize, span: Span, cohort: Cohort },
+}
+
+impl Job {
+    pub fn task(&self) -> IndexTask {
+        match *self {
+            Job::Segment(span) => IndexTask::Segment(span),
+            Job::Base { level, span, .. } | Job::Patch { level, span, .. } => IndexTask::Fold { level, span },
+        }
+    }
+
+    /// The worker that wrote the job's first segment, which has some of its files. Failing that, any one worker.
+    pub fn owner<'a>(&self, view: &'a State) -> Option<&'a NodeName> {
+        let start = self.task().span().start;
+        let works = |node: &&ledger::Node| node.info.roles.worker && node.health.up;
+        let events = view.log.segment_at(start).and_then(|segment| view.files.get(segment.events));
+        let holders = events.into_iter().flat_map(|file| &file.copies).filter_map(|copy| view.nodes.get(&copy.node));
+        let any = || {
+            let workers = view.nodes.iter().filter(works).count();
+            view.nodes.iter().filter(works).nth((start / corvid::CHECKPOINT_INTERVAL) as usize % workers.max(1))
+        };
+        holders.into_iter().find(works).or_else(any).map(|node| &node.info.name)
+    }
+}
+
+/// How many pieces of background work the index could start now. It is 0 once folding has caught up with W.
+pub fn backlog(view: &State) -> u64 {
+    jobs(view).len() as u64
+}
+
+/// Every job whose inputs are ready, lowest level first.
+pub fn jobs(view: &State) -> Vec<Job> {
+    let mut schedule = Schedule { view, jobs: Vec::new() };
+    schedule.mend_segments();
+    (0..LEVELS).for_each(|level| schedule.fold(level));
+    let mut jobs = schedule.jobs;
+    // A job waits for any other that is still making its inputs.
+    let mut below = std::collections::BTreeSet::<Height>::new();
+    jobs.retain(|job| {
+        let span = job.task().span();
+        let is_ready = below.range(span.heights()).next().is_none();
+        below.insert(span.start);
+        is_ready
+    });
+    jobs
+}
+
+struct Schedule<'a> {
+    view: &'a State,
+    jobs: Vec<Job>,
+}
+
+impl Schedule<'_> {
+    /// Replaces lost files, and those that lack a fund and are too few to be folded and patched.
+    fn mend_segments(&mut self) {
+        let view = self.view;
+        let end = view.log.watermark_end();
+        let folded_end = view.index.levels[0].get_max().map_or(0, |(_, fold)| fold.span.end);
+        let loose_start = self.cut(0, Span::new(folded_end, end), false).last().map_or(folded_end, |span| span.end);
+        for segment in view.log.segments_in(Span::new(0, end)).filter(|segment| segment.span().end <= end) {
+            let is_current = |funds| funds == view.funds.version || segment.span().end <= loose_start;
+            let index = segment.index.as_ref().filter(|index| surviving(view, index.file).is_some());
+            if !index.is_some_and(|index| is_current(index.funds)) && surviving(view, segment.events).is_some() {
+                self.jobs.push(Job::Segment(segment.span()));
+            }
+        }
+    }
+
+    fn fold(&mut self, level: usize) {
+        let mut start = 0;
+        for fold in self.view.index.levels[level].values() {
+            for span in self.cut(level, Span::new(start, fold.span.start), true) {
+                self.add_base(level, span);
+            }
+            self.refresh(level, fold);
+            start = fold.span.end;
+        }
+        for span in self.cut(level, Span::new(start, self.view.log.watermark_end()), false) {
+            self.add_base(level, span);
+        }
+    }
+
+    /// Cuts unfolded blocks into folds. If a fold follows them, the last may be short.
+    fn cut(&self, level: usize, unfolded: Span, is_hole: bool) -> Vec<Span> {
+        if unfolded.is_empty() {
+            return Vec::new();
+        }
+        let mut ends: Vec<Height> = match level.checked_sub(1) {
+            // The tip's one-block segments count as the one that they will be compacted into.
+            None => (self.view.log.segments_in(unfolded).map(|segment| segment.span().end))
+                .filter(|&end| ends_on_checkpoint(end) && end <= unfolded.end)
+                .collect(),
+            Some(below) => (self.view.index.levels[below].range(unfolded.heights()))
+                .scan(unfolded.start, |end, (_, fold)| {
+                    (std::mem::replace(end, fold.span.end) == fold.span.start).then_some(*end)
+                })
+                .collect(),
+        };
+        let closes = is_hole && (level == 0 || ends.last() == Some(&unfolded.end));
+        ends = ends.into_iter().skip(FAN_IN - 1).step_by(FAN_IN).chain(closes.then_some(unfolded.end)).collect();
+        ends.dedup();
+        ends.into_iter()
+            .scan(unfolded.start, |start, end| Some(Span::new(std::mem::replace(start, end), end)))
+            .collect()
+    }
+
+    /// A base of the lowest level takes only the funds that all of its segments' files have. A patch adds the rest.
+    fn add_base(&mut self, level: usize, span: Span) {
+        let mut cohort = whole_registry(self.view.funds.version);
+        if level == 0 {
+            let version = |segment: &Segment| segment.index.as_ref().map_or(FundsVersion(0), |index| index.funds);
+            let oldest = self.view.log.segments_in(span).map(|segment| version(segment)).min();
+            cohort.since.end = oldest.unwrap_or_default().next();
+        }
+        self.jobs.push(Job::Base { level, span, cohort });
+    }
+
+    fn refresh(&mut self, level: usize, fold: &Fold) {
+        let version = self.view.funds.version;
+        let is_whole = |part: &Part| part.file_ids().all(|file| surviving(self.view, file).is_some());
+        let since = fold.base.cohort.since.end..version.next();
+        let is_patched = fold.patch.as_ref().is_some_and(|patch| patch.cohort.at == version && is_whole(patch));
+        if !is_whole(&fold.base) {
+            self.add_base(level, fold.span);
+        } else if !since.is_empty() && !is_patched {
+            self.jobs.push(Job::Patch { level, span: fold.span, cohort: Cohort { at: version, since } });
+        }
+    }
+}

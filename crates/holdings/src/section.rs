@@ -1,0 +1,251 @@
+//! One definition's postings over some blocks, by token. Segments' files, folds and scans all use this form.
+//!
+//! A posting has two blocks: that of the event it comes from, and that from which it counts. They differ when a wallet
+//! joins or leaves later. So a segment is indexed knowing nothing of earlier balances, and any spans can be summed in
+//! any order.
+
+use crate::{Amount, HoldingsError};
+use bytes::Bytes;
+use corvid::{Address, Height, Span};
+use std::cmp::Reverse;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    In,
+    Out,
+    /// Between two wallets that are both owned.
+    Internal,
+    /// Part of the balance that a wallet brings.
+    Joined,
+    /// Part of the balance that a wallet takes away.
+    Left,
+    /// A count of undecoded events, under the contract that emitted them.
+    Undecoded,
+}
+
+const KINDS: [Kind; 6] = [Kind::In, Kind::Out, Kind::Internal, Kind::Joined, Kind::Left, Kind::Undecoded];
+const KIND_BITS: u32 = 3;
+const NEGATIVE: u8 = 0x80;
+
+impl Kind {
+    /// Whether it stands for a transfer, and so counts from its own block.
+    pub fn is_transfer(self) -> bool {
+        self <= Kind::Internal
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posting {
+    pub kind: Kind,
+    /// The event's block. In a sum, the first of them.
+    pub source: Height,
+    /// The first block at which it counts.
+    pub effective: Height,
+    pub amount: Amount,
+}
+
+impl Posting {
+    pub fn undecoded_events(&self) -> u64 {
+        if self.kind == Kind::Undecoded { self.amount.as_count() } else { 0 }
+    }
+
+    /// What it adds to a balance.
+    pub fn change(&self) -> Amount {
+        match self.kind {
+            Kind::In | Kind::Joined => self.amount,
+            Kind::Out | Kind::Left => -self.amount,
+            Kind::Internal | Kind::Undecoded => Amount::ZERO,
+        }
+    }
+}
+
+/// Bytes that passed the store's hash check and still cannot be read: they are of a later format, or written wrongly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a file of the holdings index is malformed, or was written by a later version")]
+pub struct Malformed;
+
+impl From<Malformed> for HoldingsError {
+    fn from(error: Malformed) -> Self {
+        HoldingsError::Unavailable(error.to_string())
+    }
+}
+
+/// Writes a section. One without postings has no bytes.
+pub struct SectionWriter {
+    bytes: Vec<u8>,
+    origin: Height,
+}
+
+impl SectionWriter {
+    /// No posting may come from a block below `origin`.
+    pub fn new(origin: Height) -> Self {
+        Self { bytes: Vec::new(), origin }
+    }
+
+    /// Tokens must come in rising order.
+    pub fn push(&mut self, token: Address, postings: impl ExactSizeIterator<Item = Posting>) {
+        let bytes = &mut self.bytes;
+        if bytes.is_empty() {
+            put_varint(bytes, self.origin);
+        }
+        bytes.extend_from_slice(token.as_slice());
+        put_varint(bytes, postings.len() as u64);
+        for posting in postings {
+            put_varint(bytes, (posting.source - self.origin) << KIND_BITS | posting.kind as u64);
+            if !posting.kind.is_transfer() {
+                put_varint(bytes, posting.effective - posting.source);
+            }
+            let (magnitude, length) = posting.amount.magnitude();
+            bytes.push(length as u8 | if posting.amount.is_negative() { NEGATIVE } else { 0 });
+            // A copy of fixed size is several times faster than one of `length` bytes.
+            bytes.extend_from_slice(&magnitude);
+            bytes.truncate(bytes.len() - magnitude.len() + length);
+        }
+    }
+
+    pub fn finish(self) -> Bytes {
+        self.bytes.into_boxed_slice().into()
+    }
+}
+
+fn put_varint(bytes: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        bytes.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    bytes.push(value as u8);
+}
+
+/// A section, of which only the postings from the blocks in `sources` are wanted.
+#[derive(Clone, Debug)]
+pub struct Piece {
+    pub section: Bytes,
+    pub sources: Span,
+}
+
+/// A token as integers, which compare in the same order and much faster.
+type Rank = (u128, u32);
+
+struct SectionReader<'a> {
+    rest: &'a [u8],
+    origin: Height,
+    sources: Span,
+}
+
+impl SectionReader<'_> {
+    #[inline]
+    fn byte(&mut self) -> Result<u8, Malformed> {
+        self.rest.split_off_first().copied().ok_or(Malformed)
+    }
+
+    #[inline]
+    fn varint(&mut self) -> Result<u64, Malformed> {
+        let mut value = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(Malformed)
+    }
+
+    #[inline]
+    fn token(&mut self) -> Result<Rank, Malformed> {
+        let (high, rest) = self.rest.split_first_chunk().ok_or(Malformed)?;
+        let (low, rest) = rest.split_first_chunk().ok_or(Malformed)?;
+        self.rest = rest;
+        Ok((u128::from_be_bytes(*high), u32::from_be_bytes(*low)))
+    }
+
+    #[inline]
+    fn postings(&mut self, into: &mut Vec<Posting>) -> Result<(), Malformed> {
+        for _ in 0..self.varint()? {
+            let head = self.varint()?;
+            let kind = *KINDS.get(head as usize % (1 << KIND_BITS)).ok_or(Malformed)?;
+            let source = self.origin.checked_add(head >> KIND_BITS).ok_or(Malformed)?;
+            let delay = if kind.is_transfer() { 0 } else { self.varint()? };
+            let effective = source.checked_add(delay).ok_or(Malformed)?;
+            let size = self.byte()?;
+            let magnitude = self.rest.split_off(..usize::from(size & !NEGATIVE)).ok_or(Malformed)?;
+            if self.sources.contains(source) {
+                let amount = Amount::from_magnitude(magnitude, size & NEGATIVE != 0).ok_or(Malformed)?;
+                into.push(Posting { kind, source, effective, amount });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Calls `each` for every token in rising order, with its postings from all the pieces.
+pub fn merge(pieces: &[Piece], mut each: impl FnMut(Address, &mut Vec<Posting>)) -> Result<(), Malformed> {
+    let (mut readers, mut heads) = (Vec::new(), BinaryHeap::new());
+    for piece in pieces.iter().filter(|piece| !piece.section.is_empty()) {
+        let mut reader = SectionReader { rest: &piece.section, origin: 0, sources: piece.sources };
+        reader.origin = reader.varint()?;
+        heads.push(Reverse((reader.token()?, readers.len())));
+        readers.push(reader);
+    }
+    let mut postings = Vec::new();
+    while let Some(&Reverse((token, _))) = heads.peek() {
+        while let Some(mut head) = heads.peek_mut().filter(|head| head.0.0 == token) {
+            let reader = &mut readers[head.0.1];
+            reader.postings(&mut postings)?;
+            if reader.rest.is_empty() {
+                PeekMut::pop(head);
+            } else {
+                head.0.0 = Some(reader.token()?).filter(|&next| next > token).ok_or(Malformed)?;
+            }
+        }
+        if !postings.is_empty() {
+            let mut address = Address::ZERO;
+            address[..16].copy_from_slice(&token.0.to_be_bytes());
+            address[16..].copy_from_slice(&token.1.to_be_bytes());
+            each(address, &mut postings);
+            postings.clear();
+        }
+    }
+    Ok(())
+}
+
+/// Joins pieces of `span` into one section that keeps every posting.
+pub fn join(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
+    let mut writer = SectionWriter::new(span.start);
+    merge(pieces, |token, postings| writer.push(token, postings.iter().copied()))?;
+    Ok(writer.finish())
+}
+
+/// Sums pieces of `span` into one section, which is right for any block from the span's last on.
+///
+/// Each token keeps one posting of each kind, and one more for each later block at which some take effect.
+pub fn sum(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
+    let mut writer = SectionWriter::new(span.start);
+    let (mut sums, mut later) = (Vec::<Posting>::new(), Vec::new());
+    let add = |sum: &mut Posting, posting: &Posting| {
+        sum.amount += posting.amount;
+        sum.source = sum.source.min(posting.source);
+    };
+    merge(pieces, |token, postings| {
+        for posting in postings.iter() {
+            if posting.effective >= span.end {
+                later.push(*posting);
+            } else if let Some(sum) = sums.iter_mut().find(|sum| sum.kind == posting.kind) {
+                add(sum, posting);
+            } else {
+                sums.push(*posting);
+            }
+        }
+        sums.iter_mut().for_each(|sum| sum.effective = sum.source);
+        later.sort_unstable_by_key(|posting: &Posting| (posting.effective, posting.kind));
+        for same in later.chunk_by(|a, b| (a.effective, a.kind) == (b.effective, b.kind)) {
+            let mut sum = same[0];
+            same[1..].iter().for_each(|posting| add(&mut sum, posting));
+            sums.push(sum);
+        }
+        later.clear();
+        writer.push(token, sums.drain(..));
+    })?;
+    Ok(writer.finish())
+}
