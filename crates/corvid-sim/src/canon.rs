@@ -1,6 +1,6 @@
-//! The canonical chain: the generator's drafts, linked from the nearest checkpoint hash.
+//! The canonical chain: the generator's blocks, linked from the nearest checkpoint hash.
 
-use crate::{Profile, generator::Generator, state::StateFolder};
+use crate::{ForkKind, Profile, generator::Generator, state::StateFolder};
 use anyhow::Result;
 use corvid::{B256, Block, CHECKPOINT_INTERVAL as GROUP, Chain, Checkpoint, Header, Height, Span};
 use ed25519_dalek::SigningKey;
@@ -9,7 +9,7 @@ use quick_cache::sync::Cache;
 use rayon::prelude::*;
 use std::{convert::Infallible, path::Path, sync::Arc};
 
-/// Groups of 64 blocks drafted in parallel before they are linked. Their headers take 20 MB.
+/// Groups of 64 blocks generated in parallel before they are linked. Their headers take 20 MB.
 const GROUPS_PER_BATCH: u64 = 2048;
 /// Groups whose headers are kept for requests that start between checkpoints. They take 40 MB.
 const CACHED_GROUPS: usize = 4096;
@@ -28,7 +28,7 @@ pub struct Canon {
 impl Canon {
     pub fn open(profile: Profile, dir: &Path) -> Result<Self> {
         let generator = Generator::new(&profile)?;
-        let identity = Header::hash_content(&serde_json::to_vec(&(&profile, &generator.extra_events))?);
+        let identity = Header::hash_content(&serde_json::to_vec(&(profile.canonical_keys(), &generator.extra_events))?);
         let folder = StateFolder::new(dir, identity)?;
         let _lock = folder.lock()?;
         let secret = [profile.seed, profile.chain_id].map(u64::to_le_bytes);
@@ -68,7 +68,7 @@ impl Canon {
         {
             let batch = start..end.min(start + GROUPS_PER_BATCH * GROUP);
             let mut headers: Vec<_> =
-                batch.clone().into_par_iter().map(|height| self.generator.canonical(height).block.header).collect();
+                batch.clone().into_par_iter().map(|height| self.generator.canonical(height).header).collect();
             link(&mut headers, self.parent_of(start));
             for last in headers.iter().skip(GROUP as usize - 1).step_by(GROUP as usize) {
                 self.learn(last);
@@ -111,7 +111,7 @@ impl Canon {
         let parent = self.parent_of(start);
         let Ok(headers) = self.headers.get_or_insert_with(&start, || {
             let mut headers: Vec<_> =
-                (start..start + GROUP).map(|height| self.generator.canonical(height).block.header).collect();
+                (start..start + GROUP).map(|height| self.generator.canonical(height).header).collect();
             link(&mut headers, parent);
             Ok::<_, Infallible>(headers.into())
         });
@@ -120,7 +120,15 @@ impl Canon {
 
     /// The block at `height`, given its parent's hash if the caller has it at hand.
     pub fn block(&self, height: Height, parent: Option<B256>) -> Block {
-        self.generator.canonical(height).link(parent.unwrap_or_else(|| self.parent_of(height)))
+        let mut block = self.generator.canonical(height);
+        block.header.parent = parent.unwrap_or_else(|| self.parent_of(height));
+        block
+    }
+
+    pub fn doomed(&self, height: Height, kind: ForkKind, parent: B256) -> Block {
+        let mut block = self.generator.doomed(height, kind);
+        block.header.parent = parent;
+        block
     }
 
     pub fn sign(&self, height: Height, hash: B256) -> Checkpoint {

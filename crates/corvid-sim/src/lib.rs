@@ -7,7 +7,9 @@ mod generator;
 mod profile;
 mod random;
 mod registry;
+mod server;
 mod state;
+mod tip;
 
 pub use fault::{Fault, FaultKind};
 pub use fork::{ForkKind, MAX_FORK_DEPTH, ScheduledFork};
@@ -42,6 +44,13 @@ impl Simulator {
     /// Pins the moment at which the tip starts to grow, which is otherwise that of the first [`Simulator::serve`].
     pub fn start_at(&self, unix_ms: Millis) -> Result<()> {
         self.canon.folder.write_clock(state::Clock::new(unix_ms, true))
+    }
+
+    /// Serves the native, JSON-RPC and control endpoints and grows the tip, until dropped or an error ends it.
+    ///
+    /// Each call is a replica of its own, which control calls to another do not affect.
+    pub fn serve(&self, listener: tokio::net::TcpListener) -> impl Future<Output = std::io::Result<()>> + Send + use<> {
+        server::serve(self.canon.clone(), self.endpoint, listener)
     }
 
     pub fn chain(&self) -> Chain {

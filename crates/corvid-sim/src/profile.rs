@@ -47,24 +47,14 @@ pub struct Profile {
     pub hot_accounts: u64,
     pub hot_share: f64,
     pub one_off_share: f64,
-    // The keys below change no canonical block, so a state folder outlives a change to them.
-    #[serde(skip_serializing)]
     pub extra_events: Option<PathBuf>,
-    #[serde(skip_serializing)]
     pub funds: u64,
-    #[serde(skip_serializing)]
     pub largest_fund: Option<u64>,
-    #[serde(skip_serializing)]
     pub fund_skew: f64,
-    #[serde(skip_serializing)]
     pub fund_share: f64,
-    #[serde(skip_serializing)]
     pub fork_rate: f64,
-    #[serde(skip_serializing)]
     pub fork_depths: (u64, u64),
-    #[serde(skip_serializing)]
     pub forks: Vec<ScheduledFork>,
-    #[serde(skip_serializing)]
     pub faults: Vec<Fault>,
 }
 
@@ -268,6 +258,22 @@ impl Profile {
             ensure!((1..=most).contains(&value), "{key} must be from 1 to {most}");
         }
         Ok(())
+    }
+
+    /// Without the keys that change no canonical block, so that a state folder outlives a change to them.
+    pub(crate) fn canonical_keys(&self) -> Self {
+        Self {
+            extra_events: None,
+            funds: 0,
+            largest_fund: None,
+            fund_skew: 0.0,
+            fund_share: 0.0,
+            fork_rate: 0.0,
+            fork_depths: (0, 0),
+            forks: Vec::new(),
+            faults: Vec::new(),
+            ..self.clone()
+        }
     }
 
     pub(crate) fn contract_count(&self) -> u64 {

@@ -3,10 +3,10 @@
 use super::{
     Generator,
     abi::Known,
-    draft::Writer,
     flows::{self, Transfer},
     population::Role,
     word,
+    writer::Writer,
 };
 use crate::random::Rng;
 use alloy_primitives::keccak256;

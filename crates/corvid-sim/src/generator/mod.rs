@@ -1,13 +1,13 @@
 //! Derives any block's events from the profile and its height alone.
+//!
+//! Blocks come without their parent hash, so that they can be made in parallel and only linking them is serial.
 
 pub mod abi;
-mod draft;
 mod events;
 pub mod flows;
 pub mod population;
 mod shape;
-
-pub use draft::Draft;
+mod writer;
 
 use crate::{
     Profile,
@@ -16,12 +16,12 @@ use crate::{
     random::{Rng, Stream, fraction, scale},
 };
 use anyhow::Result;
-use corvid::{Header, Height};
-use draft::Writer;
+use corvid::{Block, Header, Height};
 use events::Emitter;
 use flows::Flows;
 use population::Population;
 use shape::Shape;
+use writer::Writer;
 
 pub struct Generator {
     chain_id: u64,
@@ -79,12 +79,12 @@ impl Generator {
         })
     }
 
-    pub fn canonical(&self, height: Height) -> Draft {
+    pub fn canonical(&self, height: Height) -> Block {
         self.write(height, self.counts.at(height), self.events.at(height), self.flows).finish(self.header(height))
     }
 
     /// The block that a doomed branch has at `height`. It is a millisecond late, so that even an empty one differs.
-    pub fn doomed(&self, height: Height, kind: ForkKind) -> Draft {
+    pub fn doomed(&self, height: Height, kind: ForkKind) -> Block {
         let (counts, salt) = (self.counts.at(height), kind as u64);
         let (events, flows) = (self.events.at(height).at(salt), self.flows.salted(salt));
         let writer = match kind {
@@ -101,7 +101,7 @@ impl Generator {
 
     /// The emitting transactions of a canonical block, last first.
     fn reversed(&self, height: Height) -> Writer {
-        let block = self.canonical(height).block;
+        let block = self.canonical(height);
         let events: Vec<_> = block.events().flatten().collect();
         let mut out = Writer::new(events.len());
         for transaction in events.chunk_by(|a, b| a.tx_index == b.tx_index).rev() {

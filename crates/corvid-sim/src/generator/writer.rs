@@ -1,21 +1,9 @@
-//! A block that is complete but for its parent. Drafts are made in parallel, and only linking them is serial.
+//! Encodes a block as its events are drawn.
 
-use corvid::{B256, Block, Header, body, fingerprint};
+use corvid::{Block, Header, body, fingerprint};
 
 /// Enough for a typical event with its share of a transaction's head, so that a body is rarely moved.
 const BYTES_PER_EVENT: usize = 200;
-
-pub struct Draft {
-    pub block: Block,
-    pub fingerprints: Vec<u64>,
-}
-
-impl Draft {
-    pub fn link(mut self, parent: B256) -> Block {
-        self.block.header.parent = parent;
-        self.block
-    }
-}
 
 /// Builds a body, its counts and its fingerprints together.
 pub struct Writer {
@@ -61,7 +49,7 @@ impl Writer {
     }
 
     /// Fills in the counts and commitments of `header`.
-    pub fn finish(self, header: Header) -> Draft {
+    pub fn finish(self, header: Header) -> Block {
         let Self { counts, body, events, .. } = self;
         let fingerprints: Vec<_> = events.into_iter().map(|(tx, bytes)| tx.event(&body[bytes])).collect();
         let header = Header {
@@ -72,6 +60,6 @@ impl Writer {
             fingerprints_hash: Header::hash_fingerprints(&fingerprints),
             ..header
         };
-        Draft { block: Block { header, counts, body: body.into() }, fingerprints }
+        Block { header, counts, body: body.into() }
     }
 }
