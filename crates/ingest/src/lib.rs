@@ -1,9 +1,34 @@
 //! Workers that backfill history and follow the tip.
+//!
+//! Everything outside the process comes in through [`Parts`], time is tokio's, and nothing here spawns a task or draws
+//! a random number. So the same code runs on a node and in a deterministic simulation.
 
-use ledger::Ledger;
+mod backfill;
+mod cpu;
+mod fetch;
+mod pack;
+mod reports;
+mod source;
+mod tip;
+mod turns;
+mod watcher;
+
+pub use cpu::{Class, Cpu, Threads};
 pub use reqwest::Url;
+pub use source::{Endpoint, HttpEndpoint, SourceError};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use ledger::{DecoderVersion, Decoders, Incarnation, Ledger, NodeName, State, View};
+use segment::{AbiError, Decode, Decoder};
+use source::Source;
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 use store::Store;
+
+/// How often a starting node looks whether it has been registered, which no view announces.
+const START_POLL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -17,10 +42,122 @@ pub struct Config {
     pub compress: Option<bool>,
 }
 
-/// A node's running ingest. Dropping it stops nothing.
-pub struct Ingest {}
+/// How large the units of work are.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// The events that a range, and so a segment, should hold.
+    pub range_events: u64,
+    /// The events of the last and smallest ranges.
+    pub least_range_events: u64,
+    /// The most blocks in a range or a compacted segment, which bounds its page of records.
+    pub range_blocks: u64,
+    /// Bytes of raw blocks after which a segment is closed, whatever its range was thought to hold.
+    pub segment_bytes: usize,
+}
 
-/// Starts this node's share of ingest on the current runtime.
-pub fn start(_config: Config, _ledger: Arc<dyn Ledger>, _store: Arc<dyn Store>) -> std::io::Result<Arc<Ingest>> {
-    todo!()
+impl Default for Sizes {
+    fn default() -> Self {
+        Self { range_events: 500_000, least_range_events: 32_000, range_blocks: 16_384, segment_bytes: 144 << 20 }
+    }
+}
+
+/// Gives the decoder of a registered version.
+pub type DecoderFactory = Arc<dyn Fn(&Decoders, DecoderVersion) -> Result<Arc<dyn Decode>, AbiError> + Send + Sync>;
+
+/// All that ingest uses.
+pub struct Parts {
+    pub ledger: Arc<dyn Ledger>,
+    pub store: Arc<dyn Store>,
+    pub endpoints: Vec<Arc<dyn Endpoint>>,
+    pub cpu: Arc<dyn Cpu>,
+    pub decoders: DecoderFactory,
+    pub sizes: Sizes,
+    /// As in [`Config`].
+    pub workers: usize,
+    /// As in [`Config`].
+    pub watch_checkpoints: bool,
+}
+
+impl Parts {
+    /// The parts of a real node.
+    pub fn new(config: Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> io::Result<Self> {
+        let endpoint = |url| Ok(Arc::new(HttpEndpoint::new(url, config.compress).map_err(io::Error::other)?) as _);
+        Ok(Self {
+            ledger,
+            store,
+            endpoints: config.sources.iter().map(endpoint).collect::<io::Result<_>>()?,
+            cpu: Arc::new(Threads::new(config.workers)?),
+            decoders: Arc::new(|decoders, version| Ok(Decoder::of(decoders, version)?)),
+            sizes: Sizes::default(),
+            workers: config.workers,
+            watch_checkpoints: config.watch_checkpoints,
+        })
+    }
+}
+
+/// One node's share of ingest.
+pub struct Ingest {
+    ledger: Arc<dyn Ledger>,
+    store: Arc<dyn Store>,
+    source: Source,
+    cpu: Arc<dyn Cpu>,
+    decoders: DecoderFactory,
+    sizes: Sizes,
+    workers: usize,
+    watch_checkpoints: bool,
+}
+
+/// Starts this node's share of ingest on the current runtime. Dropping the result stops nothing.
+pub fn start(config: Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> io::Result<Arc<Ingest>> {
+    let ingest = Ingest::new(Parts::new(config, ledger, store)?);
+    ingest.tasks().into_iter().for_each(|task| drop(tokio::spawn(task)));
+    Ok(ingest)
+}
+
+impl Ingest {
+    pub fn new(parts: Parts) -> Arc<Self> {
+        let Parts { ledger, store, endpoints, cpu, decoders, sizes, workers, watch_checkpoints } = parts;
+        let source = Source::new(endpoints, ledger.clone());
+        Arc::new(Self { ledger, store, source, cpu, decoders, sizes, workers, watch_checkpoints })
+    }
+
+    /// Everything that there is to run. Each waits until the ledger is founded and this node registered, and none ends.
+    pub fn tasks(self: &Arc<Self>) -> Vec<BoxFuture<'static, ()>> {
+        let mut tasks = Vec::new();
+        if self.watch_checkpoints {
+            tasks.push(watcher::run(self.clone()).boxed());
+        }
+        if self.workers > 0 {
+            tasks.push(tip::run(self.clone()).boxed());
+            tasks.extend(backfill::tasks(self));
+        }
+        if !tasks.is_empty() {
+            let ingest = self.clone();
+            tasks.push(async move { ingest.source.tend().await }.boxed());
+        }
+        let started = self.clone().until_started().shared();
+        tasks.into_iter().map(|task| started.clone().then(|()| task).boxed()).collect()
+    }
+
+    async fn until_started(self: Arc<Self>) {
+        self.view_where(|view| view.chain.is_some()).await;
+        while self.ledger.vitals().incarnation() == Incarnation::default() {
+            tokio::time::sleep(START_POLL).await;
+        }
+    }
+
+    fn name(&self) -> &NodeName {
+        self.ledger.vitals().node()
+    }
+
+    /// Waits for a view of which `holds` is true.
+    async fn view_where(&self, holds: impl Fn(&State) -> bool) -> View {
+        let mut view = self.ledger.view();
+        while !holds(&view) {
+            let seen = view.revision;
+            drop(view);
+            view = self.ledger.view_after(seen).await;
+        }
+        view
+    }
 }

@@ -1,0 +1,182 @@
+//! Workers that store leased ranges of settled blocks.
+//!
+//! A range is fetched, sealed and stored in turn, and only sealing needs a core. So a node runs three lanes for each
+//! worker, and the cores never wait for the network or the disks.
+
+pub(crate) mod cuts;
+mod retry;
+
+use crate::fetch::window_of;
+use crate::pack::{Packed, Run, Unpublished};
+use crate::{Class, Ingest, turns};
+use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Span, ends_on_checkpoint};
+use futures::FutureExt;
+use futures::future::{BoxFuture, select};
+use ledger::{File, Grant, Pending, Segment, State, Task, Work};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use store::Priority;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::time::sleep;
+
+const LANES_PER_WORKER: usize = 3;
+
+/// Lanes for each worker that may hold raw blocks: one being sealed and one being fetched. This bounds memory.
+const HAULS_PER_WORKER: usize = 2;
+
+/// A lane's pause after it failed to commit, so that a node that cannot write leaves the ranges to others.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
+
+struct Backfill {
+    ingest: Arc<Ingest>,
+    hauls: Semaphore,
+    /// Held by the one idle lane that watches the ledger.
+    lookout: tokio::sync::Mutex<()>,
+    /// Requests for a lease that have no answer yet.
+    asking: AtomicUsize,
+    /// Faulty ranges that are worth another lease.
+    ripe: Mutex<BTreeSet<Span>>,
+    /// Wakes the lookout when `asking` or `ripe` changes.
+    news: Notify,
+}
+
+pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
+    let backfill = Arc::new(Backfill {
+        ingest: ingest.clone(),
+        hauls: Semaphore::new(HAULS_PER_WORKER * ingest.workers),
+        lookout: tokio::sync::Mutex::default(),
+        asking: AtomicUsize::new(0),
+        ripe: Mutex::default(),
+        news: Notify::new(),
+    });
+    let lanes = (0..LANES_PER_WORKER * ingest.workers).map(|_| backfill.clone().lane().boxed());
+    lanes.chain([backfill.clone().retry_faulty().boxed()]).collect()
+}
+
+/// Whether the ledger lists enough stores for any commit to succeed.
+pub(crate) fn can_commit(view: &State) -> bool {
+    view.nodes.iter().filter(|node| node.takes_writes()).nth(1).is_some()
+}
+
+impl Backfill {
+    async fn lane(self: Arc<Self>) {
+        loop {
+            let permit = self.permit().await;
+            let task = self.next_task().await;
+            let grant = Grant::acquire(&self.ingest.ledger, task).await;
+            self.asking.fetch_sub(1, Ordering::Relaxed);
+            self.news.notify_one();
+            let Ok(grant) = grant else { continue };
+            if let Err(error) = self.store_range(&grant, permit).await {
+                tracing::warn!(lease = ?grant.lease(), %error, "a range was not committed");
+                grant.release().await;
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+    }
+
+    async fn permit(&self) -> SemaphorePermit<'_> {
+        self.hauls.acquire().await.expect("the semaphore is never closed")
+    }
+
+    /// Waits until this node's view shows a range that it is likely to get.
+    async fn next_task(&self) -> Option<Task> {
+        let _lookout = self.lookout.lock().await;
+        let ledger = &self.ingest.ledger;
+        let mut has_waited = false;
+        let task = loop {
+            self.ingest.source.until_any_ready().await;
+            let view = ledger.view();
+            let ripe = std::iter::from_fn(|| self.ripe.lock().pop_first());
+            let is_pending = |span: &Span| view.log.pending.get(&span.start).is_some_and(|it| it.span == *span);
+            if let Some(span) = ripe.filter(is_pending).find(|_| can_commit(&view)) {
+                break Some(Task::Range(span));
+            }
+            let (seen, wait) = (view.revision, self.wait_for_turn(&view));
+            drop(view);
+            match wait {
+                Some(wait) if has_waited || wait.is_zero() => break None,
+                Some(wait) => sleep(wait).await,
+                None => drop(select(ledger.view_after(seen), pin!(self.news.notified())).await),
+            }
+            has_waited = wait.is_some();
+        };
+        self.asking.fetch_add(1, Ordering::Relaxed);
+        task
+    }
+
+    /// How long to leave the fresh ranges to other nodes, unless there is none to ask for.
+    fn wait_for_turn(&self, view: &State) -> Option<Duration> {
+        let fresh = || view.log.pending.values().filter(|pending| !pending.faulty);
+        let Pending { span, .. } = fresh().next().filter(|_| can_commit(view))?;
+        let place = turns::place(view, self.ingest.name(), span.start);
+        let spare = fresh().skip(self.asking.load(Ordering::Relaxed)).take(place + 1).count();
+        place.checked_div(spare).map(turns::wait)
+    }
+
+    /// Commits the leased blocks haul by haul.
+    async fn store_range(&self, grant: &Grant, permit: SemaphorePermit<'_>) -> Result<(), Unpublished> {
+        let Task::Range(mut rest) = grant.lease().task else { unreachable!("a range was asked for") };
+        let (ingest, mut permit) = (&self.ingest, Some(permit));
+        let mut pieces = Pieces::default();
+        while !rest.is_empty() {
+            let permit = match permit.take() {
+                Some(permit) => permit,
+                None => self.permit().await,
+            };
+            let haul = ingest.fetch(rest).await;
+            let signers: Vec<Checkpoint> = haul.runs.iter().flat_map(|run: &Run| run.checkpoints.clone()).collect();
+            let (packed, mut gaps) = ingest.pack_runs(Class::Backfill, haul.runs, CHECKPOINT_INTERVAL).await;
+            drop(permit);
+            gaps.extend(haul.gaps);
+            if !ends_on_checkpoint(haul.through) && gaps.is_empty() {
+                pieces.add(ingest, grant, &packed).await?;
+                rest.start = haul.through;
+                continue;
+            }
+            // The pieces of a window stand or fall together.
+            let pieces = Some(std::mem::take(&mut pieces)).filter(|_| gaps.is_empty()).unwrap_or_default();
+            rest.start = window_of(haul.through - 1).end;
+            let checkpoints = needed_checkpoints(&ingest.ledger.view(), signers, &packed);
+            let publishing = ingest.publish(grant, Priority::Bulk, &pieces.files, |files| Work::Range {
+                through: rest.start,
+                segments: pieces.segments.iter().cloned().chain(packed.iter().map(|it| it.name(files))).collect(),
+                checkpoints: checkpoints.clone(),
+                gaps: gaps.clone(),
+            });
+            publishing.await?;
+        }
+        Ok(())
+    }
+}
+
+/// The stored first parts of a window that is too large to hold in memory. They are committed with its last.
+#[derive(Default)]
+struct Pieces {
+    segments: Vec<Segment>,
+    files: Vec<File>,
+}
+
+impl Pieces {
+    async fn add(&mut self, ingest: &Ingest, grant: &Grant, packed: &[Packed]) -> Result<(), Unpublished> {
+        let putting =
+            ingest.put(grant, Priority::Bulk, |files| packed.iter().map(|it| it.name(files)).collect::<Vec<_>>());
+        let (segments, files) = putting.await?;
+        self.segments.extend(segments);
+        self.files.extend(files);
+        Ok(())
+    }
+}
+
+/// Those that end a segment, and those that contradict the ledger. Every node checks the signature of each.
+fn needed_checkpoints(view: &State, mut checkpoints: Vec<Checkpoint>, packed: &[Packed]) -> Vec<Checkpoint> {
+    checkpoints.retain(|checkpoint| {
+        packed.iter().any(|it| it.summary.span().end == checkpoint.end())
+            || view.log.checkpoints.get(&checkpoint.height).is_some_and(|known| known.hash != checkpoint.hash)
+    });
+    checkpoints
+}

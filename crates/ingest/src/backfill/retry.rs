@@ -1,0 +1,123 @@
+//! Watching faulty ranges. The source is probed first, and a lease is taken only if the ledger would learn something.
+
+use super::Backfill;
+use crate::fetch::{BLOCKS_AT_ONCE, obtain, window_of};
+use crate::pack::Run;
+use crate::reports::{self, Named};
+use crate::{Class, Ingest, turns};
+use corvid::{CHECKPOINT_INTERVAL, Height, Span};
+use futures::{StreamExt, stream};
+use ledger::{Gap, State};
+use std::sync::Arc;
+use std::time::Duration;
+use store::Priority;
+use tokio::time::sleep;
+
+/// The pause between rounds of probes. A gap clears about this long after the source is repaired.
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+
+/// Blocks that a node probes in one round, so that a broken source is not flooded. The lowest range is always among them.
+const PROBES_PER_ROUND: usize = 64;
+
+/// Rounds in which a range is probed once by some node other than its first in line, who may be cut off from the source.
+const STAND_IN_ROUNDS: u64 = 8;
+
+impl Backfill {
+    pub(super) async fn retry_faulty(self: Arc<Self>) {
+        let (mut cursor, mut has_changed) = (0, false);
+        for round in 0.. {
+            sleep(if has_changed { PROBE_INTERVAL / 8 } else { PROBE_INTERVAL }).await;
+            self.ingest.source.until_any_ready().await;
+            let due = self.due(&self.ingest.ledger.view(), round, &mut cursor);
+            let probes = stream::iter(due).map(|(span, reports)| {
+                let ingest = self.ingest.clone();
+                let probe = async move { ingest.has_changed(span, reports).await.then_some(span) };
+                self.ingest.cpu.driven(Class::Backfill, probe)
+            });
+            let mut probes = probes.buffer_unordered(BLOCKS_AT_ONCE);
+            has_changed = false;
+            while let Some(changed) = probes.next().await {
+                if let Some(span) = changed {
+                    has_changed |= self.ripe.lock().insert(span);
+                    self.news.notify_one();
+                }
+            }
+        }
+    }
+
+    /// This round's faulty ranges, each with its reports by block. `cursor` moves on through those that do not fit.
+    fn due(&self, view: &State, round: u64, cursor: &mut Height) -> Vec<(Span, Vec<Vec<Gap>>)> {
+        let faulty = |from| view.log.pending.range(from..).map(|(_, it)| it).filter(|it| it.faulty).map(|it| it.span);
+        let Some(lowest) = faulty(0).next().filter(|_| view.log.conflict.is_none()) else { return Vec::new() };
+        let workers: Vec<_> = turns::workers(view).collect();
+        let is_mine = |span: &Span| {
+            let first = turns::scatter(span.start) >> 1;
+            let stand_in = round.is_multiple_of(STAND_IN_ROUNDS).then_some(first + round / STAND_IN_ROUNDS);
+            let turns = [first].into_iter().chain(stand_in).filter_map(|turn| turn.checked_rem(workers.len() as u64));
+            turns.map(|turn| workers[turn as usize]).any(|node| node == self.ingest.name())
+        };
+        let ripe = self.ripe.lock();
+        let spans = [lowest].into_iter().chain(faulty(std::mem::take(cursor).max(lowest.end)));
+        let (mut due, mut probes) = (Vec::new(), 0);
+        for span in spans.filter(|span| is_mine(span) && !ripe.contains(span)) {
+            if probes >= PROBES_PER_ROUND && due.len() > 1 {
+                *cursor = span.start;
+                break;
+            }
+            let reports: Vec<Vec<Gap>> = view.log.gaps.range(span.heights()).map(|(_, gaps)| gaps.clone()).collect();
+            probes += reports.len();
+            due.push((span, reports));
+        }
+        due
+    }
+}
+
+impl Ingest {
+    /// Whether fetching `span` now would store blocks or change its reports.
+    async fn has_changed(self: &Arc<Self>, span: Span, reports: Vec<Vec<Gap>>) -> bool {
+        let reported_to = reports.iter().flatten().try_fold(span.start, |end, gap| {
+            (gap.blocks.start < end + CHECKPOINT_INTERVAL).then(|| end.max(window_of(gap.blocks.last()).end))
+        });
+        if reported_to.is_none_or(|end| end < span.end) {
+            return true;
+        }
+        let probes = stream::iter(reports).map(|listed| async move {
+            match listed[0].block_hash {
+                Some(hash) => self.block_has_changed(Named { height: listed[0].blocks.start, hash }, &listed).await,
+                None => self.headers_have_changed(&listed[0]).await,
+            }
+        });
+        probes.buffer_unordered(BLOCKS_AT_ONCE).any(std::future::ready).await
+    }
+
+    async fn block_has_changed(self: &Arc<Self>, block: Named, listed: &[Gap]) -> bool {
+        let fresh = match obtain(&self.source, block, Priority::Bulk).await {
+            Ok(block) if listed[0].note.as_deref().is_some_and(reports::is_unsealed) => {
+                self.pack_runs(Class::Backfill, vec![Run { blocks: vec![block], checkpoints: Vec::new() }], 1).await.1
+            }
+            Ok(_) => Vec::new(),
+            // An outage takes nothing from what is known.
+            Err(gaps) if reports::is_unserved(&gaps) => return false,
+            Err(gaps) => gaps,
+        };
+        !reports::is_unchanged(listed, &fresh)
+    }
+
+    async fn headers_have_changed(&self, gap: &Gap) -> bool {
+        if gap.note.as_deref() == Some(reports::UNEXAMINED) {
+            return reports::has_room(&self.ledger.view().log, gap.blocks.start);
+        }
+        let mut ends = vec![window_of(gap.blocks.start), window_of(gap.blocks.last())];
+        ends.dedup();
+        for end in ends {
+            let mut window = self.window_at(end.start);
+            let answered = window.find_headers(&self.source).await;
+            let is_back = answered && gap.note.as_deref() != Some(reports::NO_HEADER);
+            let has_header = window.signed().iter().any(|block| gap.blocks.contains(block.height));
+            if is_back || has_header || window.checkpoints.len() > 1 {
+                return true;
+            }
+        }
+        false
+    }
+}

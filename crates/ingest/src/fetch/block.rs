@@ -1,0 +1,69 @@
+//! Getting one block, known by its hash, from whichever endpoint has it right.
+
+use super::diagnose::{self, Finding};
+use crate::reports::{self, Named};
+use crate::source::{Source, SourceError};
+use corvid::wire::{Compression, Frame, Request};
+use corvid::{Block, BlockError, Header, Span, VerifiedBlock};
+use ledger::{Gap, GapKind};
+use store::Priority;
+
+/// Tries on each endpoint before a fault is reported. The second passes over one that is not repeated.
+pub(crate) const TRIES: u8 = 2;
+
+/// Blocks that are asked for at once when they are fetched one by one.
+pub(crate) const BLOCKS_AT_ONCE: usize = 8;
+
+/// The block, or else the reports on the least faulty form in which any endpoint served it.
+pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -> Result<VerifiedBlock, Vec<Gap>> {
+    let request = Request::Blocks { span: Span::single(wanted.height), compression: Compression::None };
+    let mut round = source.round(TRIES);
+    let mut fallback = (GapKind::Missing, reports::NOT_SERVED);
+    let mut fingerprints = None;
+    let mut least: Option<(u64, Vec<Finding>)> = None;
+    while let Some((endpoint, frames)) = round.ask(request, priority).await {
+        let Some(Frame::Block(block)) = frames.into_iter().next() else { continue };
+        if block.header.hash() != wanted.hash {
+            continue;
+        }
+        let (error, block) = match block.verify() {
+            Ok(block) => return Ok(block),
+            Err(fault) => fault,
+        };
+        source.complain(endpoint, SourceError::BadEvents);
+        if error == BlockError::Counts {
+            if fallback.1 == reports::NOT_SERVED {
+                fallback.1 = reports::NO_COUNTS;
+            }
+            continue;
+        }
+        if let Some(block) = diagnose::put_right(&block) {
+            return Ok(block);
+        }
+        if fingerprints.is_none() {
+            fingerprints = Some(fingerprints_of(source, &block, priority).await);
+        }
+        fallback = (GapKind::Altered, reports::NO_FINGERPRINTS);
+        let found = diagnose::findings(&block, fingerprints.as_ref().and_then(Option::as_deref));
+        let events: u64 = found.iter().map(|(run, _)| u64::from(run.count)).sum();
+        // A total order, so that the report does not depend on which endpoint was asked first.
+        least = least.into_iter().chain((events > 0).then_some((events, found))).min();
+    }
+    Err(match least {
+        Some((_, found)) => found.into_iter().map(|(run, kind)| wanted.gap(kind, Some(run), None)).collect(),
+        None => vec![wanted.gap(fallback.0, None, Some(fallback.1))],
+    })
+}
+
+/// The fingerprints that the block's header commits to.
+async fn fingerprints_of(source: &Source, block: &Block, priority: Priority) -> Option<Vec<u64>> {
+    let mut round = source.round(TRIES);
+    loop {
+        let (_, mut frames) = round.ask(Request::Fingerprints { block: block.header.height }, priority).await?;
+        if let Some(Frame::Fingerprints(list)) = frames.pop()
+            && Header::hash_fingerprints(&list) == block.header.fingerprints_hash
+        {
+            return Some(list);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Fetching settled blocks: as one stream while all is well, and block by block from every endpoint where it is not.
+
+mod block;
+mod diagnose;
+mod window;
+
+pub(crate) use block::{BLOCKS_AT_ONCE, obtain};
+pub(crate) use window::{Window, window_of};
+
+use crate::pack::Run;
+use crate::source::{Source, SourceError};
+use crate::{Class, Ingest, reports};
+use corvid::wire::{Compression, Frame, Request};
+use corvid::{Checkpoint, Height, Span, VerifiedBlock};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use ledger::{Command, Gap};
+use std::sync::Arc;
+use store::Priority;
+
+/// What became of the first part of a span.
+#[derive(Default)]
+pub(crate) struct Haul {
+    /// The end of that part. It is inside a window only where the span ends, or if this is a piece of a large window.
+    pub through: Height,
+    /// Blocks that a checkpoint signs. A window with a gap gives none.
+    pub runs: Vec<Run>,
+    pub gaps: Vec<Gap>,
+    bytes: usize,
+    conflict: Vec<Checkpoint>,
+}
+
+impl Haul {
+    fn add(&mut self, blocks: Vec<VerifiedBlock>, checkpoint: Checkpoint) {
+        self.bytes += blocks.iter().map(|block| weight(block)).sum::<usize>();
+        if self.runs.last().is_none_or(|run| !run.is_parent_of(&blocks[0])) {
+            self.runs.push(Run::default());
+        }
+        let run = self.runs.last_mut().expect("one was just added");
+        run.blocks.extend(blocks);
+        self.through = run.span().end;
+        run.checkpoints.extend((checkpoint.end() == self.through).then_some(checkpoint));
+    }
+
+    /// Reports the blocks from here to `end` as unknown.
+    fn skip(&mut self, end: Height, note: &str) {
+        let gap = reports::unknown(Span::new(self.through, end), note);
+        match self.gaps.last_mut() {
+            Some(last) if last.blocks.end == self.through && last.note == gap.note => last.blocks.end = end,
+            _ => self.gaps.push(gap),
+        }
+        self.through = end;
+    }
+}
+
+/// The memory that a block takes, in bytes.
+pub(crate) fn weight(block: &corvid::Block) -> usize {
+    size_of::<VerifiedBlock>() + 4 * block.counts.len() + block.body.len()
+}
+
+impl Ingest {
+    /// Fetches as much of `span` as fits in memory, and at least one block.
+    pub(crate) async fn fetch(self: &Arc<Self>, span: Span) -> Haul {
+        let ingest = self.clone();
+        let job = async move { Fetch { ingest: &ingest, span, reply: None }.haul().await };
+        let mut haul = self.cpu.driven(Class::Backfill, job).await;
+        if !haul.conflict.is_empty() {
+            let checkpoints = std::mem::take(&mut haul.conflict);
+            // If this is lost, the retry of the gap finds the conflict again.
+            self.ledger.submit(Command::Settle { checkpoints, cuts: Vec::new() }).await.ok();
+        }
+        haul
+    }
+
+    /// An empty window around `block`, with the ledger's checkpoint if it has one.
+    pub(crate) fn window_at(&self, block: Height) -> Window {
+        let span = window_of(block);
+        Window::new(span, self.ledger.view().log.checkpoints.get(&span.last()).copied())
+    }
+}
+
+type Reply<'a> = BoxStream<'a, Result<Frame, SourceError>>;
+
+struct Fetch<'a> {
+    ingest: &'a Ingest,
+    span: Span,
+    /// A reply that has been read exactly to the end of the last window, and its endpoint.
+    reply: Option<(usize, Reply<'a>)>,
+}
+
+/// Why the reading of a window from a stream stopped.
+enum Stop {
+    AtCheckpoint,
+    TooLarge,
+    /// The reply ended, or went on with other blocks.
+    Short,
+}
+
+impl Fetch<'_> {
+    async fn haul(mut self) -> Haul {
+        let mut haul = Haul { through: self.span.start, ..Haul::default() };
+        while haul.through < self.span.end && haul.bytes < self.ingest.sizes.segment_bytes {
+            let (start, mut window) = (haul.through, self.ingest.window_at(haul.through));
+            let is_whole = start == window.span.start;
+            if is_whole {
+                self.stream(&mut window).await;
+            }
+            self.complete(window, &mut haul).await;
+            if !is_whole || haul.through == start || haul.gaps.len() >= reports::PER_COMMIT {
+                break;
+            }
+        }
+        if let Some((_, mut reply)) = self.reply.filter(|_| haul.through == self.span.end) {
+            // Finding the reply's end frees its connection for another request.
+            reply.next().await;
+        }
+        haul
+    }
+
+    /// Reads a window from the open reply, or else from a new one on each endpoint in turn.
+    async fn stream(&mut self, window: &mut Window) {
+        let source = &self.ingest.source;
+        let span = Span::new(window.span.start, window_of(self.span.last()).end);
+        let mut round = None;
+        loop {
+            let (endpoint, mut reply) = match self.reply.take() {
+                Some(open) => open,
+                None => {
+                    let Some(endpoint) = round.get_or_insert_with(|| source.round(1)).next().await else { return };
+                    let request = Request::Blocks { span, compression: Compression::None };
+                    (endpoint, source.open(endpoint, request, Priority::Bulk))
+                }
+            };
+            match read_window(source, endpoint, &mut reply, window, self.ingest.sizes.segment_bytes).await {
+                Ok(Stop::AtCheckpoint) => {
+                    source.credit(endpoint);
+                    // An endpoint whose headers are wrong is not heard further.
+                    let is_wrong = window.lacks_headers_after(source, endpoint, window.span.len());
+                    self.reply = (!is_wrong).then_some((endpoint, reply));
+                    return;
+                }
+                Ok(Stop::TooLarge) => return,
+                Ok(Stop::Short) => source.complain(endpoint, SourceError::Behind),
+                Err(_) => round.iter_mut().for_each(|round| round.refund(endpoint)),
+            }
+        }
+    }
+
+    /// Gets what the stream left out or got wrong, and adds the window's blocks or its gaps to `haul`.
+    async fn complete(&mut self, mut window: Window, haul: &mut Haul) {
+        let source = &self.ingest.source;
+        let wanted = Span::new(haul.through, window.span.end.min(self.span.end));
+        if window.lacks_headers() && !window.find_headers(source).await {
+            return haul.skip(self.span.end, reports::NO_ANSWER);
+        }
+        if window.checkpoints.len() > 1 {
+            haul.conflict.extend(window.checkpoints);
+            return haul.skip(wanted.end, reports::DISPUTED);
+        }
+        let signed: Vec<_> = window.signed().into_iter().filter(|block| wanted.contains(block.height)).collect();
+        let unsigned = Span::new(wanted.start, signed.first().map_or(wanted.end, |block| block.height));
+        let checkpoint = window.checkpoints.first().copied();
+        let obtaining = stream::iter(signed).map(|named| {
+            let served = window.take(named);
+            async move {
+                match served {
+                    Some(block) => Ok(block),
+                    None => Box::pin(obtain(source, named, Priority::Bulk)).await,
+                }
+            }
+        });
+        let mut obtaining = obtaining.buffered(BLOCKS_AT_ONCE);
+        let (mut blocks, mut bytes, mut gaps) = (Vec::new(), 0, Vec::new());
+        while let Some(result) = obtaining.next().await {
+            match result {
+                Ok(block) if gaps.is_empty() && unsigned.is_empty() => {
+                    bytes += weight(&block);
+                    blocks.push(block);
+                }
+                Ok(_) => {}
+                Err(_) if gaps.is_empty() && !reports::has_room(&self.ingest.ledger.view().log, wanted.start) => {
+                    return haul.skip(self.span.end, reports::UNEXAMINED);
+                }
+                Err(found) => gaps.extend(reports::abridge(found, gaps.len())),
+            }
+            if bytes >= self.ingest.sizes.segment_bytes && gaps.is_empty() && blocks.len() < wanted.len() as usize {
+                // The pieces of a window that is too large make hauls of their own.
+                if wanted.start > self.span.start {
+                    return;
+                }
+                break;
+            }
+        }
+        match checkpoint {
+            Some(checkpoint) if gaps.is_empty() && unsigned.is_empty() => haul.add(blocks, checkpoint),
+            _ => {
+                if !unsigned.is_empty() {
+                    haul.skip(unsigned.end, reports::NO_HEADER);
+                }
+                haul.gaps.extend(gaps);
+                haul.through = wanted.end;
+            }
+        }
+    }
+}
+
+async fn read_window(
+    source: &Source,
+    endpoint: usize,
+    reply: &mut Reply<'_>,
+    window: &mut Window,
+    most_bytes: usize,
+) -> Result<Stop, SourceError> {
+    let mut bytes = 0;
+    // Room for every block to be sent twice.
+    for _ in 0..=2 * window.span.len() {
+        let Some(frame) = reply.next().await.transpose()? else { break };
+        let is_last = matches!(frame, Frame::Checkpoint(_));
+        if let Frame::Block(block) = &frame {
+            bytes += weight(block);
+        }
+        if !window.add(source, endpoint, frame) {
+            break;
+        } else if is_last {
+            return Ok(Stop::AtCheckpoint);
+        } else if bytes >= most_bytes {
+            return Ok(Stop::TooLarge);
+        }
+    }
+    Ok(Stop::Short)
+}

@@ -1,0 +1,217 @@
+//! From verified blocks to a commit: sealing, indexing, storing and publishing.
+
+use crate::reports::{self, Named};
+use crate::{Class, Ingest};
+use bytes::Bytes;
+use corvid::{Checkpoint, Span, VerifiedBlock};
+use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Refusal, Segment, State, Summary, Work};
+use segment::{Decode, Outcomes, SealError};
+use std::sync::Arc;
+use std::time::Duration;
+use store::{Priority, StoreError};
+use tokio::time::sleep;
+
+/// Attempts at storing and at committing before finished work is thrown away. They outlast a node's time-out.
+const ATTEMPTS: u32 = 6;
+/// The pause after the first failed attempt. It doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+
+/// Blocks that follow one another, linked by hash, with the checkpoints among them.
+#[derive(Default)]
+pub(crate) struct Run {
+    pub blocks: Vec<VerifiedBlock>,
+    pub checkpoints: Vec<Checkpoint>,
+}
+
+impl Run {
+    /// It must have a block.
+    pub fn span(&self) -> Span {
+        span_of(&self.blocks)
+    }
+
+    pub fn is_parent_of(&self, next: &VerifiedBlock) -> bool {
+        self.blocks.last().is_some_and(|last| last.hash() == next.header.parent)
+    }
+}
+
+fn span_of(blocks: &[VerifiedBlock]) -> Span {
+    Span::new(blocks[0].header.height, blocks[0].header.height + blocks.len() as u64)
+}
+
+/// A segment whose files are not stored yet.
+pub(crate) struct Packed {
+    pub summary: Summary,
+    records: Bytes,
+    events: Bytes,
+    outcomes: Vec<Outcomes>,
+    index: Option<holdings::Indexed>,
+}
+
+impl Packed {
+    /// Adds its files to `files` under new names.
+    pub fn name(&self, files: &mut Files<'_>) -> Segment {
+        Segment {
+            summary: self.summary.clone(),
+            records: files.add(&self.records),
+            events: files.add(&self.events),
+            decodings: self.outcomes.iter().map(|it| (it.version, it.decoding(files.add(&it.file)))).collect(),
+            index: self.index.as_ref().map(|index| index.entry(files.add(&index.bytes))),
+        }
+    }
+}
+
+/// The files of one write.
+pub(crate) struct Files<'a> {
+    grant: &'a Grant,
+    named: Vec<(ledger::CopyName, Bytes)>,
+}
+
+impl Files<'_> {
+    pub fn add(&mut self, bytes: &Bytes) -> ledger::FileId {
+        let name = self.grant.next_name();
+        self.named.push((name, bytes.clone()));
+        name
+    }
+}
+
+/// Why work was not committed. Its lease is to be given up, and the work is then anyone's.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Unpublished {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+}
+
+impl Ingest {
+    pub(crate) fn decoder(&self, view: &State, version: DecoderVersion) -> Arc<dyn Decode> {
+        (self.decoders)(&view.decoders, version).expect("an ABI is validated before it is registered")
+    }
+
+    /// Seals and indexes blocks as one segment. Pure CPU.
+    pub(crate) fn pack(
+        &self,
+        blocks: &[VerifiedBlock],
+        checkpoints: &[Checkpoint],
+        older_decoders: &[DecoderVersion],
+    ) -> Result<Packed, SealError> {
+        let view = self.ledger.view();
+        let mut versions = view.decoders.wanted();
+        versions.extend(older_decoders.iter().filter(|version| !view.decoders.wanted().contains(version)));
+        let decoders: Vec<_> = versions.into_iter().map(|version| self.decoder(&view, version)).collect();
+        let sealed = segment::seal(blocks, checkpoints, &decoders)?;
+        let index = holdings::index_segment(&view, sealed.summary.span(), &sealed.transfers);
+        // The index is derived data, and a segment without one gets it later.
+        let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
+        Ok(Packed {
+            summary: sealed.summary,
+            records: sealed.records,
+            events: sealed.events,
+            outcomes: sealed.outcomes,
+            index,
+        })
+    }
+
+    /// Packs each run as one segment. If that fails, it packs every `unit` blocks apart, and reports those that fail.
+    pub(crate) async fn pack_runs(
+        self: &Arc<Self>,
+        class: Class,
+        runs: Vec<Run>,
+        unit: u64,
+    ) -> (Vec<Packed>, Vec<Gap>) {
+        let (mut packed, mut gaps) = (Vec::new(), Vec::new());
+        if runs.is_empty() {
+            return (packed, gaps);
+        }
+        let ingest = self.clone();
+        let job = move || {
+            for run in runs {
+                if let Ok(whole) = ingest.pack(&run.blocks, &run.checkpoints, &[]) {
+                    packed.push(whole);
+                } else if !reports::has_room(&ingest.ledger.view().log, run.span().start) {
+                    gaps.push(reports::unknown(run.span(), reports::UNEXAMINED));
+                } else {
+                    for blocks in run.blocks.chunks(unit as usize) {
+                        match ingest.pack(blocks, &run.checkpoints, &[]) {
+                            Ok(part) => packed.push(part),
+                            Err(error) => gaps.push(reports::unsealed(culprit(blocks, &error), &error)),
+                        }
+                    }
+                }
+            }
+            (packed, gaps)
+        };
+        self.cpu.computed(class, job).await
+    }
+
+    /// Stores the files that `name` adds, under new names at each attempt.
+    pub(crate) async fn put<T>(
+        &self,
+        grant: &Grant,
+        priority: Priority,
+        name: impl Fn(&mut Files<'_>) -> T,
+    ) -> Result<(T, Vec<File>), StoreError> {
+        let mut attempt = 0;
+        loop {
+            let mut files = Files { grant, named: Vec::new() };
+            let named = name(&mut files);
+            if files.named.is_empty() {
+                return Ok((named, Vec::new()));
+            }
+            match self.store.put(files.named, priority).await {
+                Ok(files) => return Ok((named, files)),
+                Err(error) if !pause(&mut attempt).await => return Err(error),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Stores the files that `work` adds, and commits it with those and `stored_before`.
+    ///
+    /// It never looks whether the lease still stands: only the ledger's answer to the commit can tell.
+    pub(crate) async fn publish(
+        &self,
+        grant: &Grant,
+        priority: Priority,
+        stored_before: &[File],
+        work: impl Fn(&mut Files<'_>) -> Work,
+    ) -> Result<(), Unpublished> {
+        let mut attempt = 0;
+        loop {
+            let (work, mut files) = self.put(grant, priority, &work).await?;
+            files.extend_from_slice(stored_before);
+            let mut result = grant.commit(files.clone(), work.clone()).await;
+            // Of two equal commits at most one lists its files, so one whose fate is unknown can be sent again.
+            while matches!(result, Err(LedgerError::Unavailable(_))) && pause(&mut attempt).await {
+                result = grant.commit(files.clone(), work.clone()).await;
+            }
+            let needs_new_copies = matches!(
+                result,
+                Err(LedgerError::Refused(Refusal::StaleIncarnation(_) | Refusal::TooFewCopies { .. }))
+            );
+            if !needs_new_copies || !pause(&mut attempt).await {
+                return Ok(result?);
+            }
+        }
+    }
+}
+
+/// Waits before the next attempt, unless there is to be none.
+async fn pause(attempt: &mut u32) -> bool {
+    *attempt += 1;
+    if *attempt < ATTEMPTS {
+        sleep(FIRST_PAUSE * (1 << (*attempt - 1))).await;
+    }
+    *attempt < ATTEMPTS
+}
+
+/// The block that an error is about, or else the first.
+fn culprit(blocks: &[VerifiedBlock], error: &SealError) -> Named {
+    let height = match error {
+        SealError::Malformed(height) | SealError::ReadBack(height) => Some(*height),
+        SealError::AntiJoin { position, .. } => Some(position.block),
+        _ => None,
+    };
+    let block = blocks.iter().find(|block| Some(block.header.height) == height).unwrap_or(&blocks[0]);
+    Named { height: block.header.height, hash: block.hash() }
+}

@@ -1,0 +1,87 @@
+//! A native endpoint over HTTP.
+
+use super::{Endpoint, SourceError};
+use corvid::wire::{Compression, Decoder, Frame, Request};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use reqwest::{Client, Response, StatusCode, Url, redirect};
+use std::net::IpAddr;
+use std::time::Duration;
+use store::Priority;
+use tokio::time::{Instant, timeout_at};
+
+/// How long a reply may be silent. A long poll is silent for one second.
+const SILENCE: Duration = Duration::from_secs(2);
+
+/// The slowest that a chunk may arrive, in bytes a second, so that a drip cannot hold a worker.
+const LEAST_RATE: f64 = 64_000.0;
+
+pub struct HttpEndpoint {
+    base: String,
+    name: String,
+    compression: Compression,
+    /// Each has its own connections, so that the tip never waits for a low-priority thread to read its socket.
+    tip: Client,
+    bulk: Client,
+}
+
+impl HttpEndpoint {
+    /// Unless `compress` says otherwise, blocks are compressed when they come from another machine.
+    pub fn new(url: &Url, compress: Option<bool>) -> reqwest::Result<Self> {
+        let host = url.host_str().unwrap_or_default();
+        let is_local =
+            host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let client = || Client::builder().no_proxy().redirect(redirect::Policy::none()).build();
+        Ok(Self {
+            base: url.as_str().trim_end_matches('/').to_owned(),
+            // The rest of a URL may hold a secret.
+            name: url.origin().ascii_serialization(),
+            compression: if compress.unwrap_or(!is_local) { Compression::Zstd } else { Compression::None },
+            tip: client()?,
+            bulk: client()?,
+        })
+    }
+}
+
+impl Endpoint for HttpEndpoint {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn request(&self, mut request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
+        if let Request::Blocks { compression, .. } = &mut request {
+            *compression = self.compression;
+        }
+        let client = if priority == Priority::Tip { &self.tip } else { &self.bulk };
+        let sending = client.get(format!("{}{}", self.base, request.path())).send();
+        let opening = async move {
+            let response = timeout_at(Instant::now() + SILENCE, sending).await.map_err(|_| SourceError::Silent)?;
+            let response = response.map_err(|_| SourceError::Unreachable)?;
+            match response.status() {
+                StatusCode::OK => Ok(stream::try_unfold((response, Decoder::default()), next_frames)),
+                StatusCode::TOO_MANY_REQUESTS => Err(SourceError::RateLimited),
+                status => Err(SourceError::Status(status.as_u16())),
+            }
+        };
+        opening.try_flatten_stream().map_ok(|frames| stream::iter(frames).map(Ok)).try_flatten().boxed()
+    }
+}
+
+type Reading = (Response, Decoder);
+
+/// Reads until at least one chunk is whole.
+async fn next_frames((mut response, mut decoder): Reading) -> Result<Option<(Vec<Frame>, Reading)>, SourceError> {
+    let mut deadline = Instant::now() + SILENCE;
+    let mut frames = Vec::new();
+    while frames.is_empty() {
+        let bytes = timeout_at(deadline, response.chunk()).await.map_err(|_| SourceError::Silent)?;
+        let Some(bytes) = bytes.map_err(|_| SourceError::CutShort)? else {
+            return decoder.finish().map(|()| None).map_err(|_| SourceError::CutShort);
+        };
+        deadline = (deadline + Duration::from_secs_f64(bytes.len() as f64 / LEAST_RATE)).min(Instant::now() + SILENCE);
+        for chunk in decoder.push(&bytes).map_err(|_| SourceError::Malformed)? {
+            frames.append(&mut chunk.frames().map_err(|_| SourceError::Malformed)?);
+        }
+    }
+    Ok(Some((frames, (response, decoder))))
+}

@@ -1,0 +1,261 @@
+//! The chain's endpoints taken together: which to ask, when to ask again, and what to tell the operator.
+
+mod http;
+mod problems;
+mod round;
+
+pub use http::HttpEndpoint;
+pub(crate) use round::Round;
+
+use crate::turns;
+use corvid::wire::{Frame, Request, Tip};
+use corvid::{Chain, Checkpoint, Span};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use ledger::Ledger;
+use problems::Problems;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use store::Priority;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// An endpoint's rest after one failure. It doubles with each further one.
+const FIRST_REST: Duration = Duration::from_millis(25);
+/// The longest rest while no other endpoint works. It bounds how long an outage outlasts its cause.
+const SHORT_REST: Duration = Duration::from_millis(500);
+/// The longest rest while another endpoint works. Each return of a silent endpoint costs some request a time-out.
+const LONG_REST: Duration = Duration::from_secs(30);
+/// The least time between two long polls, so that an endpoint that answers at once cannot make a node spin.
+const POLL_SPACING: Duration = Duration::from_millis(2);
+
+/// What is wrong with an endpoint. The wording carries nothing that changes from one failure to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SourceError {
+    #[error("is unreachable")]
+    Unreachable,
+    #[error("is silent")]
+    Silent,
+    #[error("stops in the middle of replies")]
+    CutShort,
+    #[error("is rate-limiting requests")]
+    RateLimited,
+    #[error("replies with HTTP status {0}")]
+    Status(u16),
+    #[error("sends malformed replies")]
+    Malformed,
+    #[error("serves another chain: its chain ID differs")]
+    OtherChain,
+    #[error("serves a checkpoint with a bad signature")]
+    BadSignature,
+    #[error("serves headers whose parent hashes do not link to the chain")]
+    Unlinked,
+    #[error("serves events that do not match their header")]
+    BadEvents,
+    #[error("is behind or pruned: it lacks settled blocks")]
+    Behind,
+}
+
+/// One place that serves the chain. Nothing that it says is trusted.
+pub trait Endpoint: Send + Sync {
+    /// How the status names it.
+    fn name(&self) -> &str;
+
+    /// The frames of a reply. Each comes within a bounded time, or the stream ends with an error.
+    fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>>;
+}
+
+/// An endpoint's word that it may have new blocks. Which ones is for its headers to say: notices get lost and reordered.
+pub(crate) struct Notice {
+    /// Its newest checkpoint, if that is validly signed.
+    pub signed: Option<Checkpoint>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Standing {
+    /// It has named the right chain, and has not failed since.
+    ready: bool,
+    /// Failures since it last served blocks or headers.
+    failures: u32,
+}
+
+/// Endpoints are known by their index.
+pub(crate) struct Source {
+    endpoints: Vec<Arc<dyn Endpoint>>,
+    ledger: Arc<dyn Ledger>,
+    standings: watch::Sender<Vec<Standing>>,
+    rotation: AtomicUsize,
+    problems: Problems,
+}
+
+impl Source {
+    pub fn new(endpoints: Vec<Arc<dyn Endpoint>>, ledger: Arc<dyn Ledger>) -> Self {
+        let standings = watch::Sender::new(vec![Standing::default(); endpoints.len()]);
+        let rotation = AtomicUsize::new(turns::scatter(ledger.vitals().node().as_str()) as u32 as usize);
+        let problems = Problems::new(endpoints.iter().map(|it| it.name().to_owned()).collect(), ledger.clone());
+        Self { endpoints, ledger, standings, rotation, problems }
+    }
+
+    pub fn endpoints(&self) -> std::ops::Range<usize> {
+        0..self.endpoints.len()
+    }
+
+    pub fn chain(&self) -> Chain {
+        self.ledger.view().chain.expect("ingest waits until the ledger is founded")
+    }
+
+    /// Tries at one thing, starting with the endpoint whose turn it is.
+    pub fn round(&self, tries_each: u8) -> Round<'_> {
+        Round::new(self, self.rotation.fetch_add(1, Ordering::Relaxed), tries_each)
+    }
+
+    pub fn is_ready(&self, endpoint: usize) -> bool {
+        self.standings.borrow()[endpoint].ready
+    }
+
+    pub async fn until_any_ready(&self) {
+        self.until(|all| all.iter().any(|standing| standing.ready)).await;
+    }
+
+    async fn until(&self, holds: impl Fn(&[Standing]) -> bool) {
+        self.standings.subscribe().wait_for(|all| holds(all)).await.map(drop).expect("this is the sender");
+    }
+
+    /// The frames of a reply. A failure makes the endpoint rest.
+    pub fn open(
+        &self,
+        endpoint: usize,
+        request: Request,
+        priority: Priority,
+    ) -> BoxStream<'_, Result<Frame, SourceError>> {
+        let reply = self.checked(endpoint, request, priority);
+        reply.inspect_err(move |&error| self.rest(endpoint, error)).boxed()
+    }
+
+    fn checked(
+        &self,
+        endpoint: usize,
+        request: Request,
+        priority: Priority,
+    ) -> impl Stream<Item = Result<Frame, SourceError>> + use<> {
+        let ours = self.chain().id;
+        self.endpoints[endpoint].request(request, priority).map(move |frame| {
+            let theirs = match frame.as_ref().map_err(|&error| error)? {
+                Frame::ChainId(id) => *id,
+                Frame::Block(block) => block.header.chain_id,
+                Frame::Header(header) | Frame::Tip(Tip { head: header, .. }) => header.chain_id,
+                _ => ours,
+            };
+            if theirs == ours { frame } else { Err(SourceError::OtherChain) }
+        })
+    }
+
+    /// A whole reply, cut to as many frames as the request can rightly have.
+    pub async fn ask(&self, endpoint: usize, request: Request, priority: Priority) -> Result<Vec<Frame>, SourceError> {
+        let most = match request {
+            Request::Blocks { span, .. } | Request::Headers { span } | Request::Checkpoints { span } => 2 * span.len(),
+            _ => 1,
+        };
+        // Reading one frame further finds the reply's end, which frees its connection for another request.
+        let mut frames: Vec<Frame> =
+            self.open(endpoint, request, priority).take(most as usize + 1).try_collect().await?;
+        frames.truncate(most as usize);
+        if matches!(request, Request::Blocks { .. }) {
+            self.credit(endpoint);
+        }
+        Ok(frames)
+    }
+
+    /// The validly signed checkpoints that an endpoint has in `span`.
+    pub async fn checkpoints(&self, endpoint: usize, span: Span) -> Result<Vec<Checkpoint>, SourceError> {
+        let frames = self.ask(endpoint, Request::Checkpoints { span }, Priority::Tip).await?;
+        let signed = frames.into_iter().filter_map(|frame| match frame {
+            Frame::Checkpoint(it) if span.contains(it.height) && self.is_signed(endpoint, &it) => Some(it),
+            _ => None,
+        });
+        Ok(signed.collect())
+    }
+
+    /// Checks a checkpoint that `endpoint` served.
+    pub fn is_signed(&self, endpoint: usize, checkpoint: &Checkpoint) -> bool {
+        let is_signed = checkpoint.is_signed_by(&self.chain());
+        if !is_signed {
+            self.complain(endpoint, SourceError::BadSignature);
+        }
+        is_signed
+    }
+
+    /// A notice whenever an endpoint's tip changes, and about once a second. A failure gives `None`. It never ends.
+    pub fn notices(&self, endpoint: usize) -> BoxStream<'_, Option<Notice>> {
+        let poll = move |(seen, failures, not_before): (Option<u64>, u32, Instant)| async move {
+            if not_before > Instant::now() {
+                sleep_until(not_before).await;
+            }
+            let asked = Instant::now();
+            let reply = self.checked(endpoint, Request::Tip { seen }, Priority::Tip).take(2).try_collect::<Vec<_>>();
+            Some(match reply.await.as_deref() {
+                Ok([Frame::Tip(tip)]) => {
+                    let signed = Some(tip.checkpoint).filter(|checkpoint| self.is_signed(endpoint, checkpoint));
+                    signed.inspect(|_| self.problems.vouch(endpoint));
+                    (Some(Notice { signed }), (Some(tip.mark()), 0, asked + POLL_SPACING))
+                }
+                other => {
+                    self.complain(endpoint, other.err().copied().unwrap_or(SourceError::Malformed));
+                    (None, (None, failures + 1, Instant::now() + rest_after(failures + 1).min(SHORT_REST)))
+                }
+            })
+        };
+        stream::unfold((None, 0, Instant::now()), poll).boxed()
+    }
+
+    /// Notes that an endpoint has served blocks.
+    pub fn credit(&self, endpoint: usize) {
+        self.standings.send_if_modified(|all| all[endpoint].ready && std::mem::take(&mut all[endpoint].failures) > 0);
+    }
+
+    fn rest(&self, endpoint: usize, error: SourceError) {
+        self.complain(endpoint, error);
+        // Requests that fail together count once.
+        self.standings.send_if_modified(|all| {
+            let was_ready = std::mem::take(&mut all[endpoint].ready);
+            all[endpoint].failures += u32::from(was_ready);
+            was_ready
+        });
+    }
+
+    /// Shows a problem in the cluster's status.
+    pub fn complain(&self, endpoint: usize, error: SourceError) {
+        self.problems.raise(endpoint, error);
+    }
+
+    /// Admits endpoints, at first and after each rest, and keeps the status current. It never returns.
+    pub async fn tend(&self) {
+        let admitting = futures::future::join_all(self.endpoints().map(|endpoint| self.admit(endpoint)));
+        futures::future::join(admitting, self.problems.tend()).await;
+    }
+
+    async fn admit(&self, endpoint: usize) {
+        loop {
+            match self.ask(endpoint, Request::ChainId, Priority::Tip).await.as_deref() {
+                Ok([Frame::ChainId(_)]) => {
+                    self.problems.vouch(endpoint);
+                    self.standings.send_modify(|all| all[endpoint].ready = true);
+                    self.until(|all| !all[endpoint].ready).await;
+                }
+                other => {
+                    self.complain(endpoint, other.err().copied().unwrap_or(SourceError::Malformed));
+                    self.standings.send_modify(|all| all[endpoint].failures += 1);
+                }
+            }
+            let rest = rest_after(self.standings.borrow()[endpoint].failures);
+            sleep(rest.min(SHORT_REST)).await;
+            let is_needed = self.until(|all| all.iter().all(|other| !other.ready || other.failures > 0));
+            timeout(rest.saturating_sub(SHORT_REST), is_needed).await.ok();
+        }
+    }
+}
+
+fn rest_after(failures: u32) -> Duration {
+    FIRST_REST.saturating_mul(2u32.saturating_pow(failures.saturating_sub(1))).min(LONG_REST)
+}

@@ -1,0 +1,75 @@
+//! What each endpoint takes the unsettled blocks to be, which of them to follow, and what that orphans.
+
+use crate::reports::Named;
+use corvid::{B256, Header, Height, Span};
+use ledger::IngestLog;
+
+/// Blocks by which another branch must lead before the stored one is left. Replicas hear of a block at different
+/// moments, and two that stand on different branches would otherwise take the lead in turn.
+const LOYALTY: u64 = 3;
+
+/// Hashes of blocks that link to one another, from a settled block up.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Branch {
+    start: Height,
+    /// The first is the parent of block `start`.
+    hashes: Vec<B256>,
+}
+
+impl Branch {
+    /// No blocks yet, on the ledger's frontier.
+    pub fn on_frontier(log: &IngestLog) -> Self {
+        Self { start: log.frontier, hashes: log.hash_before(log.frontier).into_iter().collect() }
+    }
+
+    /// Its part above the frontier, if it stands on that.
+    pub fn above_frontier(&self, log: &IngestLog) -> Option<Self> {
+        (self.hash_before(log.frontier)? == log.hash_before(log.frontier)?)
+            .then(|| Self { start: log.frontier, hashes: self.hashes[(log.frontier - self.start) as usize..].to_vec() })
+    }
+
+    pub fn span(&self) -> Span {
+        Span::new(self.start, self.start + self.hashes.len() as u64 - 1)
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = Named> {
+        (self.start..).zip(&self.hashes[1..]).map(|(height, &hash)| Named { height, hash })
+    }
+
+    fn hash_before(&self, end: Height) -> Option<B256> {
+        self.hashes.get(end.checked_sub(self.start)? as usize).copied()
+    }
+
+    /// Takes a header that is on the branch or extends it.
+    pub fn accept(&mut self, header: &Header) -> bool {
+        if header.height == self.span().end && self.hashes.last() == Some(&header.parent) {
+            self.hashes.push(header.hash());
+        }
+        header.height.checked_add(1).and_then(|end| self.hash_before(end)) == Some(header.hash())
+    }
+
+    fn contradicts(&self, end: Height, hash: B256) -> bool {
+        self.hash_before(end).is_some_and(|ours| ours != hash)
+    }
+
+    /// The first block of the lowest segment or gap that is not on this branch.
+    pub fn rollback_from(&self, log: &IngestLog) -> Option<Height> {
+        let mut segments = log.segments.range(log.frontier..).map(|(_, segment)| (segment.span(), &segment.summary));
+        let segment = segments
+            .find(|(span, it)| self.contradicts(span.start, it.parent) || self.contradicts(span.end, it.last_hash));
+        let mut gaps = log.gaps.range(log.frontier..).flat_map(|(_, gaps)| gaps);
+        let gap = gaps.find(|gap| gap.block_hash.is_some_and(|hash| self.contradicts(gap.blocks.end, hash)));
+        segment.map(|(span, _)| span.start).into_iter().chain(gap.map(|gap| gap.blocks.start)).min()
+    }
+}
+
+/// The branch to follow: one that no checkpoint contradicts, as far signed and then as long as any.
+pub(super) fn choose<'a>(log: &IngestLog, branches: impl Iterator<Item = &'a Branch>) -> Option<Branch> {
+    let signed = || log.checkpoints.range(log.frontier..).map(|(_, checkpoint)| checkpoint);
+    let branches = branches.filter_map(|branch| branch.above_frontier(log));
+    branches.filter(|branch| signed().all(|it| !branch.contradicts(it.end(), it.hash))).max_by_key(|branch| {
+        let reached = signed().filter(|checkpoint| checkpoint.end() <= branch.span().end).count();
+        let is_stored = branch.rollback_from(log).is_none();
+        (reached, branch.span().end + if is_stored { LOYALTY } else { 0 }, is_stored, branch.span().end)
+    })
+}

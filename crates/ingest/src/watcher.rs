@@ -1,0 +1,113 @@
+//! Reports each new checkpoint to the ledger, and looks for checkpoints that conflict.
+//!
+//! It runs on the ledger's nodes and needs no lease, so W moves even while the tip has no owner.
+
+use crate::{Class, Ingest};
+use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span};
+use futures::StreamExt;
+use futures::future::join_all;
+use ledger::{Command, LedgerError};
+use std::sync::Arc;
+use tokio::sync::Mutex;
+
+/// Blocks up to which a step is short: every checkpoint in it is reported, and so ends a range.
+const SHORT_STEP: u64 = 8 * CHECKPOINT_INTERVAL;
+
+struct Watcher {
+    ingest: Arc<Ingest>,
+    /// Held while reporting, so that of many endpoints with the same news only one is heard.
+    reporting: Mutex<()>,
+}
+
+pub(crate) async fn run(ingest: Arc<Ingest>) {
+    let watcher = Watcher { ingest, reporting: Mutex::default() };
+    join_all(watcher.ingest.source.endpoints().map(|endpoint| watcher.watch(endpoint))).await;
+}
+
+impl Watcher {
+    async fn watch(&self, endpoint: usize) {
+        let mut notices = self.ingest.source.notices(endpoint);
+        let mut checked = None;
+        while let Some(notice) = notices.next().await {
+            let Some(newest) = notice.and_then(|notice| notice.signed) else { continue };
+            let log = self.ingest.ledger.view().log.clone();
+            if checked == Some((newest, log.conflict)) || self.report(endpoint, newest).await.is_err() {
+                continue;
+            }
+            // A checkpoint vouches for all below it, so the highest that both sides have is the one to compare.
+            let known = log.settled_tip().map_or(newest.height, |known| known.height.min(newest.height));
+            let height = log.conflict.map_or(known, |conflict| known.min(conflict.other.height));
+            if self.compare(endpoint, newest, height).await.is_some() {
+                checked = Some((newest, log.conflict));
+            }
+        }
+    }
+
+    async fn report(&self, endpoint: usize, newest: Checkpoint) -> Result<(), LedgerError> {
+        let ingest = &self.ingest;
+        let settled_end = || ingest.ledger.view().log.settled_tip().map_or(0, Checkpoint::end);
+        let skipped = Span::new(settled_end(), newest.end() - CHECKPOINT_INTERVAL);
+        let mut checkpoints = Vec::new();
+        if (1..SHORT_STEP).contains(&skipped.len()) {
+            checkpoints = ingest.source.checkpoints(endpoint, skipped).await.unwrap_or_default();
+        }
+        checkpoints.push(newest);
+        let _reporting = self.reporting.lock().await;
+        let step = Span::new(settled_end(), newest.end());
+        if step.is_empty() {
+            return Ok(());
+        }
+        let cuts = if step.len() > SHORT_STEP { ingest.cuts(step).await } else { Vec::new() };
+        ingest.ledger.submit(Command::Settle { checkpoints, cuts }).await.map(drop)
+    }
+
+    /// Holds the endpoint's checkpoint at `height` against the ledger's, and reports the lowest pair that conflicts.
+    /// Gives `None` if that is to be tried again.
+    async fn compare(&self, endpoint: usize, newest: Checkpoint, height: Height) -> Option<()> {
+        let theirs = if height == newest.height { newest } else { self.served(endpoint, height).await? };
+        let ours = self.stored(height).await?;
+        if ours.hash == theirs.hash {
+            return Some(());
+        }
+        // Two histories agree up to some checkpoint and never again.
+        let (mut agreed_end, mut lowest) = (0, [ours, theirs]);
+        while lowest[0].end() - agreed_end > CHECKPOINT_INTERVAL {
+            let windows = (lowest[0].end() - agreed_end) / CHECKPOINT_INTERVAL;
+            let middle = agreed_end + windows / 2 * CHECKPOINT_INTERVAL;
+            match self.rivals(middle - 1).await {
+                Some(pair) => lowest = pair,
+                None => agreed_end = middle,
+            }
+        }
+        let is_known = self.ingest.ledger.view().log.conflict.is_some_and(|it| it.lower.height <= lowest[0].height);
+        if !is_known {
+            tracing::error!(?lowest, "two signed checkpoints conflict");
+            self.ingest.ledger.submit(Command::Settle { checkpoints: lowest.into(), cuts: Vec::new() }).await.ok()?;
+        }
+        Some(())
+    }
+
+    /// Two checkpoints at `height` that differ, from among the stored one and every endpoint's.
+    async fn rivals(&self, height: Height) -> Option<[Checkpoint; 2]> {
+        let served = join_all(self.ingest.source.endpoints().map(|endpoint| self.served(endpoint, height))).await;
+        let mut all = self.stored(height).await.into_iter().chain(served.into_iter().flatten());
+        let first = all.next()?;
+        Some([first, all.find(|other| other.hash != first.hash)?])
+    }
+
+    async fn served(&self, endpoint: usize, height: Height) -> Option<Checkpoint> {
+        self.ingest.source.checkpoints(endpoint, Span::single(height)).await.ok()?.pop()
+    }
+
+    /// The checkpoint at `height`, from the ledger or from a page of records.
+    async fn stored(&self, height: Height) -> Option<Checkpoint> {
+        let view = self.ingest.ledger.view();
+        if let Some(&known) = view.log.checkpoints.get(&height) {
+            return Some(known);
+        }
+        let segment = view.log.segment_at(height)?.clone();
+        let records = self.ingest.store.read_all(view.files.get(segment.records)?).await.ok()?;
+        let reading = self.ingest.cpu.computed(Class::Tip, move || segment::checkpoints(&segment.summary, &records));
+        reading.await.ok()?.into_iter().find(|checkpoint| checkpoint.height == height)
+    }
+}
