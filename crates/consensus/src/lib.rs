@@ -1,1 +1,123 @@
-//! Replicates the ledger with Raft and mirrors it to every node.
+//! Replicates the ledger with Raft, and mirrors it to every other node.
+//!
+//! A node with the ledger role runs a Raft member (`member`), which must first pass the restart rule (`restart`). Any
+//! other node applies a member's feed of committed requests (`feed`). Either way the state lands in `replica`, and the
+//! node reaches the leader through `client`. The leader's side is in `duties` and `seating`.
+
+mod client;
+mod disk;
+mod duties;
+mod feed;
+mod finder;
+mod folder;
+mod log;
+mod machine;
+mod member;
+mod replica;
+mod restart;
+mod seating;
+mod transport;
+mod types;
+
+pub use client::MAX_COMMAND_BYTES;
+pub use folder::{StartError, mark_founder, trust_disk};
+
+use ledger::{NodeInfo, NodeName, Vitals};
+use member::{Phase, Post};
+use std::collections::BTreeSet;
+use std::{path::PathBuf, sync::Arc};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Used only by a node with the ledger role.
+    pub dir: PathBuf,
+    pub node: NodeInfo,
+    /// The cluster's first members, by name and address: the same on each of them. On a node that is added later, any
+    /// of the present members will do.
+    pub founders: Vec<(NodeName, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Member {
+    pub name: NodeName,
+    pub address: String,
+    /// False while it catches up, or stands by behind five others.
+    pub voter: bool,
+}
+
+/// One node's handle on the replicated ledger.
+///
+/// Membership follows the ledger's own list of nodes: one that starts with the ledger role becomes a member, and
+/// [`ledger::Command::RemoveNode`] ends that.
+pub struct Consensus {
+    post: Arc<Post>,
+    readers: client::Readers,
+}
+
+/// Starts this node's part in the background, on the current runtime.
+pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Result<Arc<Consensus>, StartError> {
+    let Config { dir, node, founders } = config;
+    if founders.is_empty() {
+        return Err(StartError::NoFounders);
+    }
+    let post = Arc::new(Post {
+        vitals: Vitals::new(node.name.clone()),
+        replica: Arc::new(replica::Replica::new(node.roles.ledger)),
+        leader: finder::Finder::default(),
+        phase: Phase::Closed.into(),
+        node,
+        founders,
+        peers,
+    });
+    if post.node.roles.ledger {
+        post.start_member(folder::Folder::open(&dir)?, routes);
+        feed::serve(post.clone(), routes);
+    }
+    let asked = post.clone();
+    routes.handle(move |ask: duties::Ask| {
+        let post = asked.clone();
+        async move { post.answer(ask).await }
+    });
+    let (readers, queue) = tokio::sync::mpsc::unbounded_channel();
+    let consensus = Arc::new(Consensus { post, readers });
+    tokio::spawn(consensus.clone().confirm_reads(queue));
+    tokio::spawn(consensus.clone().find_leader());
+    tokio::spawn(consensus.clone().send_heartbeats());
+    tokio::spawn(consensus.clone().stay_registered());
+    tokio::spawn(consensus.clone().mirror());
+    Ok(consensus)
+}
+
+impl Consensus {
+    /// The leader, if one has answered this node lately.
+    pub fn leader(&self) -> Option<NodeName> {
+        self.post.leader.current().map(|lead| lead.seat.name)
+    }
+
+    /// The members according to this node's own log. Empty on a node without the ledger role.
+    pub fn members(&self) -> Vec<Member> {
+        let Some(incumbent) = self.post.incumbent() else { return Vec::new() };
+        let membership = incumbent.standing().membership;
+        let voters: BTreeSet<_> = membership.voter_ids().collect();
+        let member = |(id, seat): (_, &types::Seat)| Member {
+            name: seat.name.clone(),
+            address: seat.address.clone(),
+            voter: voters.contains(id),
+        };
+        let mut members: Vec<Member> = membership.nodes().map(member).collect();
+        members.sort_by(|a, b| a.name.cmp(&b.name));
+        members
+    }
+
+    /// Where the other members may be found.
+    fn member_addresses(&self) -> Vec<String> {
+        let view = self.post.replica.view();
+        let listed = view.nodes.iter().filter(|node| node.info.roles.ledger).map(|node| &node.info.address);
+        let unlisted = |name| view.nodes.get(name).is_none();
+        let founders = self.post.founders.iter().filter(|(name, _)| unlisted(name)).map(|(_, address)| address);
+        let leader = self.post.leader.newest();
+        let all: BTreeSet<&String> =
+            listed.chain(founders).chain(leader.iter().map(|lead| &lead.seat.address)).collect();
+        all.into_iter().filter(|&address| *address != self.post.node.address).cloned().collect()
+    }
+}

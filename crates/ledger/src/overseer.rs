@@ -9,7 +9,10 @@ use std::time::Duration;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Silence after which a node is listed as down and loses the tip. It bounds the lag when the tip owner fails.
-const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+const NODE_TIMEOUT: Duration = Duration::from_millis(1750);
+
+/// What a new leader allows the last one instead of [`NODE_TIMEOUT`]: the election has shown its silence already.
+const SUSPECT_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// Silence after which any other lease ends. Longer, because ending one throws work away.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,6 +35,7 @@ pub struct Overseer {
     nodes: BTreeMap<NodeName, (Duration, Heartbeat)>,
     leases: BTreeMap<Epoch, Watched>,
     takeovers: BTreeMap<Height, u32>,
+    suspect: Option<NodeName>,
 }
 
 #[derive(Debug)]
@@ -44,13 +48,19 @@ struct Watched {
 impl Overseer {
     pub fn new(now: Duration) -> Self {
         let (nodes, leases, takeovers) = Default::default();
-        Self { started: now, last_decision: now, last_floor: now, nodes, leases, takeovers }
+        Self { started: now, last_decision: now, last_floor: now, nodes, leases, takeovers, suspect: None }
+    }
+
+    /// Gives `node`, the leader before this one, less time for its first heartbeat.
+    pub fn suspect(&mut self, node: NodeName) {
+        self.suspect = Some(node);
     }
 
     pub fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
         for epoch in &heartbeat.leases {
             self.leases.entry(*epoch).and_modify(|watched| watched.heard = now);
         }
+        self.suspect.take_if(|suspect| *suspect == heartbeat.node);
         self.nodes.insert(heartbeat.node.clone(), (now, heartbeat));
     }
 
@@ -67,13 +77,19 @@ impl Overseer {
         commands
     }
 
+    fn timeout_for(&self, node: &NodeName) -> Duration {
+        if self.suspect.as_ref() == Some(node) { SUSPECT_TIMEOUT } else { NODE_TIMEOUT }
+    }
+
     fn judge_nodes(&mut self, state: &State, now: Duration) -> Vec<Command> {
         let mut commands = Vec::new();
         for node in state.nodes.iter() {
             let name = &node.info.name;
             let (heard, heartbeat) = self.nodes.get(name).map_or((self.started, None), |(at, beat)| (*at, Some(beat)));
             let health = match heartbeat {
-                _ if now - heard > NODE_TIMEOUT => Health { up: false, writable: false, problems: Vec::new() },
+                _ if now - heard > self.timeout_for(name) => {
+                    Health { up: false, writable: false, problems: Vec::new() }
+                }
                 Some(beat) if beat.incarnation == node.incarnation => {
                     Health { up: true, writable: beat.writable, problems: beat.problems.clone() }
                 }
@@ -91,12 +107,13 @@ impl Overseer {
         let workers_are_idle = state.log.pending.values().all(|pending| pending.faulty);
         let mut commands = Vec::new();
         for lease in state.leases.iter() {
+            let timeout = if lease.task == Task::Tip { self.timeout_for(&lease.holder) } else { LEASE_TIMEOUT };
             let fresh = || Watched { lease: lease.clone(), heard: now, progressed: now };
             let watched = self.leases.entry(lease.epoch).or_insert_with(fresh);
             if watched.lease != *lease {
                 *watched = fresh();
             }
-            let mut is_over = now - watched.heard > if lease.task == Task::Tip { NODE_TIMEOUT } else { LEASE_TIMEOUT };
+            let mut is_over = now - watched.heard > timeout;
             if let Task::Range(span) = lease.task {
                 let takeovers = self.takeovers.get(&span.start).copied().unwrap_or(0);
                 if workers_are_idle && now - watched.progressed > STRAGGLER_TIMEOUT * 2u32.saturating_pow(takeovers) {

@@ -1,0 +1,174 @@
+//! This node as a client of the leader: requests, confirmed reads, registration and heartbeats.
+
+use crate::duties::{Answer, Ask, encode};
+use crate::{Consensus, transport::timeout_for};
+use async_trait::async_trait;
+use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Revision, View, Vitals};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+/// The largest encoded command: a fund list of about a million wallets.
+pub const MAX_COMMAND_BYTES: usize = 64 << 20;
+
+/// How long a request is retried, besides the time that its size calls for. It outlasts several elections.
+const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long a client waits to hear that the state cannot be confirmed. It outlasts one election.
+const READ_PATIENCE: Duration = Duration::from_secs(4);
+
+/// The pause before the same leader is asked again, or the next member is asked who leads.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The wait for one member to say who leads.
+const INQUIRY_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The pause before a node registers again. Two processes under one name would otherwise flood the log.
+const REGISTER_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Callers of [`Ledger::confirmed_view`], each waiting for a revision.
+pub type Readers = mpsc::UnboundedSender<oneshot::Sender<Revision>>;
+
+#[async_trait]
+impl Ledger for Consensus {
+    async fn submit(&self, command: Command) -> Result<Outcome, LedgerError> {
+        let request = encode(command);
+        let bytes = request.0.len();
+        if bytes > MAX_COMMAND_BYTES {
+            let reason = format!("the request has {bytes} bytes, and the ledger takes {MAX_COMMAND_BYTES} at most");
+            return Err(Refusal::Invalid(reason).into());
+        }
+        let applied = async {
+            let answer = self.ask_leader(Ask::Submit(request), timeout_for(bytes)).await;
+            let Answer::Applied((result, revision)) = answer else {
+                unreachable!("a request is answered with a result")
+            };
+            self.post.replica.reach(revision).await;
+            result
+        };
+        Ok(timeout(SUBMIT_PATIENCE + timeout_for(bytes), applied).await.map_err(|_| self.unavailable())??)
+    }
+
+    fn view(&self) -> View {
+        self.post.replica.view()
+    }
+
+    async fn confirmed_view(&self) -> Result<View, LedgerError> {
+        let (reader, revision) = oneshot::channel();
+        self.readers.send(reader).ok();
+        let confirmed = async { Some(self.post.replica.reach(revision.await.ok()?).await) };
+        timeout(READ_PATIENCE, confirmed).await.ok().flatten().ok_or_else(|| self.unavailable())
+    }
+
+    async fn view_after(&self, seen: Revision) -> View {
+        self.post.replica.reach(seen.next()).await
+    }
+
+    fn vitals(&self) -> &Vitals {
+        &self.post.vitals
+    }
+}
+
+impl Consensus {
+    fn unavailable(&self) -> LedgerError {
+        LedgerError::Unavailable(match self.leader() {
+            Some(leader) => format!("its leader, {leader}, did not confirm in time"),
+            None => "this node reaches no leader; too few of the ledger's members may be up".into(),
+        })
+    }
+
+    /// Asks until a leader answers. An attempt is dropped the moment that another leader is heard of.
+    async fn ask_leader(&self, ask: Ask, mut patience: Duration) -> Answer {
+        loop {
+            let lead = self.post.leader.newest();
+            let attempt = async {
+                if let Some(lead) = &lead {
+                    match timeout(patience, self.ask(&lead.seat.address, &ask)).await {
+                        Ok(Some(answer)) => return Some(answer),
+                        Ok(None) => {}
+                        // The leader may be only slow, and every repeat adds to its load.
+                        Err(_) => patience *= 2,
+                    }
+                }
+                sleep(RETRY_INTERVAL).await;
+                None
+            };
+            tokio::select! {
+                answered = attempt => if let Some(answer) = answered { return answer },
+                () = self.post.leader.changed_from(&lead) => {}
+            }
+        }
+    }
+
+    /// Asks one node, and returns its answer if it leads.
+    async fn ask(&self, address: &str, ask: &Ask) -> Option<Answer> {
+        let post = &self.post;
+        let answer = if address == post.node.address {
+            post.answer(ask.clone()).await
+        } else {
+            post.peers.call(address, ask, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
+        };
+        if let Answer::Elsewhere(lead) = answer {
+            post.leader.note(lead?);
+            return None;
+        }
+        post.leader.note_answer();
+        Some(answer)
+    }
+
+    /// One round trip serves every reader that came before it began. Later ones wait for the next.
+    pub(crate) async fn confirm_reads(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<oneshot::Sender<Revision>>) {
+        let mut readers = Vec::new();
+        while !readers.is_empty() || queue.recv_many(&mut readers, 1).await > 0 {
+            readers.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            if let Ok(Answer::Read(revision)) = timeout(timeout_for(0), self.ask_leader(Ask::Read, READ_PATIENCE)).await
+            {
+                readers.drain(..).for_each(|reader| _ = reader.send(revision));
+            }
+            readers.retain(|reader| !reader.is_closed());
+        }
+    }
+
+    pub(crate) async fn find_leader(self: Arc<Self>) {
+        for turn in usize::from(rand::random::<u16>()).. {
+            if !self.post.leader.is_answering() {
+                let members = self.member_addresses();
+                if let Some(address) = members.get(turn % members.len().max(1)) {
+                    timeout(INQUIRY_TIMEOUT, self.ask(address, &Ask::WhoLeads)).await.ok();
+                }
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Heartbeats do not wait for one another, so one lost connection does not silence the node.
+    pub(crate) async fn send_heartbeats(self: Arc<Self>) {
+        loop {
+            let lead = self.post.leader.newest();
+            let heartbeat = self.post.vitals.heartbeat(self.post.replica.oldest_view());
+            let beat = Ask::Beat(heartbeat, self.post.incumbent().map(|incumbent| incumbent.id));
+            if let Some(address) = lead.as_ref().map(|lead| lead.seat.address.clone()) {
+                let this = self.clone();
+                tokio::spawn(async move { timeout(timeout_for(0), this.ask(&address, &beat)).await.is_ok() });
+            }
+            timeout(HEARTBEAT_INTERVAL, self.post.leader.changed_from(&lead)).await.ok();
+        }
+    }
+
+    /// Registers this process, and again if a late request of an earlier one displaces it.
+    pub(crate) async fn stay_registered(self: Arc<Self>) {
+        let (node, vitals) = (&self.post.node, &self.post.vitals);
+        loop {
+            match self.submit(Command::Register(node.clone())).await {
+                Ok(Outcome::Registered(incarnation)) => vitals.set_incarnation(incarnation),
+                Err(LedgerError::Refused(refusal)) => return tracing::error!(%refusal, "this node takes no part"),
+                _ => continue,
+            }
+            while self.view().nodes.get(&node.name).is_some_and(|listed| listed.incarnation == vitals.incarnation()) {
+                sleep(REGISTER_INTERVAL).await;
+            }
+            tracing::warn!("the ledger no longer lists this process under its name");
+            sleep(REGISTER_INTERVAL).await;
+        }
+    }
+}

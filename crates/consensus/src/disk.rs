@@ -1,0 +1,126 @@
+//! The durable log: a redb database, and the one thread that writes to it.
+
+use crate::folder::{damage, seal, unseal};
+use crate::restart::Starts;
+use crate::types::{Entry, LogId, SeatId, Vote};
+use ledger::NodeName;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::{io, ops::Range, path::Path};
+
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
+
+/// The log is read once, at start, so redb needs to cache only the pages being written.
+const CACHE_BYTES: usize = 8 << 20;
+
+/// Everything that a member must remember besides its entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub id: SeatId,
+    pub name: NodeName,
+    pub vote: Vote,
+    pub purged: Option<LogId>,
+    pub starts: Starts,
+}
+
+pub enum Write {
+    Header(Header),
+    Append(Vec<Entry>),
+    Remove(Range<u64>),
+}
+
+type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// Writes land in the order given. Those that queue up during one sync share the next.
+pub struct Disk {
+    queue: mpsc::Sender<(Vec<Write>, Done)>,
+    failure: Arc<OnceLock<io::Error>>,
+}
+
+impl Disk {
+    /// Returns what was stored too. Damage is an error of the kind `InvalidData`.
+    pub fn open(dir: &Path) -> io::Result<(Self, Option<Header>, BTreeMap<u64, Entry>)> {
+        net::durable::create_dir(dir)?;
+        let mut builder = Database::builder();
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let database = builder.create(dir.join("log.redb")).map_err(|error| to_io(error.into()))?;
+        net::durable::sync_dir(dir)?;
+        commit(&database, &[]).map_err(to_io)?;
+        let (header, entries) = read(&database).map_err(to_io)?;
+
+        let (queue, queued) = mpsc::channel();
+        let failure = Arc::new(OnceLock::new());
+        let disk = Self { queue, failure: failure.clone() };
+        std::thread::Builder::new()
+            .name("ledger-log".into())
+            .spawn(move || keep_writing(database, queued, &failure))?;
+        Ok((disk, header, entries))
+    }
+
+    /// Calls `done` once all of `writes` are synced, or with an error.
+    pub fn write(&self, writes: Vec<Write>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
+        if let Err(mpsc::SendError((_, done))) = self.queue.send((writes, Box::new(done))) {
+            done(Err(io::Error::other("the log's writer has stopped")));
+        }
+    }
+
+    /// The error that ended all writing. A failed sync is never retried: it could then succeed with the data lost.
+    pub fn failure(&self) -> Option<&io::Error> {
+        self.failure.get()
+    }
+}
+
+fn keep_writing(database: Database, queued: mpsc::Receiver<(Vec<Write>, Done)>, failure: &OnceLock<io::Error>) {
+    while let Ok(first) = queued.recv() {
+        let (writes, waiting): (Vec<_>, Vec<_>) = std::iter::once(first).chain(queued.try_iter()).unzip();
+        if failure.get().is_none()
+            && let Err(error) = commit(&database, &writes)
+        {
+            failure.get_or_init(|| to_io(error));
+        }
+        for done in waiting {
+            done(failure.get().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string()))));
+        }
+    }
+}
+
+fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    {
+        let (mut headers, mut entries) = (transaction.open_table(HEADER)?, transaction.open_table(ENTRIES)?);
+        for write in writes.iter().flatten() {
+            match write {
+                Write::Header(header) => drop(headers.insert((), seal(header).as_slice())?),
+                Write::Append(appended) => {
+                    for entry in appended {
+                        entries.insert(entry.log_id.index, seal(entry).as_slice())?;
+                    }
+                }
+                Write::Remove(range) => entries.retain_in(range.clone(), |_, _| false)?,
+            }
+        }
+    }
+    Ok(transaction.commit()?)
+}
+
+fn read(database: &Database) -> Result<(Option<Header>, BTreeMap<u64, Entry>), redb::Error> {
+    let transaction = database.begin_read()?;
+    let header = transaction.open_table(HEADER)?.get(())?.map(|sealed| unseal(sealed.value())).transpose()?;
+    let mut entries = BTreeMap::new();
+    for row in transaction.open_table(ENTRIES)?.iter()? {
+        let entry: Entry = unseal(row?.1.value())?;
+        entries.insert(entry.log_id.index, entry);
+    }
+    Ok((header, entries))
+}
+
+fn to_io(error: redb::Error) -> io::Error {
+    match error {
+        redb::Error::Io(error) => error,
+        redb::Error::Corrupted(what) => damage(what),
+        other => io::Error::other(other.to_string()),
+    }
+}

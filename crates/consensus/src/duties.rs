@@ -1,0 +1,199 @@
+//! What a member does while it leads: take requests, confirm reads, hear heartbeats and act on them.
+
+use crate::finder::Lead;
+use crate::member::{Incumbent, Post};
+use crate::seating::{self, Claims};
+use crate::types::{Applied, Ballot, Encoded, Metrics, Raft, SeatId, Types};
+use ledger::{Command, HEARTBEAT_INTERVAL, Heartbeat, NodeName, Overseer, Request, Revision};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant as _, ReadPolicy, errors::Fatal};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, MissedTickBehavior, timeout};
+
+/// A leader that has heard no heartbeat from most voters for this long hands over. Raft alone would keep one that can
+/// call the others but cannot be called.
+const DEAF_AFTER: Duration = Duration::from_millis(1200);
+
+/// The longest that the leader waits for its own proposals before it looks again.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Ask {
+    Submit(Encoded),
+    /// For a revision that includes everything committed so far.
+    Read,
+    /// With the ID of the sender's member, if it has one.
+    Beat(Heartbeat, Option<SeatId>),
+    WhoLeads,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Applied(Applied),
+    Read(Revision),
+    Heard,
+    Elsewhere(Option<Lead>),
+}
+
+impl net::Call for Ask {
+    const NAME: &'static str = "ledger.ask";
+    type Reply = Answer;
+}
+
+/// What a leader has heard during its present term.
+#[derive(Default)]
+pub struct Office(Mutex<Option<Term>>);
+
+struct Term {
+    began: Instant,
+    overseer: Overseer,
+    /// When each node was last heard.
+    heard: BTreeMap<NodeName, Instant>,
+    claims: Claims,
+}
+
+impl Post {
+    pub async fn answer(&self, ask: Ask) -> Answer {
+        self.answer_as_leader(ask).await.unwrap_or_else(|| Answer::Elsewhere(self.leader.newest()))
+    }
+
+    async fn answer_as_leader(&self, ask: Ask) -> Option<Answer> {
+        let incumbent = self.incumbent()?;
+        let raft = incumbent.raft.get()?;
+        match ask {
+            Ask::Submit(request) => raft.client_write(request).await.ok()?.data.map(Answer::Applied),
+            Ask::Read => {
+                raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                Some(Answer::Read(self.replica.revision()))
+            }
+            Ask::Beat(heartbeat, seat) => {
+                let mut term = incumbent.office.0.lock();
+                let term = term.as_mut()?;
+                term.heard.insert(heartbeat.node.clone(), Instant::now());
+                term.claims.extend(seat.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
+                term.overseer.hear(heartbeat, term.began.elapsed());
+                Some(Answer::Heard)
+            }
+            Ask::WhoLeads => None,
+        }
+    }
+
+    /// Follows Raft's changes of leader, and does the leader's work when it falls to this member, until Raft stops.
+    pub async fn attend(&self, incumbent: &Arc<Incumbent>, raft: &Raft) -> Fatal<Types> {
+        loop {
+            let lead = lead_in(&raft.metrics().borrow_watched());
+            let is_mine = lead.as_ref().is_some_and(|lead| lead.ballot.node_id == incumbent.id);
+            *incumbent.office.0.lock() = is_mine.then(|| self.begin_term());
+            lead.iter().for_each(|lead| self.leader.note(lead.clone()));
+            let ballot = lead.as_ref().map(|lead| lead.ballot);
+            tokio::select! {
+                changed = until_changed(raft, &lead) => if let Err(fatal) = changed { return fatal },
+                () = self.lead(incumbent, raft, ballot), if is_mine => {}
+            }
+        }
+    }
+
+    fn begin_term(&self) -> Term {
+        let mut overseer = Overseer::new(Duration::ZERO);
+        if let Some(predecessor) = self.leader.newest() {
+            overseer.suspect(predecessor.seat.name);
+        }
+        Term { began: Instant::now(), overseer, heard: BTreeMap::new(), claims: Claims::new() }
+    }
+
+    async fn lead(&self, incumbent: &Incumbent, raft: &Raft, ballot: Option<Ballot>) {
+        tracing::info!(term = ballot.map(|ballot| ballot.term), "this node leads the ledger");
+        let mut ticks = tokio::time::interval(HEARTBEAT_INTERVAL / 2);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut awake_since, mut last_tick) = (Instant::now(), Instant::now());
+        let mut reseating = tokio::task::JoinSet::new();
+        loop {
+            ticks.tick().await;
+            if std::mem::replace(&mut last_tick, Instant::now()).elapsed() > DEAF_AFTER / 2 {
+                awake_since = last_tick;
+            }
+            // Nothing is decided from a state that earlier leaders' entries have yet to reach, or without a quorum.
+            let is_current =
+                matches!(timeout(PROPOSAL_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await, Ok(Ok(_)));
+            let metrics = raft.metrics().borrow_watched().clone();
+            if metrics.last_quorum_acked.is_some_and(|at| at.into_inner().elapsed() < DEAF_AFTER / 4) {
+                incumbent.note_contact();
+            }
+            let (commands, change) = {
+                let mut term = incumbent.office.0.lock();
+                let Some(term) = term.as_mut() else { return };
+                if awake_since.elapsed() > DEAF_AFTER && !term.hears_a_quorum(&metrics) {
+                    awake_since = Instant::now();
+                    reseating.spawn(hand_over(raft.clone(), metrics));
+                    continue;
+                }
+                if !is_current {
+                    continue;
+                }
+                let state = self.replica.view();
+                let change = seating::next_change(&metrics, &state.nodes, &term.claims, |name| term.hears(name));
+                (term.overseer.decide(&state, term.began.elapsed()), change)
+            };
+            while reseating.try_join_next().is_some() {}
+            if let Some(change) = change.filter(|_| reseating.is_empty()) {
+                tracing::info!(?change, "changing the ledger's members");
+                let raft = raft.clone();
+                reseating.spawn(async move { drop(raft.change_membership(change, true).await) });
+            }
+            let proposals = commands.into_iter().map(|command| raft.client_write(encode(command)));
+            timeout(PROPOSAL_TIMEOUT, futures::future::join_all(proposals)).await.ok();
+        }
+    }
+}
+
+impl Term {
+    fn hears(&self, name: &NodeName) -> bool {
+        self.heard.get(name).is_some_and(|at| at.elapsed() < DEAF_AFTER)
+    }
+
+    fn hears_a_quorum(&self, metrics: &Metrics) -> bool {
+        let membership = metrics.membership_config.membership();
+        let is_heard =
+            |id: &SeatId| *id == metrics.id || membership.get_node(id).is_some_and(|seat| self.hears(&seat.name));
+        membership.get_joint_config().iter().all(|voters| seating::is_majority(voters, is_heard))
+    }
+}
+
+/// Passes the leadership to the voter that answered last, if any still does.
+async fn hand_over(raft: Raft, metrics: Metrics) {
+    let acks = metrics.heartbeat.unwrap_or_default();
+    let others = metrics.membership_config.voter_ids().filter(|&id| id != metrics.id);
+    let latest = others.filter_map(|id| Some(((*acks.get(&id)?)?.into_inner(), id))).max();
+    if let Some((_, heir)) = latest.filter(|(at, _)| at.elapsed() < DEAF_AFTER / 2) {
+        tracing::warn!("most of the ledger's members cannot reach this leader, so it hands over");
+        raft.trigger().transfer_leader(heir).await.ok();
+    }
+}
+
+fn lead_in(metrics: &Metrics) -> Option<Lead> {
+    let seat = metrics.membership_config.get_node(&metrics.current_leader?)?.clone();
+    Some(Lead { ballot: metrics.vote.leader_id, seat })
+}
+
+async fn until_changed(raft: &Raft, known: &Option<Lead>) -> Result<(), Fatal<Types>> {
+    let mut metrics = raft.metrics();
+    loop {
+        {
+            let now = metrics.borrow_watched();
+            now.running_state.clone()?;
+            if lead_in(&now) != *known {
+                return Ok(());
+            }
+        }
+        metrics.changed().await.or(Err(Fatal::Stopped))?;
+    }
+}
+
+/// Makes a request with a new ID.
+pub fn encode(command: Command) -> Encoded {
+    let request = Request { id: rand::random(), command };
+    Encoded(postcard::to_stdvec(&request).expect("the ledger's types always encode").into())
+}

@@ -1,0 +1,118 @@
+//! A member's folder: its format, the marks that `init` and operators leave in it, and checksums for what it holds.
+
+use net::durable;
+use serde::{Serialize, de::DeserializeOwned};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+/// The layout of the folder and the encoding of everything in it, the ledger's state and requests included.
+const FORMAT_VERSION: &str = "1";
+
+const FORMAT: &str = "format";
+const FOUNDER: &str = "founder";
+const TRUSTED: &str = "trusted";
+const DATA: &str = "raft";
+const DAMAGED: &str = "raft.damaged";
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot use {}: {cause}", dir.display())]
+    Io { dir: PathBuf, cause: io::Error },
+    #[error("{} holds a ledger of format {found}, and this version reads format {FORMAT_VERSION}", dir.display())]
+    Format { dir: PathBuf, found: String },
+    #[error("{} holds no ledger", dir.display())]
+    Empty { dir: PathBuf },
+    #[error("no ledger node is configured")]
+    NoFounders,
+}
+
+/// Marks `dir` as that of one of a new cluster's first members. An unmarked, empty folder never founds a cluster.
+pub fn mark_founder(dir: &Path) -> Result<(), StartError> {
+    Folder::open(dir)?.mark(FOUNDER)
+}
+
+/// The operator's word that `dir` is not an older copy. Its member, waiting or next started, goes ahead unconfirmed.
+pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
+    if !dir.join(FORMAT).exists() {
+        return Err(StartError::Empty { dir: dir.into() });
+    }
+    Folder::open(dir)?.mark(TRUSTED)
+}
+
+#[derive(Clone)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn open(dir: &Path) -> Result<Self, StartError> {
+        let failed = |cause| StartError::Io { dir: dir.into(), cause };
+        let format = dir.join(FORMAT);
+        if !format.try_exists().map_err(failed)? {
+            durable::create_dir(dir).map_err(failed)?;
+            durable::write(&format, FORMAT_VERSION.as_bytes()).map_err(failed)?;
+        }
+        match String::from_utf8_lossy(&fs::read(format).map_err(failed)?).trim() {
+            FORMAT_VERSION => Ok(Self(dir.into())),
+            found => Err(StartError::Format { dir: dir.into(), found: found.into() }),
+        }
+    }
+
+    /// Where the log and the snapshot are.
+    pub fn data(&self) -> PathBuf {
+        self.0.join(DATA)
+    }
+
+    pub fn is_founder(&self) -> bool {
+        self.0.join(FOUNDER).exists()
+    }
+
+    pub fn unmark_founder(&self) -> io::Result<()> {
+        self.unmark(FOUNDER).map(drop)
+    }
+
+    /// Whether the operator has vouched for the disk. That word holds once.
+    pub fn take_trust(&self) -> io::Result<bool> {
+        self.unmark(TRUSTED)
+    }
+
+    /// Leaves the folder as good as empty, and keeps the damaged files for inspection.
+    pub fn set_aside(&self) -> io::Result<()> {
+        let damaged = self.0.join(DAMAGED);
+        if damaged.exists() {
+            fs::remove_dir_all(&damaged)?;
+        }
+        fs::rename(self.data(), damaged)?;
+        durable::sync_dir(&self.0)
+    }
+
+    fn mark(&self, name: &str) -> Result<(), StartError> {
+        durable::write(&self.0.join(name), &[]).map_err(|cause| StartError::Io { dir: self.0.clone(), cause })
+    }
+
+    fn unmark(&self, name: &str) -> io::Result<bool> {
+        match fs::remove_file(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            removed => removed.and_then(|()| durable::sync_dir(&self.0)).map(|()| true),
+        }
+    }
+}
+
+/// The error for stored bytes that are not what was written.
+pub fn damage(what: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.to_string())
+}
+
+/// Encodes `value`, followed by its hash.
+pub fn seal(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(value).expect("the ledger's types always encode");
+    let hash = blake3::hash(&bytes);
+    bytes.extend(hash.as_bytes());
+    bytes
+}
+
+/// Checks what [`seal`] made and decodes it. `T` may also be the first part of a sealed tuple.
+pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> io::Result<T> {
+    match sealed.split_last_chunk() {
+        Some((bytes, hash)) if blake3::hash(bytes) == *hash => postcard::from_bytes(bytes).map_err(io::Error::other),
+        _ => Err(damage("a checksum does not match")),
+    }
+}

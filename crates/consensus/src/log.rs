@@ -1,0 +1,133 @@
+//! Raft's log. It is read from memory, and every change goes on to the disk in the same order.
+
+use crate::disk::{Disk, Header, Write};
+use crate::types::{Entry, LogId, Membership, Types, Vote};
+use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use openraft::{EntryPayload, OptionalSend};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::{fmt::Debug, io, ops::RangeBounds, sync::Arc};
+use tokio::sync::oneshot;
+
+/// A batch for a follower ends with the entry that takes it past this size.
+const BATCH_BYTES: usize = 2 << 20;
+
+#[derive(Clone)]
+pub struct Log {
+    memory: Arc<Mutex<Memory>>,
+    disk: Arc<Disk>,
+}
+
+struct Memory {
+    header: Header,
+    entries: BTreeMap<u64, Entry>,
+}
+
+pub fn size(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(request) = &entry.payload { request.0.len() } else { 0 }
+}
+
+impl Log {
+    pub fn new(disk: Disk, header: Header, entries: BTreeMap<u64, Entry>) -> Self {
+        Self { memory: Arc::new(Mutex::new(Memory { header, entries })), disk: Arc::new(disk) }
+    }
+
+    pub fn header(&self) -> Header {
+        self.memory.lock().header.clone()
+    }
+
+    /// Changes the header at once, and returns when the change is synced.
+    pub async fn amend(&self, change: impl FnOnce(&mut Header)) -> io::Result<()> {
+        let (done, synced) = oneshot::channel();
+        {
+            let header = &mut self.memory.lock().header;
+            change(header);
+            self.disk.write(vec![Write::Header(header.clone())], |result| drop(done.send(result)));
+        }
+        synced.await.map_err(io::Error::other)?
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        let memory = self.memory.lock();
+        memory.entries.last_key_value().map(|(_, entry)| entry.log_id).or(memory.header.purged)
+    }
+
+    pub fn last_membership(&self) -> Option<(LogId, Membership)> {
+        self.memory.lock().entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some((entry.log_id, membership.clone())),
+            _ => None,
+        })
+    }
+
+    pub fn failure(&self) -> Option<&io::Error> {
+        self.disk.failure()
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + OptionalSend,
+    {
+        Ok(self.memory.lock().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut bytes = 0;
+        let has_room = |entry: &&Entry| {
+            let before = bytes;
+            bytes += size(entry);
+            before < BATCH_BYTES
+        };
+        let memory = self.memory.lock();
+        Ok(memory.entries.range(start..end).map(|(_, entry)| entry).take_while(has_room).cloned().collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(Some(self.memory.lock().header.vote))
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        Ok(LogState { last_purged_log_id: self.header().purged, last_log_id: self.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.amend(|header| header.vote = *vote).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + OptionalSend,
+    {
+        let entries: Vec<Entry> = entries.into_iter().collect();
+        let mut memory = self.memory.lock();
+        memory.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
+        self.disk.write(vec![Write::Append(entries)], |result| flushed.io_completed(result));
+        Ok(())
+    }
+
+    // Nothing waits for a removal: whatever relies on one is written after it, and fails if it did.
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let from = last.map_or(0, |last| last.index + 1);
+        let mut memory = self.memory.lock();
+        memory.entries.split_off(&from);
+        self.disk.write(vec![Write::Remove(from..u64::MAX)], drop);
+        Ok(())
+    }
+
+    async fn purge(&mut self, through: LogId) -> io::Result<()> {
+        let mut memory = self.memory.lock();
+        memory.entries = memory.entries.split_off(&(through.index + 1));
+        memory.header.purged = Some(through);
+        self.disk.write(vec![Write::Header(memory.header.clone()), Write::Remove(0..through.index + 1)], drop);
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Raft's state machine: the ledger's state, and its snapshot on disk.
+
+use crate::folder::{seal, unseal};
+use crate::replica::{self, Replica};
+use crate::types::{LogId, SnapshotMeta, Types};
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use ledger::State;
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
+use openraft::{EntryPayload, StoredMembership};
+use parking_lot::Mutex;
+use std::path::{Path, PathBuf};
+use std::{fs, io, sync::Arc, time::Instant};
+use tokio::task::spawn_blocking;
+
+/// Its bytes are a sealed `(SnapshotMeta, State)`, the same on disk and on the wire.
+pub type Snapshot = SnapshotOf<Types, Bytes>;
+
+/// The newest snapshot.
+pub struct SnapshotFile {
+    path: PathBuf,
+    meta: Mutex<SnapshotMeta>,
+    writing: Mutex<()>,
+}
+
+impl SnapshotFile {
+    pub fn meta(&self) -> SnapshotMeta {
+        self.meta.lock().clone()
+    }
+
+    /// A snapshot that took long to build must not replace a newer one from the leader.
+    fn save(&self, meta: &SnapshotMeta, sealed: &[u8]) -> io::Result<()> {
+        let _writing = self.writing.lock();
+        if meta.last_log_id > self.meta().last_log_id {
+            net::durable::write(&self.path, sealed)?;
+            *self.meta.lock() = meta.clone();
+        }
+        Ok(())
+    }
+
+    fn read(&self) -> io::Result<Option<Bytes>> {
+        Ok(self.path.try_exists()?.then(|| fs::read(&self.path)).transpose()?.map(Bytes::from))
+    }
+}
+
+/// A clone is pinned, and so serves to build a snapshot while the original moves on.
+#[derive(Clone)]
+pub struct Machine {
+    applied: SnapshotMeta,
+    state: State,
+    pub snapshot: Arc<SnapshotFile>,
+    replica: Arc<Replica>,
+}
+
+impl Machine {
+    /// Loads the snapshot in `dir`, if there is one.
+    pub fn open(dir: &Path, replica: Arc<Replica>) -> io::Result<Self> {
+        let snapshot = SnapshotFile { path: dir.join("snapshot"), meta: Mutex::default(), writing: Mutex::default() };
+        let (applied, state): (SnapshotMeta, State) =
+            snapshot.read()?.map(|sealed| unseal(&sealed)).transpose()?.unwrap_or_default();
+        *snapshot.meta.lock() = applied.clone();
+        replica.publish(&state, &[]);
+        Ok(Self { applied, state, snapshot: Arc::new(snapshot), replica })
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let (mut requests, mut responders) = (Vec::new(), Vec::new());
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.applied.last_log_id = Some(entry.log_id);
+            responders.push((responder, matches!(entry.payload, EntryPayload::Normal(_))));
+            match entry.payload {
+                EntryPayload::Normal(request) => requests.push(request),
+                EntryPayload::Membership(membership) => {
+                    self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                }
+                EntryPayload::Blank => {}
+            }
+        }
+        let mut results = replica::advance(&self.replica, &mut self.state, requests).await?.into_iter();
+        for (responder, is_request) in responders {
+            let result = if is_request { results.next() } else { None };
+            if let Some(responder) = responder {
+                responder.send(result.map(|result| (result, self.state.revision)));
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, sealed: Bytes) -> io::Result<()> {
+        let mut next = self.clone();
+        let install = move || {
+            (next.applied, next.state) = unseal(&sealed)?;
+            next.snapshot.save(&next.applied, &sealed)?;
+            next.replica.publish(&next.state, &[]);
+            io::Result::Ok(next)
+        };
+        let replaced = std::mem::replace(self, spawn_blocking(install).await??);
+        spawn_blocking(|| drop(replaced));
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let file = self.snapshot.clone();
+        spawn_blocking(move || file.read()?.map(check_snapshot).transpose()).await?
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let Self { applied, state, snapshot, .. } = self.clone();
+        let build = move || {
+            let started = Instant::now();
+            let sealed = seal(&(&applied, &state));
+            snapshot.save(&applied, &sealed)?;
+            tracing::debug!(bytes = sealed.len(), took = ?started.elapsed(), "saved a snapshot of the ledger");
+            Ok(Snapshot { meta: applied, snapshot: sealed.into() })
+        };
+        spawn_blocking(build).await?
+    }
+}
+
+/// Verifies a snapshot's bytes without decoding its state.
+pub fn check_snapshot(sealed: Bytes) -> io::Result<Snapshot> {
+    Ok(Snapshot { meta: unseal(&sealed)?, snapshot: sealed })
+}

@@ -1,0 +1,279 @@
+//! The life of a member: open the disk, pass the restart rule, run Raft, and start over if the disk allows.
+
+use crate::disk::{Disk, Header, Write};
+use crate::finder::Finder;
+use crate::folder::{Folder, damage};
+use crate::machine::{Machine, SnapshotFile};
+use crate::restart::{Announce, Hearing};
+use crate::types::{Entry, LogId, Membership, NOBODY, Raft, Seat, SeatId, Vote};
+use crate::{duties::Office, log::Log, replica::Replica, transport};
+use ledger::{NodeInfo, NodeName, Vitals};
+use openraft::{EntryPayload, SnapshotPolicy};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Raft's timers, in milliseconds. A follower campaigns after the longer timeout plus a random time between the two,
+/// so a leader may stall for 1.1 s, and a dead one is replaced within 1.4 s.
+const RAFT_HEARTBEAT_MS: u64 = 100;
+const ELECTION_TIMEOUT_MIN_MS: u64 = 400;
+const ELECTION_TIMEOUT_MAX_MS: u64 = 700;
+
+/// Entries between snapshots. It bounds the replay at a start.
+const SNAPSHOT_INTERVAL: u64 = 10_000;
+
+/// Entries kept behind a snapshot, so that a member that was away briefly needs none.
+const ENTRIES_KEPT: u64 = 10_000;
+
+/// Silence of the leader after which a member may be behind, and stops feeding mirrors.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(600);
+
+/// How long a start may wait for answers before it says whom it is waiting for.
+const QUIET_WAIT: Duration = Duration::from_secs(3);
+
+/// The pause before a member that stopped is started again.
+const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
+
+const PROBLEM_KEY: &str = "ledger";
+
+/// What all the parts of this crate share on one node.
+pub struct Post {
+    pub node: NodeInfo,
+    pub founders: Vec<(NodeName, String)>,
+    pub peers: net::Peers,
+    pub vitals: Vitals,
+    pub replica: Arc<Replica>,
+    pub leader: Finder,
+    pub phase: Mutex<Phase>,
+}
+
+pub enum Phase {
+    /// The disk is being read, or the node lacks the ledger role.
+    Closed,
+    Open(Arc<Incumbent>),
+    Failed,
+}
+
+/// One start of this node's member.
+pub struct Incumbent {
+    pub id: SeatId,
+    pub log: Log,
+    pub snapshot: Arc<SnapshotFile>,
+    /// Set once enough members have answered.
+    pub raft: OnceLock<Raft>,
+    pub floor: Mutex<Option<LogId>>,
+    pub learning: tokio::sync::Mutex<()>,
+    pub office: Office,
+    contact: Mutex<Instant>,
+}
+
+impl Incumbent {
+    pub fn note_contact(&self) {
+        *self.contact.lock() = Instant::now();
+    }
+
+    fn is_in_touch(&self) -> bool {
+        self.raft.get().is_some() && self.contact.lock().elapsed() < CONTACT_TIMEOUT
+    }
+}
+
+impl Post {
+    pub fn incumbent(&self) -> Option<Arc<Incumbent>> {
+        if let Phase::Open(incumbent) = &*self.phase.lock() { Some(incumbent.clone()) } else { None }
+    }
+
+    pub fn founder_addresses(&self) -> Vec<String> {
+        self.founders.iter().map(|(_, address)| address.clone()).collect()
+    }
+
+    /// Whether Raft is keeping this node's view fresh.
+    pub fn is_in_touch(&self) -> bool {
+        self.incumbent().is_some_and(|incumbent| incumbent.is_in_touch())
+    }
+
+    /// Whether Raft should be keeping this node's view fresh by now, and is not.
+    pub fn is_left_out(&self) -> bool {
+        match &*self.phase.lock() {
+            Phase::Closed => false,
+            Phase::Open(incumbent) => incumbent.contact.lock().elapsed() >= CONTACT_TIMEOUT,
+            Phase::Failed => true,
+        }
+    }
+
+    pub fn start_member(self: &Arc<Self>, folder: Folder, routes: &mut net::Routes) {
+        transport::serve(self, routes);
+        let post = self.clone();
+        routes.handle(move |announce: Announce| {
+            let incumbent = post.incumbent();
+            async move { incumbent?.answer(announce).await }
+        });
+        tokio::spawn(self.clone().supervise(folder));
+    }
+
+    async fn supervise(self: Arc<Self>, folder: Folder) {
+        loop {
+            let Err(error) = self.run(&folder).await;
+            let incumbent = self.incumbent();
+            *self.phase.lock() = Phase::Failed;
+            if let Some(raft) = incumbent.as_ref().and_then(|incumbent| incumbent.raft.get()) {
+                raft.shutdown().await.ok();
+            }
+            let write_failure = incumbent.and_then(|incumbent| incumbent.log.failure().map(io::Error::kind));
+            tracing::error!(%error, "this node's ledger member has stopped");
+            let cause = write_failure.unwrap_or(error.kind());
+            self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member has stopped: {cause}")));
+            // After a failed sync, pages that were never written can read back as if they had been.
+            let is_lack_of_room =
+                |kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge);
+            if write_failure.is_some_and(|kind| !is_lack_of_room(kind)) {
+                return;
+            }
+            tokio::time::sleep(REOPEN_INTERVAL).await;
+        }
+    }
+
+    async fn run(self: &Arc<Self>, folder: &Folder) -> io::Result<std::convert::Infallible> {
+        let (incumbent, machine) = self.open(folder).await?;
+        *self.phase.lock() = Phase::Open(incumbent.clone());
+        let mut hearing = Hearing::new(incumbent.standing());
+        let is_trusted = self.await_answers(folder, &incumbent, &mut hearing).await?;
+        *incumbent.floor.lock() = hearing.floor().flatten();
+        let heard = Vote { leader_id: hearing.highest_ballot(), committed: false };
+        if heard.leader_id > incumbent.log.header().vote.leader_id {
+            incumbent.log.amend(|header| header.vote = heard).await?;
+        }
+
+        let network = transport::Network { from: Arc::downgrade(&incumbent), peers: self.peers.clone() };
+        let raft = Raft::new(incumbent.id, raft_config(), network, incumbent.log.clone(), machine).await;
+        let raft = raft.map_err(io::Error::other)?;
+        incumbent.note_contact();
+        let raft = incumbent.raft.get_or_init(|| raft);
+        self.vitals.set_problem(PROBLEM_KEY, None);
+        tracing::info!(id = incumbent.id, is_trusted, "this node's ledger member is running");
+
+        let is_above_floor = |hearing: &Hearing| {
+            let mut floor = incumbent.floor.lock();
+            *floor = hearing.floor().map_or(*floor, |lower| lower.min(*floor));
+            Ok(incumbent.log.last() >= *floor)
+        };
+        let stand_when_fit = async {
+            incumbent.canvass(self, &mut hearing, is_above_floor).await?;
+            raft.runtime_config().elect(true);
+            std::future::pending().await
+        };
+        tokio::select! {
+            failed = stand_when_fit => failed,
+            fatal = self.attend(&incumbent, raft) => Err(io::Error::other(fatal)),
+        }
+    }
+
+    /// Returns whether it was the operator's word that ended the wait.
+    async fn await_answers(
+        &self,
+        folder: &Folder,
+        incumbent: &Arc<Incumbent>,
+        hearing: &mut Hearing,
+    ) -> io::Result<bool> {
+        let (mut next_warning, mut is_trusted) = (Instant::now() + QUIET_WAIT, false);
+        let is_enough = |hearing: &Hearing| {
+            is_trusted = folder.take_trust()?;
+            if Instant::now() > next_warning {
+                let silent = hearing.silent_voters().join(", ");
+                tracing::warn!(silent, "the ledger waits for more members to confirm that this disk is not an old one");
+                next_warning += QUIET_WAIT * 5;
+            }
+            Ok(is_trusted || hearing.floor().is_some())
+        };
+        incumbent.canvass(self, hearing, is_enough).await?;
+        Ok(is_trusted)
+    }
+
+    async fn open(self: &Arc<Self>, folder: &Folder) -> io::Result<(Arc<Incumbent>, Machine)> {
+        let (post, folder_) = (self.clone(), folder.clone());
+        // redb may panic on a damaged page.
+        let read = tokio::task::spawn_blocking(move || post.read(&folder_)).await;
+        let (log, machine) =
+            match read.unwrap_or_else(|error| Err(if error.is_panic() { damage(error) } else { error.into() })) {
+                Err(error) if error.kind() == ErrorKind::InvalidData => {
+                    tracing::error!(%error, "this node's ledger files are damaged; it will rejoin as an empty member");
+                    return folder.set_aside().and(Err(error));
+                }
+                read => read?,
+            };
+        log.amend(|header| header.starts.insert(rand::random())).await?;
+        folder.unmark_founder()?;
+        let incumbent = Incumbent {
+            id: log.header().id,
+            log,
+            snapshot: machine.snapshot.clone(),
+            raft: OnceLock::new(),
+            floor: Mutex::default(),
+            learning: Default::default(),
+            office: Office::default(),
+            contact: Mutex::new(Instant::now()),
+        };
+        Ok((Arc::new(incumbent), machine))
+    }
+
+    fn read(&self, folder: &Folder) -> io::Result<(Log, Machine)> {
+        let (disk, header, mut entries) = Disk::open(&folder.data())?;
+        let machine = Machine::open(&folder.data(), self.replica.clone())?;
+        let name = self.node.name.clone();
+        let header = header.unwrap_or_else(|| {
+            let is_founder = folder.is_founder() && self.founders.iter().any(|(founder, _)| *founder == name);
+            let id = if is_founder { founder_id(&name) } else { rand::random_range(1..NOBODY) };
+            let header = Header { id, name, vote: Vote::new(0, 0), purged: None, starts: Default::default() };
+            entries.extend(is_founder.then(|| (0, self.first_entry())));
+            disk.write(vec![Write::Header(header.clone()), Write::Append(entries.values().cloned().collect())], drop);
+            header
+        });
+        if header.name != self.node.name {
+            return Err(io::Error::other(format!("the ledger folder belongs to {}", header.name)));
+        }
+        if header.purged > machine.snapshot.meta().last_log_id {
+            return Err(damage("the snapshot is older than the log's first entry"));
+        }
+        Ok((Log::new(disk, header, entries), machine))
+    }
+
+    /// Every founder writes the same first entry, so they may start in any order.
+    fn first_entry(&self) -> Entry {
+        let seat = |(name, address): &(NodeName, String)| {
+            (founder_id(name), Seat { name: name.clone(), address: address.clone() })
+        };
+        let seats: BTreeMap<SeatId, Seat> = self.founders.iter().map(seat).collect();
+        let voters = seats.keys().copied().take(crate::seating::MAX_VOTERS).collect();
+        let membership = Membership::new(vec![voters], seats).expect("every voter has a seat");
+        Entry { log_id: LogId::new(Vote::new(0, 0).leader_id, 0), payload: EntryPayload::Membership(membership) }
+    }
+}
+
+fn founder_id(name: &NodeName) -> SeatId {
+    let hash = blake3::hash(name.as_str().as_bytes());
+    SeatId::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")).clamp(1, NOBODY - 1)
+}
+
+fn raft_config() -> Arc<openraft::Config> {
+    let config = openraft::Config {
+        cluster_name: "ledger".into(),
+        heartbeat_interval: RAFT_HEARTBEAT_MS,
+        election_timeout_min: ELECTION_TIMEOUT_MIN_MS,
+        election_timeout_max: ELECTION_TIMEOUT_MAX_MS,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
+        max_in_snapshot_log_to_keep: ENTRIES_KEPT,
+        backoff: Some("25ms 50ms 100ms ...200ms".into()),
+        enable_pre_vote: Some(true),
+        // A member campaigns only once its log has reached its floor. Leader restore would campaign regardless.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        // Replaying a long log must not hold up votes and heartbeats.
+        enable_unbounded_state_machine_buffer: Some(true),
+        broadcast_submitted_on_append: Some(true),
+        ..Default::default()
+    };
+    Arc::new(config.validate().expect("the constants agree with one another"))
+}

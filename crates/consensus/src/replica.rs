@@ -1,0 +1,121 @@
+//! This node's newest state, whether Raft or the feed brought it, and the requests that led up to it.
+
+use crate::types::Encoded;
+use ledger::{Outcome, Refusal, Request, Revision, State, View};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Weak};
+use std::{io, ops::Range};
+use tokio::sync::watch;
+
+/// The most recent requests that are kept for mirrors, in number and in bytes. One further behind gets a snapshot.
+const RECENT_REQUESTS: usize = 30_000;
+const RECENT_BYTES: usize = 64 << 20;
+
+/// The most requests handed to a mirror at once, so that it publishes as it catches up.
+const BATCH_REQUESTS: usize = 1024;
+
+pub struct Replica {
+    newest: watch::Sender<View>,
+    history: Mutex<History>,
+    keeps_requests: bool,
+}
+
+#[derive(Default)]
+struct History {
+    /// The last of them made the newest state.
+    requests: VecDeque<Encoded>,
+    bytes: usize,
+    /// The views that may still be held, oldest first.
+    views: VecDeque<(Revision, Weak<State>)>,
+}
+
+impl Replica {
+    pub fn new(keeps_requests: bool) -> Self {
+        let newest = watch::Sender::<View>::default();
+        let views = [(Revision(0), Arc::downgrade(&newest.borrow()))].into();
+        Self { newest, history: Mutex::new(History { views, ..History::default() }), keeps_requests }
+    }
+
+    pub fn view(&self) -> View {
+        self.newest.borrow().clone()
+    }
+
+    pub fn revision(&self) -> Revision {
+        self.newest.borrow().revision
+    }
+
+    /// Waits for a view of `revision` or later.
+    pub async fn reach(&self, revision: Revision) -> View {
+        self.newest.subscribe().wait_for(|view| view.revision >= revision).await.expect("this is the sender").clone()
+    }
+
+    /// Offers a committed state, and the last requests that it applied. An older one is ignored.
+    pub fn publish(&self, state: &State, applied: &[Encoded]) {
+        let mut history = self.history.lock();
+        let Some(news @ 1..) = state.revision.0.checked_sub(self.revision().0) else { return };
+        let first_new = applied.len().checked_sub(news as usize);
+        if first_new.is_none() {
+            (history.requests, history.bytes) = Default::default();
+        }
+        if self.keeps_requests {
+            applied[first_new.unwrap_or(0)..].iter().for_each(|request| history.remember(request.clone()));
+        }
+        let view = Arc::new(state.clone());
+        history.views.push_back((view.revision, Arc::downgrade(&view)));
+        let replaced = self.newest.send_replace(view);
+        // Freeing a state that shares nothing with its successor takes long.
+        drop(history);
+        drop(replaced);
+    }
+
+    /// The next requests after `seen`, or `None` if they are no longer kept.
+    pub fn requests_after(&self, seen: Revision) -> Option<Vec<Encoded>> {
+        let history = self.history.lock();
+        let behind = self.revision().0.saturating_sub(seen.0) as usize;
+        let wanted = Range { start: history.requests.len().checked_sub(behind)?, end: history.requests.len() };
+        Some(history.requests.range(wanted).take(BATCH_REQUESTS).cloned().collect())
+    }
+
+    /// The revision of the oldest view that anything on this node still holds.
+    pub fn oldest_view(&self) -> Revision {
+        let views = &mut self.history.lock().views;
+        views.retain(|(_, view)| view.strong_count() > 0);
+        views.front().expect("the newest view is always held").0
+    }
+}
+
+impl History {
+    fn remember(&mut self, request: Encoded) {
+        self.bytes += request.0.len();
+        self.requests.push_back(request);
+        while self.requests.len() > RECENT_REQUESTS || self.bytes > RECENT_BYTES {
+            self.bytes -= self.requests.pop_front().map_or(0, |oldest| oldest.0.len());
+        }
+    }
+}
+
+/// Applies committed requests to `state` and publishes it, off the async threads. Members and mirrors both use this.
+pub async fn advance(
+    replica: &Arc<Replica>,
+    state: &mut State,
+    requests: Vec<Encoded>,
+) -> io::Result<Vec<Result<Outcome, Refusal>>> {
+    let (replica, mut next) = (replica.clone(), std::mem::take(state));
+    let work = move || {
+        let decoded = requests.iter().map(|request| postcard::from_bytes(&request.0));
+        let results: postcard::Result<Vec<_>> = decoded.map(|request| Ok(apply(&mut next, request?))).collect();
+        results.inspect(|_| replica.publish(&next, &requests)).map(|results| (next, results))
+    };
+    let (next, results) = tokio::task::spawn_blocking(work).await?.map_err(io::Error::other)?;
+    *state = next;
+    Ok(results)
+}
+
+/// A request that trips one of the ledger's assertions does so on every node and at every replay. It is refused
+/// rather than left to stop them all for good. [`State::apply`] works on a copy, so nothing of it remains.
+fn apply(state: &mut State, request: Request) -> Result<Outcome, Refusal> {
+    catch_unwind(AssertUnwindSafe(|| state.apply(request)))
+        .unwrap_or_else(|_| Err(Refusal::Invalid("the request would break one of the ledger's invariants".into())))
+}

@@ -1,0 +1,62 @@
+//! Raft's membership follows the ledger's list of nodes. The leader makes one change at a time.
+
+use crate::types::{Metrics, Seat, SeatId};
+use ledger::{Incarnation, NodeName, Nodes};
+use openraft::ChangeMembers;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Five voters survive two failures. Further nodes with the ledger role stand by as learners.
+pub const MAX_VOTERS: usize = 5;
+
+/// Entries that a learner may be behind when it becomes a voter.
+const PROMOTION_LAG: u64 = 500;
+
+/// The member that each node's heartbeats say it runs.
+pub type Claims = BTreeMap<NodeName, (Incarnation, SeatId)>;
+
+pub fn is_majority(voters: &BTreeSet<SeatId>, counts: impl Fn(&SeatId) -> bool) -> bool {
+    voters.iter().filter(|id| counts(id)).count() > voters.len() / 2
+}
+
+pub fn next_change(
+    metrics: &Metrics,
+    nodes: &Nodes,
+    claims: &Claims,
+    is_heard: impl Fn(&NodeName) -> bool,
+) -> Option<ChangeMembers<SeatId, Seat>> {
+    let membership = metrics.membership_config.membership();
+    let voters = match membership.get_joint_config().as_slice() {
+        [voters] => voters,
+        // An earlier leader got halfway.
+        joint => return joint.last().cloned().map(ChangeMembers::ReplaceAllVoters),
+    };
+    let claim_of = |name: &NodeName| {
+        let (node, &(incarnation, id)) = (nodes.get(name)?, claims.get(name)?);
+        (node.incarnation == incarnation).then(|| (id, Seat { name: name.clone(), address: node.info.address.clone() }))
+    };
+    let unseated = |(id, seat): &(SeatId, Seat)| membership.get_node(id) != Some(seat);
+    if let Some(claim) = claims.keys().filter_map(claim_of).find(unseated) {
+        return Some(ChangeMembers::SetNodes([claim].into()));
+    }
+
+    let is_vacated = |id: &SeatId, name: &NodeName| {
+        nodes.get(name).is_some_and(|node| !node.info.roles.ledger)
+            || claim_of(name).is_some_and(|(claimed, _)| claimed != *id)
+    };
+    let vacated: BTreeSet<SeatId> =
+        membership.nodes().filter(|(id, seat)| is_vacated(id, &seat.name)).map(|(id, _)| *id).collect();
+    let is_live = |id: &SeatId| membership.get_node(id).is_some_and(|seat| is_heard(&seat.name));
+    let is_caught_up = |id: &SeatId| {
+        let matched = metrics.replication.as_ref().and_then(|progress| *progress.get(id)?);
+        matched.is_some_and(|matched| Some(matched.index + PROMOTION_LAG) >= metrics.last_log_index)
+    };
+    let ready = membership.non_write_voter_ids().filter(|id| is_live(id) && is_caught_up(id));
+    let wanted: BTreeSet<SeatId> =
+        voters.iter().copied().chain(ready).filter(|id| !vacated.contains(id)).take(MAX_VOTERS).collect();
+    // A change to voters that could not commit it would stop the ledger, so a removed voter stays until it is spared.
+    if wanted != *voters && is_majority(&wanted, is_live) {
+        return Some(ChangeMembers::ReplaceAllVoters(wanted));
+    }
+    let leaving = &vacated - voters;
+    (!leaving.is_empty()).then_some(ChangeMembers::RemoveNodes(leaving))
+}

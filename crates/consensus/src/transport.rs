@@ -1,0 +1,242 @@
+//! Raft's messages between members, and the checks that the restart rule puts in their way.
+
+use crate::machine::{Snapshot, check_snapshot};
+use crate::member::{Incumbent, Post};
+use crate::types::{LogId, Raft, Seat, SeatId, Types, Vote};
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+/// The wait for a reply to a small message. It is also how long a healed partition can go unnoticed.
+const BASE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The slowest rate at which a large message is expected to be sent, synced and applied.
+const SLOWEST_BYTES_PER_SECOND: f64 = 2e6;
+
+pub fn timeout_for(bytes: usize) -> Duration {
+    BASE_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<M> {
+    to: SeatId,
+    /// The digest of the starts that the sender knows of.
+    starts: u64,
+    message: M,
+}
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+enum Declined {
+    #[error("that member is not running there")]
+    Absent,
+    #[error("the two members know of different restarts")]
+    Unaware,
+    #[error("the member may have lost entries that the candidate lacks")]
+    BelowFloor,
+}
+
+trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const NAME: &'static str;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    fn deliver(
+        self,
+        to: &Incumbent,
+        raft: &Raft,
+        body: net::Upload,
+    ) -> impl Future<Output = Result<Self::Reply, Declined>> + Send;
+}
+
+impl<M: Message> net::Call for Envelope<M> {
+    const NAME: &'static str = M::NAME;
+    type Reply = Result<M::Reply, Declined>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Rejection(#[serde(with = "AppendErrorFields")] AppendError<Types>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AppendError<Types>")]
+enum AppendErrorFields {
+    Conflict {
+        log_id: LogId,
+        #[serde(skip)]
+        hint: Option<ConflictHint<Types>>,
+    },
+    HigherVote(Vote),
+}
+
+impl Message for AppendEntriesRequest<Types> {
+    const NAME: &'static str = "raft.append";
+    type Reply = Result<Option<LogId>, Rejection>;
+
+    async fn deliver(self, to: &Incumbent, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
+        to.note_contact();
+        let result = raft.append_entries(self).await.or(Err(Declined::Absent))?;
+        Ok(result.map_err(Rejection))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Poll {
+    request: VoteRequest<Types>,
+    is_pre_vote: bool,
+}
+
+impl Message for Poll {
+    const NAME: &'static str = "raft.vote";
+    type Reply = VoteResponse<Types>;
+
+    async fn deliver(self, to: &Incumbent, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
+        if self.request.last_log_id < *to.floor.lock() {
+            return Err(Declined::BelowFloor);
+        }
+        let reply = if self.is_pre_vote { raft.pre_vote(self.request).await } else { raft.vote(self.request).await };
+        reply.or(Err(Declined::Absent))
+    }
+}
+
+impl Message for TransferLeaderRequest<Types> {
+    const NAME: &'static str = "raft.transfer";
+    type Reply = TransferLeaderResponse<Types>;
+
+    async fn deliver(self, to: &Incumbent, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
+        if !raft.runtime_config().is_elect_enabled() && *self.to_node_id() == to.id {
+            return Err(Declined::BelowFloor);
+        }
+        raft.handle_transfer_leader(self).await.or(Err(Declined::Absent))
+    }
+}
+
+/// The snapshot follows as an upload.
+#[derive(Serialize, Deserialize)]
+struct Install(Vote);
+
+impl Message for Install {
+    const NAME: &'static str = "raft.snapshot";
+    type Reply = SnapshotResponse<Types>;
+
+    async fn deliver(self, _: &Incumbent, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Declined> {
+        let mut pieces = Vec::new();
+        while let Some(piece) = body.recv().await {
+            pieces.push(piece);
+        }
+        let checked = tokio::task::spawn_blocking(move || check_snapshot(pieces.concat().into())).await;
+        let Ok(Ok(snapshot)) = checked else { return Err(Declined::Absent) };
+        raft.install_full_snapshot(self.0, snapshot).await.or(Err(Declined::Absent))
+    }
+}
+
+pub fn serve(post: &Arc<Post>, routes: &mut net::Routes) {
+    route::<AppendEntriesRequest<Types>>(post.clone(), routes);
+    route::<Poll>(post.clone(), routes);
+    route::<TransferLeaderRequest<Types>>(post.clone(), routes);
+    route::<Install>(post.clone(), routes);
+}
+
+fn route<M: Message>(post: Arc<Post>, routes: &mut net::Routes) {
+    routes.handle_upload(move |envelope: Envelope<M>, body| {
+        let incumbent = post.incumbent().filter(|incumbent| incumbent.id == envelope.to);
+        async move {
+            let to = incumbent.ok_or(Declined::Absent)?;
+            let raft = to.raft.get().ok_or(Declined::Absent)?;
+            let is_aware =
+                || (to.log.header().starts.digest() == envelope.starts).then_some(()).ok_or(Declined::Unaware);
+            is_aware()?;
+            let reply = envelope.message.deliver(&to, raft, body).await?;
+            // An announcement answered meanwhile may not have shown this message's effect, so it must not count.
+            is_aware().map(|()| reply)
+        }
+    });
+}
+
+/// Makes a [`Link`] for each member that Raft talks to.
+#[derive(Clone)]
+pub struct Network {
+    pub from: Weak<Incumbent>,
+    pub peers: net::Peers,
+}
+
+pub struct Link {
+    network: Network,
+    to: SeatId,
+    address: String,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, to: SeatId, seat: &Seat) -> Link {
+        Link { network: self.clone(), to, address: seat.address.clone() }
+    }
+}
+
+impl Link {
+    async fn send<M: Message>(&self, message: M, body: &[Bytes], bytes: usize) -> Result<M::Reply, Unreachable<Types>> {
+        let from = self.network.from.upgrade().ok_or_else(|| Unreachable::new(&Declined::Absent))?;
+        let (peers, address) = (&self.network.peers, &self.address);
+        let mut envelope = Envelope { to: self.to, starts: from.log.header().starts.digest(), message };
+        let pulse = net::Pulse::default();
+        let mut reply = peers.upload(address, &envelope, body, &pulse, timeout_for(bytes)).await;
+        if let Ok(Err(Declined::Unaware)) = reply {
+            // A task of its own, because learning of a restart makes Raft drop this call.
+            let (learner, peers_, address_) = (from.clone(), peers.clone(), address.clone());
+            tokio::spawn(async move { learner.exchange(&peers_, &address_).await }).await.ok();
+            envelope.starts = from.log.header().starts.digest();
+            reply = peers.upload(address, &envelope, body, &pulse, timeout_for(bytes)).await;
+        }
+        reply.map_err(|error| Unreachable::new(&error))?.map_err(|declined| Unreachable::new(&declined))
+    }
+}
+
+type Sent<T> = Result<T, RPCError<Types>>;
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<AppendResult<Types>> {
+        let bytes = request.entries.iter().map(crate::log::size).sum();
+        Ok(self.send(request, &[], bytes).await?.map_err(|Rejection(error)| error))
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
+        Ok(self.send(Poll { request, is_pre_vote: false }, &[], 0).await?)
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
+        Ok(self.send(Poll { request, is_pre_vote: true }, &[], 0).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<TransferLeaderResponse<Types>> {
+        Ok(self.send(request, &[], 0).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let body = [snapshot.snapshot];
+        tokio::select! {
+            reply = self.send(Install(vote), &body, body[0].len()) => Ok(reply?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+}

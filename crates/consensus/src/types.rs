@@ -1,0 +1,44 @@
+//! How Raft's types are filled in.
+
+use bytes::Bytes;
+use ledger::{NodeName, Outcome, Refusal, Revision};
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// Names one log. A node that loses its log takes a new ID, so nobody counts on what the old one promised.
+pub type SeatId = u64;
+
+/// No member has this ID, and a ballot under it outranks every other of its term.
+pub const NOBODY: SeatId = SeatId::MAX;
+
+/// Where a member's log lives.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub name: NodeName,
+    pub address: String,
+}
+
+/// A [`ledger::Request`], encoded once by its sender. Raft and the feed pass it on without copying or parsing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Encoded(pub Bytes);
+
+impl fmt::Display for Encoded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a request of {} bytes", self.0.len())
+    }
+}
+
+/// A request's result, and a revision that includes the request.
+pub type Applied = (Result<Outcome, Refusal>, Revision);
+
+openraft::declare_raft_types!(pub Types: D = Encoded, R = Option<Applied>, NodeId = SeatId, Node = Seat);
+
+pub type Raft = openraft::Raft<Types, crate::machine::Machine>;
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Ballot = alias::LeaderIdOf<Types>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub type Membership = openraft::Membership<SeatId, Seat>;
+pub type Metrics = openraft::RaftMetrics<Types>;
