@@ -1,1 +1,20 @@
-//! Faults, the oracle, the history checker and benchmarks.
+//! The independent judge of LedgerProof: an oracle, real clusters, faults, a history checker and benchmarks.
+//!
+//! It reaches the product only as a user does, through its binary and HTTP. `docs/testing.md` is its manual.
+
+pub mod bench;
+pub mod chain;
+pub mod check;
+pub mod client;
+pub mod cluster;
+mod digest;
+pub mod load;
+pub mod oracle;
+pub mod process;
+pub mod question;
+pub mod record;
+pub mod rpc;
+pub mod scenario;
+pub mod wait;
+
+pub use oracle::Oracle;

@@ -1,0 +1,77 @@
+//! Benchmarks on real node processes. Each checks every answer that it counts.
+
+pub mod backfill;
+pub mod queries;
+
+use crate::chain::{Chain, Site};
+use crate::cluster::{Cluster, NodeSpec};
+use crate::oracle::{Funds, Grid, Oracle};
+use anyhow::{Context, Result};
+use corvid_sim::{Profile, Simulator};
+use std::path::{Path, PathBuf};
+
+/// The full chain's average, which `--events` keeps to.
+const EVENTS_PER_BLOCK: u64 = 244;
+
+/// The chain and the cluster that a benchmark runs on.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Setup {
+    /// A Corvid profile's name or file. With --seed or --events it must be a file.
+    #[arg(long)]
+    profile: Option<PathBuf>,
+    /// Replaces the profile's seed.
+    #[arg(long)]
+    seed: Option<u32>,
+    /// Replaces the size of the profile's history, at 244 events a block.
+    #[arg(long)]
+    events: Option<u64>,
+    /// Nodes with every role.
+    #[arg(long, default_value_t = 3)]
+    nodes: usize,
+    /// Workers on each of those nodes [default: the product's].
+    #[arg(long)]
+    workers: Option<usize>,
+    /// Further processes that have one worker and no other role.
+    #[arg(long, default_value_t = 0)]
+    worker_nodes: usize,
+    /// Corvid replicas.
+    #[arg(long, default_value_t = 1)]
+    sources: usize,
+}
+
+impl Setup {
+    fn profile(&self, site: &Site) -> Result<PathBuf> {
+        let mut profile = match &self.profile {
+            Some(profile) if self.seed.is_none() && self.events.is_none() => return Ok(profile.clone()),
+            Some(file) => std::fs::read_to_string(file).context("--profile is not a readable file")?.parse()?,
+            None => toml::Table::new(),
+        };
+        if let Some(seed) = self.seed {
+            profile.insert("seed".into(), seed.into());
+        }
+        if let Some(events) = self.events {
+            profile.insert("history_events".into(), i64::try_from(events)?.into());
+            profile.insert("history_blocks".into(), i64::try_from(events.div_ceil(EVENTS_PER_BLOCK))?.into());
+        }
+        site.write("profile.toml", &profile.to_string())
+    }
+
+    /// A chain and a cluster, neither of them started.
+    fn prepare(&self, site: &Site) -> Result<(Chain, Cluster)> {
+        let chain = Chain::prepare(site, self.profile(site)?, "127.0.0.1", self.sources)?;
+        let options = self.workers.map(|workers| format!("workers={workers}")).unwrap_or_default();
+        let mut specs = vec![NodeSpec::on_loopback(&options); self.nodes];
+        specs.extend(vec![NodeSpec::on_loopback("roles=worker,workers=1"); self.worker_nodes]);
+        let cluster = Cluster::init(site, &chain, &specs)?;
+        Ok((chain, cluster))
+    }
+}
+
+/// An oracle of a profile's history, from the generator, that knows about `marks` blocks.
+pub fn history_oracle(profile: &Path, state_dir: &Path, funds: Funds, marks: u64) -> Result<Oracle> {
+    let simulator = Simulator::open(Profile::load(profile)?, state_dir)?;
+    let blocks = simulator.history_blocks();
+    // An odd step keeps the marks off the checkpoints, where an index would have them ready.
+    let grid = Grid { through: blocks - 1, every: (blocks / marks.max(1)) | 1 };
+    Ok(Oracle::from_generator(&simulator, funds, grid))
+}

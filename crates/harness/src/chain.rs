@@ -1,0 +1,118 @@
+//! Running replicas of the simulated chain.
+
+use crate::oracle::Funds;
+use crate::process::{Family, Process, free_ports, run};
+use crate::rpc::{Position, Rpc};
+use crate::wait::until;
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+/// Where things run: the product's binary, a scratch folder, and the group that every child joins.
+#[derive(Clone, Debug)]
+pub struct Site {
+    pub binary: PathBuf,
+    pub dir: PathBuf,
+    pub family: Arc<Family>,
+}
+
+impl Site {
+    pub fn new(binary: &Path, dir: &Path) -> Result<Self> {
+        let found = binary.canonicalize().with_context(|| format!("no ledgerproof binary at {}", binary.display()))?;
+        Ok(Self { binary: found, dir: dir.canonicalize()?, family: Family::new()? })
+    }
+
+    /// The product with these arguments, logging to `NAME.log`.
+    pub fn process(&self, name: &str, arguments: &[&str]) -> Process {
+        let command = [self.binary.display().to_string()].into_iter().chain(arguments.iter().map(|&word| word.into()));
+        Process::new(&self.family, command.collect(), self.log(name))
+    }
+
+    pub fn write(&self, name: &str, text: &str) -> Result<PathBuf> {
+        let path = self.dir.join(name);
+        std::fs::write(&path, text)?;
+        Ok(path)
+    }
+
+    pub fn log(&self, name: &str) -> PathBuf {
+        self.dir.join(format!("{name}.log"))
+    }
+}
+
+/// What `ledgerproof corvid describe` prints.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Description {
+    pub chain_id: u64,
+    pub chain_key: String,
+    pub history_blocks: u64,
+    pub funds_csv: PathBuf,
+    pub abis: Vec<PathBuf>,
+}
+
+#[derive(Debug)]
+pub struct Replica {
+    pub rpc: Rpc,
+    pub process: Process,
+}
+
+#[derive(Debug)]
+pub struct Chain {
+    pub description: Description,
+    pub profile: PathBuf,
+    pub state_dir: PathBuf,
+    pub replicas: Vec<Replica>,
+}
+
+impl Chain {
+    /// Prepares a chain from a profile's name or file. Its tip stands still until [`Chain::start`].
+    pub fn prepare(site: &Site, profile: PathBuf, host: &str, replicas: usize) -> Result<Self> {
+        let state_dir = site.dir.join("corvid");
+        let shared =
+            ["--profile", &profile.to_string_lossy(), "--dir", &state_dir.to_string_lossy()].map(str::to_owned);
+        let description = run(Command::new(&site.binary).args(["corvid", "describe"]).args(&shared))?;
+        let replica = |number: usize| {
+            let (listen, endpoint) = (format!("{host}:{}", free_ports(1)), number.to_string());
+            let mut arguments = vec!["corvid", "serve", "--listen", &listen, "--endpoint", &endpoint];
+            arguments.extend(shared.iter().map(String::as_str));
+            let process = site.process(&format!("corvid{number}"), &arguments);
+            Ok(Replica { rpc: Rpc::new(&format!("http://{listen}"))?, process })
+        };
+        let replicas = (0..replicas).map(replica).collect::<Result<_>>()?;
+        Ok(Self { description: serde_json::from_str(&description)?, profile, state_dir, replicas })
+    }
+
+    /// Starts the replicas that are not running, and waits until they answer.
+    pub async fn start(&self) -> Result<()> {
+        for replica in &self.replicas {
+            replica.process.start()?;
+            until("Corvid to listen", || replica.rpc.settled()).await.with_context(|| replica.process.last_words(5))?;
+        }
+        Ok(())
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        &self.replicas[0].rpc
+    }
+
+    /// The last block of history.
+    pub fn history_end(&self) -> u64 {
+        self.description.history_blocks - 1
+    }
+
+    pub fn funds(&self) -> Result<Funds> {
+        Funds::read(&self.description.funds_csv)
+    }
+
+    /// Makes every replica hold back these events. Those that do not exist are ignored.
+    pub async fn withhold(&self, events: &[Position]) -> Result<()> {
+        futures::future::try_join_all(events.iter().map(|event| self.control("withhold", event))).await.map(drop)
+    }
+
+    /// Sends a control call to every replica.
+    pub async fn control(&self, name: &str, body: &impl serde::Serialize) -> Result<()> {
+        futures::future::try_join_all(self.replicas.iter().map(|replica| replica.rpc.control(name, body))).await?;
+        Ok(())
+    }
+}

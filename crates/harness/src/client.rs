@@ -1,0 +1,139 @@
+//! A client of one node's HTTP interface.
+
+use anyhow::{Context, Result, ensure};
+use reqwest::RequestBuilder;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::path::Path;
+use std::time::Duration;
+
+/// How long a client waits for an answer, unless told otherwise.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How long a client waits for `/v1/status`, which is polled, before it tries another node.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug)]
+pub struct Client {
+    url: String,
+    token: String,
+    timeout: Duration,
+    http: reqwest::Client,
+}
+
+/// A whole reply, of any status. A body that is not JSON is kept as a string.
+#[derive(Clone, Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub body: Value,
+}
+
+impl Reply {
+    /// The body of a successful reply.
+    pub fn ok(self) -> Result<Value> {
+        ensure!(self.status == 200, "HTTP {}: {}", self.status, self.body);
+        Ok(self.body)
+    }
+
+    pub fn error_code(&self) -> &str {
+        self.body["error"]["code"].as_str().unwrap_or_default()
+    }
+}
+
+/// The parts of `/v1/status` that the harness uses.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    pub leader: Option<String>,
+    pub tip_owner: Option<String>,
+    pub stalled: Option<String>,
+    pub under_replicated: u64,
+    pub leases: Vec<Lease>,
+    pub fenced_commits: u64,
+    pub stored_events: u64,
+    pub stored_bytes: u64,
+    pub index_backlog: u64,
+    pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub up: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Lease {
+    pub epoch: u64,
+    pub holder: String,
+    pub task: String,
+}
+
+impl Client {
+    /// Clients of several nodes of one cluster. `ca` is the PEM file that their certificates chain to.
+    pub fn for_nodes(urls: &[String], token: &str, ca: Option<&Path>) -> Result<Vec<Self>> {
+        let mut builder = reqwest::Client::builder().no_proxy().http1_only();
+        if let Some(ca) = ca {
+            let pem = std::fs::read(ca).with_context(|| format!("cannot read {}", ca.display()))?;
+            for certificate in reqwest::Certificate::from_pem_bundle(&pem)? {
+                builder = builder.add_root_certificate(certificate);
+            }
+        }
+        let http = builder.build()?;
+        let client = |url: &String| {
+            let url = url.trim_end_matches('/').into();
+            Self { url, token: token.into(), timeout: DEFAULT_TIMEOUT, http: http.clone() }
+        };
+        Ok(urls.iter().map(client).collect())
+    }
+
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    pub fn with_token(&self, token: &str) -> Self {
+        Self { token: token.into(), ..self.clone() }
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub async fn get(&self, path: &str, query: &[(&str, String)]) -> Result<Reply> {
+        self.send(self.http.get(format!("{}{path}", self.url)).query(query)).await
+    }
+
+    pub async fn post(&self, path: &str, body: &Value) -> Result<Reply> {
+        self.send(self.http.post(format!("{}{path}", self.url)).json(body)).await
+    }
+
+    pub async fn upload(&self, path: &str, query: &[(&str, String)], file: Vec<u8>) -> Result<Reply> {
+        self.send(self.http.post(format!("{}{path}", self.url)).query(query).body(file)).await
+    }
+
+    /// The rows of a query that is bounded by W.
+    pub async fn rows(&self, sql: &str) -> Result<Value> {
+        Ok(self.post("/v1/sql", &json!({"sql": sql})).await?.ok().context(sql.to_owned())?["rows"].take())
+    }
+
+    pub async fn watermark(&self) -> Result<Option<u64>> {
+        Ok(self.get("/v1/watermark", &[]).await?.ok()?["block"].as_u64())
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        let status = self.with_timeout(STATUS_TIMEOUT).get("/v1/status", &[]).await?.ok()?;
+        serde_json::from_value(status).context("/v1/status lacks a documented field")
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Reply> {
+        let reply = request.bearer_auth(&self.token).timeout(self.timeout).send().await?;
+        let (status, bytes) = (reply.status().as_u16(), reply.bytes().await?);
+        let body = serde_json::from_slice(&bytes).unwrap_or_else(|_| String::from_utf8_lossy(&bytes).into());
+        Ok(Reply { status, body })
+    }
+}
+
+/// The status from whichever node gives it first.
+pub async fn any_status(clients: &[Client]) -> Result<Status> {
+    ensure!(!clients.is_empty(), "no node has the query role");
+    Ok(futures::future::select_ok(clients.iter().map(|client| Box::pin(client.status()))).await?.0)
+}

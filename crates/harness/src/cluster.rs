@@ -1,0 +1,164 @@
+//! A cluster of real node processes, set up by `ledgerproof init` as an operator would.
+
+use crate::chain::{Chain, Site};
+use crate::client::{Client, Status, any_status};
+use crate::load::Target;
+use crate::process::{Process, free_ports, run};
+use crate::wait::until;
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// `cluster.json`, as `init` and `demo` write it.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Manifest {
+    pub corvid: String,
+    pub token: String,
+    pub ca: Option<PathBuf>,
+    pub funds_csv: PathBuf,
+    pub nodes: Vec<ManifestNode>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct ManifestNode {
+    pub name: String,
+    pub pid: Option<u32>,
+    pub dir: PathBuf,
+    pub http: String,
+    pub pg: String,
+    pub command: Vec<String>,
+}
+
+impl Manifest {
+    pub fn read(dir: &Path) -> Result<Self> {
+        Ok(serde_json::from_slice(&std::fs::read(dir.join("cluster.json"))?)?)
+    }
+
+    pub fn clients(&self) -> Result<Vec<Client>> {
+        let urls: Vec<_> = self.nodes.iter().map(|node| node.http.clone()).collect();
+        Client::for_nodes(&urls, &self.token, self.ca.as_deref())
+    }
+}
+
+/// One node to be.
+#[derive(Clone, Debug)]
+pub struct NodeSpec {
+    pub host: String,
+    /// What follows the address in `init --node`, such as `roles=worker,workers=1`.
+    pub options: String,
+}
+
+impl NodeSpec {
+    pub fn on_loopback(options: &str) -> Self {
+        Self { host: "127.0.0.1".into(), options: options.into() }
+    }
+
+    fn serves_queries(&self) -> bool {
+        self.options
+            .split(',')
+            .find_map(|option| option.strip_prefix("roles="))
+            .is_none_or(|roles| roles.contains("query"))
+    }
+}
+
+#[derive(Debug)]
+pub struct Node {
+    pub name: String,
+    /// The node's disk.
+    pub dir: PathBuf,
+    /// Where the other nodes call it.
+    pub peer_port: u16,
+    pub process: Process,
+    /// `None` without the query role.
+    pub client: Option<Client>,
+}
+
+#[derive(Debug)]
+pub struct Cluster {
+    pub manifest: Manifest,
+    pub nodes: Vec<Node>,
+    /// One for each node with the query role.
+    pub clients: Vec<Client>,
+}
+
+impl Cluster {
+    /// Runs `init` for nodes named `n1`, `n2` and so on. Nothing runs until [`Cluster::start`].
+    pub fn init(site: &Site, chain: &Chain, specs: &[NodeSpec]) -> Result<Self> {
+        let (dir, about) = (site.dir.join("cluster"), &chain.description);
+        let ports: Vec<_> = specs.iter().map(|_| free_ports(3)).collect();
+        let mut init = Command::new(&site.binary);
+        init.args(["init", "--chain-id", &about.chain_id.to_string(), "--chain-key", &about.chain_key]);
+        init.arg("--dir").arg(&dir).arg("--funds").arg(&about.funds_csv);
+        init.args(about.abis.iter().flat_map(|abi| ["--abi".as_ref(), abi.as_os_str()]));
+        init.args(chain.replicas.iter().flat_map(|replica| ["--source", replica.rpc.url()]));
+        for (index, (spec, port)) in specs.iter().zip(&ports).enumerate() {
+            let node = format!("n{}={}:{port},{}", index + 1, spec.host, spec.options);
+            init.args(["--node", node.trim_end_matches(',')]);
+        }
+        run(&mut init)?;
+        let manifest = Manifest::read(&dir)?;
+        let listed = manifest.nodes.iter().zip(manifest.clients()?).zip(specs.iter().zip(ports));
+        let nodes: Vec<_> = listed
+            .map(|((node, client), (spec, port))| Node {
+                name: node.name.clone(),
+                dir: node.dir.clone(),
+                peer_port: port + 2,
+                process: Process::new(&site.family, node.command.clone(), site.log(&node.name)),
+                client: spec.serves_queries().then_some(client),
+            })
+            .collect();
+        let clients = nodes.iter().filter_map(|node| node.client.clone()).collect();
+        Ok(Self { manifest, nodes, clients })
+    }
+
+    /// Starts the nodes that are not running.
+    pub fn start(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(|node| node.process.start())
+    }
+
+    /// Kills every node at one moment, so that none sees another go.
+    pub fn kill(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(|node| node.process.signal("STOP"))?;
+        self.nodes.iter().for_each(|node| node.process.kill());
+        Ok(())
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node> {
+        self.nodes.iter().find(|node| node.name == name).with_context(|| format!("no node is called {name}"))
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        any_status(&self.clients).await
+    }
+
+    /// Waits until W is at least `block`, and returns it.
+    pub async fn certified(&self, block: u64) -> Result<u64> {
+        match certified(&self.clients[0], block).await {
+            Err(error) => Err(error.context(self.diagnosis().await)),
+            certified => certified,
+        }
+    }
+
+    /// Where to aim a load.
+    pub fn target(&self, chain: &Chain) -> Result<Target> {
+        let sources = chain.replicas.iter().map(|replica| replica.rpc.clone()).collect();
+        Ok(Target { clients: self.clients.clone(), sources, funds: chain.funds()?.names(), grid: None })
+    }
+
+    /// The status and the end of each log, for a failure's message.
+    pub async fn diagnosis(&self) -> String {
+        let logs = self.nodes.iter().take(8).map(|node| format!("--- {}\n{}\n", node.name, node.process.last_words(8)));
+        format!("{:?}\n{}", self.status().await, logs.collect::<String>())
+    }
+}
+
+/// Waits until a node reports a W of at least `block`, and returns it.
+pub async fn certified(client: &Client, block: u64) -> Result<u64> {
+    let attempt = || async {
+        let watermark = client.watermark().await?.context("there is no W yet")?;
+        ensure!(watermark >= block, "W is {watermark}");
+        Ok(watermark)
+    };
+    until(&format!("W to reach {block}"), attempt).await
+}

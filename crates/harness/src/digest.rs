@@ -1,0 +1,67 @@
+//! Short stand-ins for sets of rows, so that a record of a million answers stays small.
+//!
+//! A digest is a count and a sum of row hashes. The order of rows does not matter, a repeated row does, and the
+//! digest of a span of blocks is the difference of two running digests.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub rows: u64,
+    sum: u64,
+}
+
+/// One row's cells. Numbers and amounts are big-endian without leading zeros, and NULL differs from empty.
+#[derive(Debug, Default)]
+pub struct Row(Vec<u8>);
+
+impl Row {
+    pub fn bytes(&mut self, cell: &[u8]) -> &mut Self {
+        self.0.extend((cell.len() as u32).to_le_bytes());
+        self.0.extend(cell);
+        self
+    }
+
+    pub fn null(&mut self) -> &mut Self {
+        self.0.extend(u32::MAX.to_le_bytes());
+        self
+    }
+
+    pub fn number(&mut self, big_endian: &[u8]) -> &mut Self {
+        self.bytes(&big_endian[big_endian.iter().take_while(|&&byte| byte == 0).count()..])
+    }
+}
+
+impl Digest {
+    /// Adds the row, and empties it for the next.
+    pub fn push(&mut self, row: &mut Row) {
+        let hash = blake3::hash(&row.0);
+        self.add(Self { rows: 1, sum: u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) });
+        row.0.clear();
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.rows += other.rows;
+        self.sum = self.sum.wrapping_add(other.sum);
+    }
+
+    pub fn minus(self, earlier: Self) -> Self {
+        Self { rows: self.rows - earlier.rows, sum: self.sum.wrapping_sub(earlier.sum) }
+    }
+
+    /// The digest of holdings, given as token addresses and decimal amounts.
+    pub fn of_holdings(holdings: impl Iterator<Item = (impl AsRef<[u8]>, impl AsRef<str>)>) -> Self {
+        let (mut digest, mut row) = (Self::default(), Row::default());
+        for (token, amount) in holdings {
+            digest.push(row.bytes(token.as_ref()).bytes(amount.as_ref().as_bytes()));
+        }
+        digest
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} rows, digest {:016x}", self.rows, self.sum)
+    }
+}

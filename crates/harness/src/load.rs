@@ -1,0 +1,266 @@
+//! Analysts: an open-loop stream of questions, and a watcher that times each checkpoint's way into the answers.
+
+use crate::client::Client;
+use crate::oracle::Grid;
+use crate::question::{Outcome, Question, Subject};
+use crate::record::{Entry, Recorder, now};
+use crate::rpc::Rpc;
+use anyhow::{Context, Result, ensure};
+use rand::distr::weighted::WeightedIndex;
+use rand::prelude::*;
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, JoinSet};
+
+/// How long an analyst waits for an answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How often the watcher looks for a new checkpoint, or asks for one that is not yet served. It limits how finely
+/// lag is measured.
+const WATCH_INTERVAL: Duration = Duration::from_millis(20);
+
+/// How long the watcher waits for one source before it asks the next.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The most blocks that one question lists row by row.
+const LISTED_BLOCKS: u64 = 8;
+
+/// How far past the settled tip a question may aim: beyond the head, which is at most 64 + 30 blocks above it.
+const OVERSHOOT_BLOCKS: u64 = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// A fund's holdings at an arbitrary certified block.
+    Holdings,
+    /// A fund's holdings at W.
+    Latest,
+    /// Every row of a few blocks' events, transfers or records.
+    Rows,
+    /// A count or an exact sum over a long span.
+    Scan,
+    /// Events up to the unsettled head.
+    Provisional,
+    /// A question past W, which must be refused.
+    Past,
+    Watermark,
+    Gaps,
+    /// How many records history has, which must never fall.
+    Records,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Plan {
+    /// Questions a second, whether or not earlier ones have been answered.
+    pub rate: f64,
+    /// The Zipf exponent of the funds' popularity. At 1.2, five of 1,200 funds take nearly half of the questions.
+    pub skew: f64,
+    pub seed: u64,
+    /// Each kind's weight.
+    pub mix: BTreeMap<Kind, f64>,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        use Kind::*;
+        let mix = [(Holdings, 6.0), (Latest, 2.0), (Rows, 3.0), (Scan, 0.3), (Provisional, 1.0), (Past, 1.0)];
+        let checks = [(Watermark, 6.0), (Gaps, 1.0), (Records, 0.5)];
+        Self { rate: 60.0, skew: 1.2, seed: 1, mix: mix.into_iter().chain(checks).collect() }
+    }
+}
+
+/// Whom a load asks, and about what.
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub clients: Vec<Client>,
+    /// With none, lag is not measured.
+    pub sources: Vec<Rpc>,
+    pub funds: Vec<String>,
+    /// Keeps questions to the blocks that a prepared oracle knows.
+    pub grid: Option<Grid>,
+}
+
+/// What the clients have seen so far. Zero is no checkpoint's height, and stands for none.
+#[derive(Debug, Default)]
+struct Seen {
+    watermark: AtomicU64,
+    settled: AtomicU64,
+    first_settled: AtomicU64,
+}
+
+/// A running load. Dropping it stops it.
+#[derive(Debug)]
+pub struct Load {
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<()>,
+}
+
+impl Load {
+    pub fn start(plan: &Plan, target: &Target, recorder: &Recorder) -> Result<Self> {
+        ensure!(plan.rate > 0.0 && !target.clients.is_empty(), "a load needs a node and a rate above zero");
+        let clients = target.clients.iter().map(|client| client.with_timeout(ANSWER_TIMEOUT)).collect();
+        let asker = Asker { clients, recorder: recorder.clone(), seen: Arc::default() };
+        let picker = Picker::new(plan, target)?;
+        let (stop, stopped) = oneshot::channel();
+        let (rate, sources) = (plan.rate, target.sources.clone());
+        let task = tokio::spawn(async move {
+            let (mut questions, mut probes) = (JoinSet::new(), JoinSet::new());
+            tokio::select! {
+                _ = stopped => {}
+                _ = asker.ask_forever(picker, rate, &mut questions) => {}
+                _ = asker.watch_sources(&sources), if !sources.is_empty() => {}
+                _ = asker.probe(&mut probes) => {}
+            }
+            tokio::join!(questions.join_all(), probes.join_all());
+        });
+        Ok(Self { stop, task })
+    }
+
+    /// Stops asking, and waits for the answers still owed.
+    pub async fn finish(self) -> Result<()> {
+        drop(self.stop);
+        Ok(self.task.await?)
+    }
+}
+
+struct Asker {
+    clients: Vec<Client>,
+    recorder: Recorder,
+    seen: Arc<Seen>,
+}
+
+impl Asker {
+    fn send(&self, tasks: &mut JoinSet<()>, turn: usize, question: Question, due: f64) {
+        let client = self.clients[turn % self.clients.len()].clone();
+        let (recorder, seen) = (self.recorder.clone(), self.seen.clone());
+        tasks.spawn(async move {
+            let certified = match recorder.ask_due(&client, question, due).await {
+                Outcome::Watermark(Some(watermark)) => watermark.block,
+                Outcome::Answer(answer) if answer.certified => answer.block,
+                _ => 0,
+            };
+            seen.watermark.fetch_max(certified, Relaxed);
+        });
+        while tasks.try_join_next().is_some() {}
+    }
+
+    /// Sends questions at the moments of a Poisson process.
+    async fn ask_forever(&self, mut picker: Picker, rate: f64, tasks: &mut JoinSet<()>) {
+        let mut due = now();
+        loop {
+            due -= (1.0 - picker.rng.random::<f64>()).ln() / rate;
+            let early = due - now();
+            if early > 0.0 {
+                tokio::time::sleep(Duration::from_secs_f64(early)).await;
+            } else {
+                tokio::task::coop::consume_budget().await;
+            }
+            let question = picker.pick(&self.seen);
+            self.send(tasks, picker.rng.random_range(0..self.clients.len()), question, due);
+        }
+    }
+
+    async fn watch_sources(&self, sources: &[Rpc]) {
+        for source in sources.iter().cycle() {
+            if let Ok(Ok(block)) = tokio::time::timeout(SOURCE_TIMEOUT, source.settled()).await {
+                match self.seen.settled.fetch_max(block, Relaxed) {
+                    0 => self.seen.first_settled.store(block, Relaxed),
+                    earlier if earlier < block => self.recorder.push(Entry::Published { block, at: now() }),
+                    _ => {}
+                }
+            }
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
+    }
+
+    /// While W is behind, asks the nodes in turn for the next checkpoint, without waiting for a silent one.
+    async fn probe(&self, tasks: &mut JoinSet<()>) {
+        for turn in 0.. {
+            let (watermark, settled) = (self.seen.watermark.load(Relaxed), self.seen.settled.load(Relaxed));
+            if watermark < settled {
+                let next = (watermark + 2).next_multiple_of(corvid::CHECKPOINT_INTERVAL) - 1;
+                let block = next.max(self.seen.first_settled.load(Relaxed));
+                self.send(tasks, turn, Question::at(Subject::EventCount { from: block }, block), now());
+            }
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
+    }
+}
+
+struct Picker {
+    rng: StdRng,
+    kinds: (Vec<Kind>, WeightedIndex<f64>),
+    funds: (Vec<String>, WeightedIndex<f64>),
+    grid: Option<Grid>,
+}
+
+impl Picker {
+    fn new(plan: &Plan, target: &Target) -> Result<Self> {
+        let mut rng = StdRng::seed_from_u64(plan.seed);
+        let mut funds = target.funds.clone();
+        funds.shuffle(&mut rng);
+        let popularity = (1..=funds.len()).map(|rank| (rank as f64).powf(-plan.skew));
+        let funds = (funds, WeightedIndex::new(popularity).context("a load needs funds")?);
+        let weights = WeightedIndex::new(plan.mix.values()).context("the mix needs a weight above zero")?;
+        Ok(Self { rng, kinds: (plan.mix.keys().copied().collect(), weights), funds, grid: target.grid })
+    }
+
+    fn pick(&mut self, seen: &Seen) -> Question {
+        let (watermark, settled) = (seen.watermark.load(Relaxed), seen.settled.load(Relaxed));
+        let query = |subject, at, provisional| Question::Query { subject, at, provisional };
+        match self.kinds.0[self.kinds.1.sample(&mut self.rng)] {
+            Kind::Gaps => Question::Gaps,
+            _ if watermark == 0 => Question::Watermark,
+            Kind::Watermark => Question::Watermark,
+            Kind::Records => Question::Records { through: seen.first_settled.load(Relaxed) },
+            Kind::Holdings => Question::at(self.holdings(), self.block(watermark)),
+            Kind::Latest => query(self.holdings(), None, false),
+            Kind::Rows => {
+                // Half go to the newest blocks, which have been through forks and are being compacted.
+                let block = if self.rng.random() { self.block(watermark) } else { self.recent_block(watermark) };
+                let from = block.saturating_sub(self.rng.random_range(0..LISTED_BLOCKS));
+                let subjects = [Subject::Events { from }, Subject::Transfers { from }, Subject::Blocks { from }];
+                Question::at(self.one_of(subjects), block)
+            }
+            Kind::Scan => {
+                let (a, b) = (self.block(watermark), self.block(watermark));
+                let from = if a == b { 0 } else { a.min(b) + 1 };
+                Question::at(self.one_of([Subject::EventCount { from }, Subject::TransferSum { from }]), a.max(b))
+            }
+            Kind::Provisional => {
+                let subjects = [Subject::EventCount { from: watermark }, Subject::TransferSum { from: watermark }];
+                let holdings = self.holdings();
+                query(if self.rng.random() { self.one_of(subjects) } else { holdings }, None, true)
+            }
+            Kind::Past => {
+                let block = watermark.max(settled) + self.rng.random_range(1..=OVERSHOOT_BLOCKS);
+                let holdings = self.holdings();
+                Question::at(self.one_of([holdings, Subject::EventCount { from: watermark }]), block)
+            }
+        }
+    }
+
+    fn one_of<const N: usize>(&mut self, subjects: [Subject; N]) -> Subject {
+        subjects[self.rng.random_range(0..N)].clone()
+    }
+
+    fn holdings(&mut self) -> Subject {
+        Subject::Holdings { owner: self.funds.0[self.funds.1.sample(&mut self.rng)].clone() }
+    }
+
+    /// An arbitrary block up to W, moved onto the grid if there is one.
+    fn block(&mut self, watermark: u64) -> u64 {
+        let grid = self.grid.unwrap_or(Grid::every_block(watermark));
+        let block = self.rng.random_range(0..=watermark.min(grid.through));
+        grid.mark_from(block).expect("the block is within the grid")
+    }
+
+    fn recent_block(&mut self, watermark: u64) -> u64 {
+        self.rng.random_range(watermark.saturating_sub(2 * corvid::CHECKPOINT_INTERVAL)..=watermark)
+    }
+}

@@ -1,0 +1,279 @@
+//! The harness's command line. `docs/testing.md` is its manual.
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser};
+use futures::{StreamExt, TryStreamExt, stream};
+use harness::Oracle;
+use harness::bench::{backfill, history_oracle, queries};
+use harness::chain::Site;
+use harness::check::{Report, Timing, check, check_against_chain};
+use harness::client::Client;
+use harness::load::{Load, Plan, Target};
+use harness::oracle::Funds;
+use harness::record::{self, Recorder};
+use harness::rpc::Rpc;
+use harness::scenario::{self, RECORD_FILE, Scenario};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// Faults, checks and benchmarks for LedgerProof, on real processes.
+#[derive(Parser)]
+enum Command {
+    /// Measures certified events per CPU-second, from an empty cluster.
+    Backfill {
+        #[command(flatten)]
+        options: backfill::Options,
+        #[command(flatten)]
+        place: Place,
+    },
+    /// Measures holdings latency and the reconciliation of all funds.
+    Queries {
+        #[command(flatten)]
+        options: queries::Options,
+        #[command(flatten)]
+        place: Place,
+    },
+    /// Runs fault scenarios, and checks each record against the promises.
+    Run(Run),
+    /// Runs one scenario in the namespaces that `run` has made for it.
+    #[command(hide = true)]
+    RunOne { scenario: PathBuf, binary: PathBuf, dir: PathBuf },
+    /// Puts a running cluster under load, and records what every client sent and got.
+    Load(LoadCommand),
+    /// Checks records against the promises.
+    Check(Check),
+    /// Works out a history's answers from the generator, and saves them.
+    Oracle(OracleCommand),
+}
+
+#[derive(Args)]
+struct Local {
+    /// The product [default: the ledgerproof beside this program].
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// Where scratch folders go.
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    dir: PathBuf,
+}
+
+/// A cluster that is already running.
+#[derive(Args)]
+struct Remote {
+    /// Its query nodes.
+    #[arg(long, value_delimiter = ',', requires = "token")]
+    url: Vec<String>,
+    #[arg(long, env = "LEDGERPROOF_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Its certificate authority's PEM file, for https.
+    #[arg(long)]
+    ca: Option<PathBuf>,
+}
+
+/// Where a benchmark runs: on a cluster of its own, or with --oracle on a running one.
+#[derive(Args)]
+struct Place {
+    #[command(flatten)]
+    local: Local,
+    #[command(flatten)]
+    remote: Remote,
+    /// A file from `harness oracle`, for the cluster at --url.
+    #[arg(long, requires = "url")]
+    oracle: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct Run {
+    #[arg(required = true)]
+    scenarios: Vec<PathBuf>,
+    #[command(flatten)]
+    local: Local,
+    /// Scenarios at a time [default: one for every 6 cores].
+    #[arg(long)]
+    jobs: Option<std::num::NonZeroUsize>,
+    /// Also fails if lag or recovery passed its limit, which means something only on a quiet machine.
+    #[arg(long)]
+    timed: bool,
+}
+
+#[derive(Args)]
+struct LoadCommand {
+    #[command(flatten)]
+    remote: Remote,
+    /// Corvid replicas, whose checkpoints lag is measured from.
+    #[arg(long, value_delimiter = ',')]
+    source: Vec<String>,
+    /// The funds file.
+    #[arg(long)]
+    funds: PathBuf,
+    /// A TOML file with the keys of a scenario's [load].
+    #[arg(long)]
+    plan: Option<PathBuf>,
+    /// Keeps holdings and scans to the blocks that this file from `harness oracle` knows.
+    #[arg(long)]
+    oracle: Option<PathBuf>,
+    #[arg(long)]
+    seconds: u64,
+    #[arg(long)]
+    out: PathBuf,
+}
+
+#[derive(Args)]
+struct Check {
+    /// Records, and files of faults injected from outside. Their times must come from one clock.
+    #[arg(required = true)]
+    records: Vec<PathBuf>,
+    /// A Corvid replica to read the right answers from.
+    #[arg(long, requires = "funds", required_unless_present = "oracle", conflicts_with = "oracle")]
+    source: Option<String>,
+    /// The funds file.
+    #[arg(long)]
+    funds: Option<PathBuf>,
+    /// A file from `harness oracle`. Answers at blocks that it does not know go unjudged.
+    #[arg(long)]
+    oracle: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct OracleCommand {
+    /// A Corvid profile's name or file.
+    #[arg(long)]
+    profile: PathBuf,
+    /// The folder that `ledgerproof corvid describe` prepared.
+    #[arg(long)]
+    dir: PathBuf,
+    /// About how many blocks, evenly spread, to keep the answers at. The last of history is always one.
+    #[arg(long, default_value_t = 64)]
+    marks: u64,
+    #[arg(long)]
+    out: PathBuf,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    // An interrupt drops the running command, which deletes its scratch folders.
+    tokio::select! {
+        outcome = execute(Command::parse()) => outcome,
+        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+    }
+}
+
+async fn execute(command: Command) -> Result<()> {
+    match command {
+        Command::Backfill { options, place } => match &place.oracle {
+            Some(oracle) => backfill::run_against(&place.remote.clients()?, &Oracle::load(oracle)?).await,
+            None => backfill::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+        },
+        Command::Queries { options, place } => match &place.oracle {
+            Some(oracle) => queries::run_against(&options, &place.remote.clients()?, &Oracle::load(oracle)?).await,
+            None => queries::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+        },
+        Command::Run(run) => run.all().await,
+        Command::RunOne { scenario, binary, dir } => {
+            conclude(&scenario::run(&Scenario::read(&scenario)?, &Site::new(&binary, &dir)?).await?)
+        }
+        Command::Load(load) => load.run().await,
+        Command::Check(command) => conclude(&command.run().await?),
+        Command::Oracle(OracleCommand { profile, dir, marks, out }) => {
+            history_oracle(&profile, &dir, Funds::read(&dir.join("funds.csv"))?, marks)?.save(&out)
+        }
+    }
+}
+
+fn conclude(report: &Report) -> Result<()> {
+    report.verdict()?;
+    print!("{report}");
+    Ok(())
+}
+
+impl Local {
+    fn binary(&self) -> Result<PathBuf> {
+        Ok(self.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("ledgerproof")))
+    }
+
+    fn scratch(&self, name: &str) -> Result<tempfile::TempDir> {
+        Ok(tempfile::Builder::new().prefix(&format!("harness-{name}-")).tempdir_in(&self.dir)?)
+    }
+}
+
+impl Place {
+    fn scratch(&self) -> Result<tempfile::TempDir> {
+        ensure!(self.remote.url.is_empty(), "--url needs --oracle");
+        self.local.scratch("bench")
+    }
+}
+
+impl Remote {
+    fn clients(&self) -> Result<Vec<Client>> {
+        ensure!(!self.url.is_empty(), "--url is needed");
+        Client::for_nodes(&self.url, self.token.as_deref().context("--token is needed")?, self.ca.as_deref())
+    }
+}
+
+impl Run {
+    async fn all(&self) -> Result<()> {
+        self.scenarios.iter().try_for_each(|path| Scenario::read(path).map(drop))?;
+        let jobs = self.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(6), usize::from);
+        let runs = stream::iter(&self.scenarios).map(|path| self.one(path)).buffer_unordered(jobs);
+        let runs: Vec<_> = runs.try_collect().await?;
+        let (mut timing, mut faults) = (Timing::default(), 0);
+        for (_, entries) in &runs {
+            timing.merge(&Timing::of(entries));
+            faults += entries.iter().filter(|entry| matches!(entry, record::Entry::Fault(_))).count();
+        }
+        let failed = runs.iter().filter(|(passed, _)| !passed).count();
+        print!("== in all: {} scenarios, {failed} failed, {faults} faults\n{timing}", runs.len());
+        ensure!(failed == 0, "{failed} scenarios failed");
+        ensure!(!self.timed || timing.within_limits(), "a limit on time was passed");
+        Ok(())
+    }
+
+    /// Returns whether the scenario passed, and its record. Its folder is kept if it failed or was slow.
+    async fn one(&self, path: &Path) -> Result<(bool, Vec<record::Entry>)> {
+        let dir = self.local.scratch(&path.file_stem().unwrap_or_default().to_string_lossy())?;
+        let mut command = scenario::run_apart(&std::env::current_exe()?);
+        command.arg("run-one").arg(path).arg(self.local.binary()?).arg(dir.path());
+        let output = command.output().await.context("cannot run unshare")?;
+        let (passed, text) = (output.status.success(), [output.stdout, output.stderr].concat());
+        print!(
+            "== {}: {}\n{}",
+            path.display(),
+            if passed { "passed" } else { "FAILED" },
+            String::from_utf8_lossy(&text)
+        );
+        let entries = record::read(&dir.path().join(RECORD_FILE)).unwrap_or_default();
+        if !passed || (self.timed && !Timing::of(&entries).within_limits()) {
+            println!("its record and logs are in {}", dir.keep().display());
+        }
+        Ok((passed, entries))
+    }
+}
+
+impl LoadCommand {
+    async fn run(&self) -> Result<()> {
+        let plan = match &self.plan {
+            Some(path) => toml::from_str(&std::fs::read_to_string(path)?)?,
+            None => Plan::default(),
+        };
+        let target = Target {
+            clients: self.remote.clients()?,
+            sources: self.source.iter().map(|url| Rpc::new(url)).collect::<Result<_>>()?,
+            funds: Funds::read(&self.funds)?.names(),
+            grid: self.oracle.as_deref().map(Oracle::load).transpose()?.map(|oracle| oracle.grid()),
+        };
+        let load = Load::start(&plan, &target, &Recorder::to_file(&self.out)?)?;
+        tokio::time::sleep(Duration::from_secs(self.seconds)).await;
+        load.finish().await
+    }
+}
+
+impl Check {
+    async fn run(&self) -> Result<Report> {
+        let entries = self.records.iter().map(|path| record::read(path)).collect::<Result<Vec<_>>>()?.concat();
+        match (&self.source, &self.funds, &self.oracle) {
+            (Some(source), Some(funds), _) => {
+                check_against_chain(&entries, &Rpc::new(source)?, Funds::read(funds)?).await
+            }
+            (.., oracle) => Ok(check(&entries, &Oracle::load(oracle.as_deref().context("--oracle is needed")?)?)),
+        }
+    }
+}

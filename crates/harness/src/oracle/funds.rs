@@ -1,0 +1,62 @@
+//! Who owns which wallet, and when.
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+
+pub type Address = [u8; 20];
+
+/// The owners whose holdings the oracle tracks: funds, and single wallets that stand for themselves.
+#[derive(Clone, Debug, Default)]
+pub struct Funds {
+    /// Each owner's number, by name.
+    pub(super) owners: BTreeMap<String, usize>,
+    pub(super) wallets: HashMap<Address, Vec<Ownership>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ownership {
+    pub owner: usize,
+    pub from: u64,
+    /// Exclusive.
+    pub to: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Line {
+    fund: String,
+    wallet: String,
+    from_block: Option<u64>,
+    to_block: Option<u64>,
+}
+
+impl Funds {
+    /// Reads a clean funds file.
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut funds = Self::default();
+        let mut file = csv::Reader::from_path(path).with_context(|| format!("cannot read {}", path.display()))?;
+        for line in file.deserialize() {
+            let line: Line = line?;
+            funds.add(&line.fund, &line.wallet, line.from_block.unwrap_or(0), line.to_block)?;
+        }
+        Ok(funds)
+    }
+
+    /// Tracks a wallet under its own address.
+    pub fn watch(&mut self, wallet: &str) -> Result<()> {
+        self.add(wallet, wallet, 0, None)
+    }
+
+    pub fn add(&mut self, owner: &str, wallet: &str, from: u64, to: Option<u64>) -> Result<()> {
+        let next = self.owners.len();
+        let owner = *self.owners.entry(owner.into()).or_insert(next);
+        let wallet = const_hex::decode_to_array(wallet).with_context(|| format!("{wallet} is not an address"))?;
+        self.wallets.entry(wallet).or_default().push(Ownership { owner, from, to });
+        Ok(())
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.owners.keys().cloned().collect()
+    }
+}

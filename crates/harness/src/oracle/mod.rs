@@ -1,0 +1,142 @@
+//! The right answers, worked out from the chain alone with none of the product's decoding, storage or query code.
+
+mod funds;
+mod read;
+mod tally;
+
+pub use funds::Funds;
+pub use tally::TRANSFER_TOPIC;
+
+use crate::digest::Digest;
+use crate::question::{Answer, Subject, describe_sum};
+use anyhow::{Context, Result};
+use dashu_int::{IBig, UBig};
+use funds::Address;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::Path;
+
+/// The first bytes of a saved oracle.
+const FILE_VERSION: &[u8] = b"ledgerproof oracle 1\n";
+
+/// The blocks at which an oracle knows the answers: the last of each `every` blocks, and `through`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grid {
+    pub through: u64,
+    pub every: u64,
+}
+
+impl Grid {
+    pub fn every_block(through: u64) -> Self {
+        Self { through, every: 1 }
+    }
+
+    /// The first mark at or above a block.
+    pub fn mark_from(self, block: u64) -> Option<u64> {
+        (block <= self.through).then(|| self.through.min((block + 1).next_multiple_of(self.every) - 1))
+    }
+}
+
+/// Running totals from block 0.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Mark {
+    hash: [u8; 32],
+    blocks: Digest,
+    events: Digest,
+    transfers: Digest,
+    amount: UBig,
+}
+
+impl Mark {
+    fn add(&mut self, other: &Self) {
+        self.blocks.add(other.blocks);
+        self.events.add(other.events);
+        self.transfers.add(other.transfers);
+        self.amount += &other.amount;
+    }
+}
+
+/// For each token, the balance from each mark at which it changed.
+type Balances = BTreeMap<Address, Vec<(u64, IBig)>>;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Oracle {
+    grid: Grid,
+    marks: BTreeMap<u64, Mark>,
+    owners: BTreeMap<String, Balances>,
+}
+
+impl Oracle {
+    pub fn grid(&self) -> Grid {
+        self.grid
+    }
+
+    /// The canonical block's hash.
+    pub fn hash(&self, block: u64) -> Option<String> {
+        self.marks.get(&block).map(|mark| const_hex::encode_prefixed(mark.hash))
+    }
+
+    /// The number of events up to and including a block.
+    pub fn events(&self, block: u64) -> Option<u64> {
+        self.marks.get(&block).map(|mark| mark.events.rows)
+    }
+
+    pub fn owners(&self) -> Vec<String> {
+        self.owners.keys().cloned().collect()
+    }
+
+    /// The owner that has held the most tokens.
+    pub fn largest_owner(&self) -> Option<&str> {
+        self.owners.iter().max_by_key(|(_, balances)| balances.len()).map(|(name, _)| name.as_str())
+    }
+
+    /// The balances that are not zero, by token.
+    pub fn holdings(&self, owner: &str, block: u64) -> Option<impl Iterator<Item = (&Address, &IBig)>> {
+        let balances = self.owners.get(owner).filter(|_| self.marks.contains_key(&block))?;
+        Some(balances.iter().filter_map(move |(token, history)| {
+            let (_, balance) = history[..history.partition_point(|(mark, _)| *mark <= block)].last()?;
+            (!balance.is_zero()).then_some((token, balance))
+        }))
+    }
+
+    /// The summary of the right answer at a block, or `None` if that is off the grid.
+    pub fn expect(&self, subject: &Subject, block: u64) -> Option<String> {
+        let (last, genesis) = (self.marks.get(&block)?, Mark::default());
+        let before = |from: u64| match from.min(block + 1) {
+            0 => Some(&genesis),
+            from => self.marks.get(&(from - 1)),
+        };
+        Some(match *subject {
+            Subject::Holdings { ref owner } => {
+                let holdings = self.holdings(owner, block)?.map(|(token, balance)| (token, balance.to_string()));
+                Digest::of_holdings(holdings).to_string()
+            }
+            Subject::Events { from } => last.events.minus(before(from)?.events).to_string(),
+            Subject::Transfers { from } => last.transfers.minus(before(from)?.transfers).to_string(),
+            Subject::Blocks { from } => last.blocks.minus(before(from)?.blocks).to_string(),
+            Subject::EventCount { from } => last.events.minus(before(from)?.events).rows.to_string(),
+            Subject::TransferSum { from } => {
+                let before = before(from)?;
+                describe_sum(last.transfers.minus(before.transfers).rows, &last.amount - &before.amount)
+            }
+        })
+    }
+
+    /// The right certified answer at a block.
+    pub fn answer(&self, subject: &Subject, block: u64) -> Option<Answer> {
+        Some(Answer { certified: true, block, block_hash: self.hash(block)?, summary: self.expect(subject, block)? })
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let bytes = postcard::to_extend(self, FILE_VERSION.to_vec())?;
+        std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(postcard::from_bytes(bytes.strip_prefix(FILE_VERSION).context("not an oracle file of this version")?)?)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests;

@@ -1,0 +1,82 @@
+//! The two ways to read the chain into an oracle.
+
+use super::tally::{Event, Tally};
+use super::{Funds, Grid, Oracle};
+use crate::rpc::{Block, Log, Position, Rpc};
+use anyhow::{Result, ensure};
+use corvid_sim::Simulator;
+use futures::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+/// Blocks in one JSON-RPC call: at the tip's density, about 40 MB of JSON.
+const BLOCKS_PER_CALL: u64 = 16;
+
+const CALLS_IN_FLIGHT: usize = 8;
+
+/// Blocks that one thread takes from the generator at a time.
+const BLOCKS_PER_TASK: u64 = 256;
+
+impl Oracle {
+    /// Reads settled blocks through JSON-RPC, which shares nothing with the endpoint that the product reads.
+    pub async fn from_rpc(rpc: &Rpc, funds: Funds, grid: Grid) -> Result<Self> {
+        let settled = rpc.settled().await?;
+        ensure!(grid.through <= settled, "block {} is past the settled tip, {settled}", grid.through);
+        let tally = Arc::new(Tally::new(funds, grid));
+        let read = |heights: RangeInclusive<u64>| {
+            let tally = tally.clone();
+            async move {
+                let (blocks, logs) = tokio::try_join!(rpc.blocks(heights.clone()), rpc.logs(heights))?;
+                tokio::task::spawn_blocking(move || add_logs(&tally, &blocks, &logs)).await?
+            }
+        };
+        let calls = stream::iter(pieces(grid.through, BLOCKS_PER_CALL)).map(read);
+        calls.buffer_unordered(CALLS_IN_FLIGHT).try_collect::<()>().await?;
+        Ok(Arc::into_inner(tally).expect("every reader has finished").finish())
+    }
+
+    /// Reads the canonical chain straight from the generator, on every core. For chains too long for JSON.
+    pub fn from_generator(simulator: &Simulator, funds: Funds, grid: Grid) -> Self {
+        let tally = Tally::new(funds, grid);
+        pieces(grid.through, BLOCKS_PER_TASK).into_par_iter().with_max_len(1).for_each(|heights| {
+            for block in simulator.blocks(corvid::Span::new(*heights.start(), heights.end() + 1)) {
+                let height = block.header.height;
+                let events = block.events().map(|event| {
+                    let event = event.expect("the generator makes whole blocks");
+                    let (tx_index, event_index) = (event.tx_index.into(), event.event_index.into());
+                    let position = Position { block: height, tx_index, event_index };
+                    let corvid::body::Event { tx_hash, contract, topics, data, .. } = event;
+                    Event { position, tx_hash, contract, topics, data }
+                });
+                tally.add_block(height, block.header.hash().0, events);
+            }
+        });
+        tally.finish()
+    }
+}
+
+fn pieces(through: u64, blocks: u64) -> Vec<RangeInclusive<u64>> {
+    (0..=through).step_by(blocks as usize).map(|first| first..=through.min(first + blocks - 1)).collect()
+}
+
+fn add_logs(tally: &Tally, blocks: &[Block], logs: &[Log]) -> Result<()> {
+    let words = |log: &Log| log.topics.iter().map(|topic| <[u8; 32]>::try_from(&topic.0[..])).collect();
+    let topics: Vec<Vec<_>> = logs.iter().map(words).collect::<Result<_, _>>()?;
+    for block in blocks {
+        let in_block = logs.iter().zip(&topics).filter(|(log, _)| log.block_number == block.number);
+        let events = in_block.map(|(log, topics)| {
+            let contract = log.address.0[..].try_into()?;
+            Ok(Event {
+                position: log.position(),
+                tx_hash: &log.transaction_hash.0,
+                contract,
+                topics,
+                data: &log.data.0,
+            })
+        });
+        let events: Vec<_> = events.collect::<Result<_>>()?;
+        tally.add_block(block.number, const_hex::decode_to_array(&block.hash)?, events.into_iter());
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! The oracle's own decoding and arithmetic: from raw events to totals and balance changes.
+
+use super::funds::{Address, Funds};
+use super::{Grid, Mark, Oracle};
+use crate::digest::Row;
+use crate::rpc::Position;
+use dashu_int::{IBig, UBig};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use std::collections::{BTreeMap, HashMap};
+
+/// The Keccak-256 hash of `Transfer(address,address,uint256)`.
+pub const TRANSFER_TOPIC: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
+
+const TRANSFER: [u8; 32] = match const_hex::const_decode_to_array(TRANSFER_TOPIC.as_bytes()) {
+    Ok(topic) => topic,
+    Err(_) => panic!("the topic is not hex"),
+};
+
+pub(super) struct Event<'a> {
+    pub position: Position,
+    pub tx_hash: &'a [u8],
+    pub contract: &'a Address,
+    pub topics: &'a [[u8; 32]],
+    pub data: &'a [u8],
+}
+
+impl Event<'_> {
+    /// The sender and recipient, if this is a well-formed ERC-20 transfer. Its data is then the amount.
+    fn parties(&self) -> Option<(&Address, &Address)> {
+        fn address(word: &[u8; 32]) -> Option<&Address> {
+            word.split_last_chunk().and_then(|(padding, address)| (padding == [0; 12]).then_some(address))
+        }
+        match self.topics {
+            [TRANSFER, sender, recipient] if self.data.len() == 32 => address(sender).zip(address(recipient)),
+            _ => None,
+        }
+    }
+
+    fn start_row<'r>(&self, row: &'r mut Row) -> &'r mut Row {
+        let Position { block, tx_index, event_index } = self.position;
+        row.number(&block.to_be_bytes()).number(&tx_index.to_be_bytes()).number(&event_index.to_be_bytes());
+        row.bytes(self.tx_hash).bytes(self.contract)
+    }
+}
+
+/// One owner's balance changes, by token and by the mark at which they take effect.
+type Changes = HashMap<(Address, u64), IBig>;
+
+/// Adds up blocks, which may come in any order and from many threads.
+pub(super) struct Tally {
+    funds: Funds,
+    grid: Grid,
+    marks: Mutex<BTreeMap<u64, Mark>>,
+    changes: Vec<Mutex<Changes>>,
+}
+
+impl Tally {
+    pub fn new(funds: Funds, grid: Grid) -> Self {
+        let changes = funds.owners.iter().map(|_| Mutex::default()).collect();
+        Self { funds, grid, marks: Mutex::default(), changes }
+    }
+
+    pub fn add_block<'a>(&self, height: u64, hash: [u8; 32], events: impl Iterator<Item = Event<'a>>) {
+        let (mut block, mut row) = (Mark::default(), Row::default());
+        for event in events {
+            event.start_row(&mut row);
+            for index in 0..4 {
+                match event.topics.get(index) {
+                    Some(topic) => row.bytes(topic),
+                    None => row.null(),
+                };
+            }
+            block.events.push(row.bytes(event.data));
+            if let Some((sender, recipient)) = event.parties() {
+                block.transfers.push(event.start_row(&mut row).bytes(sender).bytes(recipient).number(event.data));
+                let amount = UBig::from_be_bytes(event.data);
+                self.credit(recipient, event.contract, height, || IBig::from(amount.clone()));
+                self.credit(sender, event.contract, height, || -IBig::from(amount.clone()));
+                block.amount += amount;
+            }
+        }
+        let count = block.events.rows.to_be_bytes();
+        block.blocks.push(row.number(&height.to_be_bytes()).bytes(&hash).number(&count).number(&count));
+        let at = self.grid.mark_from(height).expect("only blocks of the grid are read");
+        let mut marks = self.marks.lock();
+        let mark = marks.entry(at).or_default();
+        mark.add(&block);
+        if at == height {
+            mark.hash = hash;
+        }
+    }
+
+    /// A wallet brings its whole balance when it joins a fund and takes it along when it leaves, so each transfer
+    /// counts for an owner from the later of its block and the joining, until the leaving.
+    fn credit(&self, wallet: &Address, token: &Address, height: u64, amount: impl Fn() -> IBig) {
+        for ownership in self.funds.wallets.get(wallet).into_iter().flatten() {
+            if ownership.to.is_some_and(|to| to <= height) {
+                continue;
+            }
+            let mut changes = self.changes[ownership.owner].lock();
+            if let Some(mark) = self.grid.mark_from(height.max(ownership.from)) {
+                *changes.entry((*token, mark)).or_default() += amount();
+            }
+            if let Some(mark) = ownership.to.and_then(|to| self.grid.mark_from(to)) {
+                *changes.entry((*token, mark)).or_default() -= amount();
+            }
+        }
+    }
+
+    pub fn finish(self) -> Oracle {
+        let mut marks = self.marks.into_inner();
+        let mut running = Mark::default();
+        for mark in marks.values_mut() {
+            running.add(mark);
+            *mark = Mark { hash: mark.hash, ..running.clone() };
+        }
+        let mut balances: Vec<_> = self.changes.into_par_iter().map(|owner| accumulate(owner.into_inner())).collect();
+        let owners = self.funds.owners.into_iter().map(|(name, owner)| (name, std::mem::take(&mut balances[owner])));
+        Oracle { grid: self.grid, marks, owners: owners.collect() }
+    }
+}
+
+fn accumulate(changes: Changes) -> super::Balances {
+    let mut changes: Vec<_> = changes.into_iter().collect();
+    changes.par_sort_unstable_by_key(|(key, _)| *key);
+    let mut balances = super::Balances::new();
+    for ((token, mark), change) in changes {
+        let history = balances.entry(token).or_default();
+        let balance = change + history.last().map_or(&IBig::ZERO, |(_, balance)| balance);
+        history.push((mark, balance));
+    }
+    balances
+}

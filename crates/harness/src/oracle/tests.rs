@@ -1,0 +1,75 @@
+use super::tally::{Event, Tally};
+use super::*;
+use crate::rpc::Position;
+
+const TOKEN: Address = [7; 20];
+
+fn wallet(number: u8) -> String {
+    const_hex::encode_prefixed([number; 20])
+}
+
+fn word(wallet: u8) -> [u8; 32] {
+    std::array::from_fn(|index| if index < 12 { 0 } else { wallet })
+}
+
+/// A chain of 256 blocks. In each, wallet 1 is minted 10 and passes 3 to wallet 2, beside three look-alikes.
+/// Fund `alpha` owns wallet 1 throughout, and `beta` owns wallet 2 in blocks 10 to 19.
+pub(crate) fn small_oracle(every: u64) -> Oracle {
+    let mut funds = Funds::default();
+    funds.add("alpha", &wallet(1), 0, None).unwrap();
+    funds.add("beta", &wallet(2), 10, Some(20)).unwrap();
+    let tally = Tally::new(funds, Grid { through: 255, every });
+    let transfer = const_hex::decode_to_array(TRANSFER_TOPIC).unwrap();
+    let amount = |amount: u8| [vec![0; 31], vec![amount]].concat();
+    let logs = [
+        (vec![transfer, word(0), word(1)], amount(10)),
+        (vec![transfer, word(1), word(2)], amount(3)),
+        (vec![transfer, word(0), word(1), word(9)], vec![]),
+        (vec![transfer, word(0), [1; 32]], amount(100)),
+        (vec![transfer, word(0), word(1)], vec![1; 33]),
+    ];
+    for block in (0..256).rev() {
+        let events = logs.iter().zip(0..).map(|((topics, data), event_index)| {
+            let position = Position { block, tx_index: 0, event_index };
+            Event { position, tx_hash: &[0; 32], contract: &TOKEN, topics, data }
+        });
+        tally.add_block(block, [block as u8; 32], events);
+    }
+    tally.finish()
+}
+
+fn balances(oracle: &Oracle, owner: &str, block: u64) -> Vec<String> {
+    oracle.holdings(owner, block).unwrap().map(|(_, balance)| balance.to_string()).collect()
+}
+
+#[test]
+fn only_well_formed_erc20_transfers_move_balances() {
+    let oracle = small_oracle(1);
+    assert_eq!(balances(&oracle, "alpha", 4), ["35"]);
+    assert_eq!(oracle.expect(&Subject::EventCount { from: 3 }, 4).unwrap(), "10");
+    assert_eq!(oracle.expect(&Subject::TransferSum { from: 3 }, 4).unwrap(), "4 transfers of 26 in all");
+}
+
+#[test]
+fn a_wallet_joins_and_leaves_a_fund_with_its_whole_balance() {
+    let oracle = small_oracle(1);
+    assert!(balances(&oracle, "beta", 9).is_empty());
+    assert_eq!(balances(&oracle, "beta", 10), ["33"]);
+    assert_eq!(balances(&oracle, "beta", 19), ["60"]);
+    assert!(balances(&oracle, "beta", 20).is_empty());
+}
+
+#[test]
+fn a_sparse_oracle_agrees_on_its_marks_and_is_silent_elsewhere() -> Result<()> {
+    let file = tempfile::NamedTempFile::new()?;
+    small_oracle(7).save(file.path())?;
+    let (dense, sparse) = (small_oracle(1), Oracle::load(file.path())?);
+    for subject in [Subject::Holdings { owner: "beta".into() }, Subject::Events { from: 7 }] {
+        for block in [6, 13, 20, 255] {
+            assert_eq!(sparse.expect(&subject, block), Some(dense.expect(&subject, block).unwrap()));
+            assert_eq!(sparse.hash(block), dense.hash(block));
+        }
+        assert_eq!(sparse.expect(&subject, 14), None);
+    }
+    Ok(())
+}

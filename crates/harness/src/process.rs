@@ -1,0 +1,174 @@
+//! Child processes that never outlive the harness.
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+
+/// Ports handed to children. They lie below the ephemeral range, so no outgoing connection takes a dead node's port.
+const PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+/// The unit of the CPU times in `/proc`, which Linux fixes for user programs.
+const TICKS_PER_SECOND: f64 = 100.0;
+
+/// A process group that is killed when this is dropped or the harness dies, however it dies.
+///
+/// Its leader is a shell that waits for the end of a pipe that only the harness holds, then kills its own group.
+#[derive(Debug)]
+pub struct Family {
+    reaper: Child,
+}
+
+impl Family {
+    pub fn new() -> Result<Arc<Self>> {
+        let mut reaper = Command::new("sh");
+        reaper.args(["-c", "trap '' HUP; read line; kill -KILL 0"]).process_group(0);
+        let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        Ok(Arc::new(Self { reaper }))
+    }
+}
+
+impl Drop for Family {
+    fn drop(&mut self) {
+        // `wait` closes the pipe first.
+        let _ = self.reaper.wait();
+    }
+}
+
+/// A command that can be started, stopped and started again. Its output is appended to a log file.
+#[derive(Debug)]
+pub struct Process {
+    command: Vec<String>,
+    log: PathBuf,
+    child: Mutex<Option<Child>>,
+    family: Arc<Family>,
+}
+
+/// What a running process has consumed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu_seconds: f64,
+    pub peak_memory_bytes: u64,
+}
+
+impl Process {
+    pub fn new(family: &Arc<Family>, command: Vec<String>, log: PathBuf) -> Self {
+        Self { command, log, child: Mutex::new(None), family: family.clone() }
+    }
+
+    /// Hands the command to another, which must `exec` it so that signals reach the process.
+    pub fn wrap(&mut self, wrapper: Vec<String>) {
+        self.command.splice(..0, wrapper);
+    }
+
+    /// Starts the process unless it was started and not killed since.
+    pub fn start(&self) -> Result<()> {
+        let mut child = self.child.lock();
+        if child.is_none() {
+            let log = File::options().create(true).append(true).open(&self.log)?;
+            let mut command = Command::new(&self.command[0]);
+            command.args(&self.command[1..]).process_group(self.family.reaper.id().try_into()?);
+            command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+            *child = Some(command.spawn().with_context(|| format!("cannot start {}", self.command[0]))?);
+        }
+        Ok(())
+    }
+
+    /// Sends SIGKILL and waits for the end.
+    pub fn kill(&self) {
+        if let Some(mut child) = self.child.lock().take() {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+
+    /// Sends a signal, named without `SIG`, if the process is running.
+    pub fn signal(&self, name: &str) -> Result<()> {
+        self.child.lock().as_ref().map_or(Ok(()), |child| signal(child.id(), name))
+    }
+
+    /// How the process ended, if it did so by itself. It can then be started again.
+    pub fn take_exit(&self) -> Option<ExitStatus> {
+        let mut child = self.child.lock();
+        let status = child.as_mut()?.try_wait().ok()??;
+        *child = None;
+        Some(status)
+    }
+
+    /// The last lines that the process printed.
+    pub fn last_words(&self, lines: usize) -> String {
+        let log = fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        log.lines().skip(log.lines().count().saturating_sub(lines)).collect::<Vec<_>>().join("\n")
+    }
+
+    /// Linux only.
+    pub fn usage(&self) -> Result<Usage> {
+        let pid = self.child.lock().as_ref().context("the process is not running")?.id();
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        let after_name = stat.rsplit_once(") ").context("unexpected /proc/PID/stat")?.1;
+        let ticks: u64 = after_name.split(' ').skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
+        let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        let peak_kib: u64 = peak.context("the process has ended")?.trim().parse()?;
+        Ok(Usage { cpu_seconds: ticks as f64 / TICKS_PER_SECOND, peak_memory_bytes: peak_kib * 1024 })
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// Sends a signal, named without `SIG`, to one process.
+pub fn signal(pid: u32, name: &str) -> Result<()> {
+    run(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")])).map(drop)
+}
+
+/// Runs a command to its end and returns what it printed. A failure is an error that quotes its complaint.
+pub fn run(command: &mut Command) -> Result<String> {
+    let output = command.stdin(Stdio::null()).output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+/// The first of `count` neighbouring ports that are free, and that this process has not handed out lately.
+pub fn free_ports(count: u16) -> u16 {
+    static NEXT: Mutex<Option<u16>> = Mutex::new(None);
+    let mut next = NEXT.lock();
+    let next = next.get_or_insert_with(|| rand::random_range(PORTS));
+    loop {
+        let first = if *next + count > PORTS.end { PORTS.start } else { *next };
+        *next = first + count;
+        if (first..*next).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()) {
+            return first;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[tokio::test]
+    async fn grandchildren_end_with_their_family() -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let pipe = dir.path().join("pipe");
+        run(Command::new("mkfifo").arg(&pipe))?;
+        let script = format!("sleep 1000 > {} & wait", pipe.display());
+        let parent = Process::new(&Family::new()?, vec!["sh".into(), "-c".into(), script], dir.path().join("log"));
+        parent.start()?;
+        // Opening waits for the grandchild's end of the pipe, and reading waits until that end is closed.
+        let mut reader = tokio::fs::File::open(&pipe).await?;
+        drop(parent);
+        let copied = tokio::time::timeout(Duration::from_secs(60), tokio::io::copy(&mut reader, &mut Vec::new())).await;
+        assert_eq!(copied??, 0);
+        Ok(())
+    }
+}

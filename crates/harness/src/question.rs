@@ -1,0 +1,229 @@
+//! The questions that the oracle can judge, how each is put to a node, and how its answer is summed up.
+
+use crate::client::{Client, Reply};
+use crate::digest::{Digest, Row};
+use crate::rpc::Position;
+use anyhow::{Context, Result, bail, ensure};
+use dashu_int::UBig;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+/// What a bounded query is about. `from` is its first block, and its bound is the last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    /// Of a fund, or of a wallet if the name starts with `0x`.
+    Holdings {
+        owner: String,
+    },
+    /// Every column of every event.
+    Events {
+        from: u64,
+    },
+    Transfers {
+        from: u64,
+    },
+    /// The ingest log: each block's hash and counts.
+    Blocks {
+        from: u64,
+    },
+    EventCount {
+        from: u64,
+    },
+    /// The number of transfers and the exact sum of their amounts.
+    TransferSum {
+        from: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Question {
+    Watermark,
+    Gaps,
+    /// How many blocks up to `through` have a record, certified or not.
+    Records {
+        through: u64,
+    },
+    Query {
+        subject: Subject,
+        at: Option<u64>,
+        provisional: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// `None` before the first checkpoint.
+    Watermark(Option<Watermark>),
+    /// The gaps that name an event.
+    Gaps(Vec<Position>),
+    Records(u64),
+    Answer(Answer),
+    Refused {
+        status: u16,
+        code: String,
+        message: String,
+    },
+    /// A reply that claims success and does not have the documented form.
+    Malformed(String),
+    /// No whole reply came.
+    Unanswered(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    pub block: u64,
+    pub block_hash: String,
+    pub events: u64,
+    pub root: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub certified: bool,
+    pub block: u64,
+    pub block_hash: String,
+    /// Comparable with [`crate::Oracle::expect`].
+    pub summary: String,
+}
+
+impl Question {
+    /// A certified query at a block.
+    pub fn at(subject: Subject, block: u64) -> Self {
+        Self::Query { subject, at: Some(block), provisional: false }
+    }
+
+    pub async fn ask(&self, client: &Client) -> Outcome {
+        self.outcome(self.send(client).await)
+    }
+
+    pub async fn send(&self, client: &Client) -> Result<Reply> {
+        match self {
+            Self::Watermark => client.get("/v1/watermark", &[]).await,
+            Self::Gaps => client.get("/v1/gaps", &[]).await,
+            Self::Records { through } => {
+                let sql = format!("SELECT count(*) FROM blocks WHERE block <= {through}");
+                client.post("/v1/sql", &json!({"sql": sql, "provisional": true})).await
+            }
+            Self::Query { subject: Subject::Holdings { owner }, at, provisional } => {
+                let mut query = vec![(if owner.starts_with("0x") { "wallet" } else { "fund" }, owner.clone())];
+                query.extend(at.map(|at| ("at", at.to_string())));
+                query.extend(provisional.then(|| ("provisional", "true".into())));
+                client.get("/v1/holdings", &query).await
+            }
+            Self::Query { subject, at, provisional } => {
+                let mut request = json!({"sql": subject.sql(), "provisional": provisional});
+                if let Some(at) = at {
+                    request["at"] = json!(at);
+                }
+                client.post("/v1/sql", &request).await
+            }
+        }
+    }
+
+    pub fn outcome(&self, reply: Result<Reply>) -> Outcome {
+        match reply {
+            Err(error) => Outcome::Unanswered(error.root_cause().to_string()),
+            Ok(reply) if reply.status != 200 => {
+                let message = reply.body["error"]["message"].as_str().map_or(reply.body.to_string(), str::to_owned);
+                Outcome::Refused { status: reply.status, code: reply.error_code().into(), message }
+            }
+            Ok(reply) => self.read(&reply.body).unwrap_or_else(|error| Outcome::Malformed(format!("{error:#}"))),
+        }
+    }
+
+    fn read(&self, body: &Value) -> Result<Outcome> {
+        Ok(match self {
+            Self::Watermark if body.get("block") == Some(&Value::Null) => Outcome::Watermark(None),
+            Self::Watermark => Outcome::Watermark(Some(Watermark::deserialize(body)?)),
+            Self::Gaps => {
+                let named = list(body, "gaps")?.iter().filter(|gap| !gap["event_index"].is_null());
+                Outcome::Gaps(named.map(Position::deserialize).collect::<Result<_, _>>()?)
+            }
+            Self::Records { .. } => Outcome::Records(decimal(&body["rows"][0][0])?.parse()?),
+            Self::Query { subject, .. } => Outcome::Answer(Answer {
+                certified: body["certified"].as_bool().context("no `certified`")?,
+                block: body["block"].as_u64().context("no `block`")?,
+                block_hash: body["block_hash"].as_str().context("no `block_hash`")?.into(),
+                summary: subject.summarise(body)?,
+            }),
+        })
+    }
+}
+
+impl Subject {
+    fn sql(&self) -> String {
+        const POSITION: &str = "block, tx_index, event_index, tx_hash";
+        let (select, from) = match self {
+            Self::Events { from } => {
+                (format!("{POSITION}, contract, topic0, topic1, topic2, topic3, data FROM events"), from)
+            }
+            Self::Transfers { from } => (format!("{POSITION}, token, sender, recipient, amount FROM transfers"), from),
+            Self::Blocks { from } => ("block, hash, committed_events, stored_events FROM blocks".into(), from),
+            Self::EventCount { from } => ("count(*) FROM events".into(), from),
+            Self::TransferSum { from } => ("count(*), sum(amount) FROM transfers".into(), from),
+            Self::Holdings { .. } => unreachable!("holdings have their own call"),
+        };
+        format!("SELECT {select} WHERE block >= {from}")
+    }
+
+    fn summarise(&self, body: &Value) -> Result<String> {
+        let first = &body["rows"][0];
+        Ok(match self {
+            Self::Holdings { .. } => {
+                let holding = |row: &Value| Ok((hex(&row["token"])?, text(&row["amount"])?.to_owned()));
+                let holdings = list(body, "holdings")?.iter().map(holding).collect::<Result<Vec<_>>>()?;
+                Digest::of_holdings(holdings.into_iter()).to_string()
+            }
+            Self::Events { .. } | Self::Transfers { .. } | Self::Blocks { .. } => {
+                digest_rows(list(body, "rows")?)?.to_string()
+            }
+            Self::EventCount { .. } => decimal(&first[0])?,
+            Self::TransferSum { .. } if first[1].is_null() => describe_sum(decimal(&first[0])?, 0),
+            Self::TransferSum { .. } => describe_sum(decimal(&first[0])?, text(&first[1])?),
+        })
+    }
+}
+
+pub(crate) fn describe_sum(count: impl std::fmt::Display, sum: impl std::fmt::Display) -> String {
+    format!("{count} transfers of {sum} in all")
+}
+
+fn digest_rows(rows: &[Value]) -> Result<Digest> {
+    let (mut digest, mut row) = (Digest::default(), Row::default());
+    for cells in rows {
+        for cell in cells.as_array().context("a row is not an array")? {
+            match cell {
+                Value::Null => row.null(),
+                Value::String(text) if text.starts_with("0x") => row.bytes(&hex(cell)?),
+                _ => row.number(&decimal(cell)?.parse::<UBig>()?.to_be_bytes()),
+            };
+        }
+        digest.push(&mut row);
+    }
+    Ok(digest)
+}
+
+fn list<'a>(body: &'a Value, field: &str) -> Result<&'a Vec<Value>> {
+    body[field].as_array().with_context(|| format!("no `{field}`"))
+}
+
+fn text(cell: &Value) -> Result<&str> {
+    cell.as_str().with_context(|| format!("{cell} is not a string"))
+}
+
+fn hex(cell: &Value) -> Result<Vec<u8>> {
+    let text = text(cell)?;
+    ensure!(text.starts_with("0x") && !text.bytes().any(|byte| byte.is_ascii_uppercase()), "{text} is not 0x hex");
+    Ok(const_hex::decode(text)?)
+}
+
+fn decimal(cell: &Value) -> Result<String> {
+    match cell {
+        Value::String(text) => Ok(text.clone()),
+        Value::Number(number) if number.is_u64() => Ok(number.to_string()),
+        _ => bail!("{cell} is not a whole number"),
+    }
+}

@@ -1,0 +1,154 @@
+//! The scenario file. `docs/testing.md` describes each key.
+
+use crate::load::Plan;
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use std::path::Path;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    #[serde(default)]
+    pub seed: u64,
+    /// Each node's options, as in `init --node`.
+    pub nodes: Vec<String>,
+    #[serde(default = "two")]
+    pub sources: usize,
+    /// Seconds of load with no fault, once history is certified and before any lane that has no `at_progress`.
+    #[serde(default)]
+    pub calm: f64,
+    /// A Corvid profile.
+    pub chain: toml::Table,
+    #[serde(default)]
+    pub load: Plan,
+    #[serde(default, rename = "lane")]
+    pub lanes: Vec<Lane>,
+}
+
+/// Faults that follow one another. Those of different lanes overlap.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lane {
+    /// Seconds to wait before the first fault.
+    #[serde(default)]
+    pub after: f64,
+    /// Start during backfill, when this share of history's events is stored.
+    pub at_progress: Option<f64>,
+    /// Taken in turn.
+    pub faults: Vec<Action>,
+    /// One is drawn for each fault.
+    #[serde(default = "anyone")]
+    pub targets: Vec<Aim>,
+    /// The least and most seconds that a fault lasts.
+    pub lasts: (f64, f64),
+    /// Seconds between the end of one fault and the start of the next.
+    #[serde(default)]
+    pub gap: f64,
+    /// How many faults in all. By default each is used once.
+    pub times: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Aim {
+    Leader,
+    TipOwner,
+    Random,
+    All,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Kill,
+    Pause,
+    /// No packet passes between the node and the other nodes. Clients and sources still reach it.
+    Partition,
+    /// The node's packets to the other nodes are lost.
+    Mute,
+    /// The node can call the others, but they cannot call it.
+    Deaf,
+    /// The others can call the node, but it cannot call them.
+    Dumb,
+    /// The node is cut off from one other node only.
+    Split,
+    /// Its wall clock jumps by this many seconds, and back afterwards.
+    Clock(i64),
+    /// Killed, and started again on an empty disk.
+    Wipe,
+    /// Killed, and started again on the disk as it was when the fault began.
+    OlderDisk,
+    /// One bit flips in each of this many files.
+    FlipBits(usize),
+    FullDisk,
+    /// A doomed branch of this depth.
+    Fork(u64),
+    /// Every source holds back some events of a coming block.
+    Withhold,
+    KillSource,
+    /// A Corvid misbehaviour: `kind`, its arguments, and `endpoint` to spare the other sources.
+    Source(toml::Table),
+}
+
+impl Action {
+    pub fn hits_a_node(&self) -> bool {
+        !matches!(self, Self::Fork(_) | Self::Withhold | Self::KillSource | Self::Source(_))
+    }
+
+    pub fn loses_data(&self) -> bool {
+        matches!(self, Self::Wipe | Self::OlderDisk | Self::FlipBits(_))
+    }
+}
+
+fn two() -> usize {
+    2
+}
+
+fn anyone() -> Vec<Aim> {
+    vec![Aim::Random]
+}
+
+impl Scenario {
+    pub fn read(path: &Path) -> Result<Self> {
+        let parse = || Self::parse(&std::fs::read_to_string(path)?);
+        parse().with_context(|| format!("cannot use scenario {}", path.display()))
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text)?;
+        corvid_sim::Profile::parse(&scenario.chain.to_string())?;
+        ensure!((2..=super::network::MAX_NODES).contains(&scenario.nodes.len()), "too few or too many nodes");
+        ensure!(scenario.sources > 0 && scenario.calm >= 0.0, "it needs a source, and `calm` cannot be negative");
+        for lane in &scenario.lanes {
+            ensure!(!lane.faults.is_empty() && !lane.targets.is_empty(), "a lane needs faults and targets");
+            ensure!(0.0 <= lane.lasts.0 && lane.lasts.0 <= lane.lasts.1, "`lasts` must be [least, most]");
+            ensure!(lane.gap >= 0.0 && lane.after >= 0.0, "`gap` and `after` cannot be negative");
+            let destroys_all = lane.targets.contains(&Aim::All) && lane.faults.iter().any(Action::loses_data);
+            ensure!(!destroys_all, "losing every disk at once is outside the fault model");
+        }
+        Ok(scenario)
+    }
+
+    pub fn uses(&self, wanted: impl Fn(&Action) -> bool) -> bool {
+        self.lanes.iter().flat_map(|lane| &lane.faults).any(wanted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shipped_scenarios_are_valid_and_the_long_set_has_200_faults() -> Result<()> {
+        let faults_in = |set: &str| -> Result<usize> {
+            let mut faults = 0;
+            for file in Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(set).read_dir()? {
+                let lanes = Scenario::read(&file?.path())?.lanes;
+                faults += lanes.iter().map(|lane| lane.times.unwrap_or(lane.faults.len())).sum::<usize>();
+            }
+            Ok(faults)
+        };
+        assert!(faults_in("short")? > 0 && faults_in("long")? >= 200);
+        Ok(())
+    }
+}

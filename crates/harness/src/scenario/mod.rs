@@ -1,0 +1,150 @@
+//! Runs a real cluster through a scenario's faults under load, and checks the record. Linux only.
+
+mod file;
+mod machine;
+mod nemesis;
+mod network;
+
+pub use file::Scenario;
+
+use crate::chain::{Chain, Site};
+use crate::check::{Report, check_against_chain};
+use crate::cluster::{Cluster, NodeSpec};
+use crate::load::Load;
+use crate::question::{Outcome, Question};
+use crate::record::{Entry, Recorder, now};
+use crate::wait::{require, until};
+use anyhow::{Result, ensure};
+use file::{Action, Lane};
+use futures::future::{join_all, try_join_all};
+use nemesis::Nemesis;
+use rand::prelude::*;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// The record's name in a scenario's folder.
+pub const RECORD_FILE: &str = "record.jsonl";
+
+/// How often nodes that ended by themselves are noticed and started again, as a service manager would.
+const SUPERVISE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How many funds each node is asked about at the end.
+const FUNDS_AUDITED: usize = 20;
+
+/// Runs a command in namespaces of its own, where it may build networks and mount disks, root or not.
+pub fn run_apart(program: &Path) -> tokio::process::Command {
+    let mut command = tokio::process::Command::new("unshare");
+    command.args(["--map-root-user", "--net", "--mount"]).arg(program).kill_on_drop(true);
+    command
+}
+
+/// Runs one scenario in this process, which [`run_apart`] must have started.
+pub async fn run(scenario: &Scenario, site: &Site) -> Result<Report> {
+    network::build(scenario.nodes.len())?;
+    let profile = site.write("profile.toml", &scenario.chain.to_string())?;
+    let chain = Chain::prepare(site, profile, network::ROUTER, scenario.sources)?;
+    let cluster = build_cluster(scenario, site, &chain)?;
+    let recorder = Recorder::to_file(&site.dir.join(RECORD_FILE))?;
+    chain.start().await?;
+    cluster.start()?;
+    let load = Load::start(&scenario.load, &cluster.target(&chain)?, &recorder)?;
+    let trial = async {
+        inflict(scenario, &chain, &cluster, &recorder).await?;
+        heal(&chain, &cluster, &recorder).await
+    };
+    let outcome = tokio::select! {
+        outcome = trial => outcome,
+        outcome = supervise(&cluster, &recorder) => outcome,
+    };
+    recorder.push(Entry::End { unhealed: outcome.err().map(|error| format!("{error:#}")).into_iter().collect() });
+    load.finish().await?;
+    cluster.kill()?;
+    chain.start().await?;
+    check_against_chain(&recorder.take(), chain.rpc(), chain.funds()?).await
+}
+
+fn clock_file(node_dir: &Path) -> PathBuf {
+    node_dir.with_extension("clock")
+}
+
+fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain) -> Result<Cluster> {
+    let spec = |(node, options): (usize, &String)| NodeSpec { host: network::address(node), options: options.clone() };
+    let mut cluster = Cluster::init(site, chain, &scenario.nodes.iter().enumerate().map(spec).collect::<Vec<_>>())?;
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        if scenario.uses(|action| matches!(action, Action::Clock(_))) {
+            node.process.wrap(machine::with_fake_clock(&clock_file(&node.dir))?);
+        }
+        node.process.wrap(network::enter(index));
+        if scenario.uses(|action| *action == Action::FullDisk) {
+            machine::mount_small_disk(&node.dir)?;
+        }
+    }
+    Ok(cluster)
+}
+
+async fn inflict(scenario: &Scenario, chain: &Chain, cluster: &Cluster, recorder: &Recorder) -> Result<()> {
+    let history_events = corvid_sim::Profile::load(&chain.profile)?.history_events as f64;
+    let nemesis = Nemesis::new(chain, cluster, recorder);
+    let calm = || async {
+        cluster.certified(chain.history_end()).await?;
+        sleep(Duration::from_secs_f64(scenario.calm)).await;
+        anyhow::Ok(())
+    };
+    let run_lane = async |lane: &Lane, rng| {
+        if let Some(share) = lane.at_progress {
+            let progress = || async {
+                let stored = cluster.status().await?.stored_events as f64 / history_events;
+                require(stored >= share, format!("it is at {stored:.2}"))
+            };
+            until("backfill's progress", progress).await?;
+        } else {
+            calm().await?;
+        }
+        nemesis.run(lane, rng).await
+    };
+    let mut rng = StdRng::seed_from_u64(scenario.seed);
+    let lanes = try_join_all(scenario.lanes.iter().map(|lane| run_lane(lane, StdRng::from_rng(&mut rng))));
+    tokio::try_join!(lanes, calm()).map(drop)
+}
+
+async fn supervise(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
+    loop {
+        sleep(SUPERVISE_INTERVAL).await;
+        for node in &cluster.nodes {
+            if let Some(status) = node.process.take_exit() {
+                let last_words = format!("{status}\n{}", node.process.last_words(3));
+                recorder.push(Entry::Exited { node: node.name.clone(), at: now(), last_words });
+                node.process.start()?;
+            }
+        }
+    }
+}
+
+/// Succeeds if a node answers and every file has its copies.
+async fn recovered(cluster: &Cluster, node: usize) -> Result<()> {
+    let status = match &cluster.nodes[node].client {
+        Some(client) => client.watermark().await.and(client.status().await)?,
+        None => cluster.status().await?,
+    };
+    let name = &cluster.nodes[node].name;
+    ensure!(status.nodes.iter().any(|node| node.name == *name && node.up), "{name} is listed as down");
+    ensure!(status.under_replicated == 0, "{} files lack copies", status.under_replicated);
+    Ok(())
+}
+
+/// With every fault undone, the cluster must come back to full health by itself.
+async fn heal(chain: &Chain, cluster: &Cluster, recorder: &Recorder) -> Result<()> {
+    let mut funds = chain.funds()?.names();
+    funds.truncate(FUNDS_AUDITED);
+    let audits = join_all(cluster.clients.iter().map(|client| recorder.audit(client, chain.rpc(), &funds))).await;
+    audits.into_iter().collect::<Result<()>>()?;
+    for node in 0..cluster.nodes.len() {
+        until("full health", || recovered(cluster, node)).await?;
+    }
+    let no_gaps = || async {
+        let gaps = recorder.ask(&cluster.clients[0], Question::Gaps).await;
+        require(gaps == Outcome::Gaps(Vec::new()), format!("{gaps:?}"))
+    };
+    until("the gaps to clear", no_gaps).await
+}
