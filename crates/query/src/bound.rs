@@ -1,0 +1,160 @@
+//! The last block that an answer covers, and the versions that it uses.
+
+use crate::{At, QueryError, error::invalid};
+use corvid::{B256, Height, Millis};
+use jiff::Timestamp;
+use ledger::{DecoderVersion, FundsVersion, Segment, State, View};
+use segment::Reader;
+use serde::{Deserialize, Serialize};
+use store::Store;
+
+/// What a client may say about the bound. The default is W and the current versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default)]
+pub struct Ask {
+    pub at: Option<At>,
+    pub provisional: bool,
+    pub funds_version: Option<FundsVersion>,
+    pub decoder_version: Option<DecoderVersion>,
+}
+
+/// A block that can be answered for, in one view of the ledger.
+#[derive(Clone)]
+pub struct Bound {
+    pub view: View,
+    pub block: Height,
+    pub block_hash: B256,
+    pub time: Millis,
+    pub certified: bool,
+    pub funds_version: FundsVersion,
+    pub decoder_version: DecoderVersion,
+}
+
+/// How an answer names its bound. Only `gaps`, `funds` and provisional `blocks` can be answered with no block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Stamp {
+    pub certified: bool,
+    pub block: Option<Height>,
+    pub block_hash: Option<B256>,
+    #[serde(serialize_with = "rfc3339")]
+    pub time: Option<Timestamp>,
+    pub funds_version: FundsVersion,
+    pub decoder_version: DecoderVersion,
+}
+
+fn rfc3339<S: serde::Serializer>(time: &Option<Timestamp>, out: S) -> Result<S::Ok, S::Error> {
+    time.map(|time| time.to_string()).serialize(out)
+}
+
+impl Bound {
+    /// `view` must come from [`ledger::Ledger::confirmed_view`].
+    pub async fn resolve(view: View, store: &dyn Store, ask: Ask) -> Result<Self, QueryError> {
+        let (funds_version, decoder_version) = ask.versions(&view)?;
+        if view.is_restoring() {
+            return Err(QueryError::Unavailable("the cluster is being restored, and is not back at W yet".into()));
+        }
+        let end = if ask.provisional { view.log.linked_end() } else { view.log.certified_end() };
+        let block = match (ask.at, end.checked_sub(1)) {
+            (None, None) => return Err(QueryError::Unavailable("no block is certified yet".into())),
+            (None, Some(last)) => last,
+            (Some(At::Block(block)), _) if block < end => block,
+            (Some(At::Time(time)), Some(last))
+                if i128::from(time.as_millisecond()) < time_of(&view, store, last).await?.into() =>
+            {
+                match blocks_through(&view, store, end, time.as_millisecond()).await?.checked_sub(1) {
+                    Some(block) => block,
+                    None => return invalid!("{time} is before the first block"),
+                }
+            }
+            (Some(at), last) => return Err(past_the_end(at, last, ask.provisional)),
+        };
+        let (block_hash, time) = hash_and_time(&view, store, block).await?;
+        Ok(Self { view, block, block_hash, time, certified: !ask.provisional, funds_version, decoder_version })
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        Stamp {
+            certified: self.certified,
+            block: Some(self.block),
+            block_hash: Some(self.block_hash),
+            time: timestamp(self.time),
+            funds_version: self.funds_version,
+            decoder_version: self.decoder_version,
+        }
+    }
+}
+
+impl Ask {
+    pub(crate) fn versions(&self, view: &State) -> Result<(FundsVersion, DecoderVersion), QueryError> {
+        let funds = self.funds_version.unwrap_or(view.funds.version);
+        let decoder = self.decoder_version.unwrap_or(view.decoders.active);
+        if view.chain.is_none() {
+            Err(QueryError::Unavailable("the cluster is not founded yet".into()))
+        } else if funds > view.funds.version {
+            invalid!("there is no funds version {funds}: the newest is {}", view.funds.version)
+        } else if decoder > view.decoders.newest() {
+            invalid!("there is no decoder version {decoder}: the newest is {}", view.decoders.newest())
+        } else if decoder > view.decoders.active {
+            Err(QueryError::Unavailable(format!("decoder version {decoder} is still being built")))
+        } else {
+            Ok((funds, decoder))
+        }
+    }
+}
+
+fn past_the_end(at: At, last: Option<Height>, provisional: bool) -> QueryError {
+    let asked = match at {
+        At::Block(block) => format!("block {block} is past"),
+        At::Time(time) => format!("a block after {time} would be past"),
+    };
+    QueryError::PastWatermark(match (last, provisional) {
+        (None, _) => format!("{asked} the watermark: no block is certified yet"),
+        (Some(last), false) => format!("{asked} the watermark, block {last}: ask later, or for provisional data"),
+        (Some(last), true) => format!("{asked} block {last}, the last that links unbroken to the watermark"),
+    })
+}
+
+pub(crate) fn timestamp(time: Millis) -> Option<Timestamp> {
+    Timestamp::from_millisecond(time.try_into().ok()?).ok()
+}
+
+fn segment_at(view: &State, block: Height) -> Result<&Segment, QueryError> {
+    let segment = view.log.segment_at(block).map(AsRef::as_ref);
+    segment.ok_or_else(|| QueryError::Unavailable(format!("block {block} is not stored")))
+}
+
+async fn hash_and_time(view: &State, store: &dyn Store, block: Height) -> Result<(B256, Millis), QueryError> {
+    let segment = segment_at(view, block)?;
+    if block == segment.span().last() {
+        return Ok((segment.summary.last_hash, segment.summary.last_time));
+    }
+    let record = Reader::new(store, view, segment).record(block).await?;
+    Ok((record.hash, record.header.time))
+}
+
+pub(crate) async fn time_of(view: &State, store: &dyn Store, block: Height) -> Result<Millis, QueryError> {
+    Ok(hash_and_time(view, store, block).await?.1)
+}
+
+/// How many of the blocks below `end`, which must all be stored, have a time of at most `time`.
+pub(crate) async fn blocks_through(
+    view: &State,
+    store: &dyn Store,
+    end: Height,
+    time: i64,
+) -> Result<Height, QueryError> {
+    let Ok(time) = Millis::try_from(time) else { return Ok(0) };
+    let (mut low, mut high) = (0, end);
+    while low < high {
+        let segment = segment_at(view, low.midpoint(high))?;
+        if time < segment.summary.first_time {
+            high = segment.span().start;
+        } else if time >= segment.summary.last_time {
+            low = segment.span().end;
+        } else {
+            let record = Reader::new(store, view, segment).record_at(time).await?;
+            return Ok(record.map_or(segment.span().start, |record| record.header.height + 1).min(end));
+        }
+    }
+    Ok(low.min(end))
+}

@@ -1,0 +1,104 @@
+//! Why a question got no answer.
+
+use datafusion::arrow::error::ArrowError;
+use datafusion::error::DataFusionError;
+use serde::{Deserialize, Serialize};
+use std::error::Error;
+
+/// What DataFusion's messages call our types, and what users know them as.
+const TYPE_NAMES: [(&str, &str); 3] =
+    [("LargeBinary", "NUMERIC"), ("FixedSizeBinary(20)", "ADDRESS"), ("FixedSizeBinary(32)", "HASH")];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum QueryError {
+    /// Ask again later, or for provisional data.
+    #[error("{0}")]
+    PastWatermark(String),
+    /// Correct the question.
+    #[error("{0}")]
+    Invalid(String),
+    /// Nobody, or not this user, may do that.
+    #[error("{0}")]
+    Forbidden(String),
+    /// Ask again, here or on another node.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Ask for less.
+    #[error("{0}")]
+    Limit(String),
+}
+
+impl QueryError {
+    /// The name that clients match on.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::PastWatermark(_) => "past_watermark",
+            Self::Invalid(_) => "invalid",
+            Self::Forbidden(_) => "forbidden",
+            Self::Unavailable(_) => "unavailable",
+            Self::Limit(_) => "limit",
+        }
+    }
+
+    pub fn http_status(&self) -> u16 {
+        match self {
+            Self::PastWatermark(_) => 409,
+            Self::Invalid(_) => 400,
+            Self::Forbidden(_) => 403,
+            Self::Unavailable(_) => 503,
+            Self::Limit(_) => 422,
+        }
+    }
+}
+
+impl From<ledger::LedgerError> for QueryError {
+    fn from(error: ledger::LedgerError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<segment::ReadError> for QueryError {
+    fn from(error: segment::ReadError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<QueryError> for DataFusionError {
+    fn from(error: QueryError) -> Self {
+        Self::External(Box::new(error))
+    }
+}
+
+impl From<DataFusionError> for QueryError {
+    fn from(error: DataFusionError) -> Self {
+        let mut causes = std::iter::successors(Some(&error as &(dyn Error + 'static)), |&cause| cause.source());
+        if let Some(ours) = causes.find_map(|cause| cause.downcast_ref::<Self>()) {
+            return ours.clone();
+        }
+        match error.find_root() {
+            DataFusionError::ResourcesExhausted(_) => {
+                Self::Limit("the query needs more memory than is free for queries: narrow it, or ask again".into())
+            }
+            root @ (DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_)) => {
+                Self::Unavailable(root.strip_backtrace())
+            }
+            root => Self::Invalid(
+                (TYPE_NAMES.iter()).fold(root.strip_backtrace(), |text, (arrow, sql)| text.replace(arrow, sql)),
+            ),
+        }
+    }
+}
+
+impl From<ArrowError> for QueryError {
+    fn from(error: ArrowError) -> Self {
+        DataFusionError::from(error).into()
+    }
+}
+
+/// Makes a [`QueryError::Invalid`] from a format string, as whichever error type the caller needs.
+macro_rules! invalid {
+    ($($message:tt)+) => {
+        Err($crate::QueryError::Invalid(format!($($message)+)).into())
+    };
+}
+pub(crate) use invalid;
