@@ -48,6 +48,9 @@ pub fn seal<D: Decode + ?Sized>(
 ) -> Result<Sealed, SealError> {
     let claimed = Summary::of(blocks.iter().map(|block| (&block.header, 0, block.header.content_hash)));
     let span = claimed.ok_or(SealError::Unlinked)?.span();
+    if let Some(forged) = blocks.iter().find(|block| !is_well_formed(block)) {
+        return Err(SealError::Malformed(forged.header.height));
+    }
     let events = files::write_events(blocks).map_err(SealError::Malformed)?;
     let bodies = files::read_bodies(&events, span)?;
     let parsed = parse(&bodies)?;
@@ -125,6 +128,11 @@ pub fn checkpoints(summary: &Summary, records: &Bytes) -> Result<Vec<Checkpoint>
         return Err(bad("records").into());
     }
     Ok(records.iter().filter_map(|record| record.checkpoint).collect())
+}
+
+fn is_well_formed(block: &VerifiedBlock) -> bool {
+    let expected = (0..).zip(&block.counts).flat_map(|(tx, &count)| (0..count).map(move |nth| Ok((tx, nth))));
+    block.events().map(|event| event.map(|event| (event.tx_index, event.event_index))).eq(expected)
 }
 
 fn parse(bodies: &[Vec<u8>]) -> Result<Vec<Vec<Event<'_>>>, Damage> {

@@ -1,0 +1,108 @@
+//! Prints what one segment of simulated events costs to seal, store and read, in CPU time.
+//!
+//! `cargo run --release -p segment --example costs -- [EVENTS] [EVENTS_PER_BLOCK] [PROFILE_KEYS]`
+
+#[path = "../tests/segment/stored.rs"]
+mod stored;
+
+use anyhow::Result;
+use corvid::{Address, Span, VerifiedBlock};
+use corvid_sim::{Profile, Simulator};
+use cpu_time::ProcessTime;
+use ledger::{Abi, DecoderVersion};
+use segment::{AnyOf, Decoder, SEGMENT_EVENTS, Scan, Sealed, seal};
+use std::sync::Arc;
+use stored::{Stored, columns, whole};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Each figure is the median of this many runs.
+const RUNS: usize = 9;
+/// The full chain's numbers of accounts and contracts, where a segment shares the fewest addresses.
+const FULL_POPULATION: &str = "accounts = 200_000_000\ncontracts = 1_000_000";
+
+async fn time<T>(name: &str, events: u64, mut work: impl AsyncFnMut() -> T) -> T {
+    let mut runs = Vec::new();
+    loop {
+        let start = ProcessTime::now();
+        let result = work().await;
+        runs.push(start.elapsed().as_nanos() as f64);
+        if runs.len() == RUNS {
+            runs.sort_by(f64::total_cmp);
+            let median = runs[RUNS / 2];
+            println!("{name:<44}{:>9.1} ns/event{:>10.3} ms", median / events as f64, median / 1e6);
+            return result;
+        }
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let mut args = std::env::args().skip(1);
+    let events = args.next().map_or(Ok(SEGMENT_EVENTS), |arg| arg.parse())?;
+    let per_block = args.next().map_or(Ok(244), |arg| arg.parse::<u64>())?;
+    let keys = args.next().unwrap_or(FULL_POPULATION.into());
+    // The segment stands late in its chain, past the first mints.
+    let len = events.div_ceil(per_block);
+    let span = Span::new(len + 1024, 2 * len + 1024);
+    let history = span.end.next_multiple_of(64);
+    let size = format!("history_blocks = {history}\nhistory_events = {}", history * per_block);
+    let dir = tempfile::tempdir()?;
+    let chain = Simulator::open(Profile::parse(&format!("{size}\ndensity = [[0, 1], [1, 1]]\n{keys}"))?, dir.path())?;
+    let blocks: Vec<_> = chain.blocks(span).map(|block| block.verify().map_err(|it| it.0)).collect::<Result<_, _>>()?;
+    let abis: Vec<_> = chain.abis().into_iter().map(|(name, json)| Abi { name, json: json.into() }).collect();
+    let decoder = Arc::new(Decoder::new(DecoderVersion(abis.len() as u64), &abis)?);
+    let sealed = write(&blocks, &decoder).await?;
+    read(&sealed, &decoder).await
+}
+
+async fn write(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) -> Result<Sealed> {
+    let events = blocks.iter().map(|block| u64::from(block.header.event_count)).sum();
+    println!("{events} events in {} blocks", blocks.len());
+    time("seal: encode and read back only", events, async || seal::<Decoder>(blocks, &[], &[])).await?;
+    let sealed = time("seal: all", events, async || seal(blocks, &[], std::slice::from_ref(decoder))).await?;
+    time("redecode", events, async || segment::redecode(&sealed.summary, &sealed.events, &**decoder)).await?;
+    let files = [sealed.records.len(), sealed.events.len(), sealed.outcomes[0].file.len()];
+    let wire = blocks.iter().map(|block| block.body.len()).sum();
+    let sizes = files.into_iter().chain([files.iter().sum(), wire]);
+    for (name, bytes) in ["records", "events", "outcomes", "all files", "on the wire"].into_iter().zip(sizes) {
+        println!("{name:<44}{:>9.2} B/event", bytes as f64 / events as f64);
+    }
+    println!("{:<44}{:>9.2} per event", "accounts", sealed.transfers.accounts.len() as f64 / events as f64);
+    Ok(sealed)
+}
+
+async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
+    let (events, span) = (sealed.summary.stored_events, sealed.summary.span());
+    let stored = Stored::new(sealed).await;
+    let (reader, transfers) = (stored.reader(), &sealed.transfers);
+    let all = whole(decoder, "transfers");
+    let only = |names: &[&str]| Scan { projection: columns(&all, names), ..all.clone() };
+    let middle = Span::single(span.start + span.len() / 2);
+    let token = transfers.contracts[transfers.rows[transfers.rows.len() / 2].token as usize].into_word();
+    let of_token = AnyOf { columns: columns(&all, &["token"]), values: vec![token] };
+    for (name, scan) in [
+        ("scan events", whole(decoder, "events")),
+        ("scan transfers", all.clone()),
+        ("scan transfers: token, amount", only(&["token", "amount"])),
+        ("scan transfers: count", only(&[])),
+        ("scan transfers of one token", Scan { filters: vec![of_token], ..all.clone() }),
+        ("scan events of one block", Scan { span: middle, ..whole(decoder, "events") }),
+    ] {
+        time(name, events, async || stored.count(scan.clone()).await).await?;
+    }
+    let step = (transfers.rows.len() / 100).max(1);
+    let party = |row: &segment::Transfer| transfers.accounts[row.recipient as usize];
+    let present: Vec<Address> = transfers.rows.iter().step_by(step).map(party).collect();
+    for (name, wallets) in [
+        ("all transfers for the index", None),
+        ("transfers of 100 wallets", Some(&present[..])),
+        ("transfers of 1 wallet", Some(&present[present.len() / 2..][..1])),
+        ("transfers of 1 absent wallet", Some(&[Address::repeat_byte(0x77)][..])),
+    ] {
+        time(name, events, async || reader.transfers(decoder, span, wallets).await).await?;
+    }
+    time("record of one block", events, async || reader.record(middle.start).await).await?;
+    Ok(())
+}

@@ -1,0 +1,9 @@
+//! Segments as the rest of the system uses them: sealed, stored and read.
+
+mod antijoin;
+mod chain;
+mod damage;
+mod decoding;
+mod reading;
+mod round_trip;
+mod stored;

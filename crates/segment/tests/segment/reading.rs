@@ -1,0 +1,171 @@
+//! Look-ups and scans, against the blocks themselves.
+
+use crate::chain::{self, SIMULATED, TRANSFER, decoder, event_rows, rows};
+use crate::stored::{Stored, columns, whole};
+use alloy_primitives::{hex, keccak256};
+use corvid::{Address, B256, Position, Span, U256, VerifiedBlock};
+use segment::{AnyOf, Kind, ReadError, Scan, Sealed, Transfers, seal};
+use std::collections::BTreeSet;
+
+async fn simulated() -> (Sealed, Stored) {
+    let sealed = seal(&SIMULATED.blocks, &SIMULATED.checkpoints, std::slice::from_ref(&SIMULATED.decoder)).unwrap();
+    let stored = Stored::new(&sealed).await;
+    (sealed, stored)
+}
+
+/// Compares `found` with the transfers that a plain reading of the blocks gives.
+pub fn check_transfers(blocks: &[VerifiedBlock], found: &Transfers, wallets: Option<&[Address]>) {
+    let wallets: Option<BTreeSet<_>> = wallets.map(|all| all.iter().collect());
+    let signature = keccak256(TRANSFER);
+    let expected = chain::events(blocks).filter_map(|(at, event)| {
+        let &[topic0, from, to] = event.topics else { return None };
+        let is_clean = signature == topic0 && event.data.len() == 32 && from[..12] == [0; 12] && to[..12] == [0; 12];
+        let parties = [from, to].map(|word| Address::from_word(word.into()));
+        let is_wanted = wallets.as_ref().is_none_or(|all| parties.iter().any(|it| all.contains(it)));
+        (is_clean && is_wanted).then(|| (at, Address::from(event.contract), parties, U256::from_be_slice(event.data)))
+    });
+    let rows = found.rows.iter().map(|row| {
+        let parties = [row.sender, row.recipient].map(|id| found.accounts[id as usize]);
+        (row.position, found.contracts[row.token as usize], parties, row.amount)
+    });
+    assert!(rows.eq(expected));
+    assert!(found.accounts.is_sorted_by(|a, b| a < b) && found.contracts.is_sorted_by(|a, b| a < b));
+}
+
+#[tokio::test]
+async fn records_by_block_span_and_time() {
+    let (_, stored) = simulated().await;
+    let reader = stored.reader();
+    for block in SIMULATED.blocks.iter().step_by(21) {
+        let (height, time) = (block.header.height, block.header.time);
+        let record = reader.record(height).await.unwrap();
+        assert_eq!((record.header, record.hash, &record.counts), (block.header, block.hash(), &block.counts));
+        assert_eq!(record.stored_events, block.header.event_count);
+        assert_eq!(record.checkpoint.is_some(), height % 64 == 63);
+        assert_eq!(reader.record_at(time).await.unwrap(), Some(record));
+        assert_eq!(reader.record_at(time - 1).await.unwrap().map(|it| it.header.height), height.checked_sub(1));
+    }
+    let heights = reader.records(Span::new(100, 9999)).await.unwrap().into_iter().map(|it| it.header.height);
+    assert!(heights.eq(100..640));
+    assert_eq!(reader.record_at(u64::MAX).await.unwrap().unwrap().header.height, 639);
+    assert!(matches!(reader.record(640).await, Err(ReadError::Invalid(_))));
+}
+
+#[tokio::test]
+async fn the_ingest_log_as_tables() {
+    let (_, stored) = simulated().await;
+    let mut scan = whole(&SIMULATED.decoder, "blocks");
+    assert_eq!(stored.count(scan.clone()).await, Ok(640));
+    let block = &SIMULATED.blocks[600];
+    scan.projection = columns(&scan, &["stored_events", "block", "parent_hash"]);
+    scan.filters = vec![AnyOf { columns: columns(&scan, &["hash"]), values: vec![block.hash()] }];
+    let expected = [block.header.event_count.to_string(), "600".into(), hex::encode(block.header.parent)];
+    assert_eq!(rows(&stored, scan).await, [expected]);
+    let scan = Scan { span: Span::single(600), ..whole(&SIMULATED.decoder, "tx_counts") };
+    let expected = (0..).zip(&block.counts).map(|(tx, count)| [600, tx, *count].map(|it| it.to_string()));
+    assert_eq!(rows(&stored, scan).await, expected.collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn every_event_is_in_exactly_one_table_in_any_version() {
+    let (_, stored) = simulated().await;
+    let events = rows(&stored, whole(&SIMULATED.decoder, "events")).await;
+    assert!(events == event_rows(&SIMULATED.blocks));
+    let mut transfers = Vec::new();
+    // The segment has no outcomes of version 0.
+    for decoder in [&SIMULATED.decoder, &decoder(&[]).unwrap()] {
+        let mut seen = Vec::new();
+        for table in decoder.tables().iter().filter(|table| table.event.is_some() || table.name == "undecoded") {
+            seen.extend(rows(&stored, whole(decoder, &table.name)).await.into_iter().map(|row| row[..5].join(" ")));
+        }
+        let mut expected: Vec<_> = events.iter().map(|row| row[..5].join(" ")).collect();
+        seen.sort();
+        expected.sort();
+        assert!(seen == expected);
+        transfers.push(rows(&stored, whole(decoder, "transfers")).await);
+    }
+    assert!(!transfers[0].is_empty() && transfers[0] == transfers[1]);
+}
+
+/// Each column alone, each span and each filter must give what the whole table does when cut down afterwards.
+#[tokio::test]
+async fn pushdown_changes_no_answer() {
+    let (_, stored) = simulated().await;
+    let word = |cell: &String| B256::left_padding_from(&hex::decode(cell).unwrap_or_default());
+    for decoder in [&SIMULATED.decoder, &decoder(&[]).unwrap()] {
+        for table in decoder.tables() {
+            let scan = Scan { span: Span::new(511, 590), ..whole(decoder, &table.name) };
+            let all = rows(&stored, scan.clone()).await;
+            let inner = Span::new(570, 571);
+            let cut = all.iter().filter(|row| inner.contains(row[0].parse().unwrap()));
+            assert!(rows(&stored, Scan { span: inner, ..scan.clone() }).await.iter().eq(cut));
+            assert_eq!(stored.count(Scan { projection: vec![], ..scan.clone() }).await, Ok(all.len()));
+            let mut keys = Vec::new();
+            for (nth, column) in table.columns.iter().enumerate() {
+                let alone = rows(&stored, Scan { projection: vec![nth], ..scan.clone() }).await;
+                assert!(alone.iter().map(|row| &row[0]).eq(all.iter().map(|row| &row[nth])), "{}", column.name);
+                keys.extend(matches!(column.kind, Kind::Address | Kind::Hash).then_some(nth));
+            }
+            let filter = |columns: &[usize], step| {
+                let cells = all.iter().step_by(step).flat_map(|row| columns.iter().map(|&nth| &row[nth]));
+                let values = cells.filter(|cell| *cell != "-").map(word).chain([B256::repeat_byte(7)]).collect();
+                AnyOf { columns: columns.to_vec(), values }
+            };
+            let singles = keys.iter().flat_map(|&nth| [vec![filter(&[nth], 1000)], vec![filter(&[nth], 9)]]);
+            let pairs = keys
+                .windows(2)
+                .flat_map(|it| [vec![filter(it, 500)], vec![filter(&it[..1], 30), filter(&it[1..], 20)]]);
+            for filters in singles.chain(pairs) {
+                let sets: Vec<BTreeSet<_>> = filters.iter().map(|it| it.values.iter().copied().collect()).collect();
+                let has =
+                    |row: &[String], nth: usize, set: &BTreeSet<_>| row[nth] != "-" && set.contains(&word(&row[nth]));
+                let passes = |row: &&Vec<String>| {
+                    filters.iter().zip(&sets).all(|(it, set)| it.columns.iter().any(|&nth| has(row, nth, set)))
+                };
+                let found =
+                    rows(&stored, Scan { filters: filters.clone(), projection: vec![0, 1], ..scan.clone() }).await;
+                assert!(
+                    found.iter().map(|row| &row[..]).eq(all.iter().filter(passes).map(|row| &row[..2])),
+                    "{}",
+                    table.name
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn transfers_of_some_wallets() {
+    let (sealed, stored) = simulated().await;
+    let (reader, decoder, blocks) = (stored.reader(), &SIMULATED.decoder, &SIMULATED.blocks);
+    check_transfers(blocks, &sealed.transfers, None);
+    let all = reader.transfers(decoder, sealed.summary.span(), None).await.unwrap();
+    check_transfers(blocks, &all, None);
+    assert!(all.undecoded == sealed.transfers.undecoded);
+    assert_eq!(all.undecoded.len() as u64, sealed.outcomes[0].no_abi + sealed.outcomes[0].failed);
+    let span = Span::new(400, 630);
+    for step in [1, 50, usize::MAX] {
+        let mut wallets: Vec<_> = all.accounts.iter().rev().copied().step_by(step).collect();
+        wallets.extend(all.undecoded.iter().rev().flat_map(|it| it.parties).flatten().step_by(step));
+        wallets.push(Address::repeat_byte(7));
+        let found = reader.transfers(decoder, span, Some(&wallets)).await.unwrap();
+        check_transfers(&blocks[400..630], &found, Some(&wallets));
+        let wallets: BTreeSet<_> = wallets.into_iter().collect();
+        let named = all.undecoded.iter().filter(|it| it.parties.iter().flatten().any(|it| wallets.contains(it)));
+        assert!(found.undecoded.iter().eq(named.filter(|it| span.contains(it.position.block))));
+    }
+    assert!(reader.transfers(decoder, span, Some(&[])).await.unwrap().rows.is_empty());
+}
+
+#[tokio::test]
+async fn transaction_hashes_by_position() {
+    let (_, stored) = simulated().await;
+    let sample = chain::events(&SIMULATED.blocks).step_by(997).map(|(at, event)| (at, B256::from(event.tx_hash)));
+    let (mut positions, mut hashes): (Vec<_>, Vec<_>) = sample.unzip();
+    positions.reverse();
+    hashes.reverse();
+    assert_eq!(stored.reader().tx_hashes(&positions).await, Ok(hashes));
+    for absent in [Position { event_index: 99_999, ..positions[0] }, Position { block: 640, ..positions[0] }] {
+        assert!(matches!(stored.reader().tx_hashes(&[absent]).await, Err(ReadError::Invalid(_))));
+    }
+}
