@@ -60,8 +60,6 @@ impl Flow {
         self.rule("del")
     }
 
-    /// The rule names the incoming link. Without that, the router's reverse-path check would apply it to the opposite
-    /// direction as well.
     fn rule(self, verb: &str) -> Result<()> {
         let port = self.port.map(|port| format!("ipproto tcp dport {port}")).unwrap_or_default();
         ip(&format!("rule {verb} iif to{} to {} {port} blackhole", self.from, address(self.to))).map(drop)
