@@ -1,0 +1,72 @@
+//! Prints what generating, committing to and compressing an event costs on one core.
+//!
+//! `cargo run --release -p corvid-sim --example measure [PROFILE]`
+
+use corvid::{
+    Block, Header, Span, body, fingerprint,
+    wire::{self, Compression, Frame},
+};
+use corvid_sim::{Profile, Simulator};
+use cpu_time::ProcessTime;
+use std::hint::black_box;
+
+/// The last stretch of history that is measured.
+const SAMPLE_BLOCKS: u64 = 512;
+
+fn nanoseconds<T>(events: u64, work: impl FnOnce() -> T) -> (T, f64) {
+    let start = ProcessTime::now();
+    let result = black_box(work());
+    (result, start.elapsed().as_nanos() as f64 / events as f64)
+}
+
+/// The root of a binary BLAKE3 tree with a leaf for each event: the commitment that headers do without.
+fn merkle_root(block: &Block) -> Option<blake3::Hash> {
+    let mut leaf = Vec::new();
+    let hash_leaf = |event: body::Event| {
+        leaf.clear();
+        body::put_transaction(&mut leaf, event.tx_index, 1, event.tx_hash);
+        body::put_event(&mut leaf, event.event_index, event.contract, event.topics, event.data);
+        blake3::hash(&leaf)
+    };
+    let mut level: Vec<_> = block.events().flatten().map(hash_leaf).collect();
+    while level.len() > 1 {
+        let node =
+            |pair: &[blake3::Hash]| blake3::hash([pair[0], pair[pair.len() - 1]].map(<[u8; 32]>::from).as_flattened());
+        level = level.chunks(2).map(node).collect();
+    }
+    level.pop()
+}
+
+fn main() -> anyhow::Result<()> {
+    let profile = std::env::args().nth(1).map_or_else(|| Ok(Profile::default()), Profile::load)?;
+    let (dir, wall) = (tempfile::tempdir()?, std::time::Instant::now());
+    let (simulator, cost) = nanoseconds(profile.history_events, || Simulator::open(profile, dir.path()));
+    println!("checkpoint pass: {cost:.0} ns/event, {:.1?} in all", wall.elapsed());
+
+    let simulator = simulator?;
+    let span = Span::new(simulator.history_blocks().saturating_sub(SAMPLE_BLOCKS), simulator.history_blocks());
+    let blocks: Vec<_> = simulator.blocks(span).collect();
+    let events: u64 = blocks.iter().map(|block| u64::from(block.header.event_count)).sum();
+    println!(
+        "generate and hash: {:.0} ns/event",
+        nanoseconds(events, || simulator.blocks(span).map(black_box).count()).1
+    );
+    let each_block = |name: &str, work: fn(&Block)| {
+        println!("{name}: {:.0} ns/event", nanoseconds(events, || blocks.iter().for_each(work)).1);
+    };
+    each_block("content hash", |block| _ = black_box(Header::hash_content(&block.body)));
+    each_block("counts", |block| _ = black_box(block.counts_match()));
+    each_block("fingerprints of a body", |block| _ = black_box(fingerprint::of_body(&block.body)));
+    each_block("Merkle tree", |block| _ = black_box(merkle_root(block)));
+
+    let frames: Vec<_> = blocks.into_iter().map(Frame::Block).collect();
+    for codec in Compression::ALL {
+        let encode = |frames| wire::encode(frames, codec);
+        let source = nanoseconds(events, || frames.chunks(1).map(encode).map(black_box).count()).1;
+        let chunks: Vec<_> = frames.chunks(1).map(encode).collect();
+        let client = nanoseconds(events, || chunks.iter().map(|chunk| black_box(wire::decode(chunk))).count()).1;
+        let bytes = chunks.iter().map(|chunk| chunk.len()).sum::<usize>() as f64 / events as f64;
+        println!("{}: {bytes:.1} B/event, source {source:.0} ns/event, client {client:.0} ns/event", codec.name());
+    }
+    Ok(())
+}

@@ -1,0 +1,116 @@
+use corvid::{
+    B256, Block, BlockError, Chain, Checkpoint, Header, Span,
+    body::{self, Event},
+    fingerprint,
+    wire::{self, Compression, Decoder, Frame, Request, Tip, WireError},
+};
+use ed25519_dalek::SigningKey;
+
+const EVENT: Event =
+    Event { tx_index: 1, event_index: 0, tx_hash: &[1; 32], contract: &[2; 20], topics: &[[3; 32]], data: b"data" };
+
+fn block() -> Block {
+    let (counts, body) = (vec![0, 2], body::encode(&[EVENT, Event { event_index: 1, data: b"", ..EVENT }]));
+    let header = Header {
+        tx_count: 2,
+        event_count: 2,
+        counts_hash: Header::hash_counts(&counts),
+        content_hash: Header::hash_content(&body),
+        ..Header::default()
+    };
+    Block { header, counts, body: body.into() }
+}
+
+fn frames() -> Vec<Frame> {
+    let checkpoint = Checkpoint::sign(&SigningKey::from_bytes(&[7; 32]), 1, 63, B256::ZERO);
+    vec![
+        Frame::ChainId(5),
+        Frame::Block(block()),
+        Frame::Header(block().header),
+        Frame::Checkpoint(checkpoint),
+        Frame::Fingerprints(vec![1, u64::MAX]),
+        Frame::Density(Vec::new()),
+        Frame::Tip(Tip { head: block().header, checkpoint }),
+    ]
+}
+
+#[test]
+fn a_reply_decodes_however_the_network_cuts_it() {
+    let reply = Compression::ALL.map(|codec| wire::encode(&frames(), codec)).concat();
+    for piece in [1, 2, 9, 100, reply.len()] {
+        let mut decoder = Decoder::default();
+        let chunks: Vec<_> = reply.chunks(piece).flat_map(|bytes| decoder.push(bytes).unwrap()).collect();
+        let decoded: Vec<_> = chunks.into_iter().flat_map(|chunk| chunk.frames().unwrap()).collect();
+        assert_eq!(decoded, [frames(), frames(), frames()].concat());
+        assert_eq!(decoder.finish(), Ok(()));
+    }
+}
+
+#[test]
+fn a_damaged_reply_is_never_taken_for_the_original() {
+    for codec in Compression::ALL {
+        let reply = wire::encode(&frames(), codec);
+        for index in 1..reply.len() {
+            assert_eq!(wire::decode(&reply[..index]), Err(WireError::CutShort));
+            let mut damaged = reply.to_vec();
+            damaged[index] ^= 0x81;
+            // A compressed stream has spare bits, so there the test is only that nothing panics.
+            assert!(wire::decode(&damaged) != Ok(frames()) || codec != Compression::None);
+        }
+    }
+    assert_eq!(wire::decode(&[0, 1, 0, 0, 0, 255, 255, 255, 255]), Err(WireError::TooLarge(u32::MAX as usize)));
+}
+
+#[test]
+fn paths_parse_back() {
+    let span = Span::new(3, u64::MAX);
+    for request in [
+        Request::ChainId,
+        Request::Blocks { span, compression: Compression::Lz4 },
+        Request::Headers { span },
+        Request::Fingerprints { block: 9 },
+        Request::Density { span, samples: 4 },
+        Request::Checkpoints { span },
+        Request::Tip { seen: None },
+        Request::Tip { seen: Some(8) },
+    ] {
+        assert_eq!(Request::parse(&request.path()), Some(request));
+    }
+    for path in ["/v1/density/0/9/0", "/v1/blocks/0/9/gzip", "/v1/headers/-1/9", "/v2/chain"] {
+        assert_eq!(Request::parse(path), None);
+    }
+}
+
+#[test]
+fn a_fingerprint_covers_every_part_of_an_event() {
+    for other in [
+        Event { tx_index: 2, ..EVENT },
+        Event { event_index: 1, ..EVENT },
+        Event { tx_hash: &[9; 32], ..EVENT },
+        Event { contract: &[9; 20], ..EVENT },
+        Event { topics: &[], ..EVENT },
+        Event { data: b"date", ..EVENT },
+    ] {
+        assert_ne!(fingerprint::of(&other), fingerprint::of(&EVENT));
+    }
+}
+
+#[test]
+fn a_repeat_in_place_of_a_dropped_event_fails_the_content_hash() {
+    assert!(block().verify().is_ok());
+    let repeated = Block { body: body::encode(&[EVENT, EVENT]).into(), ..block() };
+    assert_eq!(repeated.verify().unwrap_err().0, BlockError::Content);
+    assert_eq!(Block { counts: vec![1, 1], ..block() }.verify().unwrap_err().0, BlockError::Counts);
+}
+
+#[test]
+fn a_checkpoint_binds_chain_height_and_hash() {
+    let key = SigningKey::from_bytes(&[7; 32]);
+    let chain = Chain { id: 1, key: key.verifying_key().to_bytes().into() };
+    let checkpoint = Checkpoint::sign(&key, 1, 63, B256::ZERO);
+    assert!(checkpoint.is_signed_by(&chain));
+    assert!(!checkpoint.is_signed_by(&Chain { id: 2, ..chain }));
+    assert!(!Checkpoint { height: 127, ..checkpoint }.is_signed_by(&chain));
+    assert!(!Checkpoint { hash: B256::repeat_byte(1), ..checkpoint }.is_signed_by(&chain));
+    assert!(!Checkpoint::sign(&key, 1, 64, B256::ZERO).is_signed_by(&chain));
+}
