@@ -1,0 +1,171 @@
+//! Stores with real sockets and folders, around a ledger in memory.
+
+use bytes::Bytes;
+use ledger::{
+    Command, CopyName, File, FileId, Grant, Health, Ledger, LocalLedger, NodeInfo, NodeName, Roles, Task, View, Work,
+};
+use net::{Credentials, Peers, Routes, Server};
+use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::{fs, sync::Arc, time::Duration};
+use store::{Config, Priority, Store};
+use tokio::time::{Instant, sleep};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Cluster {
+    pub ledger: Arc<LocalLedger>,
+    pub credentials: Credentials,
+    dir: tempfile::TempDir,
+    running: BTreeMap<String, Running>,
+}
+
+struct Running {
+    ledger: Arc<dyn Ledger>,
+    store: Arc<dyn Store>,
+    server: Server,
+}
+
+impl Cluster {
+    /// A node's name is a letter and a number, and its zone is the letter, unless that is `n`. Nodes `w` store nothing.
+    pub async fn of(names: &[&str]) -> Self {
+        let ledger = LocalLedger::new(info("w0", String::new()));
+        ledger.apply(Command::Found(Box::default())).unwrap();
+        let (credentials, dir) = (net::testing::credentials(), tempfile::tempdir().unwrap());
+        let mut cluster = Self { ledger, credentials, dir, running: BTreeMap::new() };
+        for name in names {
+            cluster.start(name).await;
+        }
+        cluster
+    }
+
+    pub async fn start(&mut self, name: &str) {
+        let (listener, address) = net::testing::listener().await;
+        let info = info(name, address);
+        let config = Config { dir: self.dir(name), keeps_files: info.roles.store };
+        let (ledger, mut routes) = (self.ledger.join(info), Routes::default());
+        let store = store::start(config, ledger.clone(), self.peers(), &mut routes).unwrap();
+        let server = routes.serve(listener, &self.credentials).unwrap();
+        self.running.insert(name.into(), Running { ledger, store, server });
+    }
+
+    /// The ledger is not told.
+    pub async fn kill(&mut self, name: &str) {
+        self.running.remove(name).unwrap().server.stop().await;
+    }
+
+    /// Leaves the node accepting connections and answering none, as a paused process does, while the result is held.
+    pub async fn pause(&mut self, name: &str) -> tokio::net::TcpListener {
+        self.kill(name).await;
+        let address = self.view().nodes.get(&name.into()).unwrap().info.address.clone();
+        tokio::net::TcpListener::bind(address).await.unwrap()
+    }
+
+    pub fn list_as_down(&self, name: &str) {
+        let incarnation = self.view().nodes.get(&name.into()).unwrap().incarnation;
+        let health = Health { up: false, writable: false, problems: Vec::new() };
+        self.ledger.apply(Command::SetHealth { node: name.into(), incarnation, health }).unwrap();
+    }
+
+    pub fn peers(&self) -> Peers {
+        Peers::new(&self.credentials).unwrap()
+    }
+
+    pub fn view(&self) -> View {
+        self.ledger.view()
+    }
+
+    pub fn store(&self, name: &str) -> &Arc<dyn Store> {
+        &self.running[name].store
+    }
+
+    pub fn heartbeat(&self, name: &str) -> ledger::Heartbeat {
+        self.running[name].ledger.vitals().heartbeat(self.view().revision)
+    }
+
+    pub async fn grant(&self, name: &str) -> Grant {
+        Grant::acquire(&self.running[name].ledger, Some(Task::Archive)).await.unwrap()
+    }
+
+    /// Stores and commits one file.
+    pub async fn publish(&self, writer: &str, bytes: &Bytes) -> File {
+        let grant = self.grant(writer).await;
+        let files = self.store(writer).put(vec![(grant.next_name(), bytes.clone())], Priority::Tip).await.unwrap();
+        grant.commit(files.clone(), listing(&files[0])).await.unwrap();
+        files[0].clone()
+    }
+
+    pub fn file(&self, id: FileId) -> File {
+        self.view().files.get(id).unwrap().clone()
+    }
+
+    pub fn release_readers(&self) {
+        self.ledger.apply(Command::RaiseReaderFloor(self.view().revision)).unwrap();
+    }
+
+    pub fn dir(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// The folder that holds a node's `files` and `sums`.
+    pub fn home(&self, name: &str) -> PathBuf {
+        entries(&self.dir(name)).pop().unwrap_or_default()
+    }
+
+    pub fn path(&self, node: &NodeName, copy: CopyName) -> PathBuf {
+        self.home(node.as_str()).join("files").join(copy.to_string())
+    }
+
+    /// Whether the file is listed with three copies on nodes that are up, each holding `bytes`.
+    pub fn is_safe(&self, id: FileId, bytes: &Bytes) -> bool {
+        let (file, view) = (self.file(id), self.view());
+        let up = file.copies.iter().filter(|copy| view.nodes.is_up(&copy.node));
+        file.copies_up(&view.nodes) == 3
+            && up.into_iter().all(|copy| fs::read(self.path(&copy.node, copy.name)).is_ok_and(|held| held == *bytes))
+    }
+
+    pub fn flip_bit(&self, file: &File, node: &str, offset: usize) {
+        let path = self.path(&node.into(), file.copy_on(&node.into()).unwrap().name);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+pub fn info(name: &str, address: String) -> NodeInfo {
+    let roles = Roles { store: !name.starts_with('w'), ..Roles::ALL };
+    NodeInfo { name: name.into(), address, zone: (!name.starts_with('n')).then(|| name[..1].to_owned()), roles }
+}
+
+pub fn entries(dir: &Path) -> Vec<PathBuf> {
+    fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+}
+
+pub fn nodes_of(file: &File) -> Vec<&str> {
+    file.copies.iter().map(|copy| copy.node.as_str()).collect()
+}
+
+pub fn zones_of(file: &File) -> BTreeSet<&str> {
+    nodes_of(file).into_iter().map(|name| &name[..1]).collect()
+}
+
+/// Different for each length.
+pub fn noise(length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    SmallRng::seed_from_u64(length as u64).fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never came true that {what}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// The simplest work that lists a file.
+pub fn listing(file: &File) -> Work {
+    Work::Archive { piece: file.id, replaces: None }
+}

@@ -1,0 +1,79 @@
+//! Lost and damaged copies are made again with no operator.
+
+use crate::cluster::{Cluster, nodes_of, noise, until, zones_of};
+use std::fs;
+
+#[tokio::test]
+async fn a_node_that_returns_with_an_empty_disk_is_filled_again_under_new_names() {
+    let mut cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let (small, large) = (noise(10), noise(20 << 20));
+    let ids = [cluster.publish("n1", &small).await.id, cluster.publish("n2", &large).await.id];
+    cluster.kill("n1").await;
+    fs::remove_dir_all(cluster.dir("n1")).unwrap();
+    cluster.start("n1").await;
+    until("both are repaired", || cluster.is_safe(ids[0], &small) && cluster.is_safe(ids[1], &large)).await;
+    assert!(ids.iter().all(|&id| cluster.file(id).copy_on(&"n1".into()).unwrap().name != id));
+}
+
+#[tokio::test]
+async fn an_older_disk_loses_what_it_lacks_or_has_half_of_and_keeps_the_rest() {
+    let mut cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let bytes = noise(1000);
+    let [kept, torn, absent] =
+        [cluster.publish("n1", &bytes).await, cluster.publish("n1", &bytes).await, cluster.publish("n1", &bytes).await];
+    cluster.kill("n2").await;
+    fs::write(cluster.path(&"n2".into(), torn.id), &bytes[..500]).unwrap();
+    fs::remove_file(cluster.path(&"n2".into(), absent.id)).unwrap();
+    cluster.start("n2").await;
+    until("both are repaired", || cluster.is_safe(torn.id, &bytes) && cluster.is_safe(absent.id, &bytes)).await;
+    assert_eq!(cluster.file(kept.id), kept);
+}
+
+#[tokio::test]
+async fn a_node_that_stays_down_is_replaced_in_its_zone_and_its_return_leaves_no_surplus() {
+    let mut cluster = Cluster::of(&["a1", "a2", "b1", "b2", "c1", "c2"]).await;
+    let bytes = noise(1000);
+    let file = cluster.publish("a1", &bytes).await;
+    let dead = nodes_of(&file)[1];
+    cluster.kill(dead).await;
+    cluster.list_as_down(dead);
+    until("the file is repaired", || cluster.is_safe(file.id, &bytes)).await;
+    assert_eq!(nodes_of(&cluster.file(file.id))[3][..1], dead[..1]);
+
+    cluster.start(dead).await;
+    until("the surplus is dropped", || cluster.file(file.id).copies.len() == 3).await;
+    assert!(cluster.is_safe(file.id, &bytes) && zones_of(&cluster.file(file.id)).len() == 3);
+}
+
+#[tokio::test]
+async fn a_file_written_with_two_copies_gets_its_third() {
+    let mut cluster = Cluster::of(&["n1", "n2"]).await;
+    let file = cluster.publish("n1", &noise(5)).await;
+    assert_eq!(file.copies.len(), 2);
+    cluster.start("n3").await;
+    until("it has three", || cluster.is_safe(file.id, &noise(5))).await;
+}
+
+#[tokio::test]
+async fn a_full_check_names_the_damage_and_repair_follows() {
+    let cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let bytes = noise(2 << 20);
+    let (_, file) = (cluster.publish("n1", &noise(3)).await, cluster.publish("n1", &bytes).await);
+    cluster.flip_bit(&file, "n3", bytes.len() - 1);
+    let report = store::check(&*cluster.ledger, &cluster.peers()).await.unwrap();
+    let found: Vec<_> = report.nodes.iter().map(|node| (node.node.as_str(), node.copies, &node.damaged[..])).collect();
+    assert_eq!(found, [("n1", 2, &[][..]), ("n2", 2, &[]), ("n3", 2, &[file.id])]);
+    assert!(!report.is_clean());
+
+    until("it is repaired", || cluster.is_safe(file.id, &bytes)).await;
+    assert!(store::check(&*cluster.ledger, &cluster.peers()).await.unwrap().is_clean());
+}
+
+#[tokio::test]
+async fn the_scrubber_finds_rot_that_nobody_reads() {
+    let cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let bytes = noise(1 << 20);
+    let file = cluster.publish("n1", &bytes).await;
+    cluster.flip_bit(&file, "n2", 999_999);
+    until("it is repaired", || cluster.is_safe(file.id, &bytes)).await;
+}

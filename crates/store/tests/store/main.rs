@@ -1,0 +1,8 @@
+//! The store, with real sockets and disks.
+
+mod cluster;
+mod collection;
+mod contract;
+mod faults;
+mod healing;
+mod placement;

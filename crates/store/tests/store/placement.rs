@@ -1,0 +1,62 @@
+//! Where copies go, and how they move when the cluster changes.
+
+use crate::cluster::{Cluster, listing, nodes_of, noise, until, zones_of};
+use ledger::Command;
+
+fn files_on(cluster: &Cluster, node: &str) -> usize {
+    cluster.view().files.all().values().filter(|file| file.copy_on(&node.into()).is_some()).count()
+}
+
+#[tokio::test]
+async fn copies_start_with_the_writer_and_spread_evenly_over_zones() {
+    let names = ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"];
+    let cluster = Cluster::of(&names).await;
+    for writer in names {
+        let grant = cluster.grant(writer).await;
+        let files =
+            cluster.store(writer).put(vec![(grant.next_name(), noise(9))], store::Priority::Bulk).await.unwrap();
+        assert_eq!((nodes_of(&files[0])[0], zones_of(&files[0]).len()), (writer, 3));
+        grant.commit(files.clone(), listing(&files[0])).await.unwrap();
+    }
+    assert_eq!(names.map(|name| files_on(&cluster, name)), [3; 9]);
+}
+
+#[tokio::test]
+async fn a_copy_moves_to_a_zone_that_had_no_store() {
+    let mut cluster = Cluster::of(&["a1", "a2", "b1"]).await;
+    let id = cluster.publish("a1", &noise(100)).await.id;
+    cluster.start("c1").await;
+    until("the file is in three zones", || zones_of(&cluster.file(id)).len() == 3).await;
+    assert_eq!(nodes_of(&cluster.file(id)), ["a1", "b1", "c1"]);
+    assert!(cluster.is_safe(id, &noise(100)));
+}
+
+#[tokio::test]
+async fn a_drained_node_ends_empty_and_no_file_is_ever_short() {
+    let cluster = Cluster::of(&["n1", "n2", "n3", "n4"]).await;
+    let mut files = Vec::new();
+    for size in 0..80 {
+        files.push((cluster.publish("n1", &noise(size)).await.id, noise(size)));
+    }
+    cluster.ledger.apply(Command::SetDraining { node: "n2".into(), draining: true }).unwrap();
+    until("n2 holds nothing", || {
+        assert!(cluster.view().files.all().values().all(|file| file.copies.len() >= 3));
+        files_on(&cluster, "n2") == 0
+    })
+    .await;
+    assert!(files.iter().all(|(id, bytes)| cluster.is_safe(*id, bytes)));
+}
+
+#[tokio::test]
+async fn new_nodes_get_their_share() {
+    let mut cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let (bytes, mut files) = (noise(256 << 10), Vec::new());
+    for _ in 0..100 {
+        files.push(cluster.publish("n1", &bytes).await.id);
+    }
+    cluster.start("n4").await;
+    cluster.start("n5").await;
+    let is_even = || ["n1", "n2", "n3", "n4", "n5"].iter().all(|node| (48..=72).contains(&files_on(&cluster, node)));
+    until("each node has about 60 of the 300 copies", is_even).await;
+    until("every file has three copies", || files.iter().all(|id| cluster.is_safe(*id, &bytes))).await;
+}
