@@ -3,6 +3,7 @@
 //! A copy is written straight under its final name. A torn one was never acknowledged, so no commit lists it, and it
 //! is collected like any other unlisted file. Whose data a folder holds is in its name, where it cannot rot.
 
+mod direct;
 mod health;
 mod reading;
 mod writing;

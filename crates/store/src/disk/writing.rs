@@ -1,5 +1,6 @@
 //! Writing a batch of copies, from bytes that may arrive in pieces.
 
+use super::direct::{BLOCK_BYTES, Blocks};
 use super::{Disk, Stored, admitted, blocking};
 use crate::Priority;
 use crate::chunks::{Summer, Sums};
@@ -26,6 +27,7 @@ pub(crate) struct Batch {
 struct Unfinished {
     copy: Stored,
     file: fs::File,
+    direct: Option<Blocks>,
     bytes_left: u64,
     known_sums: Option<Sums>,
     summer: Summer,
@@ -77,7 +79,10 @@ impl Batch {
             if current.known_sums.is_none() {
                 current.summer.update(now);
             }
-            self.disk.health.writing(now.len() as u64, || current.file.write_all(now))?;
+            self.disk.health.writing(now.len() as u64, || match &mut current.direct {
+                Some(blocks) => blocks.write(&current.file, now),
+                None => current.file.write_all(now),
+            })?;
             current.bytes_left -= now.len() as u64;
             if current.bytes_left > 0 {
                 self.current = Some(current);
@@ -96,10 +101,15 @@ impl Batch {
         let Some((copy, known_sums)) = self.waiting.pop_front() else { return Ok(None) };
         let file = self.disk.health.writing(0, || fs::File::create_new(self.disk.path(copy.name)))?;
         self.disk.created.lock().push(copy.name);
-        Ok(Some(Unfinished { copy, file, bytes_left: copy.bytes, known_sums, summer: Summer::default() }))
+        let is_large = self.priority == Priority::Bulk && copy.bytes >= BLOCK_BYTES as u64;
+        let direct = is_large.then(|| Blocks::new(&file)).flatten();
+        Ok(Some(Unfinished { copy, file, direct, bytes_left: copy.bytes, known_sums, summer: Summer::default() }))
     }
 
-    fn finish(&mut self, Unfinished { copy, file, known_sums, summer, .. }: Unfinished) -> io::Result<()> {
+    fn finish(&mut self, Unfinished { copy, file, direct, known_sums, summer, .. }: Unfinished) -> io::Result<()> {
+        if let Some(blocks) = direct {
+            self.disk.health.writing(0, || blocks.finish(&file))?;
+        }
         let sums = known_sums.unwrap_or_else(|| summer.finish());
         if sums.file_hash() != copy.hash {
             return Err(io::Error::other(format!("{} arrived with another hash", copy.name)));
