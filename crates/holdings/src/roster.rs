@@ -6,6 +6,7 @@ use crate::section::{self, Kind, Malformed, Piece, Posting, SectionWriter};
 use bytes::Bytes;
 use corvid::{Address, Height, Span};
 use foldhash::{HashMap, quality::FixedState};
+use itertools::Itertools;
 use segment::{Transfer, Transfers};
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -47,6 +48,28 @@ struct Draft {
 impl Draft {
     fn place(definition: u32, token: u32) -> u64 {
         u64::from(definition) << 32 | u64::from(token)
+    }
+}
+
+/// The contracts of the transfers and of the undecoded events, numbered in one order.
+struct Tokens {
+    sorted: Vec<Address>,
+    of_contracts: Vec<u32>,
+    of_emitters: HashMap<Address, u32>,
+}
+
+impl Tokens {
+    fn of(transfers: &Transfers) -> Self {
+        let mut of_emitters: HashMap<Address, u32> =
+            transfers.undecoded.iter().map(|event| (event.contract, 0)).collect();
+        let emitters = of_emitters.keys().copied().sorted_unstable_by_key(section::rank);
+        let (mut sorted, mut of_contracts) = (Vec::new(), Vec::with_capacity(transfers.contracts.len()));
+        for (number, token) in (0..).zip(transfers.contracts.iter().copied().merge_join_by(emitters, Address::cmp)) {
+            of_contracts.extend(token.has_left().then_some(number));
+            of_emitters.extend(token.as_ref().right().map(|&emitter| (emitter, number)));
+            sorted.push(token.into_left());
+        }
+        Self { sorted, of_contracts, of_emitters }
     }
 }
 
@@ -97,8 +120,11 @@ impl Roster {
     /// A section for each definition, with a posting for every leg. `span` holds all of `transfers`.
     pub fn sections(&self, span: Span, transfers: &Transfers, touches: &[Touch<'_>]) -> Vec<Bytes> {
         let mut drafts = Vec::with_capacity(touches.len() * 2);
-        (0..).zip(touches).for_each(|(event, touch)| draft_transfer(event, touch, &mut drafts));
-        self.draft_undecoded(transfers, &mut drafts);
+        let tokens = Tokens::of(transfers);
+        for (event, touch) in (0..).zip(touches) {
+            draft_transfer(event, tokens.of_contracts[touch.row.token as usize], touch, &mut drafts);
+        }
+        self.draft_undecoded(transfers, &tokens, &mut drafts);
         drafts.sort_unstable();
         let posting = |draft: &Draft| {
             let (source, amount) = match draft.kind {
@@ -112,7 +138,7 @@ impl Roster {
         for of_definition in drafts.chunk_by(|a, b| a.place >> 32 == b.place >> 32) {
             let mut writer = SectionWriter::new(span.start);
             for of_token in of_definition.chunk_by(|a, b| a.place == b.place) {
-                writer.push(transfers.contracts[of_token[0].place as u32 as usize], of_token.iter().map(posting));
+                writer.push(tokens.sorted[of_token[0].place as u32 as usize], of_token.iter().map(posting));
             }
             sections[(of_definition[0].place >> 32) as usize] = writer.finish();
         }
@@ -120,22 +146,22 @@ impl Roster {
     }
 
     /// Counts an event once for each definition that has owned one of its parties by then, or comes to own one.
-    fn draft_undecoded(&self, transfers: &Transfers, drafts: &mut Vec<Draft>) {
-        let mut has_emitted = vec![false; transfers.contracts.len()];
+    fn draft_undecoded(&self, transfers: &Transfers, tokens: &Tokens, drafts: &mut Vec<Draft>) {
+        let mut has_emitted = vec![false; tokens.sorted.len()];
         let (emitters, mut owners) = (self.emitters(), Vec::new());
         for (event, undecoded) in (0..).zip(&transfers.undecoded) {
             let block = undecoded.position.block;
-            let token = transfers.contracts.binary_search(&undecoded.contract).expect("every emitter is a contract");
+            let token = tokens.of_emitters[&undecoded.contract];
             let claims = undecoded.parties.iter().flatten().flat_map(|party| self.claims(self.claims_on(party)));
             let claims = claims.filter(|claim| block < claim.blocks.end);
             owners.extend(claims.map(|claim| (claim.definition, block.max(claim.blocks.start))));
             owners.sort_unstable();
             owners.dedup_by_key(|&mut (definition, _)| definition);
-            if !std::mem::replace(&mut has_emitted[token], true) {
+            if !std::mem::replace(&mut has_emitted[token as usize], true) {
                 owners.extend(emitters.map(|definition| (definition, block)));
             }
             drafts.extend(owners.drain(..).map(|(definition, effective)| {
-                let place = Draft::place(definition, token as u32);
+                let place = Draft::place(definition, token);
                 Draft { place, event, kind: Kind::Undecoded, is_negative: false, effective }
             }));
         }
@@ -184,12 +210,12 @@ impl Touch<'_> {
 }
 
 /// A leg counts from when its wallet is owned, and is taken back out when the wallet leaves.
-fn draft_transfer(event: u32, touch: &Touch<'_>, drafts: &mut Vec<Draft>) {
+fn draft_transfer(event: u32, token: u32, touch: &Touch<'_>, drafts: &mut Vec<Draft>) {
     let block = touch.row.position.block;
     for (is_sender, claims, opposite) in [(true, touch.sender, touch.recipient), (false, touch.recipient, touch.sender)]
     {
         for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
-            let place = Draft::place(definition, touch.row.token);
+            let place = Draft::place(definition, token);
             let mut draft =
                 |kind, is_negative, effective| drafts.push(Draft { place, event, kind, is_negative, effective });
             let is_internal =

@@ -127,6 +127,11 @@ pub struct Piece {
 /// A token as integers, which compare in the same order and much faster.
 type Rank = (u128, u32);
 
+pub fn rank(token: &Address) -> Rank {
+    let (high, low) = (token.first_chunk().expect("16 of 20 bytes"), token.last_chunk().expect("4 of 20 bytes"));
+    (u128::from_be_bytes(*high), u32::from_be_bytes(*low))
+}
+
 struct SectionReader<'a> {
     rest: &'a [u8],
     origin: Height,
@@ -154,10 +159,9 @@ impl SectionReader<'_> {
 
     #[inline]
     fn token(&mut self) -> Result<Rank, Malformed> {
-        let (high, rest) = self.rest.split_first_chunk().ok_or(Malformed)?;
-        let (low, rest) = rest.split_first_chunk().ok_or(Malformed)?;
+        let (token, rest) = self.rest.split_first_chunk().ok_or(Malformed)?;
         self.rest = rest;
-        Ok((u128::from_be_bytes(*high), u32::from_be_bytes(*low)))
+        Ok(rank(&Address::new(*token)))
     }
 
     #[inline]

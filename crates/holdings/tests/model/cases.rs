@@ -1,0 +1,181 @@
+//! Particular cases, with answers worked out by hand.
+
+use crate::holdings_of;
+use crate::world::World;
+use alloy_primitives::{Address, U256, keccak256};
+use corvid::{Height, Span};
+use holdings::{AsOf, BreakKind, Cursor, HoldingsError, Subject, import};
+use ledger::{Command, FundsVersion};
+use serde_json::json;
+
+const TOKEN: Address = Address::repeat_byte(0xaa);
+const OTHER_TOKEN: Address = Address::repeat_byte(0xbb);
+const ONE: Address = Address::repeat_byte(1);
+const TWO: Address = Address::repeat_byte(2);
+const STRANGER: Address = Address::repeat_byte(3);
+const TWICE_THE_LARGEST: &str = "231584178474632390847141970017375815706539969331281128078915168015826259279870";
+
+fn event(block: Height, token: Address, sender: Address, recipient: Address, data: String) -> String {
+    let topics = [keccak256("Transfer(address,address,uint256)"), sender.into_word(), recipient.into_word()];
+    format!("{}\n", json!({"block": block, "address": token, "topics": topics, "data": data}))
+}
+
+fn transfer(block: Height, token: Address, sender: Address, recipient: Address, amount: U256) -> String {
+    event(block, token, sender, recipient, format!("{amount:#066x}"))
+}
+
+/// Fund `oak` owns `ONE` until block 40, and `TWO` from block 20.
+async fn oak() -> World {
+    let events = [
+        transfer(5, TOKEN, Address::ZERO, ONE, U256::from(100)),
+        transfer(10, TOKEN, ONE, TWO, U256::from(30)),
+        transfer(25, TOKEN, ONE, TWO, U256::from(5)),
+        transfer(25, TOKEN, TWO, TWO, U256::from(1)),
+        transfer(30, TOKEN, TWO, Address::ZERO, U256::from(2)),
+        event(50, TOKEN, STRANGER, TWO, "0x01".into()),
+        transfer(60, OTHER_TOKEN, STRANGER, TWO, U256::MAX),
+        transfer(60, OTHER_TOKEN, STRANGER, TWO, U256::MAX),
+    ];
+    let mut world = World::new(1, &events.concat(), true).await;
+    let funds = import::funds(
+        format!("fund,wallet,from_block,to_block\noak,{ONE},0,40\noak,{TWO},20,\nyew,{ONE},40,").as_bytes(),
+    );
+    world.ledger.apply(Command::ImportFunds(funds.unwrap())).unwrap();
+    let tokens = import::tokens(format!("token,symbol,decimals\n{TOKEN},OAK,2").as_bytes());
+    world.ledger.apply(Command::ImportTokens(tokens.unwrap())).unwrap();
+    world.backfill(10).await;
+    world.until_folded().await;
+    world
+}
+
+fn at(world: &World, block: Height) -> AsOf {
+    world.as_of(block, FundsVersion(1))
+}
+
+fn fund(name: &str) -> Subject {
+    Subject::Fund(name.into())
+}
+
+#[tokio::test]
+async fn a_statement_shows_joining_leaving_and_internal_moves_apart() {
+    let world = oak().await;
+    let statement = world.nodes[0].statement(&at(&world, 45), &fund("oak"), 8).await.unwrap();
+    let line = json!({
+        "token": TOKEN, "symbol": "OAK", "decimals": 2,
+        "opening": "100", "in": "0", "out": "32", "joined": "30", "left": "65", "closing": "33", "internal": "6",
+    });
+    let undecoded = json!({"wallet_events": 0, "tokens": 0});
+    assert_eq!(json!(statement), json!({"from_block": 8, "lines": [line], "undecoded": undecoded}));
+}
+
+#[tokio::test]
+async fn balances_may_be_negative_or_wider_than_256_bits() {
+    let world = oak().await;
+    let balance =
+        async |subject, token| holdings_of(&world.nodes[0], &at(&world, 600), &subject).await[&token].to_string();
+    assert_eq!(balance(fund("oak"), OTHER_TOKEN).await, TWICE_THE_LARGEST);
+    assert_eq!(balance(Subject::Wallet(STRANGER), OTHER_TOKEN).await, format!("-{TWICE_THE_LARGEST}"));
+    assert_eq!(balance(Subject::Wallet(Address::ZERO), TOKEN).await, "-98");
+}
+
+#[tokio::test]
+async fn an_answer_is_qualified_from_the_block_of_an_undecoded_event() {
+    let world = oak().await;
+    for (subject, block, wallet_events, tokens) in [
+        (fund("oak"), 600, 1, 1),
+        (fund("oak"), 49, 0, 0),
+        (fund("oak"), 50, 1, 1),
+        (fund("yew"), 600, 0, 1),
+        (Subject::Wallet(STRANGER), 600, 1, 0),
+    ] {
+        let answer = world.nodes[0].holdings(&at(&world, block), &subject).await.unwrap();
+        assert_eq!(answer.undecoded, holdings::Undecoded { wallet_events, tokens }, "{subject:?} at {block}");
+        assert!(answer.holdings.iter().all(|row| row.undecoded == (row.token == TOKEN && block >= 50)));
+    }
+}
+
+#[tokio::test]
+async fn reconciliation_lists_every_break() {
+    let world = oak().await;
+    let (node, as_of) = (&world.nodes[1], at(&world, 600));
+    let books = |rows: String| import::books(format!("fund,token,amount\n{rows}").as_bytes()).unwrap();
+    let rows = format!("oak,{TOKEN},34\noak,{ONE},7\noak,{TWO},0\n");
+    let report = node.reconcile(&as_of, books(rows.clone()), None).await.unwrap();
+    let breaks: Vec<_> = report.breaks.iter().map(|row| (row.token, row.kind, row.difference.to_string())).collect();
+    let expected = [
+        (ONE, BreakKind::OnlyInBooks, "7".into()),
+        (TOKEN, BreakKind::Differs, "1".into()),
+        (OTHER_TOKEN, BreakKind::OnlyOnChain, format!("-{TWICE_THE_LARGEST}")),
+    ];
+    assert_eq!((&breaks[..], report.matched, report.not_in_books), (&expected[..], 1, vec!["yew".to_owned()]));
+
+    let only_yew = node.reconcile(&as_of, books(rows), Some("yew")).await.unwrap();
+    assert_eq!(only_yew.breaks.iter().map(|row| row.chain.to_string()).collect::<Vec<_>>(), ["65"]);
+    let unknown = node.reconcile(&as_of, books(format!("ash,{TOKEN},1")), None).await;
+    assert_eq!(unknown, Err(HoldingsError::UnknownFund { name: "ash".into(), version: FundsVersion(1) }));
+}
+
+#[tokio::test]
+async fn pages_of_one_row_join_up_within_a_block() {
+    let world = oak().await;
+    let (node, as_of) = (&world.nodes[0], at(&world, 45));
+    let (mut next, mut balances) = (Some(Cursor::first(&as_of, fund("oak"), 0, None)), Vec::new());
+    while let Some(cursor) = next {
+        let page = node.movements(&as_of, &cursor, 1).await.unwrap();
+        balances.extend(page.movements.iter().map(|row| row.balance.to_string()));
+        next = page.next.map(|text| text.parse().unwrap());
+    }
+    assert_eq!(balances, ["100", "70", "100", "100", "100", "98", "33"]);
+}
+
+#[tokio::test]
+async fn bad_questions_are_refused() {
+    let world = oak().await;
+    let (node, as_of) = (&world.nodes[0], at(&world, 45));
+    let cursor = Cursor::first(&as_of, fund("oak"), 0, None);
+    let refusals = [
+        node.movements(&at(&world, 46), &cursor, 10).await.unwrap_err(),
+        node.movements(&as_of, &cursor, 0).await.unwrap_err(),
+        node.statement(&as_of, &fund("oak"), 46).await.unwrap_err(),
+        node.holdings(&world.as_of(45, FundsVersion(2)), &fund("oak")).await.unwrap_err(),
+        cursor.to_string().replacen("01", "02", 2).parse::<Cursor>().unwrap_err(),
+    ];
+    assert_eq!(refusals.map(|error| error.code()), ["invalid"; 5]);
+    let before_it_existed = node.holdings(&world.as_of(45, FundsVersion(0)), &fund("oak")).await;
+    assert_eq!(before_it_existed.unwrap_err().code(), "unknown_fund");
+}
+
+#[tokio::test]
+async fn lost_events_fail_an_answer_that_needs_them_and_never_shorten_it() {
+    let world = oak().await;
+    world.lose(world.view().log.segments[&0].events);
+    let answer = world.nodes[0].holdings(&at(&world, 600), &Subject::Wallet(ONE)).await;
+    assert_eq!(answer.unwrap_err().code(), "unavailable");
+}
+
+#[tokio::test]
+async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
+    let world = oak().await;
+    let view = world.view();
+    let (segment, span) = (&view.log.segments[&0], Span::new(0, 64));
+    let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
+    let transfers = segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
+    let bytes = holdings::index_segment(&view, span, &transfers).unwrap().bytes;
+    assert_eq!(holdings::audit_segment(&view, segment, &bytes, &transfers), Ok(()));
+
+    let nth = transfers.rows.iter().position(|row| transfers.accounts[row.recipient as usize] == ONE).unwrap();
+    let changes: [fn(&mut Vec<segment::Transfer>, usize); 4] = [
+        |rows, nth| rows[nth].amount += U256::from(1),
+        |rows, nth| rows[nth].position.block += 1,
+        |rows, nth| rows.insert(nth, rows[nth]),
+        |rows, nth| _ = rows.remove(nth),
+    ];
+    for change in changes {
+        let mut changed = transfers.clone();
+        change(&mut changed.rows, nth);
+        assert!(holdings::audit_segment(&view, segment, &bytes, &changed).is_err());
+    }
+    for length in 0..bytes.len() {
+        assert!(holdings::audit_segment(&view, segment, &bytes.slice(..length), &transfers).is_err());
+    }
+}

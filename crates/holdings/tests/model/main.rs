@@ -1,0 +1,260 @@
+//! Every answer, against a naive model, while the registry, the folds, the segments and the tip all change.
+
+mod cases;
+mod naive;
+mod world;
+
+use alloy_primitives::Address;
+use corvid::{Height, Span};
+use holdings::{Amount, AsOf, Cursor, Holdings, HoldingsError, MovementKind, Subject, import::Books};
+use ledger::{Command, FileId, FundsVersion, Ownership};
+use naive::{Naive, Row, Transfer};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use world::{HISTORY, World};
+
+const FUNDS: [&str; 6] = ["alder", "birch", "cedar", "elm", "fir", "hazel"];
+
+/// Asks again for as long as the reply is that the answer is not ready.
+async fn ready<T>(mut ask: impl AsyncFnMut() -> Result<T, HoldingsError>) -> T {
+    loop {
+        match ask().await {
+            Err(HoldingsError::NotReady(_)) => {}
+            answer => return answer.unwrap(),
+        }
+    }
+}
+
+async fn holdings_of(node: &Holdings, as_of: &AsOf, subject: &Subject) -> BTreeMap<Address, Amount> {
+    let answer = ready(async || node.holdings(as_of, subject).await).await;
+    assert!(answer.holdings.is_sorted_by(|a, b| a.token < b.token));
+    answer.holdings.into_iter().map(|holding| (holding.token, holding.amount)).collect()
+}
+
+struct Trial {
+    world: World,
+    rng: StdRng,
+    /// A sample of senders and recipients, so that busy wallets come up often.
+    wallets: Vec<Address>,
+}
+
+impl Trial {
+    async fn new(seed: u64, folds: bool) -> Self {
+        let world = World::new(seed, "", folds).await;
+        let sample: Vec<_> = world.sim.blocks(Span::new(HISTORY - 128, HISTORY)).collect();
+        let wallets =
+            naive::transfers(&sample).iter().flat_map(|transfer| [transfer.sender, transfer.recipient]).collect();
+        Self { world, rng: StdRng::seed_from_u64(seed), wallets }
+    }
+
+    /// Often on or beside a segment's border.
+    fn block_below(&mut self, end: Height) -> Height {
+        let block = self.rng.random_range(0..end);
+        if self.rng.random() {
+            block
+        } else {
+            (block / 512 * 512 + self.rng.random_range(0..3)).saturating_sub(1).min(end - 1)
+        }
+    }
+
+    /// Wallets are shared between funds, and one fund's spans on a wallet may overlap.
+    fn import(&mut self, names: &[&str]) {
+        let mut funds = BTreeMap::new();
+        for name in names {
+            let mut stakes = Vec::new();
+            for _ in 0..self.rng.random_range(1..25) {
+                let from_block = if self.rng.random() { 0 } else { self.block_below(HISTORY + 200) };
+                let to_block = self.rng.random_bool(0.4).then(|| from_block + 1 + self.block_below(HISTORY / 2));
+                stakes.push(Ownership { wallet: *self.wallets.choose(&mut self.rng).unwrap(), from_block, to_block });
+            }
+            funds.insert(name.to_string(), stakes);
+        }
+        self.world.ledger.apply(Command::ImportFunds(funds)).unwrap();
+    }
+
+    fn lose_an_index_file(&mut self) {
+        let view = self.world.view();
+        let of_segments = view.log.segments.values().filter_map(|segment| Some(segment.index.as_ref()?.file));
+        let folds = view.index.levels.iter().flat_map(|level| level.values());
+        let of_folds = folds.flat_map(|fold| fold.patch.iter().chain([&fold.base])).flat_map(|part| part.file_ids());
+        let files: Vec<FileId> = if self.rng.random() { of_segments.collect() } else { of_folds.collect() };
+        files.choose(&mut self.rng).into_iter().for_each(|&file| self.world.lose(file));
+    }
+
+    /// Asks some random questions, of any version, on any node.
+    async fn check(&mut self) {
+        let transfers = naive::transfers(&self.world.blocks);
+        for _ in 0..4 {
+            let view = self.world.view();
+            let version = FundsVersion(self.rng.random_range(1..=view.funds.version.0 + 2).min(view.funds.version.0));
+            let end = self.world.end();
+            let block =
+                if self.rng.random_bool(0.3) { end - self.rng.random_range(1..10) } else { self.block_below(end) };
+            let funds: Vec<_> = view.funds.iter(version).collect();
+            let (name, stakes) = funds.choose(&mut self.rng).unwrap();
+            let wallet = *self.wallets.choose(&mut self.rng).unwrap();
+            let (subject, stakes) = match self.rng.random_bool(0.8) {
+                true => (Subject::Fund(name.to_string()), stakes.to_vec()),
+                false => (Subject::Wallet(wallet), vec![Ownership { wallet, from_block: 0, to_block: None }]),
+            };
+            let as_of = self.world.as_of(block, version);
+            self.check_subject(&as_of, &subject, &Naive::new(&stakes, &transfers)).await;
+            self.check_reconciliation(&as_of, &transfers).await;
+        }
+    }
+
+    async fn check_subject(&mut self, as_of: &AsOf, subject: &Subject, naive: &Naive<'_>) {
+        let node = self.world.nodes.choose(&mut self.rng).unwrap().clone();
+        let (first, closing) = (self.block_below(as_of.block + 1), naive.holdings(as_of.block));
+        let question = format!("{subject:?} of version {} from {first} through {}", as_of.funds, as_of.block);
+        assert_eq!(holdings_of(&node, as_of, subject).await, closing, "{question}");
+
+        let (opening, mut rows) = (naive.opening(first), naive.movements(first, as_of.block));
+        let statement = ready(async || node.statement(as_of, subject, first).await).await;
+        for line in &statement.lines {
+            let total = |kind| {
+                let rows = rows.iter().filter(|row| (row.2, row.3) == (kind, line.token));
+                rows.fold(Amount::ZERO, |sum, row| sum + row.4)
+            };
+            let balance = |all: &BTreeMap<Address, Amount>| all.get(&line.token).copied().unwrap_or_default();
+            use MovementKind::*;
+            let flows = [line.inflow, line.outflow, line.internal, line.joined, line.left];
+            assert_eq!(flows, [In, Out, Internal, Joined, Left].map(total), "{question}");
+            assert_eq!([line.opening, line.closing], [&opening, &closing].map(balance), "{question}");
+            assert_eq!(line.opening + line.inflow - line.outflow + line.joined - line.left, line.closing);
+        }
+        assert!(
+            opening.keys().chain(closing.keys()).all(|token| statement.lines.iter().any(|line| line.token == *token))
+        );
+
+        let token = rows.choose(&mut self.rng).map(|row| row.3).filter(|_| self.rng.random());
+        rows.retain(|row| token.is_none_or(|token| row.3 == token));
+        let limit = 1 + rows.len() / self.rng.random_range(1..6);
+        assert_eq!(
+            self.pages(as_of, Cursor::first(as_of, subject.clone(), first, token), limit).await,
+            rows,
+            "{question}"
+        );
+    }
+
+    /// Each page comes from another node.
+    async fn pages(&self, as_of: &AsOf, first: Cursor, limit: usize) -> Vec<Row> {
+        let (mut rows, mut next, mut nodes) = (Vec::new(), Some(first), self.world.nodes.iter().cycle());
+        while let (Some(cursor), Some(node)) = (next, nodes.next()) {
+            let page = ready(async || node.movements(as_of, &cursor, limit.min(holdings::MAX_PAGE_ROWS)).await).await;
+            assert!(page.movements.len() <= limit);
+            rows.extend(page.movements.iter().map(|row| {
+                let place = row.tx_hash.map(|hash| (row.tx_index.unwrap(), row.event_index.unwrap(), hash));
+                (row.block, place, row.kind, row.token, row.amount, row.balance)
+            }));
+            next = page.next.map(|text| text.parse().unwrap());
+        }
+        rows
+    }
+
+    async fn check_reconciliation(&self, as_of: &AsOf, transfers: &[Transfer]) {
+        let true_books = |(name, stakes): (&str, &std::sync::Arc<[Ownership]>)| {
+            (name.to_owned(), Naive::new(stakes, transfers).holdings(as_of.block).into_iter().collect::<Vec<_>>())
+        };
+        let books = Books { funds: as_of.view.funds.iter(as_of.funds).map(true_books).collect() };
+        let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone(), None).await).await;
+        assert_eq!(report.breaks, []);
+        assert_eq!(report.matched, books.funds.values().map(|rows| rows.len() as u64).sum::<u64>());
+    }
+
+    /// One checkpoint's worth of tip, with a doomed branch on the way.
+    async fn follow_the_tip(&mut self) {
+        let start = self.world.end();
+        let fork = start + self.rng.random_range(0..30);
+        self.world.follow(self.world.sim.blocks(Span::new(start, fork)).collect()).await;
+        let mut doomed: Vec<_> = self.world.sim.blocks(Span::new(fork + 1000, fork + 1012)).collect();
+        doomed.iter_mut().zip(self.world.sim.blocks(Span::new(fork, fork + 12))).for_each(|(block, true_block)| {
+            (block.header.height, block.header.time) = (true_block.header.height, true_block.header.time);
+        });
+        self.world.follow(doomed).await;
+        self.check().await;
+        self.world.follow(self.world.sim.blocks(Span::new(fork, fork + 12)).collect()).await;
+        self.check().await;
+        self.world.follow(self.world.sim.blocks(Span::new(fork + 12, start + 64)).collect()).await;
+        self.world.settle();
+    }
+
+    async fn disturb(&mut self) {
+        match self.rng.random_range(0..5) {
+            0 | 1 => {
+                let name = *FUNDS.choose(&mut self.rng).unwrap();
+                self.import(&[name]);
+            }
+            2 => {
+                let start = self.block_below(self.world.end() - 100).saturating_sub(20);
+                self.world.compact(Span::new(start, start + 100)).await;
+            }
+            3 => self.lose_an_index_file(),
+            _ => self.world.until_folded().await,
+        }
+    }
+}
+
+async fn run_trial(seed: u64) {
+    let mut trial = Trial::new(seed, true).await;
+    trial.import(&FUNDS[..3]);
+    for _ in 0..HISTORY / 64 / 25 {
+        trial.world.backfill(25).await;
+        trial.disturb().await;
+        trial.check().await;
+        trial.disturb().await;
+    }
+    for _ in 0..3 {
+        trial.follow_the_tip().await;
+        trial.disturb().await;
+        let end = trial.world.end();
+        trial.world.compact(Span::new(end - 100, end)).await;
+    }
+    trial.world.until_folded().await;
+    assert_eq!(trial.world.view().index.levels[1].len(), 2);
+    trial.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_equal_the_model_through_corrections_folds_losses_compactions_and_forks() {
+    let seeds = std::env::var("HOLDINGS_SEEDS").map_or(3, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        run_trial(seed).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_do_not_wait_for_folding() {
+    let mut trial = Trial::new(100, false).await;
+    trial.world.backfill(20).await;
+    trial.import(&FUNDS);
+    trial.world.backfill(20).await;
+    assert!(holdings::backlog(&trial.world.view()) > 0);
+    trial.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late() {
+    let mut trial = Trial::new(101, true).await;
+    trial.import(&FUNDS[..2]);
+    trial.world.backfill(HISTORY / 64).await;
+    trial.world.until_folded().await;
+    let bases = |view: ledger::View| view.index.levels[0].values().map(|fold| fold.base.clone()).collect::<Vec<_>>();
+    let before = bases(trial.world.view());
+    trial.import(&FUNDS[1..3]);
+    trial.world.until_folded().await;
+    assert_eq!(bases(trial.world.view()), before, "an import leaves the other funds' folds alone");
+
+    let transfers = naive::transfers(&trial.world.blocks);
+    let as_of = trial.world.as_of(HISTORY - 1, FundsVersion(2));
+    for (node, (name, stakes)) in trial.world.nodes.iter().zip(as_of.view.funds.iter(as_of.funds)) {
+        trial.world.store.reads.store(0, Ordering::Relaxed);
+        let holdings = holdings_of(node, &as_of, &Subject::Fund(name.into())).await;
+        assert_eq!(holdings, Naive::new(stakes, &transfers).holdings(as_of.block));
+        // 150 segments are two folds of 64, two of 8 and six segments: ten files, and the patches of four of them.
+        // Each takes a read for its directory, one for the fund and one for the undecoded events, at most.
+        assert!(trial.world.store.reads.load(Ordering::Relaxed) <= 3 * 14, "{name}");
+    }
+}

@@ -1,0 +1,202 @@
+//! A small cluster in one process, fed with a simulated chain by hand.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use corvid::{Block, Height, Span, VerifiedBlock};
+use corvid_sim::{Profile, Simulator};
+use holdings::{AsOf, Config, Holdings};
+use ledger::{
+    Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Roles, Segment, Task,
+    View, Work,
+};
+use segment::Decoder;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use store::{MemoryStore, Priority, Store, StoreError};
+
+pub const HISTORY: Height = 64 * 150;
+
+/// Counts reads, so that a test can tell an answer from the index from one that scans.
+pub struct CountingStore {
+    store: Arc<MemoryStore>,
+    pub reads: AtomicUsize,
+}
+
+#[async_trait]
+impl Store for CountingStore {
+    async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+        self.store.put(files, priority).await
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.reads.fetch_add(1, Ordering::Relaxed);
+        self.store.read(file, range).await
+    }
+}
+
+pub struct World {
+    pub sim: Simulator,
+    pub ledger: Arc<LocalLedger>,
+    pub store: Arc<CountingStore>,
+    pub nodes: Vec<Arc<Holdings>>,
+    /// The stored blocks, the tip's present branch included.
+    pub blocks: Vec<Block>,
+    tip: Option<Grant>,
+    _servers: Vec<net::Server>,
+    _dir: tempfile::TempDir,
+}
+
+impl World {
+    /// `extra_events` is the text of the profile's file of that name.
+    pub async fn new(seed: u64, extra_events: &str, folds: bool) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("extra.jsonl"), extra_events).unwrap();
+        let profile = format!(
+            "seed = {seed}\nhistory_blocks = {HISTORY}\nhistory_events = 40000\ntip_events = [5, 30]\nfunds = 3\n\
+             largest_fund = 5\naccounts = 300\ncontracts = 20\ndensity = [[0, 1], [1, 3]]\nempty_spans = [[700, 1900]]\n\
+             extra_events = \"extra.jsonl\""
+        );
+        std::fs::write(dir.path().join("profile.toml"), profile).unwrap();
+        let sim = Simulator::open(Profile::load(dir.path().join("profile.toml")).unwrap(), dir.path()).unwrap();
+
+        let (mut ledgers, mut listeners) = (Vec::<Arc<LocalLedger>>::new(), Vec::new());
+        for name in ["a", "b", "c"] {
+            let (listener, address) = net::testing::listener().await;
+            let node = NodeInfo { name: name.into(), address, zone: None, roles: Roles::ALL };
+            ledgers
+                .push(ledgers.first().map_or_else(|| LocalLedger::new(node.clone()), |first| first.join(node.clone())));
+            listeners.push(listener);
+        }
+        let ledger = ledgers[0].clone();
+        ledger.apply(Command::Found(Box::new(Genesis { chain: sim.chain(), ..Genesis::default() }))).unwrap();
+        let store = Arc::new(CountingStore { store: MemoryStore::new(ledger.clone()), reads: AtomicUsize::new(0) });
+        let credentials = net::testing::credentials();
+        let start = |(ledger, listener): (Arc<LocalLedger>, _)| {
+            let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
+            let node =
+                Holdings::start(Config { folds, ..Config::default() }, ledger, store.clone(), peers, &mut routes);
+            (node, routes.serve(listener, &credentials).unwrap())
+        };
+        let (nodes, _servers) = ledgers.into_iter().zip(listeners).map(start).unzip();
+        Self { sim, ledger, store, nodes, blocks: Vec::new(), tip: None, _servers, _dir: dir }
+    }
+
+    pub fn view(&self) -> View {
+        self.ledger.view()
+    }
+
+    pub fn end(&self) -> Height {
+        self.blocks.len() as Height
+    }
+
+    pub fn as_of(&self, block: Height, funds: FundsVersion) -> AsOf {
+        let view = self.view();
+        AsOf {
+            block,
+            block_hash: self.blocks[block as usize].header.hash(),
+            funds,
+            decoder: view.decoders.active,
+            view,
+        }
+    }
+
+    async fn grant(&self, task: Option<Task>) -> Grant {
+        Grant::acquire(&(self.ledger.clone() as Arc<dyn Ledger>), task).await.unwrap()
+    }
+
+    async fn store_segment(&self, grant: &Grant, span: Span) -> (Vec<File>, Segment) {
+        let view = self.view();
+        let blocks = &self.blocks[span.start as usize..span.end as usize];
+        let blocks: Vec<VerifiedBlock> = blocks.iter().map(|block| block.clone().verify().unwrap()).collect();
+        let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
+        let sealed = segment::seal(&blocks, &[], &[decoder]).unwrap();
+        let indexed = holdings::index_segment(&view, span, &sealed.transfers).unwrap();
+        let [records, events, outcomes, index] = [(); 4].map(|()| grant.next_name());
+        let segment = Segment {
+            summary: sealed.summary,
+            records,
+            events,
+            decodings: [(view.decoders.active, sealed.outcomes[0].decoding(outcomes))].into(),
+            index: Some(indexed.entry(index)),
+        };
+        let bytes = [sealed.records, sealed.events, sealed.outcomes[0].file.clone(), indexed.bytes];
+        let files = [records, events, outcomes, index].into_iter().zip(bytes).collect();
+        (self.store.put(files, Priority::Bulk).await.unwrap(), segment)
+    }
+
+    /// Stores the next `checkpoints` (two at least) stretches of 64 blocks, a segment each, highest first.
+    pub async fn backfill(&mut self, checkpoints: u64) {
+        let start = self.end();
+        let cuts: Vec<Height> = (1..=checkpoints).map(|nth| start + 64 * nth).collect();
+        self.blocks.extend(self.sim.blocks(Span::new(start, start + 64 * checkpoints)));
+        let checkpoints = vec![self.sim.checkpoint(self.end() - 1)];
+        self.ledger.apply(Command::Settle { checkpoints, cuts: cuts.clone() }).unwrap();
+        for &through in cuts.iter().rev() {
+            let span = Span::new(through - 64, through);
+            let grant = self.grant(Some(Task::Range(span))).await;
+            let (files, segment) = self.store_segment(&grant, span).await;
+            let checkpoints = vec![self.sim.checkpoint(span.last())];
+            grant
+                .commit(files, Work::Range { through, segments: vec![segment], checkpoints, gaps: Vec::new() })
+                .await
+                .unwrap();
+        }
+    }
+
+    /// Makes `branch` the tip, a segment a block, in place of any blocks at its heights or above.
+    pub async fn follow(&mut self, branch: Vec<Block>) {
+        if self.tip.is_none() {
+            self.tip = Some(self.grant(Some(Task::Tip)).await);
+        }
+        for mut block in branch {
+            let height = block.header.height;
+            self.blocks.truncate(height as usize);
+            block.header.parent = self.blocks[height as usize - 1].header.hash();
+            self.blocks.push(block);
+            let tip = self.tip.as_ref().unwrap();
+            let (files, segment) = self.store_segment(tip, Span::single(height)).await;
+            tip.commit(files, Work::Tip { rollback_from: Some(height), segments: vec![segment], gaps: Vec::new() })
+                .await
+                .unwrap();
+        }
+    }
+
+    /// Publishes the checkpoint of the last block.
+    pub fn settle(&self) {
+        let checkpoints = vec![self.sim.checkpoint(self.end() - 1)];
+        self.ledger.apply(Command::Settle { checkpoints, cuts: Vec::new() }).unwrap();
+    }
+
+    /// Rewrites the segments that overlap `span` as one.
+    pub async fn compact(&self, span: Span) {
+        let view = self.view();
+        let span = Span::new(
+            view.log.segment_at(span.start).unwrap().span().start,
+            view.log.segment_at(span.last()).unwrap().span().end,
+        );
+        let grant = self.grant(Some(Task::Rewrite(span))).await;
+        let (files, segment) = self.store_segment(&grant, span).await;
+        grant.commit(files, Work::Rewrite(vec![segment])).await.unwrap();
+    }
+
+    /// Every store reports its copy of a file lost.
+    pub fn lose(&self, file: FileId) {
+        for copy in self.view().files.get(file).map_or(Vec::new(), |file| file.copies.clone()) {
+            let lose =
+                Command::Lose { node: copy.node, incarnation: copy.incarnation, copies: vec![(file, copy.name)] };
+            self.ledger.apply(lose).unwrap();
+        }
+        self.store.store.lose(file);
+    }
+
+    pub async fn until_folded(&self) {
+        let folded = async {
+            while holdings::backlog(&self.view()) > 0 {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), folded).await.expect("folding catches up");
+    }
+}
