@@ -73,3 +73,20 @@ fn a_sparse_oracle_agrees_on_its_marks_and_is_silent_elsewhere() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn json_rpc_and_the_generator_give_the_same_oracle() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let profile = "history_blocks = 640\nhistory_events = 30_000\nfunds = 40\nmix = { malformed = 3, awkward = 3 }";
+    let simulator = corvid_sim::Simulator::open(corvid_sim::Profile::parse(profile)?, dir.path())?;
+    std::fs::write(dir.path().join("funds.csv"), simulator.funds_csv())?;
+    let (funds, grid) = (Funds::read(&dir.path().join("funds.csv"))?, Grid::every_block(639));
+    let direct = Oracle::from_generator(&simulator, funds.clone(), grid);
+    assert!(direct.holdings(direct.largest_owner().unwrap(), 639).unwrap().count() > 0);
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let rpc = crate::rpc::Rpc::new(&format!("http://{}", listener.local_addr()?))?;
+    tokio::spawn(async move { simulator.serve(listener).await });
+    assert!(Oracle::from_rpc(&rpc, funds, grid).await? == direct);
+    Ok(())
+}
