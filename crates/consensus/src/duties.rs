@@ -75,7 +75,7 @@ impl Post {
                 term.heard.insert(heartbeat.node.clone(), Instant::now());
                 term.claims.extend(seat.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
                 term.overseer.hear(heartbeat, term.began.elapsed());
-                Some(Answer::Heard)
+                incumbent.is_in_touch().then_some(Answer::Heard)
             }
             Ask::WhoLeads => None,
         }
@@ -88,6 +88,9 @@ impl Post {
             let is_mine = lead.as_ref().is_some_and(|lead| lead.ballot.node_id == incumbent.id);
             *incumbent.office.0.lock() = is_mine.then(|| self.begin_term());
             lead.iter().for_each(|lead| self.leader.note(lead.clone()));
+            if is_mine {
+                incumbent.note_contact();
+            }
             let ballot = lead.as_ref().map(|lead| lead.ballot);
             tokio::select! {
                 changed = until_changed(raft, &lead) => if let Err(fatal) = changed { return fatal },

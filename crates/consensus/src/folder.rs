@@ -31,7 +31,8 @@ pub fn mark_founder(dir: &Path) -> Result<(), StartError> {
     Folder::open(dir)?.mark(FOUNDER)
 }
 
-/// The operator's word that `dir` is not an older copy. Its member, waiting or next started, goes ahead unconfirmed.
+/// The operator's word that `dir` is not an older copy. It holds for one start, present or next, if that
+/// finds too few members to confirm the disk.
 pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
     if !dir.join(FORMAT).exists() {
         return Err(StartError::Empty { dir: dir.into() });
@@ -66,11 +67,14 @@ impl Folder {
     }
 
     pub fn unmark_founder(&self) -> io::Result<()> {
-        self.unmark(FOUNDER).map(drop)
+        self.unmark(FOUNDER)
     }
 
-    /// Whether the operator has vouched for the disk. That word holds once.
-    pub fn take_trust(&self) -> io::Result<bool> {
+    pub fn is_trusted(&self) -> bool {
+        self.0.join(TRUSTED).exists()
+    }
+
+    pub fn unmark_trusted(&self) -> io::Result<()> {
         self.unmark(TRUSTED)
     }
 
@@ -88,10 +92,10 @@ impl Folder {
         durable::write(&self.0.join(name), &[]).map_err(|cause| StartError::Io { dir: self.0.clone(), cause })
     }
 
-    fn unmark(&self, name: &str) -> io::Result<bool> {
+    fn unmark(&self, name: &str) -> io::Result<()> {
         match fs::remove_file(self.0.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            removed => removed.and_then(|()| durable::sync_dir(&self.0)).map(|()| true),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| durable::sync_dir(&self.0)),
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::folder::{Folder, damage};
 use crate::machine::{Machine, SnapshotFile};
 use crate::restart::{Announce, Hearing};
 use crate::types::{Entry, LogId, Membership, NOBODY, Raft, Seat, SeatId, Vote};
-use crate::{duties::Office, log::Log, replica::Replica, transport};
+use crate::{duties::Office, log::Log, replica::Replica, seating, transport};
 use ledger::{NodeInfo, NodeName, Vitals};
 use openraft::{EntryPayload, SnapshotPolicy};
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ const ENTRIES_KEPT: u64 = 10_000;
 /// Silence of the leader after which a member may be behind, and stops feeding mirrors.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(600);
 
-/// How long a start may wait for answers before it says whom it is waiting for.
+/// How long a start waits for answers before it says whom it is waiting for, or takes the operator's word instead.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 /// The pause before a member that stopped is started again.
@@ -75,7 +75,7 @@ impl Incumbent {
         *self.contact.lock() = Instant::now();
     }
 
-    fn is_in_touch(&self) -> bool {
+    pub fn is_in_touch(&self) -> bool {
         self.raft.get().is_some() && self.contact.lock().elapsed() < CONTACT_TIMEOUT
     }
 }
@@ -138,8 +138,10 @@ impl Post {
     async fn run(self: &Arc<Self>, folder: &Folder) -> io::Result<std::convert::Infallible> {
         let (incumbent, machine) = self.open(folder).await?;
         *self.phase.lock() = Phase::Open(incumbent.clone());
+        let is_new = incumbent.standing().membership.get_node(&incumbent.id).is_none();
+        self.vitals.set_problem(PROBLEM_KEY, is_new.then(|| "its ledger member is joining".into()));
         let mut hearing = Hearing::new(incumbent.standing());
-        let is_trusted = self.await_answers(folder, &incumbent, &mut hearing).await?;
+        self.await_answers(folder, &incumbent, &mut hearing).await?;
         *incumbent.floor.lock() = hearing.floor().flatten();
         let heard = Vote { leader_id: hearing.highest_ballot(), committed: false };
         if heard.leader_id > incumbent.log.header().vote.leader_id {
@@ -151,17 +153,23 @@ impl Post {
         let raft = raft.map_err(io::Error::other)?;
         incumbent.note_contact();
         let raft = incumbent.raft.get_or_init(|| raft);
-        self.vitals.set_problem(PROBLEM_KEY, None);
-        tracing::info!(id = incumbent.id, is_trusted, "this node's ledger member is running");
+        tracing::info!(
+            id = incumbent.id,
+            confirmed = hearing.floor().is_some(),
+            "this node's ledger member is running"
+        );
 
         let is_above_floor = |hearing: &Hearing| {
             let mut floor = incumbent.floor.lock();
             *floor = hearing.floor().map_or(*floor, |lower| lower.min(*floor));
-            Ok(incumbent.log.last() >= *floor)
+            incumbent.log.last() >= *floor
         };
         let stand_when_fit = async {
             incumbent.canvass(self, &mut hearing, is_above_floor).await?;
             raft.runtime_config().elect(true);
+            if raft.wait(None).metrics(seating::is_seated, "a seat").await.is_ok() {
+                self.vitals.set_problem(PROBLEM_KEY, None);
+            }
             std::future::pending().await
         };
         tokio::select! {
@@ -170,25 +178,24 @@ impl Post {
         }
     }
 
-    /// Returns whether it was the operator's word that ended the wait.
     async fn await_answers(
         &self,
         folder: &Folder,
         incumbent: &Arc<Incumbent>,
         hearing: &mut Hearing,
-    ) -> io::Result<bool> {
-        let (mut next_warning, mut is_trusted) = (Instant::now() + QUIET_WAIT, false);
+    ) -> io::Result<()> {
+        let quiet_until = Instant::now() + QUIET_WAIT;
+        let mut next_warning = quiet_until;
         let is_enough = |hearing: &Hearing| {
-            is_trusted = folder.take_trust()?;
             if Instant::now() > next_warning {
                 let silent = hearing.silent_voters().join(", ");
                 tracing::warn!(silent, "the ledger waits for more members to confirm that this disk is not an old one");
                 next_warning += QUIET_WAIT * 5;
             }
-            Ok(is_trusted || hearing.floor().is_some())
+            hearing.floor().is_some() || (Instant::now() > quiet_until && folder.is_trusted())
         };
         incumbent.canvass(self, hearing, is_enough).await?;
-        Ok(is_trusted)
+        folder.unmark_trusted()
     }
 
     async fn open(self: &Arc<Self>, folder: &Folder) -> io::Result<(Arc<Incumbent>, Machine)> {
@@ -245,7 +252,7 @@ impl Post {
             (founder_id(name), Seat { name: name.clone(), address: address.clone() })
         };
         let seats: BTreeMap<SeatId, Seat> = self.founders.iter().map(seat).collect();
-        let voters = seats.keys().copied().take(crate::seating::MAX_VOTERS).collect();
+        let voters = seats.keys().copied().take(seating::MAX_VOTERS).collect();
         let membership = Membership::new(vec![voters], seats).expect("every voter has a seat");
         Entry { log_id: LogId::new(Vote::new(0, 0).leader_id, 0), payload: EntryPayload::Membership(membership) }
     }

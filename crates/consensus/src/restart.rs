@@ -191,7 +191,7 @@ impl Incumbent {
         self: &Arc<Self>,
         post: &Post,
         hearing: &mut Hearing,
-        mut is_done: impl FnMut(&Hearing) -> io::Result<bool>,
+        mut is_done: impl FnMut(&Hearing) -> bool,
     ) -> io::Result<()> {
         let (mut asked, mut asking) = (BTreeSet::from([post.node.address.clone()]), FuturesUnordered::new());
         let ask = |address: String, pause| {
@@ -202,7 +202,7 @@ impl Incumbent {
                 (this.exchange(&peers, &address).await, address)
             })
         };
-        while !is_done(hearing)? {
+        while !is_done(hearing) {
             let members = hearing.membership().nodes().map(|(_, seat)| &seat.address);
             let unasked = members
                 .chain(&post.founder_addresses())

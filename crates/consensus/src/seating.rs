@@ -18,6 +18,16 @@ pub fn is_majority(voters: &BTreeSet<SeatId>, counts: impl Fn(&SeatId) -> bool) 
     voters.iter().filter(|id| counts(id)).count() > voters.len() / 2
 }
 
+/// Whether this member has taken its place for good, and any earlier member of its node has left.
+pub fn is_seated(metrics: &Metrics) -> bool {
+    let membership = metrics.committed_membership_config.membership();
+    let ([voters], Some(own)) = (membership.get_joint_config().as_slice(), membership.get_node(&metrics.id)) else {
+        return false;
+    };
+    let is_only_one = membership.nodes().filter(|(_, seat)| seat.name == own.name).count() == 1;
+    is_only_one && (voters.contains(&metrics.id) || voters.len() == MAX_VOTERS)
+}
+
 pub fn next_change(
     metrics: &Metrics,
     nodes: &Nodes,

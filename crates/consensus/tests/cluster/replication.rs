@@ -1,0 +1,167 @@
+//! Requests, reads, mirrors and fail-over.
+
+use crate::rig::{Cluster, eventually};
+use futures::stream::{self, StreamExt};
+use ledger::{Command, Grant, Ledger, LedgerError, Ownership, Refusal, Revision, Task};
+use std::sync::Arc;
+
+/// Commits enough entries for the log's start and the feed's to be dropped.
+fn outrun_the_log(cluster: &Cluster, n: usize) {
+    let node = cluster.node(n);
+    let filler = |_| async { node.ledger.submit(Command::RaiseReaderFloor(Revision(0))).await.ok() };
+    while node.ledger.view().revision < Revision(32_000) {
+        node.block_on(stream::iter(0..1024).map(filler).buffer_unordered(256).count());
+    }
+}
+
+fn import_of(wallets: u64) -> Command {
+    let wallet = |from_block| Ownership { wallet: [7; 20].into(), from_block, to_block: None };
+    Command::ImportFunds([("giant".into(), (0..wallets).map(wallet).collect())].into())
+}
+
+#[test]
+fn a_write_through_any_node_is_seen_by_a_confirmed_read_on_every_other() {
+    let mut cluster = Cluster::running(5);
+    let mirror = cluster.add(false);
+    cluster.start(mirror);
+    for round in 0..108 {
+        let mark = cluster.write(round % 6);
+        cluster.assert_holds((round / 6) % 6, &[mark]);
+    }
+}
+
+#[test]
+fn founders_may_start_in_any_order_and_one_never() {
+    let mut cluster = Cluster::init(5);
+    let mirror = cluster.add(false);
+    for n in [mirror, 4, 1, 3] {
+        cluster.start(n);
+    }
+    assert!(cluster.try_read(mirror).is_none());
+    cluster.start(2);
+    cluster.assert_holds(4, &[cluster.write(mirror)]);
+}
+
+#[test]
+fn a_single_member_runs_and_restarts() {
+    let mut cluster = Cluster::running(1);
+    let mark = cluster.write(0);
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.assert_holds(0, &[mark]);
+}
+
+#[test]
+fn a_killed_leader_is_replaced_and_rejoins() {
+    let mut cluster = Cluster::running(5);
+    let leader = cluster.leader();
+    let mut marks = vec![cluster.write(leader)];
+    cluster.kill(leader);
+    marks.push(cluster.write((leader + 1) % 5));
+    cluster.start(leader);
+    marks.push(cluster.write(leader));
+    (0..5).for_each(|n| cluster.assert_holds(n, &marks));
+}
+
+#[test]
+fn a_paused_leader_wakes_and_answers_nothing_from_the_past() {
+    let cluster = Cluster::running(3);
+    for _ in 0..3 {
+        let leader = cluster.leader();
+        let mark = cluster.while_paused(leader, || cluster.write((leader + 1) % 3));
+        cluster.assert_holds(leader, &[mark]);
+    }
+}
+
+#[test]
+fn a_leader_that_cannot_be_called_hands_over_and_keeps_a_fresh_view() {
+    let mut cluster = Cluster::running(5);
+    let leader = cluster.leader();
+    cluster.deafen(leader);
+    let mark = cluster.write((leader + 1) % 5);
+    cluster.assert_holds(leader, &[mark, cluster.write(leader)]);
+}
+
+#[test]
+fn without_a_quorum_nothing_is_confirmed_or_acknowledged() {
+    let mut cluster = Cluster::running(3);
+    let leader = cluster.leader();
+    (1..3).for_each(|n| cluster.kill((leader + n) % 3));
+    assert!(cluster.try_read(leader).is_none());
+    assert!(cluster.try_write(leader).is_none());
+    assert_eq!(cluster.node(leader).ledger.leader(), None);
+}
+
+#[test]
+fn a_mirror_outlives_each_member_that_may_feed_it() {
+    let mut cluster = Cluster::running(3);
+    let mirror = cluster.add(false);
+    cluster.start(mirror);
+    for n in 0..3 {
+        cluster.while_paused(n, || cluster.assert_holds(mirror, &[cluster.write((n + 1) % 3)]));
+    }
+}
+
+#[test]
+fn snapshots_serve_a_late_member_a_new_mirror_and_a_total_restart() {
+    let mut cluster = Cluster::running(3);
+    let mut marks = vec![cluster.write(0)];
+    cluster.kill(2);
+    outrun_the_log(&cluster, 0);
+    marks.push(cluster.write(0));
+    let mirror = cluster.add(false);
+    [2, mirror].into_iter().for_each(|n| cluster.start(n));
+    [2, mirror].into_iter().for_each(|n| cluster.assert_holds(n, &marks));
+    eventually("the late member has a snapshot", || cluster.dir(2).join("raft/snapshot").exists().then_some(()));
+
+    (0..3).for_each(|n| cluster.kill(n));
+    (0..3).for_each(|n| cluster.start(n));
+    marks.push(cluster.write(mirror));
+    (0..4).for_each(|n| cluster.assert_holds(n, &marks));
+    eventually("equal states", || (cluster.read(2) == cluster.read(mirror)).then_some(()));
+}
+
+#[test]
+fn a_large_request_is_applied_everywhere_and_an_oversized_one_is_refused() {
+    let mut cluster = Cluster::running(3);
+    let mirror = cluster.add(false);
+    cluster.start(mirror);
+    let node = cluster.node(mirror);
+    eventually("the import", || node.block_on(node.ledger.submit(import_of(800_000))).ok());
+    for view in (0..4).map(|n| cluster.read(n)) {
+        assert_eq!(view.funds.get("giant", view.funds.version).unwrap().1.len(), 800_000);
+    }
+    let refused = node.block_on(node.ledger.submit(import_of(3_000_000)));
+    assert!(matches!(refused, Err(LedgerError::Refused(Refusal::Invalid(reason))) if reason.contains("at most")));
+}
+
+#[test]
+fn a_silent_node_is_listed_as_down_and_loses_its_lease_while_a_live_one_keeps_its_own() {
+    let mut cluster = Cluster::running(3);
+    let mirror = cluster.add(false);
+    cluster.start(mirror);
+    cluster.await_registered();
+    let acquire = |n| {
+        let ledger: Arc<dyn Ledger> = cluster.node(n).ledger.clone();
+        cluster.node(n).block_on(Grant::acquire(&ledger, Some(Task::Copy))).unwrap()
+    };
+    let (kept, lost) = (acquire(0), acquire(mirror));
+    cluster.while_paused(mirror, || {
+        let view = eventually("revocation", || {
+            Some(cluster.read(0)).filter(|view| view.leases.get(lost.lease().epoch).is_none())
+        });
+        assert!(!view.nodes.is_up(&cluster.name(mirror)));
+        assert!(view.leases.get(kept.lease().epoch).is_some());
+    });
+    eventually("it is listed as up again", || cluster.read(0).nodes.is_up(&cluster.name(mirror)).then_some(()));
+}
+
+#[test]
+fn a_process_displaced_by_a_late_registration_registers_again() {
+    let cluster = Cluster::running(1);
+    let (node, name) = (cluster.node(0), cluster.name(0));
+    let before = node.ledger.view().nodes.get(&name).unwrap().clone();
+    node.block_on(node.ledger.submit(Command::Register(before.info))).unwrap();
+    let third = before.incarnation.next().next();
+    eventually("a new incarnation", || (node.ledger.vitals().incarnation() == third).then_some(()));
+}

@@ -1,0 +1,241 @@
+//! Nodes in one process, each with its own runtime, port and folder. Dropping a runtime is that node's crash.
+
+use consensus::{Config, Consensus};
+use ledger::{Command, Ledger, NodeInfo, NodeName, Revision, Roles, View};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, RwLock};
+use std::time::{Duration, Instant};
+use tokio::net::TcpSocket;
+use tokio::runtime::{Builder, Runtime};
+
+const DEADLINE: Duration = Duration::from_secs(120);
+
+/// Marks are long enough not to turn up in a file by chance.
+const FIRST_MARK: u64 = 7_000_000_000_000;
+
+pub struct Running {
+    pub ledger: Arc<Consensus>,
+    runtime: Runtime,
+    server: Option<net::Server>,
+    /// Holding it for writing stops the node's only async thread.
+    gate: Arc<RwLock<()>>,
+}
+
+struct Node {
+    info: NodeInfo,
+    /// Bound and never listening, so that no other test takes the port while the node is down.
+    reservation: TcpSocket,
+    running: Option<Running>,
+}
+
+pub struct Cluster {
+    nodes: Vec<Node>,
+    founders: Vec<(NodeName, String)>,
+    credentials: net::Credentials,
+    next_mark: AtomicU64,
+    root: tempfile::TempDir,
+}
+
+fn socket(address: &str) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(address.parse().unwrap()).unwrap();
+    socket
+}
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(value) = poll() {
+            return value;
+        }
+        assert!(started.elapsed() < DEADLINE, "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+impl Cluster {
+    /// Marks the founders' folders and starts nothing.
+    pub fn init(founders: usize) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        tracing_subscriber::fmt().with_env_filter(filter).with_thread_names(true).with_ansi(false).try_init().ok();
+        let (credentials, root) = (net::testing::credentials(), tempfile::tempdir().unwrap());
+        let mut cluster =
+            Self { nodes: Vec::new(), founders: Vec::new(), credentials, next_mark: FIRST_MARK.into(), root };
+        for _ in 0..founders {
+            let n = cluster.add(true);
+            consensus::mark_founder(&cluster.dir(n)).unwrap();
+            cluster.founders.push((cluster.name(n), cluster.nodes[n].info.address.clone()));
+        }
+        cluster
+    }
+
+    pub fn running(founders: usize) -> Self {
+        let mut cluster = Self::init(founders);
+        (0..founders).for_each(|n| cluster.start(n));
+        cluster.await_registered();
+        cluster
+    }
+
+    pub fn add(&mut self, ledger: bool) -> usize {
+        let reservation = socket("127.0.0.1:0");
+        let name = format!("n{}", self.nodes.len()).as_str().into();
+        let address = reservation.local_addr().unwrap().to_string();
+        let info = NodeInfo { name, address, zone: None, roles: Roles { ledger, ..Roles::ALL } };
+        self.nodes.push(Node { info, reservation, running: None });
+        self.nodes.len() - 1
+    }
+
+    pub fn name(&self, n: usize) -> NodeName {
+        self.nodes[n].info.name.clone()
+    }
+
+    pub fn dir(&self, n: usize) -> PathBuf {
+        self.root.path().join(self.name(n).as_str())
+    }
+
+    pub fn move_to_new_port(&mut self, n: usize) {
+        let node = &mut self.nodes[n];
+        node.reservation = socket("127.0.0.1:0");
+        node.info.address = node.reservation.local_addr().unwrap().to_string();
+    }
+
+    pub fn start(&mut self, n: usize) {
+        let node = self.nodes[n].info.clone();
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name(node.name.as_str()).enable_all().build();
+        let runtime = runtime.unwrap();
+        let _entered = runtime.enter();
+        let listener = socket(&node.address).listen(1024).unwrap();
+        let config = Config { dir: self.dir(n), node, founders: self.founders.clone() };
+        let mut routes = net::Routes::default();
+        let ledger = consensus::start(config, net::Peers::new(&self.credentials).unwrap(), &mut routes).unwrap();
+        let server = Some(routes.serve(listener, &self.credentials).unwrap());
+        self.nodes[n].running = Some(Running { ledger, runtime, server, gate: Arc::default() });
+    }
+
+    pub fn kill(&mut self, n: usize) {
+        self.nodes[n].running = None;
+    }
+
+    pub fn wipe(&mut self, n: usize) {
+        self.kill(n);
+        std::fs::remove_dir_all(self.dir(n)).unwrap();
+    }
+
+    /// Copies a stopped node's folder.
+    pub fn back_up(&self, n: usize) -> PathBuf {
+        let copy = self.dir(n).with_extension(rand::random::<u64>().to_string());
+        copy_dir(&self.dir(n), &copy);
+        copy
+    }
+
+    pub fn put_back(&mut self, n: usize, copy: &Path) {
+        self.wipe(n);
+        copy_dir(copy, &self.dir(n));
+    }
+
+    /// From now on the node can call others and cannot be called.
+    pub fn deafen(&mut self, n: usize) {
+        let running = self.nodes[n].running.as_mut().unwrap();
+        running.runtime.block_on(running.server.take().unwrap().stop());
+    }
+
+    /// Runs `meanwhile` with the node frozen: its connections stay open and silent.
+    pub fn while_paused<T>(&self, n: usize, meanwhile: impl FnOnce() -> T) -> T {
+        let running = self.node(n);
+        let _closed = running.gate.write().unwrap();
+        let (gate, (stopping, stopped)) = (running.gate.clone(), std::sync::mpsc::channel());
+        running.runtime.spawn(async move {
+            stopping.send(()).unwrap();
+            drop(gate.read());
+        });
+        stopped.recv().unwrap();
+        meanwhile()
+    }
+
+    pub fn node(&self, n: usize) -> &Running {
+        self.nodes[n].running.as_ref().expect("the node is running")
+    }
+
+    pub fn up(&self) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&n| self.nodes[n].running.is_some()).collect()
+    }
+
+    pub fn await_registered(&self) {
+        for n in self.up() {
+            eventually("registration", || (self.node(n).ledger.vitals().incarnation().0 > 0).then_some(()));
+        }
+    }
+
+    pub fn leader(&self) -> usize {
+        let leads = |&n: &usize| self.node(n).ledger.leader() == Some(self.name(n));
+        eventually("a leader", || self.up().into_iter().find(leads))
+    }
+
+    /// Waits until the members of node `n` are exactly these voters, and it has taken its own place.
+    #[track_caller]
+    pub fn await_voters(&self, n: usize, voters: &[usize]) {
+        let wanted: Vec<_> = voters.iter().map(|&voter| (self.name(voter), true)).collect();
+        let members = || self.node(n).ledger.members().into_iter().map(|member| (member.name, member.voter));
+        let is_seated = || self.node(n).ledger.vitals().heartbeat(Revision(0)).problems.is_empty();
+        eventually("the expected voters", || (members().eq(wanted.iter().cloned()) && is_seated()).then_some(()));
+    }
+
+    /// Waits until Raft itself has brought node `n` a write, and its log lists every member as a voter.
+    pub fn await_own_vote(&self, n: usize) {
+        let mark = self.write(n).to_string();
+        let log = self.dir(n).join("raft/log.redb");
+        let is_logged = || std::fs::read(&log).unwrap().windows(mark.len()).any(|bytes| bytes == mark.as_bytes());
+        eventually("the write is in its log", || is_logged().then_some(()));
+        self.await_voters(n, &self.up());
+    }
+
+    /// Commits a new mark through node `n`. Every one that is acknowledged must be in every later confirmed view.
+    pub fn write(&self, n: usize) -> u64 {
+        eventually("a commit", || self.try_write(n))
+    }
+
+    pub fn try_write(&self, n: usize) -> Option<u64> {
+        let mark = self.next_mark.fetch_add(1, Ordering::Relaxed);
+        let node = self.node(n);
+        node.block_on(node.ledger.submit(Command::ImportFunds([(mark.to_string(), Vec::new())].into())))
+            .ok()
+            .map(|_| mark)
+    }
+
+    pub fn read(&self, n: usize) -> View {
+        eventually("a confirmed view", || self.try_read(n))
+    }
+
+    pub fn try_read(&self, n: usize) -> Option<View> {
+        self.node(n).block_on(self.node(n).ledger.confirmed_view()).ok()
+    }
+
+    #[track_caller]
+    pub fn assert_holds(&self, n: usize, acknowledged: &[u64]) {
+        let view = self.read(n);
+        for mark in acknowledged {
+            assert!(view.funds.get(&mark.to_string(), view.funds.version).is_some(), "node {n} lacks mark {mark}");
+        }
+    }
+}
+
+impl Running {
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.runtime.block_on(future)
+    }
+}
+
+fn copy_dir(from: &Path, to: &Path) {
+    std::fs::create_dir_all(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            copy_dir(&entry.path(), &to.join(entry.file_name()));
+        } else {
+            std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+        }
+    }
+}
