@@ -11,11 +11,13 @@ mod reports;
 mod source;
 mod tip;
 mod turns;
+mod upkeep;
 mod watcher;
 
 pub use cpu::{Class, Cpu, Threads};
 pub use reqwest::Url;
 pub use source::{Endpoint, HttpEndpoint, SourceError};
+pub use upkeep::audit::{AuditFinding, AuditReport, audit};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -130,6 +132,7 @@ impl Ingest {
         if self.workers > 0 {
             tasks.push(tip::run(self.clone()).boxed());
             tasks.extend(backfill::tasks(self));
+            tasks.extend([upkeep::run(self.clone()).boxed(), upkeep::audit::run(self.clone()).boxed()]);
         }
         if !tasks.is_empty() {
             let ingest = self.clone();

@@ -98,8 +98,16 @@ impl Ingest {
         let view = self.ledger.view();
         let mut versions = view.decoders.wanted();
         versions.extend(older_decoders.iter().filter(|version| !view.decoders.wanted().contains(version)));
-        let decoders: Vec<_> = versions.into_iter().map(|version| self.decoder(&view, version)).collect();
-        let sealed = segment::seal(blocks, checkpoints, &decoders)?;
+        let mut decoders: Vec<_> = versions.into_iter().map(|version| self.decoder(&view, version)).collect();
+        let sealed = loop {
+            match segment::seal(blocks, checkpoints, &decoders) {
+                // A version that W does not vouch for holds up nothing but its own takeover.
+                Err(SealError::AntiJoin { version, .. }) if version != view.decoders.active => {
+                    decoders.retain(|decoder| decoder.rules().version() != version);
+                }
+                result => break result?,
+            }
+        };
         let index = holdings::index_segment(&view, sealed.summary.span(), &sealed.transfers);
         // The index is derived data, and a segment without one gets it later.
         let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();

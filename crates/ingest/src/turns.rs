@@ -2,7 +2,7 @@
 //!
 //! Turns only save requests. Two nodes that disagree about them are kept apart by leases.
 
-use ledger::{NodeName, State};
+use ledger::{Node, NodeName, State};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
@@ -16,9 +16,13 @@ pub(crate) fn scatter(key: impl Hash) -> u64 {
     hasher.finish()
 }
 
-/// The nodes that are up and have the worker role.
+/// Whether it is up and has the worker role.
+pub(crate) fn is_worker(node: &Node) -> bool {
+    node.health.up && node.info.roles.worker
+}
+
 pub(crate) fn workers(view: &State) -> impl Iterator<Item = &NodeName> {
-    view.nodes.iter().filter(|node| node.health.up && node.info.roles.worker).map(|node| &node.info.name)
+    view.nodes.iter().filter(|node| is_worker(node)).map(|node| &node.info.name)
 }
 
 /// All of [`workers`], in their order for the task named by `key`.

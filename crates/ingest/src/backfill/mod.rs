@@ -62,6 +62,12 @@ pub(crate) fn can_commit(view: &State) -> bool {
     view.nodes.iter().filter(|node| node.takes_writes()).nth(1).is_some()
 }
 
+/// Whether ranges are being stored or wait for a worker.
+pub(crate) fn is_busy(view: &State) -> bool {
+    view.log.pending.values().any(|pending| !pending.faulty)
+        || view.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)))
+}
+
 impl Backfill {
     async fn lane(self: Arc<Self>) {
         loop {

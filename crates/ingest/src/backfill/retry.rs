@@ -26,7 +26,8 @@ impl Backfill {
     pub(super) async fn retry_faulty(self: Arc<Self>) {
         let (mut cursor, mut has_changed) = (0, false);
         for round in 0.. {
-            sleep(if has_changed { PROBE_INTERVAL / 8 } else { PROBE_INTERVAL }).await;
+            // After an outage, thousands of ranges may be waiting to be found ripe.
+            sleep(if has_changed && cursor > 0 { PROBE_INTERVAL / 8 } else { PROBE_INTERVAL }).await;
             self.ingest.source.until_any_ready().await;
             let due = self.due(&self.ingest.ledger.view(), round, &mut cursor);
             let probes = stream::iter(due).map(|(span, reports)| {

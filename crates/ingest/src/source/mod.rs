@@ -13,12 +13,13 @@ use corvid::{Chain, Checkpoint, Span};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use ledger::Ledger;
+use parking_lot::Mutex;
 use problems::Problems;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use store::Priority;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// An endpoint's rest after one failure. It doubles with each further one.
@@ -72,7 +73,7 @@ pub(crate) struct Notice {
     pub signed: Option<Checkpoint>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Standing {
     /// It has named the right chain, and has not failed since.
     ready: bool,
@@ -84,17 +85,19 @@ struct Standing {
 pub(crate) struct Source {
     endpoints: Vec<Arc<dyn Endpoint>>,
     ledger: Arc<dyn Ledger>,
-    standings: watch::Sender<Vec<Standing>>,
+    standings: Mutex<Vec<Standing>>,
+    /// Not a `watch` channel, which wakes its waiters in an order that no seed can replay.
+    standings_changed: Notify,
     rotation: AtomicUsize,
     problems: Problems,
 }
 
 impl Source {
     pub fn new(endpoints: Vec<Arc<dyn Endpoint>>, ledger: Arc<dyn Ledger>) -> Self {
-        let standings = watch::Sender::new(vec![Standing::default(); endpoints.len()]);
+        let standings = Mutex::new(vec![Standing::default(); endpoints.len()]);
         let rotation = AtomicUsize::new(turns::scatter(ledger.vitals().node().as_str()) as u32 as usize);
         let problems = Problems::new(endpoints.iter().map(|it| it.name().to_owned()).collect(), ledger.clone());
-        Self { endpoints, ledger, standings, rotation, problems }
+        Self { endpoints, ledger, standings, standings_changed: Notify::new(), rotation, problems }
     }
 
     pub fn endpoints(&self) -> std::ops::Range<usize> {
@@ -111,7 +114,7 @@ impl Source {
     }
 
     pub fn is_ready(&self, endpoint: usize) -> bool {
-        self.standings.borrow()[endpoint].ready
+        self.standings.lock()[endpoint].ready
     }
 
     pub async fn until_any_ready(&self) {
@@ -119,7 +122,20 @@ impl Source {
     }
 
     async fn until(&self, holds: impl Fn(&[Standing]) -> bool) {
-        self.standings.subscribe().wait_for(|all| holds(all)).await.map(drop).expect("this is the sender");
+        loop {
+            let changed = self.standings_changed.notified();
+            if holds(&self.standings.lock()) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    fn change(&self, endpoint: usize, change: impl FnOnce(Standing) -> Standing) {
+        let standing = &mut self.standings.lock()[endpoint];
+        if std::mem::replace(standing, change(*standing)) != *standing {
+            self.standings_changed.notify_waiters();
+        }
     }
 
     /// The frames of a reply. A failure makes the endpoint rest.
@@ -211,17 +227,13 @@ impl Source {
 
     /// Notes that an endpoint has served blocks.
     pub fn credit(&self, endpoint: usize) {
-        self.standings.send_if_modified(|all| all[endpoint].ready && std::mem::take(&mut all[endpoint].failures) > 0);
+        self.change(endpoint, |it| if it.ready { Standing { failures: 0, ..it } } else { it });
     }
 
     fn rest(&self, endpoint: usize, error: SourceError) {
         self.complain(endpoint, error);
         // Requests that fail together count once.
-        self.standings.send_if_modified(|all| {
-            let was_ready = std::mem::take(&mut all[endpoint].ready);
-            all[endpoint].failures += u32::from(was_ready);
-            was_ready
-        });
+        self.change(endpoint, |it| Standing { ready: false, failures: it.failures + u32::from(it.ready) });
     }
 
     /// Shows a problem in the cluster's status.
@@ -240,15 +252,15 @@ impl Source {
             match self.ask(endpoint, Request::ChainId, Priority::Tip).await.as_deref() {
                 Ok([Frame::ChainId(_)]) => {
                     self.problems.vouch(endpoint);
-                    self.standings.send_modify(|all| all[endpoint].ready = true);
+                    self.change(endpoint, |it| Standing { ready: true, ..it });
                     self.until(|all| !all[endpoint].ready).await;
                 }
                 other => {
                     self.complain(endpoint, other.err().copied().unwrap_or(SourceError::Malformed));
-                    self.standings.send_modify(|all| all[endpoint].failures += 1);
+                    self.change(endpoint, |it| Standing { failures: it.failures + 1, ..it });
                 }
             }
-            let rest = rest_after(self.standings.borrow()[endpoint].failures);
+            let rest = rest_after(self.standings.lock()[endpoint].failures);
             sleep(rest.min(SHORT_REST)).await;
             let is_needed = self.until(|all| all.iter().all(|other| !other.ready || other.failures > 0));
             timeout(rest.saturating_sub(SHORT_REST), is_needed).await.ok();

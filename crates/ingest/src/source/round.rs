@@ -13,7 +13,8 @@ pub(crate) struct Round<'a> {
     source: &'a Source,
     first: usize,
     tries_left: Vec<u8>,
-    deadline: Instant,
+    /// Counted from the first trouble, so that a node that was paused in mid-request still tries again.
+    deadline: Option<Instant>,
     /// Whether any endpoint answered [`Round::ask`], however badly.
     pub answered: bool,
 }
@@ -21,7 +22,7 @@ pub(crate) struct Round<'a> {
 impl<'a> Round<'a> {
     pub(super) fn new(source: &'a Source, first: usize, tries_each: u8) -> Self {
         let tries_left = vec![tries_each; source.endpoints().len()];
-        Self { source, first, tries_left, deadline: Instant::now() + PATIENCE, answered: false }
+        Self { source, first, tries_left, deadline: None, answered: false }
     }
 
     /// The endpoint to try now. One that rests is waited for only if all do.
@@ -29,7 +30,9 @@ impl<'a> Round<'a> {
         if self.tries_left.iter().all(|&tries| tries == 0) {
             return None;
         }
-        timeout_at(self.deadline, self.source.until_any_ready()).await.ok()?;
+        if !self.source.endpoints().any(|endpoint| self.source.is_ready(endpoint)) {
+            timeout_at(self.deadline(), self.source.until_any_ready()).await.ok()?;
+        }
         let count = self.tries_left.len();
         let in_turn = (0..count).map(|step| (self.first + step) % count);
         let usable = in_turn.filter(|&endpoint| self.tries_left[endpoint] > 0 && self.source.is_ready(endpoint));
@@ -40,7 +43,11 @@ impl<'a> Round<'a> {
 
     /// Takes back a try that got no answer.
     pub fn refund(&mut self, endpoint: usize) {
-        self.tries_left[endpoint] += u8::from(Instant::now() < self.deadline);
+        self.tries_left[endpoint] += u8::from(Instant::now() < self.deadline());
+    }
+
+    fn deadline(&mut self) -> Instant {
+        *self.deadline.get_or_insert_with(|| Instant::now() + PATIENCE)
     }
 
     /// The next answer to `request`, and who gave it.

@@ -52,6 +52,11 @@ impl Branch {
         self.hash_before(end).is_some_and(|ours| ours != hash)
     }
 
+    /// Whether no checkpoint contradicts it.
+    pub fn is_possible(&self, log: &IngestLog) -> bool {
+        log.checkpoints.range(log.frontier..).all(|(_, signed)| !self.contradicts(signed.end(), signed.hash))
+    }
+
     /// The first block of the lowest segment or gap that is not on this branch.
     pub fn rollback_from(&self, log: &IngestLog) -> Option<Height> {
         let mut segments = log.segments.range(log.frontier..).map(|(_, segment)| (segment.span(), &segment.summary));
@@ -67,7 +72,7 @@ impl Branch {
 pub(super) fn choose<'a>(log: &IngestLog, branches: impl Iterator<Item = &'a Branch>) -> Option<Branch> {
     let signed = || log.checkpoints.range(log.frontier..).map(|(_, checkpoint)| checkpoint);
     let branches = branches.filter_map(|branch| branch.above_frontier(log));
-    branches.filter(|branch| signed().all(|it| !branch.contradicts(it.end(), it.hash))).max_by_key(|branch| {
+    branches.filter(|branch| branch.is_possible(log)).max_by_key(|branch| {
         let reached = signed().filter(|checkpoint| checkpoint.end() <= branch.span().end).count();
         let is_stored = branch.rollback_from(log).is_none();
         (reached, branch.span().end + if is_stored { LOYALTY } else { 0 }, is_stored, branch.span().end)

@@ -91,6 +91,9 @@ impl Owner {
             if notice.is_some() && self.ingest.source.is_ready(endpoint) {
                 branch = self.read_branch(endpoint, known, Branch::on_frontier(&log)).await.ok();
             }
+            if branch.as_ref().is_some_and(|branch| !branch.is_possible(&log)) {
+                self.ingest.source.complain(endpoint, SourceError::Unlinked);
+            }
             branches.send_if_modified(|all| std::mem::replace(&mut all[endpoint], branch.clone()) != branch);
         }
     }

@@ -1,0 +1,176 @@
+//! A second node's check of each segment: records, anti-joins and index are recomputed from the stored bytes.
+
+use super::Undone;
+use super::plan::{Chore, keeper};
+use crate::backfill::is_busy;
+use crate::{Class, Ingest, turns};
+use corvid::Span;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use ledger::{Ledger, LedgerError, NodeName, Segment, State, View};
+use net::{Call, Peers, Routes};
+use segment::Decoder;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// The background audit rests this many times as long as it worked, and so takes about 1% of one core.
+const REST_FACTOR: u32 = 100;
+/// Its least rest, and how often it looks whether backfill is over.
+const LEAST_REST: Duration = Duration::from_secs(10);
+
+/// Segments in one call, and the time that they may take on a busy node with one core.
+const SEGMENTS_PER_CALL: usize = 64;
+const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AuditReport {
+    /// Segments that passed, and their events.
+    pub segments: u64,
+    pub events: u64,
+    pub findings: Vec<AuditFinding>,
+}
+
+/// Blocks that failed the audit or could not be checked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AuditFinding {
+    pub blocks: Span,
+    pub cause: String,
+    /// Whether they have been stored anew.
+    pub rewritten: bool,
+}
+
+impl AuditReport {
+    pub fn is_clean(&self) -> bool {
+        self.findings.is_empty()
+    }
+
+    fn of_failure(blocks: Span, cause: String, rewritten: bool) -> Self {
+        Self { findings: vec![AuditFinding { blocks, cause, rewritten }], ..Self::default() }
+    }
+
+    fn add(mut self, other: Self) -> Self {
+        self.segments += other.segments;
+        self.events += other.events;
+        self.findings.extend(other.findings);
+        self
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Audit(Vec<Span>);
+
+impl Call for Audit {
+    const NAME: &'static str = "ingest.audit";
+    type Reply = AuditReport;
+}
+
+/// Has every settled segment audited now, each by a worker other than its writer.
+pub async fn audit(ledger: &dyn Ledger, peers: &Peers) -> Result<AuditReport, LedgerError> {
+    let mut shares = BTreeMap::<Option<String>, Vec<Span>>::new();
+    let view = ledger.confirmed_view().await?;
+    for (_, segment) in view.log.segments.range(..view.log.frontier) {
+        let node = auditor(&view, segment).and_then(|node| view.nodes.get(node));
+        shares.entry(node.map(|node| node.info.address.clone())).or_default().push(segment.span());
+    }
+    drop(view);
+    let reports = join_all(shares.into_iter().map(|(address, spans)| audit_on(peers, address, spans))).await;
+    let mut report = reports.into_iter().fold(AuditReport::default(), AuditReport::add);
+    report.findings.sort_by_key(|finding| finding.blocks);
+    Ok(report)
+}
+
+async fn audit_on(peers: &Peers, address: Option<String>, spans: Vec<Span>) -> AuditReport {
+    let mut report = AuditReport::default();
+    for batch in spans.chunks(SEGMENTS_PER_CALL) {
+        let reply = match &address {
+            Some(address) => {
+                peers.call(address, &Audit(batch.to_vec()), CALL_TIMEOUT).await.map_err(|it| it.to_string())
+            }
+            None => Err("no worker is up".to_owned()),
+        };
+        report = match reply {
+            Ok(part) => report.add(part),
+            Err(cause) => unchecked(batch, &cause).fold(report, AuditReport::add),
+        };
+    }
+    report
+}
+
+fn unchecked(spans: &[Span], cause: &str) -> impl Iterator<Item = AuditReport> {
+    spans.iter().map(move |&span| AuditReport::of_failure(span, format!("not checked: {cause}"), false))
+}
+
+/// A file's first copy is its writer's.
+fn auditor<'a>(view: &'a State, segment: &Segment) -> Option<&'a NodeName> {
+    keeper(view, segment, view.files.get(segment.events)?.copies.first().map(|copy| &copy.node))
+}
+
+/// Goes round this node's share of the segments, slowly, and not at all during backfill.
+pub(crate) async fn run(ingest: Arc<Ingest>) {
+    // A node that restarts often still gets round to every segment.
+    let mut cursor = turns::scatter(ingest.ledger.vitals().incarnation());
+    let mut rest = LEAST_REST;
+    loop {
+        sleep(rest).await;
+        let (view, started) = (ingest.ledger.view(), Instant::now());
+        if !is_busy(&view) && view.log.frontier > 0 {
+            cursor %= view.log.frontier;
+            let mut ahead = view.log.segments.range(cursor..view.log.frontier).map(|(_, segment)| segment);
+            let next = ahead.find(|segment| auditor(&view, segment) == Some(ingest.name())).cloned();
+            cursor = next.as_ref().map_or(0, |segment| segment.span().end);
+            if let Some(segment) = next {
+                ingest.audit_segment(view, segment).await;
+            }
+        }
+        rest = (started.elapsed() * REST_FACTOR).clamp(LEAST_REST, LEAST_REST * REST_FACTOR);
+    }
+}
+
+impl Ingest {
+    /// Answers the calls of [`audit`].
+    pub fn serve_audits(self: &Arc<Self>, routes: &mut Routes) {
+        let ingest = self.clone();
+        routes.handle(move |Audit(spans)| ingest.clone().audit_spans(spans));
+    }
+
+    async fn audit_spans(self: Arc<Self>, spans: Vec<Span>) -> AuditReport {
+        let view = match self.ledger.confirmed_view().await {
+            Ok(view) => view,
+            Err(error) => return unchecked(&spans, &error.to_string()).fold(AuditReport::default(), AuditReport::add),
+        };
+        // Compaction may have merged some of them since the caller looked.
+        let mut segments: Vec<Arc<Segment>> =
+            spans.iter().flat_map(|&span| view.log.segments_in(span)).cloned().collect();
+        segments.dedup_by_key(|segment| segment.events);
+        let audits = stream::iter(segments).map(|segment| self.audit_segment(view.clone(), segment));
+        let reports: Vec<AuditReport> = audits.buffered(self.workers.max(1)).collect().await;
+        reports.into_iter().fold(AuditReport::default(), AuditReport::add)
+    }
+
+    async fn audit_segment(self: &Arc<Self>, view: View, segment: Arc<Segment>) -> AuditReport {
+        let (span, events) = (segment.span(), segment.summary.stored_events);
+        match self.check(view, segment).await {
+            Ok(()) => AuditReport { segments: 1, events, findings: Vec::new() },
+            Err(Undone::Unsound(error)) => {
+                let rewriting = self.perform(Chore::Restore(span)).await;
+                tracing::error!(%span, %error, ?rewriting, "a segment failed its audit");
+                AuditReport::of_failure(span, error.to_string(), rewriting.is_ok())
+            }
+            Err(error) => AuditReport::of_failure(span, format!("not checked: {error}"), false),
+        }
+    }
+
+    async fn check(&self, view: View, segment: Arc<Segment>) -> Result<(), Undone> {
+        let (records, events) = (self.read(&view, segment.records).await?, self.read(&view, segment.events).await?);
+        let mut outcomes = Vec::new();
+        for (&version, decoding) in &segment.decodings {
+            let rules = Decoder::of(&view.decoders, version).expect("an ABI is validated before it is registered");
+            outcomes.push((rules, self.read(&view, decoding.outcomes).await?));
+        }
+        let checking = move || segment::verify(&segment, &records, &events, &outcomes).map(drop);
+        Ok(self.cpu.computed(Class::Upkeep, checking).await?)
+    }
+}

@@ -1,0 +1,221 @@
+//! Keeping settled segments few, whole and decoded.
+//!
+//! A chore is prepared before its lease is taken, so one that cannot be done writes nothing to the ledger.
+
+pub(crate) mod audit;
+mod plan;
+
+use crate::backfill::{can_commit, is_busy};
+use crate::fetch::weight;
+use crate::pack::{Files, Packed, Run, Unpublished};
+use crate::{Class, Ingest};
+use bytes::Bytes;
+use corvid::Span;
+use futures::{StreamExt, stream};
+use ledger::{DecoderVersion, FileId, Grant, Segment, State, View, Work};
+use plan::{Chore, Planner};
+use segment::SealError;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use store::{Priority, StoreError};
+use tokio::time::{Instant, timeout};
+
+/// The pause between plans for each [`SEGMENTS_PER_PAUSE`] segments, which keeps their cost flat as history grows.
+const PAUSE: Duration = Duration::from_secs(1);
+const SEGMENTS_PER_PAUSE: usize = 4096;
+
+/// A plan is left after this many pauses' time, so that urgent chores do not wait for the end of a long one.
+const PAUSES_PER_PLAN: u32 = 5;
+
+/// How long a file may have copies only on nodes that are down before it is made again.
+const STRANDED: Duration = Duration::from_secs(60);
+
+/// How long backfill must have been over before its smallest segments are merged, so that the first answers go first.
+const QUIET: Duration = Duration::from_secs(30);
+
+/// The longest pause before a chore that keeps failing is tried again: one that answers wait for, and any other.
+const RETRY_SOON: Duration = Duration::from_secs(4);
+const RETRY_LATE: Duration = Duration::from_secs(600);
+
+/// Why a chore was left undone.
+#[derive(Debug, thiserror::Error)]
+enum Undone {
+    #[error("its segments have changed")]
+    Overtaken,
+    #[error("the source does not serve its blocks whole")]
+    Unserved,
+    #[error("its blocks are too large to share a segment")]
+    TooLarge,
+    #[error(transparent)]
+    Unreadable(#[from] StoreError),
+    #[error(transparent)]
+    Unsound(#[from] SealError),
+    #[error(transparent)]
+    Unpublished(#[from] Unpublished),
+}
+
+pub(crate) async fn run(ingest: Arc<Ingest>) {
+    let mut stranded = BTreeMap::new();
+    let mut failed = BTreeMap::<Chore, (u32, Instant)>::new();
+    let mut last_busy = Instant::now();
+    loop {
+        let view = ingest.view_where(|view| can_commit(view) && view.log.conflict.is_none()).await;
+        if is_busy(&view) {
+            last_busy = Instant::now();
+        }
+        let lost = lost_files(&view, &mut stranded);
+        let planner = Planner { view: &view, sizes: &ingest.sizes, lost: &lost, is_quiet: last_busy.elapsed() > QUIET };
+        let mut chores = planner.chores_of(ingest.name());
+        failed.retain(|chore, _| chores.binary_search(chore).is_ok());
+        chores.retain(|chore| failed.get(chore).is_none_or(|(_, retry)| *retry <= Instant::now()));
+        let pause = PAUSE * (1 + view.log.segments.len() / SEGMENTS_PER_PAUSE) as u32;
+        let news = |view: &State| (view.log.frontier, view.decoders.active, view.decoders.newest());
+        let (seen, planned) = (news(&view), Instant::now());
+        drop(view);
+
+        let in_time =
+            stream::iter(chores).take_while(|_| std::future::ready(planned.elapsed() < PAUSES_PER_PLAN * pause));
+        let doing = in_time.map(|chore| {
+            let ingest = ingest.clone();
+            async move { (chore, ingest.perform(chore).await) }
+        });
+        let mut doing = doing.buffer_unordered(2 * ingest.workers);
+        while let Some((chore, result)) = doing.next().await {
+            if let Err(error) = result {
+                tracing::info!(?chore, %error, "a chore was left undone");
+                let (failures, retry) = failed.entry(chore).or_insert((0, planned));
+                let longest =
+                    if matches!(error, Undone::TooLarge | Undone::Unsound(_)) { RETRY_LATE } else { RETRY_SOON };
+                *retry = Instant::now() + (PAUSE / 4).saturating_mul(2u32.saturating_pow(*failures)).min(longest);
+                *failures += 1;
+            }
+        }
+        timeout(pause.saturating_sub(planned.elapsed()), ingest.view_where(|view| news(view) != seen)).await.ok();
+    }
+}
+
+/// The files with no copy, or none within reach for long. `stranded` has the time since which each has had none.
+fn lost_files(view: &State, stranded: &mut BTreeMap<FileId, Instant>) -> BTreeSet<FileId> {
+    let out_of_reach =
+        view.files.all().values().filter(|file| !file.copies.iter().any(|it| view.nodes.is_up(&it.node)));
+    let mut lost = BTreeSet::new();
+    let since = out_of_reach.map(|file| {
+        let since = stranded.get(&file.id).copied().unwrap_or_else(Instant::now);
+        lost.extend((file.copies.is_empty() || since.elapsed() >= STRANDED).then_some(file.id));
+        (file.id, since)
+    });
+    *stranded = since.collect();
+    lost
+}
+
+impl Ingest {
+    async fn perform(self: &Arc<Self>, chore: Chore) -> Result<(), Undone> {
+        let (view, span) = (self.ledger.view(), chore.span());
+        if !view.log.is_settled_run(span) {
+            return Err(Undone::Overtaken);
+        }
+        if let Chore::Decode(version, _) = chore {
+            return self.decode(view, version, span).await;
+        }
+        let versions: BTreeSet<_> = view.log.segments_in(span).flat_map(|it| it.decodings.keys().copied()).collect();
+        let versions: Arc<[DecoderVersion]> = versions.into_iter().collect();
+        let packed = match (self.repack(&view, span, &versions).await, chore) {
+            (Err(Undone::Unsound(SealError::Damaged(_))), _) | (Err(_), Chore::Restore(_)) => {
+                self.refetch(span, &versions).await?
+            }
+            (result, _) => result?,
+        };
+        if matches!(chore, Chore::Compact(_)) && packed.len() >= view.log.segments_in(span).count() {
+            return Err(Undone::TooLarge);
+        }
+        self.replace(view, chore, |files| Work::Rewrite(packed.iter().map(|it| it.name(files)).collect())).await
+    }
+
+    /// Commits `work`, if the chore's segments still have the events files that they have in `before`.
+    async fn replace(&self, before: View, chore: Chore, work: impl Fn(&mut Files<'_>) -> Work) -> Result<(), Undone> {
+        let files = |view: &State| view.log.segments_in(chore.span()).map(|it| it.events).collect::<Vec<_>>();
+        let expected = files(&before);
+        drop(before);
+        let grant = Grant::acquire(&self.ledger, Some(chore.task())).await.map_err(Unpublished::from)?;
+        let result = match files(&self.ledger.view()) == expected {
+            true => self.publish(&grant, Priority::Bulk, &[], work).await.map_err(Undone::from),
+            false => Err(Undone::Overtaken),
+        };
+        grant.release().await;
+        result
+    }
+
+    async fn read(&self, view: &State, file: FileId) -> Result<Bytes, StoreError> {
+        self.store.read_all(view.files.get(file).expect("a view lists its segments' files")).await
+    }
+
+    /// Packs the stored blocks of `span` into as few segments as memory allows.
+    async fn repack(
+        self: &Arc<Self>,
+        view: &State,
+        span: Span,
+        versions: &Arc<[DecoderVersion]>,
+    ) -> Result<Vec<Packed>, Undone> {
+        let (mut packed, mut run, mut bytes) = (Vec::new(), Run::default(), 0);
+        for segment in view.log.segments_in(span).cloned().collect::<Vec<Arc<Segment>>>() {
+            let (records, events) = (self.read(view, segment.records).await?, self.read(view, segment.events).await?);
+            let part = segment.span();
+            let unsealing = move || segment::unseal(&segment.summary, &records, &events);
+            let (blocks, checkpoints) = self.cpu.computed(Class::Upkeep, unsealing).await?;
+            bytes += blocks.iter().map(|block| weight(block)).sum::<usize>();
+            run.blocks.extend(blocks);
+            // The tip's blocks were sealed before their checkpoint was published.
+            run.checkpoints.extend(checkpoints.iter().chain(view.log.checkpoints.get(&part.last())));
+            if bytes >= self.sizes.segment_bytes || part.end == span.end {
+                packed.push(self.pack_again(std::mem::take(&mut run), versions).await?);
+                bytes = 0;
+            }
+        }
+        Ok(packed)
+    }
+
+    async fn refetch(
+        self: &Arc<Self>,
+        mut rest: Span,
+        versions: &Arc<[DecoderVersion]>,
+    ) -> Result<Vec<Packed>, Undone> {
+        let mut packed = Vec::new();
+        while !rest.is_empty() {
+            let haul = self.fetch(rest).await;
+            if !haul.gaps.is_empty() {
+                return Err(Undone::Unserved);
+            }
+            rest.start = haul.through;
+            for run in haul.runs {
+                packed.push(self.pack_again(run, versions).await?);
+            }
+        }
+        Ok(packed)
+    }
+
+    /// Keeps every decoder version that the blocks had, so that answers which name one can still be reproduced.
+    async fn pack_again(self: &Arc<Self>, run: Run, versions: &Arc<[DecoderVersion]>) -> Result<Packed, SealError> {
+        let (ingest, versions) = (self.clone(), versions.clone());
+        self.cpu.computed(Class::Upkeep, move || ingest.pack(&run.blocks, &run.checkpoints, &versions)).await
+    }
+
+    async fn decode(&self, view: View, version: DecoderVersion, span: Span) -> Result<(), Undone> {
+        let mut decoded = Vec::new();
+        for segment in view.log.segments_in(span).cloned().collect::<Vec<Arc<Segment>>>() {
+            let (start, events) = (segment.span().start, self.read(&view, segment.events).await?);
+            let decoder = self.decoder(&view, version);
+            let decoding =
+                self.cpu.computed(Class::Upkeep, move || segment::redecode(&segment.summary, &events, &*decoder));
+            let outcomes = decoding.await.inspect_err(|_| {
+                let problem = format!("decoder version {version} fails on some stored events: see this node's log");
+                self.ledger.vitals().set_problem("decoder", Some(problem));
+            });
+            decoded.push((start, outcomes?));
+        }
+        self.replace(view, Chore::Decode(version, span), |files| {
+            Work::Decode(decoded.iter().map(|(start, it)| (*start, it.decoding(files.add(&it.file)))).collect())
+        })
+        .await
+    }
+}
