@@ -8,10 +8,15 @@ use corvid::{
 };
 use corvid_sim::{Profile, Simulator};
 use cpu_time::ProcessTime;
+use serde_json::json;
 use std::hint::black_box;
 
 /// The last stretch of history that is measured.
 const SAMPLE_BLOCKS: u64 = 512;
+
+fn discard<T>(value: T) {
+    black_box(value);
+}
 
 fn nanoseconds<T>(events: u64, work: impl FnOnce() -> T) -> (T, f64) {
     let start = ProcessTime::now();
@@ -37,6 +42,24 @@ fn merkle_root(block: &Block) -> Option<blake3::Hash> {
     level.pop()
 }
 
+/// Reads the span's logs over loopback, 16 blocks a call, and returns the bytes received.
+#[tokio::main]
+async fn read_logs(simulator: &Simulator, span: Span) -> anyhow::Result<usize> {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}/rpc", listener.local_addr()?);
+    tokio::spawn(simulator.serve(listener));
+    let (http, mut bytes) = (reqwest::Client::builder().no_proxy().build()?, 0);
+    for start in span.heights().step_by(16) {
+        let filter = json!({"fromBlock": format!("{start:#x}"), "toBlock": format!("{:#x}", start + 15)});
+        let call = json!({"jsonrpc": "2.0", "id": 1, "method": "eth_getLogs", "params": [filter]});
+        let mut reply = http.post(&url).json(&call).send().await?;
+        while let Some(chunk) = reply.chunk().await? {
+            bytes += chunk.len();
+        }
+    }
+    Ok(bytes)
+}
+
 fn main() -> anyhow::Result<()> {
     let profile = std::env::args().nth(1).map_or_else(|| Ok(Profile::default()), Profile::load)?;
     let (dir, wall) = (tempfile::tempdir()?, std::time::Instant::now());
@@ -47,26 +70,25 @@ fn main() -> anyhow::Result<()> {
     let span = Span::new(simulator.history_blocks().saturating_sub(SAMPLE_BLOCKS), simulator.history_blocks());
     let blocks: Vec<_> = simulator.blocks(span).collect();
     let events: u64 = blocks.iter().map(|block| u64::from(block.header.event_count)).sum();
-    println!(
-        "generate and hash: {:.0} ns/event",
-        nanoseconds(events, || simulator.blocks(span).map(black_box).count()).1
-    );
+    println!("generate and hash: {:.0} ns/event", nanoseconds(events, || simulator.blocks(span).for_each(discard)).1);
     let each_block = |name: &str, work: fn(&Block)| {
         println!("{name}: {:.0} ns/event", nanoseconds(events, || blocks.iter().for_each(work)).1);
     };
-    each_block("content hash", |block| _ = black_box(Header::hash_content(&block.body)));
-    each_block("counts", |block| _ = black_box(block.counts_match()));
-    each_block("fingerprints of a body", |block| _ = black_box(fingerprint::of_body(&block.body)));
-    each_block("Merkle tree", |block| _ = black_box(merkle_root(block)));
+    each_block("content hash", |block| discard(Header::hash_content(&block.body)));
+    each_block("counts", |block| discard(block.counts_match()));
+    each_block("fingerprints of a body", |block| discard(fingerprint::of_body(&block.body)));
+    each_block("Merkle tree", |block| discard(merkle_root(block)));
 
     let frames: Vec<_> = blocks.into_iter().map(Frame::Block).collect();
     for codec in Compression::ALL {
         let encode = |frames| wire::encode(frames, codec);
-        let source = nanoseconds(events, || frames.chunks(1).map(encode).map(black_box).count()).1;
+        let source = nanoseconds(events, || frames.chunks(1).map(encode).for_each(discard)).1;
         let chunks: Vec<_> = frames.chunks(1).map(encode).collect();
-        let client = nanoseconds(events, || chunks.iter().map(|chunk| black_box(wire::decode(chunk))).count()).1;
+        let client = nanoseconds(events, || chunks.iter().map(|chunk| wire::decode(chunk)).for_each(discard)).1;
         let bytes = chunks.iter().map(|chunk| chunk.len()).sum::<usize>() as f64 / events as f64;
         println!("{}: {bytes:.1} B/event, source {source:.0} ns/event, client {client:.0} ns/event", codec.name());
     }
+    let (bytes, cost) = nanoseconds(events, || read_logs(&simulator, span));
+    println!("eth_getLogs: {} B/event, both ends {cost:.0} ns/event", bytes? as u64 / events.max(1));
     Ok(())
 }

@@ -12,7 +12,7 @@ use std::{
 const TABLE_FILE: &str = "checkpoints.bin";
 const CLOCK_FILE: &str = "clock.json";
 /// Its number changes with the table's layout and with anything that changes the generator's output.
-const TABLE_MAGIC: &[u8; 32] = b"corvid checkpoint table v1\n\0\0\0\0\0";
+const TABLE_MAGIC: &[u8; 32] = b"corvid checkpoint table v2\n\0\0\0\0\0";
 const TABLE_HEAD_BYTES: u64 = 64;
 const CLOCK_VERSION: u32 = 1;
 

@@ -25,8 +25,11 @@ fn events(blocks: &[Block]) -> impl Iterator<Item = Event<'_>> {
     blocks.iter().flat_map(|block| block.events().map(Result::unwrap))
 }
 
-/// Token, sender, recipient and amount of each well-formed ERC-20 transfer.
-fn transfers(blocks: &[Block]) -> impl Iterator<Item = (Address, Address, Address, U256)> {
+/// Token, sender, recipient and amount.
+type Transfer = (Address, Address, Address, U256);
+
+/// The well-formed ERC-20 transfers.
+fn transfers(blocks: &[Block]) -> impl Iterator<Item = Transfer> {
     let signature = keccak256("Transfer(address,address,uint256)");
     events(blocks).filter_map(move |event| {
         let &[first, from, to] = event.topics else { return None };
@@ -52,8 +55,8 @@ fn golden_hashes_pin_the_bytes() {
         seen.map(|hash| hash.to_string()),
         [
             "0x7fa56efe5ecc596c0d5cb9a91813e51b391957d8073055200711c6a592965da8",
-            "0x5acc770d437d69afd4314dea1d7455800faf29f94d5e51e00ebf8c4cd11c2a94",
-            "0xd9727569b8a5e8f7124199d3c606c48a98bdcaab44cc0b280c38082991c8b612",
+            "0xf82ce062f064b2ca8c4fdac30ad4746a9a6d18956f7acfe6580f8cc75f721fe2",
+            "0xed110bc895291012a9591bed3c310eb48376c00683dfea95dcf4f00e6eb75bbd",
             "0x5d67c8490439259447840d130107f01b12db5cecd96990aae8ef0782a10a0410"
         ]
     );
@@ -150,7 +153,7 @@ fn the_default_chain_resembles_real_logs() {
     let (total, moved) = (events(&blocks).count() as f64, transfers(&blocks).collect::<Vec<_>>());
     let counts = || blocks.iter().flat_map(|block| &block.counts);
     let emitting = counts().filter(|&&count| count > 0).count() as f64;
-    let share = |test: &dyn Fn(&(Address, Address, Address, U256)) -> bool| {
+    let share = |test: &dyn Fn(&Transfer) -> bool| {
         moved.iter().filter(|transfer| test(transfer)).count() as f64 / moved.len() as f64
     };
     assert_within("events a block", total / 200.0, 2000.0..6000.0);
@@ -162,6 +165,13 @@ fn the_default_chain_resembles_real_logs() {
     assert_within("token skew", skew(moved.iter().map(|transfer| transfer.0), 2, 100), 0.9..1.1);
     assert_within("account skew", skew(moved.iter().map(|transfer| transfer.2), 20, 1000), 0.6..0.8);
     assert_within("Parquet bytes an event", parquet_bytes(&blocks) as f64 / total, 45.0..70.0);
+
+    let mut held = HashMap::<_, HashSet<_>>::new();
+    moved.iter().filter(|transfer| !transfer.2.is_zero()).for_each(|t| _ = held.entry(t.2).or_default().insert(t.0));
+    let mut held: Vec<_> = held.values().map(|tokens| tokens.len() as f64).collect();
+    held.sort_unstable_by(|a, b| b.total_cmp(a));
+    assert_within("tokens of a hot account", held[7], 300.0..3000.0);
+    assert_within("tokens of the busiest other account", held[8], 10.0..60.0);
 
     let funds = simulator.funds_csv();
     let rows: Vec<Vec<_>> = funds.lines().skip(1).map(|line| line.split(',').collect()).collect();

@@ -7,14 +7,19 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The fingerprint of an event, which covers its position in the block and its transaction's hash.
 pub fn of(event: &Event<'_>) -> u64 {
-    let mut encoded = Vec::new();
-    body::put_event(&mut encoded, event.event_index, event.contract, event.topics, event.data);
-    Transaction::new(event.tx_index, event.tx_hash).event(&encoded)
+    with_scratch(event, &mut Vec::new())
+}
+
+fn with_scratch(event: &Event<'_>, encoded: &mut Vec<u8>) -> u64 {
+    encoded.clear();
+    body::put_event(encoded, event.event_index, event.contract, event.topics, event.data);
+    Transaction::new(event.tx_index, event.tx_hash).event(encoded)
 }
 
 /// The fingerprints of a body's events, in the order that they stand.
 pub fn of_body(body: &[u8]) -> Result<Vec<u64>, Malformed> {
-    body::events(body).map(|event| event.map(|event| of(&event))).collect()
+    let mut scratch = Vec::new();
+    body::events(body).map(|event| event.map(|event| with_scratch(&event, &mut scratch))).collect()
 }
 
 /// The part of a fingerprint that a transaction's events share.

@@ -5,8 +5,10 @@ use crate::{
     random::{Rng, Stream, Zipf, fraction, scale},
 };
 
-/// Accounts ranked above 2^this hold any token. Below that, each halving of activity halves an account's choice.
-const OMNIVORE_BITS: u32 = 7;
+/// Accounts ranked within 2^this have the widest choice of contracts. Each doubling of rank then halves it.
+const BUSY_BITS: u32 = 7;
+/// An account that is not hot deals with at most 2^this contracts of each tier, so a few dozen in all.
+const CHOICE_BITS: u32 = 2;
 
 /// What an address is for. No address has two roles.
 #[derive(Clone, Copy)]
@@ -64,12 +66,12 @@ impl Population {
 
     /// The account near `rank` that deals with `contract`.
     ///
-    /// Contracts of like popularity (one power of two of rank) share out each run of accounts between them. So an
-    /// account keeps its Zipf frequency, yet a quiet one meets a single contract of each power of two.
+    /// The contracts of a tier (one power of two of rank) share out each run of accounts between them. So an account
+    /// stays near its Zipf frequency, yet a quiet one meets a single contract of each tier.
     #[inline]
     fn customer(&self, contract: u64, rank: u64) -> u64 {
         let tier = (contract + 1).ilog2();
-        let run_bits = tier.min((rank + 1).ilog2().saturating_sub(OMNIVORE_BITS));
+        let run_bits = tier.min((rank + 1).ilog2().saturating_sub(BUSY_BITS)).max(tier.saturating_sub(CHOICE_BITS));
         let shuffle = ((rank >> run_bits) ^ (u64::from(tier) << 40)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 28;
         let mask = (1 << run_bits) - 1;
         ((rank & !mask) | ((contract ^ shuffle) & mask)).min(self.account_count - 1)

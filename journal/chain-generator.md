@@ -1,0 +1,66 @@
+# Generating any block without the ones before it
+
+**Problem.** The full chain is 11 billion events, about 2 TB, so no block can be stored or depend on replayed balances.
+Yet no balance may go negative, and the data must be as hard to compress and index as real logs.
+
+## Transfers as flows
+
+Each transfer is a hop of a flow that began with a mint: its sender is the previous hop's recipient, and it moves no
+more than that hop did. That only works if the previous hop was really emitted, and earlier. So:
+
+- The number of events before any block is known in constant time: a table per 64 blocks in history, and at the tip
+  pairs of blocks that mirror each other about the mean. `history_events` is met exactly as a side effect.
+- A block's transfers are therefore a known range of numbers, and selection sampling places exactly those among its
+  events. Drawing each event's kind independently would skip hops.
+- A transfer's number gives its lane and round, and those give its flow and hop. Lanes come in four paces, from one
+  lane (a routed trade within a transaction) to 1/256 of history's transfers (a long rest).
+
+Amounts near 2^256 get a token for that flow alone, since two of them in one account would overflow it. A test replays
+three profiles with checked 256-bit arithmetic.
+
+## Which accounts hold which tokens
+
+The first rule let the 256 busiest accounts hold any token and halved the choice with each doubling of rank, so quiet
+accounts held about one token for each power of two of token rank. It looked right account by account. The holdings
+work then reported that an ordinary fund held about 2,000 tokens at 100M events, which no real fund does: funds own
+busy accounts, and those were the unlimited ones.
+
+Now every account but the hot ones has at most four tokens for each power of two. Over 667,000 events the busiest of
+them went from 164 tokens to 40. The worry was that this would flatten the Zipf curve, because a tail token's busy draws
+are spread over a wider run of ranks. It moved from 0.688 to 0.686. Hot accounts still touch nearly every token, so a
+fund that owns one is a giant by tokens too.
+
+## Likeness
+
+The last 200 blocks of the default history, from `tests/chain.rs`:
+
+| Measure | Target | Got |
+|---|---|---|
+| ERC-20 transfers | 45% | 45.0% |
+| Silent transactions | 30% | 29.9% |
+| Events an emitting transaction | 3 to 4 | 3.3 |
+| Amounts over 64 bits | 25% | 22% |
+| Zipf exponent: tokens, accounts | 1.0, 0.7 | 0.99, 0.69 |
+| zstd Parquet, bytes an event | 45 to 70 | 48.9 |
+
+Parquet is near the easy end of the range. Size figures measured on this chain should be read with that in mind.
+
+## Speed: a missed aim
+
+The aim was 100 ns an event, generated and hashed. It takes 178 to 252 on one core of a busy machine, and 284 with all
+cores at work. BLAKE3 is 57 of that. The guess was that copying 20-byte addresses into words would stall the store
+buffer; the profile shows a few percent there, and otherwise no hot spot. Drawing an account, a chain of dependent
+multiplications, is the largest single part after hashing. It was left, as the source still outruns a 1,000 ns indexer
+about four times uncompressed. With zstd the margin is under two, so give the source half as many cores as the workers.
+
+All 45M blocks with 1% of the events took 105 CPU-seconds, and 16.6 s on 16 threads. By extrapolation the full pass is
+about 3,200 CPU-seconds, or three and a half minutes on 16 cores.
+
+## Forks and time
+
+The clock alone sets the head, and a checkpoint is published 30 blocks below it. A fork dooms the next d blocks and not
+the last d, so it cannot reach a checkpoint even if one is published while it runs. Replicas therefore need no
+agreement beyond a start time.
+
+Block times come from the profile and not the clock, so moving the start time changes no byte. That is what lets a
+chain that stood idle for a month resume at once, where catching up would mean hashing 5 billion events.
