@@ -1,7 +1,7 @@
 //! The cluster's nodes, as the ledger lists them.
 
 use crate::{Incarnation, NodeName, Refusal};
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ impl Node {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Nodes {
     by_name: OrdMap<NodeName, Node>,
+    /// These names are never registered again, so that a removed node cannot come back unasked.
+    removed: OrdSet<NodeName>,
     last_incarnation: Incarnation,
 }
 
@@ -64,6 +66,10 @@ impl Nodes {
 
     pub fn iter(&self) -> impl Iterator<Item = &Node> {
         self.by_name.values()
+    }
+
+    pub fn is_removed(&self, name: &NodeName) -> bool {
+        self.removed.contains(name)
     }
 
     pub fn is_up(&self, name: &NodeName) -> bool {
@@ -97,5 +103,6 @@ impl Nodes {
 
     pub(crate) fn remove(&mut self, name: &NodeName) {
         self.by_name.remove(name);
+        self.removed.insert(name.clone());
     }
 }

@@ -22,6 +22,8 @@ pub struct State {
     pub revision: Revision,
     /// `None` until the ledger is founded.
     pub chain: Option<Chain>,
+    /// The ID of the request that founded it. A restored cluster reuses epochs, so stores tell their folders by this.
+    pub cluster: u128,
     pub log: IngestLog,
     pub leases: Leases,
     pub files: Files,
@@ -47,7 +49,7 @@ impl State {
             return result.clone();
         }
         let mut next = self.clone();
-        let result = next.execute(request.command);
+        let result = next.execute(request.id, request.command);
         match &result {
             Ok(_) => {
                 next.advance();
@@ -94,10 +96,11 @@ impl State {
         self.chain.ok_or_else(|| Refusal::Invalid("the ledger is not founded yet".into()))
     }
 
-    fn execute(&mut self, command: Command) -> Result<Outcome, Refusal> {
+    fn execute(&mut self, id: u128, command: Command) -> Result<Outcome, Refusal> {
         match command {
-            Command::Found(genesis) => self.found(*genesis)?,
+            Command::Found(genesis) => self.found(id, *genesis)?,
             Command::Register(info) => {
+                require!(!self.nodes.is_removed(&info.name), "{} was removed: join under a new name", info.name);
                 self.revoke_all_of(&info.name);
                 return Ok(Outcome::Registered(self.nodes.register(info)));
             }
@@ -146,7 +149,7 @@ impl State {
         }
     }
 
-    fn found(&mut self, genesis: Genesis) -> Result<(), Refusal> {
+    fn found(&mut self, cluster: u128, genesis: Genesis) -> Result<(), Refusal> {
         if let Some(chain) = self.chain {
             require!(
                 chain == genesis.chain,
@@ -159,7 +162,7 @@ impl State {
         let Genesis { chain, access, funds, tokens, mut decoders, issued } = genesis;
         decoders.newest_decoded_to = 0;
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
-        (self.decoders, self.issued) = (decoders, issued);
+        (self.cluster, self.decoders, self.issued) = (cluster, decoders, issued);
         issued.map_or(Ok(()), |checkpoint| self.log.note_checkpoint(&chain, checkpoint))
     }
 
@@ -208,7 +211,6 @@ impl State {
     }
 
     fn remove_node(&mut self, node: &NodeName, force: bool) -> Result<(), Refusal> {
-        self.nodes.get_mut(node)?;
         for file in self.files.all().clone().values().filter(|file| file.copy_on(node).is_some()) {
             require!(force || file.copies.len() > 1, "{node} holds the only copy of file {}: drain it first", file.id);
             self.files.drop_copies(file.id, |copy| copy.node == *node, self.revision);
