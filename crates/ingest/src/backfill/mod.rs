@@ -71,8 +71,7 @@ pub(crate) fn is_busy(view: &State) -> bool {
 impl Backfill {
     async fn lane(self: Arc<Self>) {
         loop {
-            let permit = self.permit().await;
-            let task = self.next_task().await;
+            let (task, permit) = self.next_task().await;
             let grant = Grant::acquire(&self.ingest.ledger, task).await;
             self.asking.fetch_sub(1, Ordering::Relaxed);
             self.news.notify_one();
@@ -89,30 +88,34 @@ impl Backfill {
         self.hauls.acquire().await.expect("the semaphore is never closed")
     }
 
-    /// Waits until this node's view shows a range that it is likely to get.
-    async fn next_task(&self) -> Option<Task> {
+    /// Waits until this node's view shows a range that it is likely to get, and it has the memory for one.
+    async fn next_task(&self) -> (Option<Task>, SemaphorePermit<'_>) {
         let _lookout = self.lookout.lock().await;
         let ledger = &self.ingest.ledger;
         let mut has_waited = false;
-        let task = loop {
+        let found = loop {
             self.ingest.source.until_any_ready().await;
+            let permit = self.permit().await;
             let view = ledger.view();
             let ripe = std::iter::from_fn(|| self.ripe.lock().pop_first());
             let is_pending = |span: &Span| view.log.pending.get(&span.start).is_some_and(|it| it.span == *span);
             if let Some(span) = ripe.filter(is_pending).find(|_| can_commit(&view)) {
-                break Some(Task::Range(span));
+                break (Some(Task::Range(span)), permit);
             }
             let (seen, wait) = (view.revision, self.wait_for_turn(&view));
-            drop(view);
+            if wait.is_some_and(|wait| has_waited || wait.is_zero()) {
+                break (None, permit);
+            }
+            // An idle lane must not keep memory from one that is in the middle of a range.
+            drop((view, permit));
             match wait {
-                Some(wait) if has_waited || wait.is_zero() => break None,
                 Some(wait) => sleep(wait).await,
                 None => drop(select(ledger.view_after(seen), pin!(self.news.notified())).await),
             }
             has_waited = wait.is_some();
         };
         self.asking.fetch_add(1, Ordering::Relaxed);
-        task
+        found
     }
 
     /// How long to leave the fresh ranges to other nodes, unless there is none to ask for.

@@ -19,7 +19,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// Blocks that a node probes in one round, so that a broken source is not flooded. The lowest range is always among them.
 const PROBES_PER_ROUND: usize = 64;
 
-/// Rounds in which a range is probed once by some node other than its first in line, who may be cut off from the source.
+/// Rounds in which another node probes a range once, if its own node has problems and may be cut off from the source.
 const STAND_IN_ROUNDS: u64 = 8;
 
 impl Backfill {
@@ -51,11 +51,12 @@ impl Backfill {
         let faulty = |from| view.log.pending.range(from..).map(|(_, it)| it).filter(|it| it.faulty).map(|it| it.span);
         let Some(lowest) = faulty(0).next().filter(|_| view.log.conflict.is_none()) else { return Vec::new() };
         let workers: Vec<_> = turns::workers(view).collect();
+        let worker = |turn: u64| turn.checked_rem(workers.len() as u64).map(|index| workers[index as usize]);
+        let has_problems = |node| view.nodes.get(node).is_some_and(|it| !it.health.problems.is_empty());
         let is_mine = |span: &Span| {
-            let first = turns::scatter(span.start) >> 1;
-            let stand_in = round.is_multiple_of(STAND_IN_ROUNDS).then_some(first + round / STAND_IN_ROUNDS);
-            let turns = [first].into_iter().chain(stand_in).filter_map(|turn| turn.checked_rem(workers.len() as u64));
-            turns.map(|turn| workers[turn as usize]).any(|node| node == self.ingest.name())
+            let (first, me) = (turns::scatter(span.start) >> 1, Some(self.ingest.name()));
+            let stands_in = round.is_multiple_of(STAND_IN_ROUNDS) && worker(first + round / STAND_IN_ROUNDS) == me;
+            worker(first) == me || (stands_in && worker(first).is_some_and(has_problems))
         };
         let ripe = self.ripe.lock();
         let spans = [lowest].into_iter().chain(faulty(std::mem::take(cursor).max(lowest.end)));

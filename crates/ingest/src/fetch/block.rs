@@ -21,16 +21,22 @@ pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -
     let mut fallback = (GapKind::Missing, reports::NOT_SERVED);
     let mut fingerprints = None;
     let mut least: Option<(u64, Vec<Finding>)> = None;
+    let mut liars = Vec::new();
+    // A fault that is overcome shows in the status. One that is not shows as a gap.
+    let blame = |liars: &[usize], block| {
+        liars.iter().for_each(|&liar| source.complain(liar, SourceError::BadEvents));
+        Ok(block)
+    };
     while let Some((endpoint, frames)) = round.ask(request, priority).await {
         let Some(Frame::Block(block)) = frames.into_iter().next() else { continue };
         if block.header.hash() != wanted.hash {
             continue;
         }
         let (error, block) = match block.verify() {
-            Ok(block) => return Ok(block),
+            Ok(block) => return blame(&liars, block),
             Err(fault) => fault,
         };
-        source.complain(endpoint, SourceError::BadEvents);
+        liars.push(endpoint);
         if error == BlockError::Counts {
             if fallback.1 == reports::NOT_SERVED {
                 fallback.1 = reports::NO_COUNTS;
@@ -38,7 +44,7 @@ pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -
             continue;
         }
         if let Some(block) = diagnose::put_right(&block) {
-            return Ok(block);
+            return blame(&liars, block);
         }
         if fingerprints.is_none() {
             fingerprints = Some(fingerprints_of(source, &block, priority).await);

@@ -54,12 +54,11 @@ impl Planner<'_> {
             let span = |count: usize| Span::new(first.span().start, rest[count - 1].span().end);
             let (count, chore) = if self.is_lost(first) {
                 (1, Some(Chore::Restore(first.span())))
+            } else if let Some(version) = self.lacking(first) {
+                let count = self.run(rest, DECODED_AT_ONCE).len();
+                (count, Some(Chore::Decode(version, span(count))))
             } else if let Some(count) = self.mergeable(rest) {
                 (count, Some(Chore::Compact(span(count))))
-            } else if let Some(version) = self.lacking(first) {
-                let run = self.run(rest, DECODED_AT_ONCE);
-                let count = run.iter().take_while(|segment| self.lacking(segment) == Some(version)).count();
-                (count, Some(Chore::Decode(version, span(count))))
             } else {
                 (1, None)
             };
@@ -82,14 +81,16 @@ impl Planner<'_> {
         absent.chain(lost.map(|(&version, _)| version)).next()
     }
 
-    /// The first segment, and as many after it as fit in one range with no hole and W not between them.
+    /// The first segment, and as many like it as fit in one range with no hole and W not between them.
     fn run<'s>(&self, segments: &'s [&'s Segment], most: usize) -> &'s [&'s Segment] {
         let (start, mut events) = (segments[0].span().start, segments[0].summary.stored_events);
         let mut joins = |[below, above]: &[&Segment; 2]| {
             events += above.summary.stored_events;
             let (border, end) = (above.span().start, above.span().end);
             let fits = events <= self.sizes.range_events && end - start <= self.sizes.range_blocks;
-            fits && below.span().end == border && border != self.view.log.watermark_end() && !self.is_lost(above)
+            // A merge may never succeed, so it must not stand in for the decoding that W waits for.
+            let is_alike = !self.is_lost(above) && self.lacking(above) == self.lacking(below);
+            fits && is_alike && below.span().end == border && border != self.view.log.watermark_end()
         };
         &segments[..1 + segments.array_windows().take(most - 1).take_while(|pair| joins(pair)).count()]
     }
