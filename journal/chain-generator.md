@@ -50,11 +50,26 @@ Parquet is near the easy end of the range. Size figures measured on this chain s
 The aim was 100 ns an event, generated and hashed. It takes 178 to 252 on one core of a busy machine, and 284 with all
 cores at work. BLAKE3 is 57 of that. The guess was that copying 20-byte addresses into words would stall the store
 buffer; the profile shows a few percent there, and otherwise no hot spot. Drawing an account, a chain of dependent
-multiplications, is the largest single part after hashing. It was left, as the source still outruns a 1,000 ns indexer
-about four times uncompressed. With zstd the margin is under two, so give the source half as many cores as the workers.
+multiplications, is the largest single part after hashing. It was left, as generation alone still outruns a 1,000 ns
+indexer about four times.
 
 All 45M blocks with 1% of the events took 105 CPU-seconds, and 16.6 s on 16 threads. By extrapolation the full pass is
 about 3,200 CPU-seconds, or three and a half minutes on 16 cores.
+
+## Serving
+
+Single runs on the same busy machine, over loopback, with the system allocator:
+
+| Load | Result |
+|---|---|
+| One stream of all 15M events | 5.4 s and 8.3 CPU-seconds plain; 5.3 s and 14.4 with zstd |
+| 60 zstd streams at once | The tip answered in 0.6 to 3 ms, and memory peaked at 382 MB |
+| cryo 0.3.2 reading 1,874,758 logs | Corvid used 3.1 CPU-seconds and cryo 15.3 |
+
+So an event served plain costs about 550 ns, more than twice its generation, and one served with zstd about
+960 ns. That is short of outrunning the indexer several times over: a large run needs about as many source cores as
+worker cores. `eth_getLogs` costs 1,600 ns a log, and in its profile the kernel's page faults for each fresh reply buffer come
+before any of our code. `logsBloom` is all ones, which the format allows, to spare a Keccak hash per address and topic.
 
 ## Forks and time
 
