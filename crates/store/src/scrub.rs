@@ -110,7 +110,7 @@ pub(crate) fn check_here(node: Arc<Local>, _: Check) -> impl Stream<Item = <Chec
         }
         let check = copies_after(node.clone(), None).map(move |copy| {
             let node = node.clone();
-            async move { Ok((copy, is_whole(&node, node.disk().await?, copy, true).await?)) }
+            async move { Ok((copy, is_whole(&node, node.disk().await?, copy).await?)) }
         });
         check.buffered(CONCURRENT_CHECKS).right_stream()
     };
@@ -129,7 +129,7 @@ pub(crate) async fn run(node: &Arc<Local>, disk: &Arc<Disk>) {
         let mut copies = std::pin::pin!(copies_after(node.clone(), start.take()));
         while let Some(copy) = copies.next().await {
             sleep(Duration::from_micros(copy.bytes.max(LEAST_BYTES) / SCRUB_BYTES_PER_MICROSECOND)).await;
-            if let Err(error) = is_whole(node, disk, copy, false).await {
+            if let Err(error) = is_whole(node, disk, copy).await {
                 tracing::warn!(copy = %copy.name, error, "cannot scrub a copy");
             }
         }
@@ -137,12 +137,12 @@ pub(crate) async fn run(node: &Arc<Local>, disk: &Arc<Disk>) {
 }
 
 /// A copy that has been unlisted since it was picked may be gone, and passes.
-async fn is_whole(node: &Local, disk: &Arc<Disk>, copy: Stored, uncached: bool) -> Result<bool, String> {
+async fn is_whole(node: &Local, disk: &Arc<Disk>, copy: Stored) -> Result<bool, String> {
     let view = node.ledger.view();
     if view.files.get(copy.file).and_then(|file| Stored::on(node.name(), file)) != Some(copy) {
         return Ok(true);
     }
-    match disk.verify(copy, uncached).await {
+    match disk.verify(copy).await {
         Ok(()) => Ok(true),
         Err(ReadError::Damaged(_)) => Ok(false),
         Err(ReadError::Other(error)) => Err(error.to_string()),

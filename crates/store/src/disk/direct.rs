@@ -1,9 +1,10 @@
-//! Writing a large file past the kernel's page cache, which would cost more CPU than all the rest of storing it.
+//! Writing and scrubbing past the kernel's page cache, which costs as much CPU as all the rest of storing a file.
 //!
-//! It also keeps dirty pages from piling up, so the tip's syncs and the ledger's never wait behind a long flush.
+//! It also leaves the cache to queries, and leaves no long flush for the tip's syncs to wait behind.
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 
 /// What devices ask of the address, the offset and the length of a direct write.
 const ALIGNMENT: usize = 4096;
@@ -48,13 +49,28 @@ impl Blocks {
     }
 }
 
+/// Passes the first `bytes` of a file, or all that it has, to `visit`, in a way that suits direct reads too.
+pub(super) fn scan(file: &File, bytes: u64, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
+    let block = BLOCK_BYTES.min((bytes as usize).next_multiple_of(ALIGNMENT));
+    let mut buffer = vec![0; ALIGNMENT + block];
+    let start = buffer.as_ptr().align_offset(ALIGNMENT);
+    let (buffer, mut offset) = (&mut buffer[start..start + block], 0);
+    while offset < bytes
+        && let read @ 1.. = file.read_at(buffer, offset)?
+    {
+        visit(&buffer[..read]);
+        offset += read as u64;
+    }
+    Ok(())
+}
+
 #[cfg(target_os = "linux")]
-fn set_direct(file: &File, direct: bool) -> io::Result<()> {
+pub(super) fn set_direct(file: &File, direct: bool) -> io::Result<()> {
     use rustix::fs::{OFlags, fcntl_setfl};
     Ok(fcntl_setfl(file, if direct { OFlags::DIRECT } else { OFlags::empty() })?)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn set_direct(_: &File, _: bool) -> io::Result<()> {
+pub(super) fn set_direct(_: &File, _: bool) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }

@@ -1,13 +1,13 @@
 //! Reading local copies. No byte leaves unchecked, and a copy that fails is noted for the ledger.
 
-use super::{Disk, Stored, admitted};
+use super::{Disk, Stored, admitted, direct};
 use crate::chunks::{self, Summer, Sums};
 use bytes::Bytes;
 use rustix::{buffer::spare_capacity, io::Errno};
 use std::{fs, io, ops::Range, sync::Arc};
 
-/// How much is read at a time to hash a whole copy. It fits the processor's cache.
-const SCAN_BYTES: u64 = 512 << 10;
+/// The chunk hashes of a copy up to this size are not saved: hashing it again costs less than one more file.
+const SMALL_BYTES: u64 = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ReadError {
@@ -44,14 +44,11 @@ impl Disk {
         .await
     }
 
-    /// Checks every byte. With `uncached`, they come from the device even if the kernel has them in memory.
-    pub async fn verify(self: &Arc<Self>, copy: Stored, uncached: bool) -> Result<(), ReadError> {
+    /// Checks every byte, as the device has it where the file system can read past its cache.
+    pub async fn verify(self: &Arc<Self>, copy: Stored) -> Result<(), ReadError> {
         self.with_file(copy, move |_, file| {
             check_size(&copy, file)?;
-            if uncached {
-                #[cfg(target_os = "linux")]
-                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).map_err(io::Error::from)?;
-            }
+            direct::set_direct(file, true).ok();
             scan(&copy, file).map(drop)
         })
         .await
@@ -93,7 +90,7 @@ impl Disk {
 
     /// They are not synced, and a failure is ignored, because they can be made again.
     pub(super) fn save_sums(&self, copy: &Stored, sums: &Sums) {
-        if copy.bytes > SCAN_BYTES {
+        if copy.bytes > SMALL_BYTES {
             fs::write(self.sums_path(copy.name), &sums.0).ok();
         }
     }
@@ -101,9 +98,7 @@ impl Disk {
 
 fn scan(copy: &Stored, file: &fs::File) -> Result<Sums, ReadError> {
     let mut summer = Summer::default();
-    for piece in chunks::pieces(0..copy.bytes, SCAN_BYTES) {
-        summer.update(&read_at(file, piece)?);
-    }
+    direct::scan(file, copy.bytes, |piece| summer.update(piece))?;
     check_whole(copy, summer.finish())
 }
 

@@ -3,6 +3,8 @@
 //! A holder pushes its own checked copy, under a new name from a lease of its own, and commits a round at a time.
 
 mod plan;
+#[cfg(test)]
+mod tests;
 
 use crate::Priority;
 use crate::calls::{Confirm, Write};

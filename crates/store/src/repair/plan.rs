@@ -5,7 +5,7 @@
 
 use crate::changes::Seen;
 use crate::placement::{holders, lot, zone_mates};
-use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State, Task};
+use ledger::{COPIES, Epoch, File, FileId, Node, NodeName, Nodes, State, Task};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -43,12 +43,13 @@ pub(super) struct Planner {
     /// Those that have not been found in order since they, or the nodes, last changed.
     unsettled: BTreeSet<FileId>,
     balance_rested: Option<Instant>,
+    draws: u64,
 }
 
 impl Planner {
     pub fn new(node: NodeName) -> Self {
         let (seen, nodes, down_since, gone, bytes_on, own_files, unsettled, balance_rested) = Default::default();
-        Self { node, seen, nodes, down_since, gone, bytes_on, own_files, unsettled, balance_rested }
+        Self { node, seen, nodes, down_since, gone, bytes_on, own_files, unsettled, balance_rested, draws: 0 }
     }
 
     /// This node's next round of work. Steps that are not carried out come again.
@@ -146,22 +147,25 @@ impl Planner {
         if self.balance_rested.is_some_and(|rested| now < rested) || is_backfilling() {
             return Vec::new();
         }
+        self.draws += 1;
         let mut debts = self.debts();
         if debts.is_empty() {
             return Vec::new();
         }
+        // In a large cluster each node owes less than a lease's files, and moves them with that probability.
+        let draw = lot(Epoch(self.draws), &self.node);
+        let rounding = draw as f64 / u64::MAX as f64;
         let files: Vec<&File> = self.own_files.iter().filter_map(|&id| state.files.get(id)).collect();
         let (mut steps, mut round) = (Vec::new(), Round::default());
-        // The files of a live lease are the tip's, which are soon replaced.
         let leases = files.chunk_by(|a, b| a.id.epoch == b.id.epoch);
+        // The files of a live lease are the tip's, which are soon replaced.
         for files in leases.filter(|files| state.leases.get(files[0].id.epoch).is_none()) {
             let bytes = files.iter().map(|file| file.bytes as f64).sum::<f64>();
             let takes = |(store, debt): &&mut (&Node, f64)| {
-                bytes < 2.0 * *debt && files.iter().all(|file| self.may_move(file, store))
+                let evens_out = bytes < self.load(&self.node) - self.load(&store.info.name);
+                evens_out && bytes * rounding < *debt && files.iter().all(|file| self.may_move(file, store))
             };
-            // A lot decides between the light stores, or every holder of these files would pick the same one.
-            let key =
-                |(store, _): &&mut (&Node, f64)| lot(files[0].id.epoch, &store.info.name) ^ self.own_lot(files[0]);
+            let key = |(store, _): &&mut (&Node, f64)| lot(files[0].id.epoch, &store.info.name) ^ draw;
             let Some((store, debt)) = debts.iter_mut().filter(takes).min_by_key(key) else { continue };
             *debt -= bytes;
             let (add, drop) = (Some(store.info.name.clone()), Some(self.node.clone()));
@@ -172,18 +176,17 @@ impl Planner {
         steps
     }
 
-    fn own_lot(&self, file: &File) -> u64 {
-        lot(file.id.epoch, &self.node)
+    fn load(&self, store: &NodeName) -> f64 {
+        self.bytes_on.get(store).copied().unwrap_or(0) as f64
     }
 
     /// The bytes that this node owes each light store: its excess over the mean, shared out by what each lacks.
     /// So all that the heavy stores send at once add up to no more than a light one lacks.
     fn debts(&self) -> Vec<(&Node, f64)> {
-        let load = |name: &NodeName| self.bytes_on.get(name).copied().unwrap_or(0) as f64;
         let stores: Vec<&Node> = self.nodes.iter().filter(|node| node.takes_writes()).collect();
-        let mean = stores.iter().map(|store| load(&store.info.name)).sum::<f64>() / stores.len() as f64;
-        let lack = |store: &Node| (mean - load(&store.info.name)).max(0.0);
-        let (excess, all_lack) = (load(&self.node) - mean, stores.iter().map(|store| lack(store)).sum::<f64>());
+        let mean = stores.iter().map(|store| self.load(&store.info.name)).sum::<f64>() / stores.len() as f64;
+        let lack = |store: &Node| (mean - self.load(&store.info.name)).max(0.0);
+        let (excess, all_lack) = (self.load(&self.node) - mean, stores.iter().map(|store| lack(store)).sum::<f64>());
         let is_light = |store: &&Node| excess > 0.0 && lack(store) > LIGHT_BYTES.max(mean * (1.0 - LIGHT_SHARE));
         stores.into_iter().filter(is_light).map(|store| (store, excess * lack(store) / all_lack)).collect()
     }

@@ -1,0 +1,155 @@
+//! The planners of a whole cluster against the real state machine, with no disks and a clock of our own.
+
+use super::plan::{Planner, Step};
+use crate::placement::preference;
+use ledger::{
+    Command, CopyName, File, Health, Lease, NodeInfo, NodeName, Outcome, Replica, Request, Roles, State, Task, Work,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+const FILE_BYTES: u64 = 10 << 20;
+
+struct Model {
+    state: State,
+    planners: BTreeMap<NodeName, Planner>,
+    now: Instant,
+    sent_by: BTreeMap<NodeName, usize>,
+}
+
+impl Model {
+    /// Nodes in three zones, each of which has written `files_each` files.
+    fn new(nodes: usize, files_each: usize) -> Self {
+        let (state, planners, sent_by) = Default::default();
+        let mut model = Self { state, planners, now: Instant::now(), sent_by };
+        model.apply(Command::Found(Box::default()));
+        (0..nodes).for_each(|nth| model.add_node(nth));
+        for writer in (0..nodes * files_each).map(|nth| name(nth % nodes)) {
+            let epoch = model.acquire(&writer, Task::Archive).epoch;
+            let id = CopyName { epoch, seq: 0 };
+            let stores = preference(&model.state.nodes, &writer, epoch);
+            let copies = stores[..3].iter().map(|store| model.receipt(&store.info.name, id)).collect();
+            let files = vec![File { id, hash: Default::default(), bytes: FILE_BYTES, copies }];
+            model.apply(Command::Commit { epoch, files, work: Work::Archive { piece: id, replaces: None } });
+        }
+        model
+    }
+
+    fn apply(&mut self, command: Command) -> Outcome {
+        self.state.apply(Request { id: self.state.revision.0.into(), command }).unwrap()
+    }
+
+    fn acquire(&mut self, node: &NodeName, task: Task) -> Lease {
+        match self.apply(Command::Acquire { node: node.clone(), task: Some(task) }) {
+            Outcome::Granted(lease) => lease,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn receipt(&self, node: &NodeName, name: CopyName) -> Replica {
+        Replica { node: node.clone(), incarnation: self.state.nodes.get(node).unwrap().incarnation, name }
+    }
+
+    fn add_node(&mut self, nth: usize) {
+        let zone = Some(format!("zone{}", nth % 3));
+        self.apply(Command::Register(NodeInfo { name: name(nth), address: String::new(), zone, roles: Roles::ALL }));
+        self.planners.insert(name(nth), Planner::new(name(nth)));
+    }
+
+    fn kill(&mut self, nth: usize) {
+        let incarnation = self.state.nodes.get(&name(nth)).unwrap().incarnation;
+        let health = Health { up: false, writable: false, problems: Vec::new() };
+        self.apply(Command::SetHealth { node: name(nth), incarnation, health });
+        self.planners.remove(&name(nth));
+    }
+
+    /// Each second, all nodes plan from one state, and only then act. Returns the steps taken.
+    fn run(&mut self, seconds: u64) -> usize {
+        let mut taken = 0;
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            let plan = |(node, planner): (&NodeName, &mut Planner)| (node.clone(), planner.plan(&self.state, self.now));
+            let rounds: Vec<_> = self.planners.iter_mut().map(plan).filter(|(_, steps)| !steps.is_empty()).collect();
+            for (node, steps) in rounds {
+                taken += steps.len();
+                self.carry_out(node, &steps);
+            }
+        }
+        taken
+    }
+
+    fn carry_out(&mut self, node: NodeName, steps: &[Step]) {
+        let epoch = self.acquire(&node, Task::Copy).epoch;
+        let add =
+            |(seq, step): (u64, &Step)| Some((step.file.id, self.receipt(step.add.as_ref()?, CopyName { epoch, seq })));
+        let added: Vec<_> = (0..).zip(steps).filter_map(add).collect();
+        let dropped = steps.iter().filter_map(|step| Some((step.file.id, step.drop.clone()?))).collect();
+        *self.sent_by.entry(node).or_default() += added.len();
+        self.apply(Command::Commit { epoch, files: Vec::new(), work: Work::Copy { added, dropped } });
+    }
+
+    fn files_on(&self, nth: usize) -> usize {
+        self.state.files.all().values().filter(|file| file.copy_on(&name(nth)).is_some()).count()
+    }
+
+    fn assert_three_zones(&self) {
+        for file in self.state.files.all().values() {
+            let up = crate::holders(&self.state.nodes, file);
+            let zones: BTreeSet<_> = up.iter().map(|node| &node.info.zone).collect();
+            assert_eq!((up.len(), zones.len()), (3, 3), "{file:?}");
+        }
+    }
+}
+
+fn name(nth: usize) -> NodeName {
+    format!("n{nth:03}").as_str().into()
+}
+
+#[test]
+fn a_node_that_is_down_for_twenty_seconds_costs_no_repair() {
+    let mut model = Model::new(9, 10);
+    model.kill(4);
+    assert_eq!(model.run(20), 0);
+    model.add_node(4);
+    assert_eq!(model.run(60), 0);
+}
+
+#[test]
+fn the_copies_of_a_dead_node_are_made_once_each_and_spread_out() {
+    let mut model = Model::new(30, 40);
+    model.kill(4);
+    assert_eq!(model.run(60), 120);
+    model.assert_three_zones();
+    assert_eq!(model.sent_by.len(), 4, "all of its neighbours send");
+    assert!((0..30).all(|nth| model.files_on(nth) < 150));
+}
+
+#[test]
+fn two_dead_neighbours_lose_nothing() {
+    let mut model = Model::new(12, 10);
+    model.kill(4);
+    model.kill(5);
+    model.run(60);
+    model.assert_three_zones();
+}
+
+#[test]
+fn new_nodes_fill_up_without_overshoot_and_then_everything_rests() {
+    let mut model = Model::new(30, 40);
+    (30..36).for_each(|nth| model.add_node(nth));
+    let moves = model.run(300);
+    let loads: Vec<usize> = (0..36).map(|nth| model.files_on(nth)).collect();
+    assert!(loads.iter().all(|load| (80..=120).contains(load)), "the mean is 100: {loads:?}");
+    assert!(moves <= 750, "{moves} steps, where 600 would do");
+    model.assert_three_zones();
+    assert_eq!(model.run(100), 0);
+}
+
+#[test]
+fn one_new_node_among_many_gets_its_share_although_each_owes_it_less_than_a_file() {
+    let mut model = Model::new(150, 10);
+    model.add_node(150);
+    model.run(600);
+    assert!((24..=36).contains(&model.files_on(150)), "it has {} of about 30", model.files_on(150));
+    model.assert_three_zones();
+}
