@@ -52,7 +52,7 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
 }
 
 /// A report that fails is made again, since the copies are then still listed.
-pub(crate) async fn report_lost(node: &Local, copies: Vec<(FileId, CopyName)>) {
+async fn report_lost(node: &Local, copies: Vec<(FileId, CopyName)>) {
     for copies in copies.chunks(LOSSES_PER_COMMAND) {
         tracing::warn!(copies = copies.len(), "reporting lost copies");
         let incarnation = node.ledger.vitals().incarnation();

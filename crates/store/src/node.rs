@@ -1,6 +1,6 @@
 //! A node's store: what its parts share, and how they start.
 
-use crate::disk::{Disk, Stored, blocking};
+use crate::disk::{Disk, blocking};
 use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -8,7 +8,7 @@ use ledger::{CopyName, File, Ledger, NodeName, Vitals};
 use net::{Peers, Routes};
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 use tokio::{sync::SetOnce, task::JoinSet};
@@ -98,11 +98,12 @@ impl Local {
         tokio::join!(watch, collect::run(&self, &disk), repair::run(&self, &disk), scrub::run(&self, &disk));
     }
 
+    /// A refused folder's copies are not reported as lost, so that putting the right one back loses nothing.
     async fn open_disk(&self) -> Arc<Disk> {
         let mut has_failed = false;
         loop {
-            let (dir, view) = (self.config.dir.clone(), self.ledger.view());
-            match blocking(move || Disk::open(&dir, &view)).await {
+            let (dir, name, view) = (self.config.dir.clone(), self.name().clone(), self.ledger.view());
+            match blocking(move || Disk::open(&dir, &name, &view)).await {
                 Ok(disk) => {
                     if has_failed {
                         report_disk(self.ledger.vitals(), None);
@@ -114,20 +115,10 @@ impl Local {
                         tracing::error!(%error, "the store's folder is refused");
                     }
                     report_disk(self.ledger.vitals(), Some(format!("the store's folder is refused: {error}")));
-                    if error.kind() == ErrorKind::InvalidData {
-                        self.disown_copies().await;
-                    }
                 }
             }
             sleep(REOPEN_INTERVAL).await;
         }
-    }
-
-    /// Tells the ledger that whatever it lists here is not here.
-    async fn disown_copies(&self) {
-        let files = self.ledger.view().files.all().clone();
-        let copies = files.values().filter_map(|file| Stored::on(self.name(), file));
-        collect::report_lost(self, copies.map(|copy| (copy.file, copy.name)).collect()).await;
     }
 }
 

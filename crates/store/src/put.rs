@@ -112,7 +112,7 @@ impl Local {
 
     async fn replicate(&self, parcel: &Parcel, sums: &[Sums]) -> Result<Vec<(Node, Incarnation)>, StoreError> {
         let started = Instant::now();
-        let mut last_progress = started;
+        let mut last_news = started;
         let mut attempts = Vec::<Attempt>::new();
         let mut running = FuturesUnordered::new();
         loop {
@@ -124,10 +124,6 @@ impl Local {
                 stalled.for_each(|attempt| self.suspect(&attempt.store.info.name));
                 return Ok(receipts);
             }
-            let is_stuck = running.is_empty() && last_progress.elapsed() > LEDGER_PATIENCE;
-            if is_stuck || started.elapsed() > parcel.limit() {
-                return Err(shortfall(&attempts, receipts.len(), nodes.copies_required()));
-            }
             while running.len() < MOST_RUNNING
                 && let Some(store) = self.next_store(&nodes, &attempts, parcel)
             {
@@ -136,12 +132,19 @@ impl Local {
                 running.push(write.map(move |outcome| (nth, outcome)));
                 attempts.push(Attempt { store: store.clone(), since: Instant::now(), pulse, outcome: None });
             }
+            let is_stuck = running.is_empty() && last_news.elapsed() > LEDGER_PATIENCE;
+            if is_stuck || started.elapsed() > parcel.limit() {
+                return Err(shortfall(&attempts, receipts.len(), nodes.copies_required()));
+            }
             if running.is_empty() {
                 tokio::time::sleep(TICK).await;
             } else if let Ok(Some((nth, outcome))) = timeout(TICK, running.next()).await {
-                match outcome {
-                    Ok(_) => last_progress = Instant::now(),
-                    Err(_) => self.suspect(&attempts[nth].store.info.name),
+                let store = &attempts[nth].store.info.name;
+                if outcome.is_err() {
+                    self.suspect(store);
+                }
+                if attempts[..nth].iter().all(|earlier| earlier.store.info.name != *store) {
+                    last_news = Instant::now();
                 }
                 attempts[nth].outcome = Some(outcome);
             }

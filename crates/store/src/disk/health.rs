@@ -5,6 +5,7 @@ use ledger::Vitals;
 use parking_lot::Mutex;
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, sync::Arc};
 use tokio::time::sleep;
@@ -39,13 +40,15 @@ pub(crate) struct Health {
     home: PathBuf,
     /// The worst since the last recovery.
     fault: Mutex<Option<Fault>>,
+    /// The size of the last write that found no room. Recovering with less would only fail it again.
+    wanted_bytes: AtomicU64,
     /// When each write in progress becomes slow.
     deadlines: Mutex<Vec<Instant>>,
 }
 
 impl Health {
     pub(super) fn new(home: PathBuf) -> Self {
-        Self { home, fault: Mutex::default(), deadlines: Mutex::default() }
+        Self { home, fault: Mutex::default(), wanted_bytes: AtomicU64::new(0), deadlines: Mutex::default() }
     }
 
     pub fn is_slow(&self) -> bool {
@@ -55,6 +58,7 @@ impl Health {
     /// Whether `bytes` more may be written. A slow disk still takes them: others just stop choosing it.
     pub(super) fn admit(&self, bytes: u64) -> io::Result<()> {
         if self.writing(0, || self.room())? < bytes {
+            self.wanted_bytes.store(bytes, Relaxed);
             self.raise(Fault::Full);
         }
         match &*self.fault.lock() {
@@ -106,8 +110,9 @@ impl Health {
     /// Notices a disk that others have filled, and one that has recovered.
     fn examine(&self) {
         let before = self.fault.lock().clone();
+        let wanted_bytes = if before == Some(Fault::Full) { self.wanted_bytes.load(Relaxed) } else { 0 };
         match (self.writing(0, || self.room()), &before) {
-            (Ok(room), _) if room < PROBE_BYTES as u64 => self.raise(Fault::Full),
+            (Ok(room), _) if room < wanted_bytes.max(PROBE_BYTES as u64) => self.raise(Fault::Full),
             (Err(_), _) | (_, None | Some(Fault::Broken(_))) => {}
             (Ok(_), Some(_)) => {
                 let started = Instant::now();
@@ -156,5 +161,43 @@ impl Disk {
             }
         };
         tokio::join!(examine, report);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn health() -> (Health, tempfile::TempDir) {
+        let dir = tempfile::tempdir().unwrap();
+        (Health::new(dir.path().into()), dir)
+    }
+
+    #[test]
+    fn a_failed_sync_is_never_recovered_from() {
+        let (health, dir) = health();
+        let unsyncable = fs::File::from(std::os::fd::OwnedFd::from(io::pipe().unwrap().1));
+        assert!(health.sync(0, &unsyncable).is_err());
+        health.examine();
+        assert!(matches!(health.current_fault(), Some(Fault::Broken(_))));
+        assert!(health.admit(1).is_err());
+        assert!(health.sync(0, &fs::File::open(dir.path()).unwrap()).is_err(), "a write under way got its receipt");
+    }
+
+    #[test]
+    fn a_full_disk_stays_out_until_the_refused_write_would_fit() {
+        let (health, _dir) = health();
+        assert!(health.admit(u64::MAX).is_err());
+        health.examine();
+        assert_eq!(health.admit(1).unwrap_err().to_string(), "the disk is full");
+    }
+
+    #[test]
+    fn a_disk_is_slow_while_a_write_hangs_and_still_takes_writes() {
+        let (health, _dir) = health();
+        health.deadlines.lock().push(Instant::now() - Duration::from_secs(1));
+        health.examine();
+        assert_eq!(health.current_fault(), Some(Fault::Slow));
+        assert!(health.admit(1).is_ok());
     }
 }

@@ -1,4 +1,4 @@
-//! One node's copies, in `v<format>-<chain>-<cluster>/{files,sums}/<epoch>-<sequence>`.
+//! One node's copies, in `v<format>-<chain>-<cluster>-<node>/{files,sums}/<epoch>-<sequence>`.
 //!
 //! A copy is written straight under its final name. A torn one was never acknowledged, so no commit lists it, and it
 //! is collected like any other unlisted file. Whose data a folder holds is in its name, where it cannot rot.
@@ -81,18 +81,10 @@ impl Disk {
         refuse_others(dir, |folder| folder.starts_with(FORMAT), "in a format that this version does not know")
     }
 
-    /// Fails with [`ErrorKind::InvalidData`] if `dir` holds the files of another cluster than this founded one.
-    pub fn open(dir: &Path, state: &State) -> io::Result<Self> {
-        let own = format!(
-            "{FORMAT}{}-{:032x}",
-            state.chain.map_or(0, |chain| chain.id),
-            state
-                .access
-                .cluster_keys
-                .first()
-                .map_or(0, |key| u128::from_le_bytes(*key.first_chunk().expect("a key has 32 bytes")))
-        );
-        refuse_others(dir, |folder| folder == own, "of another chain or cluster")?;
+    /// Refuses `dir` if it holds any files but those of `node` in this cluster, which must be founded.
+    pub fn open(dir: &Path, node: &NodeName, state: &State) -> io::Result<Self> {
+        let own = format!("{FORMAT}{}-{:032x}-{node}", state.chain.map_or(0, |chain| chain.id), state.cluster);
+        refuse_others(dir, |folder| folder == own, "of another chain, cluster or node")?;
         let home = dir.join(own);
         let (files, sums) = (home.join("files"), home.join("sums"));
         durable::create_dir(&files)?;

@@ -43,7 +43,7 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
             sleep(IDLE_REST).await;
             continue;
         }
-        match round(node, disk, &steps).await {
+        match round(node, disk, &mut planner, &steps).await {
             Ok(done) if done >= steps.len() => {}
             Ok(_) => sleep(FAILED_REST).await,
             Err(error) => {
@@ -55,7 +55,7 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
 }
 
 /// Returns how many of the steps it carried out in full.
-async fn round(node: &Local, disk: &Arc<Disk>, steps: &[Step]) -> Result<usize, LedgerError> {
+async fn round(node: &Local, disk: &Arc<Disk>, planner: &mut Planner, steps: &[Step]) -> Result<usize, LedgerError> {
     let nodes = node.ledger.view().nodes.clone();
     let grant = Grant::acquire(&node.ledger, Some(Task::Copy)).await?;
     let mut by_target = BTreeMap::<&NodeName, VecDeque<&File>>::new();
@@ -75,6 +75,7 @@ async fn round(node: &Local, disk: &Arc<Disk>, steps: &[Step]) -> Result<usize, 
                 ),
                 Err(error) => {
                     tracing::warn!(%target, error, "cannot add copies");
+                    planner.shun(target.clone(), Instant::now());
                     break;
                 }
             }

@@ -12,6 +12,9 @@ use std::time::{Duration, Instant};
 /// How long a node may be down before its copies are made again elsewhere. It outlasts a restart or a 20 s pause.
 const GRACE: Duration = Duration::from_secs(30);
 
+/// How long a store that failed a repair is the last choice. It may be up and yet cut off from this node.
+const SHUNNING: Duration = Duration::from_secs(60);
+
 /// What one round may do. It ends in one commit.
 const ROUND_BYTES: u64 = 256 << 20;
 const ROUND_FILES: usize = 512;
@@ -38,6 +41,7 @@ pub(super) struct Planner {
     down_since: BTreeMap<NodeName, Instant>,
     /// The nodes that have been down for longer than [`GRACE`].
     gone: BTreeSet<NodeName>,
+    shunned_since: BTreeMap<NodeName, Instant>,
     bytes_on: BTreeMap<NodeName, u64>,
     own_files: BTreeSet<FileId>,
     /// Those that have not been found in order since they, or the nodes, last changed.
@@ -48,8 +52,25 @@ pub(super) struct Planner {
 
 impl Planner {
     pub fn new(node: NodeName) -> Self {
-        let (seen, nodes, down_since, gone, bytes_on, own_files, unsettled, balance_rested) = Default::default();
-        Self { node, seen, nodes, down_since, gone, bytes_on, own_files, unsettled, balance_rested, draws: 0 }
+        let (seen, nodes, down_since, gone, shunned_since, bytes_on, own_files, unsettled, balance_rested) =
+            Default::default();
+        Self {
+            node,
+            seen,
+            nodes,
+            down_since,
+            gone,
+            shunned_since,
+            bytes_on,
+            own_files,
+            unsettled,
+            balance_rested,
+            draws: 0,
+        }
+    }
+
+    pub fn shun(&mut self, store: NodeName, now: Instant) {
+        self.shunned_since.insert(store, now);
     }
 
     /// This node's next round of work. Steps that are not carried out come again.
@@ -91,7 +112,8 @@ impl Planner {
         let gone = self.down_since.iter().filter(|(_, since)| now - **since >= GRACE).map(|(name, _)| name.clone());
         let gone: BTreeSet<NodeName> = gone.collect();
         let standing = |node| (Node::takes_writes(node), node.health.up, node.draining, &node.info);
-        if gone != self.gone || !nodes.iter().map(standing).eq(self.nodes.iter().map(standing)) {
+        let forgiven = self.shunned_since.extract_if(.., |_, since| now - *since > SHUNNING).count();
+        if forgiven > 0 || gone != self.gone || !nodes.iter().map(standing).eq(self.nodes.iter().map(standing)) {
             self.unsettled = self.own_files.clone();
             self.balance_rested = None;
         }
@@ -135,7 +157,10 @@ impl Planner {
 
     fn target(&self, file: &File, beside: &[&Node]) -> Option<&Node> {
         let free = self.nodes.iter().filter(|node| node.takes_writes() && file.copy_on(&node.info.name).is_none());
-        free.min_by_key(|node| (zone_mates(node, beside.iter().copied()), lot(file.id.epoch, &node.info.name)))
+        let is_shunned = |node: &Node| self.shunned_since.contains_key(&node.info.name);
+        free.min_by_key(|node| {
+            (is_shunned(node), zone_mates(node, beside.iter().copied()), lot(file.id.epoch, &node.info.name))
+        })
     }
 
     /// Moves to light stores. Backfill goes first, and evens things out by itself.
@@ -163,7 +188,10 @@ impl Planner {
             let bytes = files.iter().map(|file| file.bytes as f64).sum::<f64>();
             let takes = |(store, debt): &&mut (&Node, f64)| {
                 let evens_out = bytes < self.load(&self.node) - self.load(&store.info.name);
-                evens_out && bytes * rounding < *debt && files.iter().all(|file| self.may_move(file, store))
+                !self.shunned_since.contains_key(&store.info.name)
+                    && evens_out
+                    && bytes * rounding < *debt
+                    && files.iter().all(|file| self.may_move(file, store))
             };
             let key = |(store, _): &&mut (&Node, f64)| lot(files[0].id.epoch, &store.info.name) ^ draw;
             let Some((store, debt)) = debts.iter_mut().filter(takes).min_by_key(key) else { continue };

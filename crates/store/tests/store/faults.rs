@@ -106,7 +106,7 @@ async fn another_clusters_folder_is_refused_and_left_alone() {
     let _store = store::start(config, other.clone(), cluster.peers(), &mut net::Routes::default()).unwrap();
     let heartbeat = || ledger::Ledger::vitals(&*other).heartbeat(Default::default());
     until("the folder is refused", || !heartbeat().problems.is_empty()).await;
-    assert!(heartbeat().problems[0].ends_with("of another chain or cluster") && !heartbeat().writable);
+    assert!(heartbeat().problems[0].ends_with("of another chain, cluster or node") && !heartbeat().writable);
     assert!(path.exists() && entries(&cluster.dir("n1")).len() == 1);
 }
 

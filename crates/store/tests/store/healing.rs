@@ -1,6 +1,6 @@
 //! Lost and damaged copies are made again with no operator.
 
-use crate::cluster::{Cluster, nodes_of, noise, until, zones_of};
+use crate::cluster::{Cluster, info, nodes_of, noise, until, zones_of};
 use std::fs;
 
 #[tokio::test]
@@ -76,4 +76,13 @@ async fn the_scrubber_finds_rot_that_nobody_reads() {
     let file = cluster.publish("n1", &bytes).await;
     cluster.flip_bit(&file, "n2", 999_999);
     until("it is repaired", || cluster.is_safe(file.id, &bytes)).await;
+}
+
+#[tokio::test]
+async fn repair_finds_a_way_around_stores_that_are_listed_as_up_and_cannot_be_reached() {
+    let mut cluster = Cluster::of(&["a1", "b1"]).await;
+    let id = cluster.publish("a1", &noise(5)).await.id;
+    cluster.ledger.join(info("c1", net::testing::listener().await.1));
+    cluster.start("a2").await;
+    until("it has three copies", || cluster.is_safe(id, &noise(5))).await;
 }

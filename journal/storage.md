@@ -1,0 +1,83 @@
+# The store
+
+## The problem
+
+Three synced copies stand before every commit, so the store is on the path of both headline numbers: CPU per event in
+backfill, and lag at the tip when a node goes silent. The survey that preceded the design measured three S3 servers. Two
+lost acknowledged objects on a simulated power loss, and all three stalled for 20 s or more on one silent node. Files are
+immutable and the ledger already lists them, so a store needs no consensus of its own, and we wrote one.
+
+Figures here come from `cargo bench -p store`: three stores in one process, TLS on loopback, one ext4 disk, a 32-core
+virtual machine that was busy with other builds (load 13 to 27). They compare designs; they are not product figures.
+
+## Writes: race a stalled store, do not time it out
+
+A time-out has to be short to protect the tip and long to survive a busy disk, and in a cluster of three it has nowhere
+else to go. So a stalled write is left running, the next store is started beside it, and the first three receipts win.
+The loser's file is unlisted and is collected.
+
+A sender cannot tell a paused process from a long `fsync`: the kernel accepts a small upload either way. The receiver
+therefore sends a pulse every 40 ms while it works, and silence and slowness have separate limits. A store that lost a
+race goes last for 3 s, so that a paused partner costs one tip block 160 ms and not every block until the ledger notices.
+
+There are no temporary names. A torn file under its final name was never acknowledged, so no commit can list it. That
+saves a rename, and lets the files and their folder be synced at the same time. A tip segment of four files on three
+nodes takes 2.6 to 2.8 ms at the median.
+
+## The page cache was half of the cost
+
+The first version (0348df6) used ordinary writes. We expected TLS and hashing to lead the profile. They had 7% each, and the
+kernel's clearing of fresh pages had 21%: in a virtual machine, a page that the guest has not touched yet is expensive.
+
+| 25.6 MB segment, three copies | CPU-s per GB, three alternating runs |
+|---|---|
+| Ordinary writes | 16.1, 16.6, 15.5 (9.9 and 11.9 in earlier, quieter runs) |
+| Direct writes on the two partners | 9.6, 8.2, 8.4 |
+| Direct writes on all three (kept) | 7.6, 7.1, 7.1 |
+| The same, with 256 KiB socket reads and 1 MiB pieces | 7.0, 6.8, 7.1, against 7.6, 7.6, 6.8 beside it |
+
+At 55 bytes an event, that is 0.39 µs instead of 0.88. The larger buffers were within the noise and cost memory on every
+connection, so they went. What is left is spread out: copies, mostly inside rustls (22%), AES-GCM (12%), BLAKE3 (11%, once
+per node), waking threads (14%), and the loopback socket.
+
+The price is that a large file is cold when it is first read. Files under 1 MiB, tip files and the last part of a large
+file, where the Parquet footer is, still go through the cache. A machine whose cache pages are already warm will gain
+less than this one did. The scrubber reads directly too: through the cache it would check memory and not the disk.
+
+## Reads: a list of chunk hashes
+
+One hash over the file would make a look-up read 100 MB. With a hash for each 64 KiB, and the file's hash taken over that
+list, a 4 KiB read takes 0.11 ms locally and 0.25 ms from another node. The list needs no sync and no trust, because the
+ledger's hash vouches for it and the file can give it again. The holder checks the bytes, not the reader: nodes do not
+lie, TLS covers the wire, and it is the holder that must report the damage.
+
+## Collection
+
+The rule that we were given waits for readers only if a copy was ever listed. A node cannot know that: it looks at the
+ledger twice a second, and a tip file can be listed and rolled back between two looks. So every unlisted copy waits until
+the reader floor passes the last unlisting known when it was found. Garbage stays a few seconds longer, and no history
+has to be kept, even across a restart.
+
+## Repair with no coordinator
+
+Every node has the whole catalogue, so each works out its own share: a lot, hashed from the file's lease and the node's
+name, picks one holder to act and one store to receive. Repair, draining, surplus, zones and rebalancing are one step,
+"add here, drop there", from a pure planner. It follows the catalogue by structural diff. With 200 nodes and 100,000
+files a first pass takes 26 ms, a pass after 20 changes 0.12 ms, and an idle one 0.05 ms.
+
+Stable partners keep connections few, and make it unlikely that three random losses share a file. They also mean that
+only a dead node's four neighbours hold its data, so it is rebuilt at 200 MB/s however large the cluster is.
+
+Mistakes on the way:
+
+- **Rebalancing did nothing in a large cluster.** Each heavy node owes a light one its share of the excess, so that all
+  of them acting at once cannot overshoot. In a model of 150 nodes each share was less than half a file and was rounded
+  down: the new node got 0 files of 30. Shares are now rounded at random.
+- **A refused folder reported its copies as lost.** That looked honest. But with the wrong disks mounted on several nodes
+  it would unlist every copy, and putting the right disks back would then have them collected. A refused folder now
+  reports only the problem. The same reasoning put the node's name in the folder's identity.
+- **A cluster was first known by its signing key.** A restored cluster has the same key and counts its epochs from 1 again,
+  so it would have adopted its predecessor's files under the same names. It is now known by the request that founded it.
+  The identity is the folder's name and not a file, so that a flipped bit cannot lock a node out.
+- **A write could give up without spilling**, if its partner failed more than 5 s after the others had finished. Found by
+  reading the loop again.
