@@ -19,9 +19,9 @@ plain copy, so that the shards on the others need only survive one more loss.
 | whole, 4+1 | 6 | 2.25 | 1.25 | 0.13 | 1.12 | 728 | 0 |
 | whole, 8+1 | 10 | 2.12 | 1.12 | 0.10 | 0.83 | 654 | 0 |
 
-We had expected the coding itself to eat the gain. It is about 1% of the cost of moving the same bytes.
+The coding itself is about 1% of the cost of moving the same bytes.
 
-Plain coding loses for another reason. No node has the whole segment, so every full scan moves most of it. With 4+2 the
+Plain coding loses on reads. No node has the whole segment, so every full scan moves most of it. With 4+2 the
 write saves 407 ns an event and each scan pays 412: the first `abi add` or audit uses up the saving.
 
 A whole copy with 4+1 beside it is the one worth having. It saves the same 36% of the cost of storing, and a quarter of the

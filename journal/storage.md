@@ -26,7 +26,7 @@ nodes takes 2.6 to 2.8 ms at the median.
 
 ## The page cache was half of the cost
 
-The first version (0348df6) used ordinary writes. We expected TLS and hashing to lead the profile. They had 7% each, and the
+The first version (0348df6) used ordinary writes. In its profile TLS and hashing had 7% each, and the
 kernel's clearing of fresh pages had 21%: in a virtual machine, a page that the guest has not touched yet is expensive.
 
 | 25.6 MB segment, three copies | CPU-s per GB, three alternating runs |
@@ -53,7 +53,7 @@ lie, TLS covers the wire, and it is the holder that must report the damage.
 
 ## Collection
 
-The rule that we were given waits for readers only if a copy was ever listed. A node cannot know that: it looks at the
+A copy need wait for readers only if it was ever listed. A node cannot know that: it looks at the
 ledger twice a second, and a tip file can be listed and rolled back between two looks. So every unlisted copy waits until
 the reader floor passes the last unlisting known when it was found. Garbage stays a few seconds longer, and no history
 has to be kept, even across a restart.

@@ -1,4 +1,4 @@
-//! What storing and reading cost, with three stores in this process. Run `cargo bench -p store`.
+//! What storing and reading cost, with all stores in this process. Run `cargo bench -p store`.
 
 #[path = "../tests/store/cluster.rs"]
 #[expect(dead_code, reason = "it is the tests' fixture")]
@@ -55,7 +55,7 @@ async fn put(cluster: &Cluster, what: &str, sizes: [usize; 4], times: usize, pri
 
 #[tokio::main(worker_threads = 4)]
 async fn main() {
-    let cluster = Cluster::of(&["n1", "n2", "n3", "w1"]).await;
+    let mut cluster = Cluster::of(&["n1", "n2", "n3", "w1"]).await;
     put(&cluster, "put a tip segment", TIP_SEGMENT, 200, Priority::Tip).await;
     let file = put(&cluster, "put a bulk segment", BULK_SEGMENT, 24, Priority::Bulk).await;
     for (node, place) in [("n1", "local"), ("w1", "remote")] {
@@ -67,4 +67,11 @@ async fn main() {
             measure(&format!("read {} KiB, {place}", bytes >> 10), times, 1, bytes as usize, read).await;
         }
     }
+    tokio::select! {
+        _ = put(&cluster, "the bulk ended too soon", BULK_SEGMENT, 200, Priority::Bulk) => {}
+        _ = put(&cluster, "put a tip beside bulk", TIP_SEGMENT, 100, Priority::Tip) => {}
+    }
+    cluster.start("n4").await;
+    let _paused = cluster.pause("n2").await;
+    put(&cluster, "put a tip past a pause", TIP_SEGMENT, 100, Priority::Tip).await;
 }
