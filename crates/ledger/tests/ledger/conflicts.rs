@@ -1,0 +1,50 @@
+//! A chain that signs two histories.
+
+use crate::fixture::{Fixture, span};
+use ledger::Conflict;
+
+#[test]
+fn two_checkpoints_at_one_height_freeze_w_and_withdraw_the_disputed_blocks() {
+    let mut ledger = Fixture::with_ranges(&[128, 192, 256]);
+    (0..2).for_each(|_| ledger.store_next());
+    let rival = ledger.branch.fork_at(170).checkpoint(192);
+    ledger.settle(rival).unwrap();
+    assert_eq!(ledger.state.log.conflict, Some(Conflict { lower: rival, other: ledger.branch.checkpoint(192) }));
+    ledger.store_next();
+    assert_eq!((ledger.watermark_end(), ledger.state.log.certified_end()), (192, 128));
+}
+
+#[test]
+fn signed_ranges_that_do_not_link_are_a_conflict_in_either_order() {
+    for order in [[0, 1], [1, 0]] {
+        let mut ledger = Fixture::with_ranges(&[128, 256]);
+        let (branch, rival) = (ledger.branch.clone(), ledger.branch.fork_at(100));
+        let ranges = [(ledger.next_range(), &rival), (ledger.next_range(), &branch)];
+        for (holder, source) in order.map(|nth| &ranges[nth]) {
+            ledger.commit(holder, holder.whole_range(source)).unwrap();
+        }
+        let evidence = Conflict { lower: rival.checkpoint(128), other: branch.checkpoint(256) };
+        assert_eq!(ledger.state.log.conflict, Some(evidence));
+        assert!(ledger.watermark_end() <= 128 && ledger.state.log.certified_end() <= 64);
+    }
+}
+
+#[test]
+fn a_range_that_brings_a_rival_checkpoint_stores_nothing() {
+    let mut ledger = Fixture::with_ranges(&[128]);
+    let holder = ledger.next_range();
+    ledger.commit(&holder, holder.whole_range(&ledger.branch.fork_at(100))).unwrap();
+    assert!(ledger.state.log.conflict.is_some() && ledger.state.log.segments.is_empty());
+    assert_eq!(ledger.pending(), [(span(0, 128), true)]);
+}
+
+#[test]
+fn the_lowest_dispute_is_kept() {
+    let mut ledger = Fixture::with_ranges(&[128, 192, 256]);
+    (0..3).for_each(|_| ledger.store_next());
+    let rival = ledger.branch.fork_at(100);
+    for end in [192, 128, 256] {
+        ledger.settle(rival.checkpoint(end)).unwrap();
+    }
+    assert_eq!(ledger.state.log.certified_end(), 64);
+}

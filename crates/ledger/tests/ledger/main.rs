@@ -1,0 +1,12 @@
+//! The pure state machine, driven by commands over a small made-up chain.
+
+mod backfill;
+mod conflicts;
+mod decoders;
+mod files;
+mod fixture;
+mod leases;
+mod merkle;
+mod overseer;
+mod random;
+mod tip;

@@ -1,0 +1,146 @@
+//! The leader's judgement, on a clock that the test moves.
+
+use crate::fixture::{Fixture, NODES, span};
+use ledger::{HEARTBEAT_INTERVAL, Heartbeat, Overseer, Revision, Task, Work};
+use std::time::Duration;
+
+struct Leader {
+    ledger: Fixture,
+    overseer: Overseer,
+    now: Duration,
+    edit: fn(&mut Heartbeat),
+}
+
+impl Leader {
+    fn new(ledger: Fixture) -> Self {
+        Self { ledger, overseer: Overseer::new(Duration::ZERO), now: Duration::ZERO, edit: |_| {} }
+    }
+
+    /// Lets time pass with heartbeats from `live`, and applies the decisions. Returns how many there were.
+    fn pass(&mut self, seconds: f64, live: &[&str]) -> usize {
+        let (until, mut decisions) = (self.now + Duration::from_secs_f64(seconds), 0);
+        while self.now < until {
+            self.now += HEARTBEAT_INTERVAL;
+            let state = &self.ledger.state;
+            for node in state.nodes.iter().filter(|node| live.contains(&node.info.name.as_str())) {
+                let held = state.leases.iter().filter(|lease| lease.holder == node.info.name);
+                let mut heartbeat = Heartbeat {
+                    node: node.info.name.clone(),
+                    incarnation: node.incarnation,
+                    leases: held.map(|lease| lease.epoch).collect(),
+                    writable: true,
+                    problems: Vec::new(),
+                    oldest_view: state.revision,
+                };
+                (self.edit)(&mut heartbeat);
+                self.overseer.hear(heartbeat, self.now);
+            }
+            for command in self.overseer.decide(&self.ledger.state, self.now) {
+                self.ledger.run(command).unwrap();
+                decisions += 1;
+            }
+        }
+        decisions
+    }
+
+    fn tasks(&self) -> Vec<Task> {
+        self.ledger.state.leases.iter().map(|lease| lease.task.clone()).collect()
+    }
+
+    fn is_up(&self, name: &str) -> bool {
+        self.ledger.state.nodes.is_up(&name.into())
+    }
+}
+
+const RANGE: Task = Task::Range(corvid::Span::new(0, 64));
+
+/// Node a holds the tip and a range, and another range is pending.
+fn busy() -> Leader {
+    let mut ledger = Fixture::with_ranges(&[64, 128]);
+    [Task::Tip, RANGE].into_iter().for_each(|task| _ = ledger.acquire(task));
+    Leader::new(ledger)
+}
+
+#[test]
+fn a_healthy_cluster_costs_no_entries() {
+    assert_eq!(busy().pass(120.0, &NODES), 0);
+}
+
+#[test]
+fn a_silent_node_loses_the_tip_soon_and_its_range_later_and_is_up_when_heard_again() {
+    let mut leader = busy();
+    leader.pass(1.0, &NODES);
+    assert_eq!(leader.pass(1.5, &["b", "c"]), 0);
+    leader.pass(1.0, &["b", "c"]);
+    assert_eq!((leader.is_up("a"), leader.tasks()), (false, vec![RANGE]));
+    leader.pass(3.0, &["b", "c"]);
+    assert_eq!(leader.tasks(), []);
+    leader.pass(0.25, &NODES);
+    assert!(leader.is_up("a"));
+}
+
+#[test]
+fn leases_that_a_live_node_has_let_go_of_end() {
+    let mut leader = Leader { edit: |heartbeat| heartbeat.leases.clear(), ..busy() };
+    leader.pass(6.0, &NODES);
+    assert_eq!((leader.is_up("a"), leader.tasks()), (true, Vec::new()));
+}
+
+#[test]
+fn a_leader_that_stood_still_blames_nobody() {
+    let mut leader = busy();
+    leader.pass(1.0, &NODES);
+    leader.now += Duration::from_secs(60);
+    assert_eq!(leader.pass(1.0, &[]), 0);
+}
+
+#[test]
+fn the_last_leader_gets_less_time_but_only_for_its_first_heartbeat() {
+    let (mut silent, mut heard) = (busy(), busy());
+    [&mut silent, &mut heard].into_iter().for_each(|leader| leader.overseer.suspect("a".into()));
+    silent.pass(1.0, &["b", "c"]);
+    assert_eq!((silent.is_up("a"), silent.tasks()), (false, vec![RANGE]));
+    assert_eq!(heard.pass(0.25, &NODES) + heard.pass(1.5, &["b", "c"]), 0);
+}
+
+#[test]
+fn a_nodes_own_report_of_its_disk_is_listed_once() {
+    let mut leader = Leader { edit: |heartbeat| heartbeat.writable = heartbeat.node.as_str() != "b", ..busy() };
+    assert_eq!(leader.pass(10.0, &NODES), 1);
+    assert_eq!(leader.ledger.state.nodes.copies_required(), 2);
+}
+
+#[test]
+fn a_straggler_is_relieved_only_when_no_other_range_waits_and_its_successor_gets_longer() {
+    let mut leader = busy();
+    leader.pass(60.0, &NODES);
+    assert_eq!(leader.tasks(), [Task::Tip, RANGE]);
+    leader.ledger.store_next();
+    leader.pass(0.25, &NODES);
+    assert_eq!(leader.tasks(), [Task::Tip]);
+
+    leader.ledger.acquire(RANGE);
+    leader.pass(35.0, &NODES);
+    assert_eq!(leader.tasks(), [Task::Tip, RANGE]);
+    leader.pass(10.0, &NODES);
+    assert_eq!(leader.tasks(), [Task::Tip]);
+}
+
+#[test]
+fn the_reader_floor_waits_for_the_oldest_view_of_a_live_node_and_not_for_a_dead_one() {
+    let mut ledger = Fixture::with_ranges(&[128]);
+    ledger.store_next();
+    let holder = ledger.acquire(Task::Rewrite(span(0, 128)));
+    ledger.commit(&holder, Work::Rewrite(vec![holder.segment(&ledger.branch, span(0, 128))])).unwrap();
+    let edit = |heartbeat: &mut Heartbeat| {
+        if heartbeat.node.as_str() == "c" {
+            heartbeat.oldest_view = Revision(3);
+        }
+    };
+    let mut leader = Leader { edit, ..Leader::new(ledger) };
+    leader.pass(60.0, &NODES);
+    leader.pass(20.0, &["a", "b"]);
+    assert_eq!(leader.ledger.state.files.reader_floor, Revision(3));
+    leader.pass(15.0, &["a", "b"]);
+    assert!(leader.ledger.state.files.reader_floor >= leader.ledger.state.files.last_unlisted);
+}

@@ -1,0 +1,93 @@
+//! The tip: rollback, settling, and the handover to backfill.
+
+use crate::fixture::{Fixture, Holder, assert_invalid, gap, span};
+use ledger::{Refusal, Task, Work};
+
+/// W, the frontier and the tip's first block are at 128.
+fn at_tip() -> (Fixture, Holder) {
+    let mut ledger = Fixture::with_ranges(&[128]);
+    ledger.store_next();
+    let owner = ledger.acquire(Task::Tip);
+    (ledger, owner)
+}
+
+#[test]
+fn tip_blocks_are_provisional_until_a_checkpoint_signs_them() {
+    let (mut ledger, owner) = at_tip();
+    ledger.commit(&owner, owner.tip(&ledger.branch, None, &[span(128, 192), span(192, 200)])).unwrap();
+    assert_eq!((ledger.watermark_end(), ledger.state.log.linked_end()), (128, 200));
+    ledger.settle(ledger.branch.checkpoint(192)).unwrap();
+    assert_eq!((ledger.watermark_end(), ledger.state.log.frontier), (192, 192));
+}
+
+#[test]
+fn a_checkpoint_never_certifies_an_orphan_and_a_rollback_removes_it_with_its_files_and_gaps() {
+    let (mut ledger, owner) = at_tip();
+    let (branch, orphans) = (ledger.branch.clone(), ledger.branch.fork_at(162));
+    ledger.commit(&owner, owner.tip(&orphans, None, &[span(128, 162), span(162, 192)])).unwrap();
+    let reported = Work::Tip { rollback_from: None, segments: Vec::new(), gaps: vec![gap(span(192, 193))] };
+    ledger.commit(&owner, reported).unwrap();
+    let orphaned_file = ledger.state.log.segment_at(162).unwrap().events;
+    ledger.settle(branch.checkpoint(192)).unwrap();
+    assert_eq!((ledger.watermark_end(), ledger.state.log.conflict), (128, None));
+
+    ledger.commit(&owner, owner.tip(&branch, Some(162), &[span(162, 192)])).unwrap();
+    assert_eq!((ledger.state.log.stored_events, ledger.gaps()), (1920, Vec::new()));
+    assert!(ledger.state.files.get(orphaned_file).is_none());
+    assert_eq!(ledger.state.log.watermark.unwrap().tree, branch.tree(192));
+}
+
+#[test]
+fn settled_blocks_cannot_be_rolled_back_or_stored_again() {
+    let (mut ledger, owner) = at_tip();
+    let branch = ledger.branch.clone();
+    assert_invalid(ledger.commit(&owner, owner.tip(&branch, Some(127), &[])), "settled");
+    assert_invalid(ledger.commit(&owner, owner.tip(&branch, None, &[span(127, 128)])), "not the tip's");
+}
+
+#[test]
+fn a_tip_segment_links_both_ways_repeats_nothing_and_crosses_no_checkpoint() {
+    let (mut ledger, owner) = at_tip();
+    let branch = ledger.branch.clone();
+    ledger.commit(&owner, owner.tip(&branch, None, &[span(130, 140)])).unwrap();
+    assert_eq!(ledger.state.log.linked_end(), 128);
+    for (branch, blocks, words) in [
+        (&branch.fork_at(127), span(128, 129), "does not link"),
+        (&branch.fork_at(129), span(128, 130), "does not link"),
+        (&branch, span(139, 141), "stored already"),
+        (&branch, span(140, 193), "crosses a checkpoint"),
+    ] {
+        assert_invalid(ledger.commit(&owner, owner.tip(branch, None, &[blocks])), words);
+    }
+    ledger.commit(&owner, owner.tip(&branch, None, &[span(128, 130)])).unwrap();
+    assert_eq!(ledger.state.log.linked_end(), 140);
+}
+
+#[test]
+fn filling_part_of_a_gap_keeps_the_report_on_the_rest() {
+    let (mut ledger, owner) = at_tip();
+    let reported = Work::Tip { rollback_from: None, segments: Vec::new(), gaps: vec![gap(span(128, 140))] };
+    ledger.commit(&owner, reported).unwrap();
+    ledger.commit(&owner, owner.tip(&ledger.branch, None, &[span(130, 135)])).unwrap();
+    assert_eq!(ledger.gaps(), [span(128, 130), span(135, 140)]);
+}
+
+#[test]
+fn a_tip_two_checkpoints_behind_is_fenced_and_backfill_takes_each_block_once() {
+    let (mut ledger, owner) = at_tip();
+    let branch = ledger.branch.clone();
+    ledger.commit(&owner, owner.tip(&branch, None, &[span(128, 150)])).unwrap();
+    ledger.settle(branch.checkpoint(192)).unwrap();
+    assert!(ledger.pending().is_empty());
+    ledger.settle(branch.checkpoint(256)).unwrap();
+    assert_eq!(ledger.commit(&owner, owner.tip(&branch, None, &[span(150, 151)])), Err(Refusal::Fenced(owner.epoch)));
+    assert_eq!(ledger.pending(), [(span(128, 192), false), (span(192, 256), false)]);
+
+    let successor = ledger.acquire(Task::Tip);
+    ledger.commit(&successor, successor.tip(&branch, None, &[span(256, 320)])).unwrap();
+    ledger.settle(branch.checkpoint(320)).unwrap();
+    assert_eq!(ledger.watermark_end(), 128);
+    (0..2).for_each(|_| ledger.store_next());
+    assert_eq!((ledger.state.log.stored_events, ledger.state.files.all().len()), (3200, 12));
+    assert_eq!(ledger.state.log.watermark.unwrap().tree, branch.tree(320));
+}
