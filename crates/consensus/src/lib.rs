@@ -113,7 +113,7 @@ impl Consensus {
     fn member_addresses(&self) -> Vec<String> {
         let view = self.post.replica.view();
         let listed = view.nodes.iter().filter(|node| node.info.roles.ledger).map(|node| &node.info.address);
-        let unlisted = |name| view.nodes.get(name).is_none();
+        let unlisted = |name| view.nodes.get(name).is_none() && !view.nodes.is_removed(name);
         let founders = self.post.founders.iter().filter(|(name, _)| unlisted(name)).map(|(_, address)| address);
         let leader = self.post.leader.newest();
         let all: BTreeSet<&String> =

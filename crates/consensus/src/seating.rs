@@ -50,7 +50,8 @@ pub fn next_change(
     }
 
     let is_vacated = |id: &SeatId, name: &NodeName| {
-        nodes.get(name).is_some_and(|node| !node.info.roles.ledger)
+        nodes.is_removed(name)
+            || nodes.get(name).is_some_and(|node| !node.info.roles.ledger)
             || claim_of(name).is_some_and(|(claimed, _)| claimed != *id)
     };
     let vacated: BTreeSet<SeatId> =

@@ -1,6 +1,6 @@
 //! The replicated ledger over real sockets and disks.
 
+mod membership;
 mod replication;
 mod restarts;
-#[allow(dead_code)]
 mod rig;

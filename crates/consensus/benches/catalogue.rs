@@ -1,0 +1,169 @@
+//! Drives five members with nothing but a catalogue, and times commits, reads, snapshots, fail-over and restarts.
+//!
+//! `cargo bench -p consensus -- [SEGMENTS] [WORKERS]`. The default is ten times the catalogue of the full chain.
+
+#[allow(dead_code)]
+#[path = "../tests/cluster/rig.rs"]
+mod rig;
+
+use corvid::{B256, Chain, Checkpoint, Height, Span};
+use ed25519_dalek::SigningKey;
+use futures::stream::{self, StreamExt};
+use ledger::{Command, DecoderVersion, Decoding, File, FundsVersion, Genesis, Grant, Ledger, LedgerError, Ownership};
+use ledger::{Replica, Segment, Summary, Task, Work, index::SegmentIndex, merkle};
+use rig::{Cluster, eventually};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const MEMBERS: usize = 5;
+const CHAIN_ID: u64 = 1;
+
+/// 200,000 segments of these make 448 million blocks and 110 billion events.
+const SEGMENT_BLOCKS: u64 = 35 * 64;
+const SEGMENT_EVENTS: u64 = 550_000;
+
+fn key() -> SigningKey {
+    SigningKey::from_bytes(&[1; 32])
+}
+
+fn hash_before(end: Height) -> B256 {
+    if end == 0 { B256::ZERO } else { merkle::hash_leaf(&end.to_le_bytes()) }
+}
+
+fn checkpoint(end: Height) -> Checkpoint {
+    Checkpoint::sign(&key(), CHAIN_ID, end - 1, hash_before(end))
+}
+
+/// A summary of the right size. Its subtree roots are made up, to save hashing every block.
+fn summary(span: Span) -> Summary {
+    let roots: Vec<B256> = merkle::subtrees(span).map(|subtree| hash_before(subtree.end)).collect();
+    Summary {
+        leaves: postcard::from_bytes(&postcard::to_stdvec(&(span, roots)).unwrap()).unwrap(),
+        parent: hash_before(span.start),
+        last_hash: hash_before(span.end),
+        first_time: span.start * 2000,
+        last_time: span.last() * 2000,
+        committed_events: SEGMENT_EVENTS,
+        stored_events: SEGMENT_EVENTS,
+        committed_content: hash_before(span.end + 1),
+        stored_content: hash_before(span.end + 1),
+    }
+}
+
+/// Leases the next range and commits it as one segment of four files. Returns how long the commit took.
+async fn store_range(ledger: Arc<dyn Ledger>) -> Result<Duration, LedgerError> {
+    let grant = Grant::acquire(&ledger, None).await?;
+    let Task::Range(span) = grant.lease().task else { unreachable!() };
+    let ids @ [records, events, outcomes, index] = std::array::from_fn(|_| grant.next_name());
+    let nodes = ledger.view().nodes.clone();
+    let file = |id| {
+        let copy =
+            |node: &ledger::Node| Replica { node: node.info.name.clone(), incarnation: node.incarnation, name: id };
+        File {
+            id,
+            hash: hash_before(span.end + id.seq),
+            bytes: 10 << 20,
+            copies: nodes.iter().take(3).map(copy).collect(),
+        }
+    };
+    let decodings = [(DecoderVersion(0), Decoding { outcomes, decoded: SEGMENT_EVENTS, no_abi: 0, failed: 0 })].into();
+    let index = Some(SegmentIndex { file: index, funds: FundsVersion(0) });
+    let segments = vec![Segment { summary: summary(span), records, events, decodings, index }];
+    let work = Work::Range { through: span.end, segments, checkpoints: vec![checkpoint(span.end)], gaps: Vec::new() };
+    let started = Instant::now();
+    grant.commit(ids.map(file).into(), work).await?;
+    Ok(started.elapsed())
+}
+
+fn spread(mut times: Vec<Duration>) -> String {
+    times.sort_unstable();
+    let at = |share: f64| times[((times.len() - 1) as f64 * share) as usize];
+    format!("p50 {:.1?}, p99 {:.1?}, worst {:.1?}", at(0.5), at(0.99), at(1.0))
+}
+
+fn time(work: impl FnOnce()) -> Duration {
+    let started = Instant::now();
+    work();
+    started.elapsed()
+}
+
+fn fill(cluster: &Cluster, worker: usize, segments: u64, workers: usize) {
+    let node = cluster.node(worker);
+    let genesis =
+        Genesis { chain: Chain { id: CHAIN_ID, key: key().verifying_key().to_bytes().into() }, ..Genesis::default() };
+    let cuts = (1..segments).map(|nth| nth * SEGMENT_BLOCKS).collect();
+    let settle = Command::Settle { checkpoints: vec![checkpoint(segments * SEGMENT_BLOCKS)], cuts };
+    for command in [Command::Found(genesis.into()), settle] {
+        node.block_on(node.ledger.submit(command)).unwrap();
+    }
+    for tenth in 1..=10 {
+        let (started, count) = (Instant::now(), segments * tenth / 10 - segments * (tenth - 1) / 10);
+        let commits = stream::iter(0..count).map(|_| store_range(node.ledger.clone())).buffer_unordered(workers);
+        let times = node.block_on(commits.map(Result::unwrap).collect());
+        let rate = count as f64 / started.elapsed().as_secs_f64();
+        println!("{:>7} segments: {rate:.0} commits/s, {}", segments * tenth / 10, spread(times));
+    }
+    assert_eq!(cluster.read(0).log.watermark_end(), segments * SEGMENT_BLOCKS);
+}
+
+fn time_quiet_calls(cluster: &Cluster, mirror: usize) {
+    let leader = cluster.leader();
+    for (place, n) in [("leader", leader), ("follower", (leader + 1) % MEMBERS), ("mirror", mirror)] {
+        let writes = (0..500).map(|_| time(|| _ = cluster.write(n))).collect();
+        let reads = (0..500).map(|_| time(|| _ = cluster.read(n))).collect();
+        println!("on the {place}: request {}; confirmed read {}", spread(writes), spread(reads));
+    }
+}
+
+fn time_large_request(cluster: &Cluster, mirror: usize) {
+    let wallet = |from_block| Ownership { wallet: [7; 20].into(), from_block, to_block: None };
+    let import = Command::ImportFunds([("giant".into(), (0..800_000).map(wallet).collect())].into());
+    let (node, leader) = (cluster.node(mirror), cluster.leader());
+    let took = time(|| _ = node.block_on(node.ledger.submit(import)).unwrap());
+    println!("a 20 MB request: {took:.1?}; the leader stayed: {}", cluster.leader() == leader);
+}
+
+fn time_faults(cluster: &mut Cluster, mirror: usize) {
+    let pause = |_| cluster.while_paused(cluster.leader(), || time(|| _ = cluster.write(mirror)));
+    let pauses = (0..5).map(pause).inspect(|_| std::thread::sleep(Duration::from_secs(1))).collect();
+    println!("a commit with the leader paused: {}", spread(pauses));
+
+    let before = cluster.read(mirror).log.watermark.clone();
+    (0..MEMBERS).for_each(|n| cluster.kill(n));
+    // A crashed process would not take the time to free its memory and close its log.
+    std::thread::sleep(Duration::from_secs(3));
+    let restart = time(|| {
+        (0..MEMBERS).for_each(|n| cluster.start(n));
+        (0..MEMBERS).for_each(|n| assert_eq!(cluster.read(n).log.watermark, before));
+    });
+    println!("every member serving after a total restart: {restart:.1?}");
+
+    cluster.wipe(0);
+    let rejoin = time(|| {
+        cluster.start(0);
+        cluster.await_voters(0, &[0, 1, 2, 3, 4]);
+    });
+    println!("a wiped member voting again: {rejoin:.1?}");
+    cluster.kill(mirror);
+    cluster.start(mirror);
+    println!("a new mirror serving: {:.1?}", time(|| _ = cluster.read(mirror)));
+}
+
+fn main() {
+    let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
+    let (segments, workers) = (numbers.next().unwrap_or(200_000), numbers.next().unwrap_or(32));
+    let mut cluster = Cluster::running(MEMBERS);
+    let mirror = cluster.add(false);
+    cluster.start(mirror);
+    eventually("registration", || (cluster.read(mirror).nodes.iter().count() > MEMBERS).then_some(()));
+
+    fill(&cluster, mirror, segments, workers as usize);
+    time_quiet_calls(&cluster, mirror);
+    let (view, mut bytes) = (cluster.read(0), Vec::new());
+    let encoding = time(|| bytes = postcard::to_stdvec(&*view).unwrap());
+    let saving = time(|| net::durable::write(&cluster.dir(0).with_extension("snapshot"), &bytes).unwrap());
+    println!("a snapshot: {} MB, encoded in {encoding:.1?}, synced in {saving:.1?}", bytes.len() / 1_000_000);
+    drop(view);
+    time_large_request(&cluster, mirror);
+    time_faults(&mut cluster, mirror);
+}
