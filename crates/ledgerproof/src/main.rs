@@ -1,1 +1,93 @@
-fn main() {}
+//! The node, its HTTP interface and the command line.
+
+mod chain;
+mod cli;
+mod demo;
+mod http;
+mod node;
+mod query_log;
+mod setup;
+
+use clap::{Parser, Subcommand};
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Turns a blockchain's events into queryable tables, and proves for every block that nothing was missed or counted
+/// twice.
+#[derive(Parser)]
+#[command(version, after_help = "Exit status: 0 for success, 1 if a check found something wrong, 2 for an error.")]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    client: cli::Options,
+    /// Exits when standard input closes, so that a child does not outlive whatever started it.
+    #[arg(long, global = true, hide = true, env = demo::TETHER_VARIABLE)]
+    tethered: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Starts a simulated chain and a cluster on this machine, and runs until interrupted
+    Demo(demo::Demo),
+    #[command(flatten)]
+    Ask(cli::Ask),
+    #[command(flatten)]
+    Administer(cli::Administer),
+    /// Runs one node
+    Node(node::Run),
+    #[command(flatten)]
+    Setup(setup::Setup),
+    /// Runs or describes the simulated chain
+    #[command(subcommand)]
+    Corvid(chain::Corvid),
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, client, tethered } = Arguments::parse();
+    if tethered {
+        demo::exit_with_parent();
+    }
+    let done = |()| ExitCode::SUCCESS;
+    let result = match command {
+        Command::Demo(demo) => block_on(1, demo.run()).map(done),
+        Command::Ask(ask) => block_on(1, ask.run(client)),
+        Command::Administer(administer) => block_on(1, administer.run(client)),
+        Command::Node(node) => node.run().map(done),
+        Command::Setup(setup) => setup.run().map(done),
+        Command::Corvid(corvid) => corvid.run().map(done),
+    };
+    result.unwrap_or_else(|error| {
+        // A reader such as `head` that has seen enough is no failure.
+        if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe) {
+            return ExitCode::SUCCESS;
+        }
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+/// Runs `work` on a new runtime, and abandons whatever it leaves running.
+fn block_on<T>(threads: usize, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Readies a process that serves: JSON logs on standard error, filtered by `RUST_LOG`, and room for many sockets.
+fn become_server() -> anyhow::Result<()> {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    use tracing_subscriber::EnvFilter;
+    const OPEN_FILES: u64 = 65_536;
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
+    tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter).with_writer(std::io::stderr).init();
+    let (soft, hard) = getrlimit(RLIMIT_NOFILE)?;
+    Ok(setrlimit(RLIMIT_NOFILE, hard.min(OPEN_FILES).max(soft), hard)?)
+}

@@ -1,0 +1,175 @@
+//! Admins' commands.
+
+use super::Options;
+use super::client::Call;
+use super::print::Rows;
+use crate::setup::{Backup, read};
+use anyhow::{Context, Result};
+use reqwest::Method;
+use serde_json::{Value, json};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Administer {
+    /// Lists or imports funds
+    #[command(subcommand)]
+    Funds(Funds),
+    /// Imports token symbols and decimals
+    #[command(subcommand)]
+    Tokens(Tokens),
+    /// Lists or adds ABIs
+    #[command(subcommand)]
+    Abi(Abi),
+    /// Lists, adds or removes users
+    #[command(subcommand)]
+    Users(Users),
+    /// Lists the public keys, or makes a new signing key
+    #[command(subcommand)]
+    Keys(Keys),
+    /// Drains or removes a node
+    #[command(subcommand)]
+    Nodes(Nodes),
+    /// Shows who asked what, at which bound
+    Log {
+        #[arg(long)]
+        user: Option<String>,
+        /// Shows only the newest so many entries
+        #[arg(long, default_value_t = 100)]
+        limit: usize,
+    },
+    /// Saves what the chain cannot give again: registries, users, keys, the query log and W
+    Backup {
+        /// The file holds the signing key, so keep it secret
+        #[arg(long)]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Funds {
+    /// Lists the funds
+    List,
+    /// Redefines the funds that a CSV file names, with the columns fund, wallet, from_block and to_block
+    Import { file: PathBuf },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Tokens {
+    /// Reads a CSV file with the columns token, symbol and decimals
+    Import { file: PathBuf },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Abi {
+    /// Lists the ABIs, and whether each has decoded all history
+    List,
+    /// Starts a decoder version with one more JSON ABI. It takes over once it has decoded all history
+    Add {
+        file: PathBuf,
+        /// [default: the file's name]
+        #[arg(long)]
+        name: Option<String>,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Users {
+    /// Lists the users
+    List,
+    /// Adds or replaces a user, and shows the new token once
+    Add {
+        name: String,
+        #[arg(long, default_value = "analyst", value_parser = ["analyst", "admin"])]
+        role: String,
+        /// Limits an analyst to this fund. Give any number
+        #[arg(long = "fund", value_name = "FUND")]
+        funds: Option<Vec<String>>,
+    },
+    /// Removes a user, whose token stops working at once
+    Remove { name: String },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Keys {
+    /// Lists the public keys
+    List,
+    /// Signs with a new key from now on. Earlier certificates stay valid under their own key
+    Rotate,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Nodes {
+    /// Moves a node's copies to the others
+    Drain { name: String },
+    /// Lets a drained node take copies again
+    Undrain { name: String },
+    /// Takes a node, running or dead, out of the cluster. Its name cannot be used again
+    Remove {
+        name: String,
+        /// Even if it holds a file's only copy
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+/// How a reply is shown.
+enum Shown {
+    Nothing,
+    Fields(&'static str),
+    /// The list's name, and its columns.
+    List(&'static str, &'static str),
+}
+
+impl Administer {
+    pub async fn run(self, options: Options) -> Result<ExitCode> {
+        let (call, shown) = self.call()?;
+        let body = options.connect()?.send(&call).await?.bytes().await?;
+        if let Administer::Backup { out } = &self {
+            Backup::parse(&body)?;
+            let saved = net::durable::write(&std::path::absolute(out)?, &body);
+            saved.with_context(|| format!("cannot write {}", out.display()))?;
+        }
+        let (list, columns) = match shown {
+            Shown::Nothing => return Ok(ExitCode::SUCCESS),
+            Shown::Fields(columns) => (None, columns),
+            Shown::List(list, columns) => (Some(list), columns),
+        };
+        let reply: Value = serde_json::from_slice(&body)?;
+        options.format.print(&reply, &Rows::pick(list.map_or(&reply, |list| &reply[list]), columns))?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn call(&self) -> Result<(Call, Shown)> {
+        use {Administer as A, Shown::*};
+        let keys = Fields("chain_id chain_key cluster_keys");
+        Ok(match self {
+            A::Funds(Funds::List) => (Call::get("funds"), List("funds", "fund wallets")),
+            A::Funds(Funds::Import { file }) => (Call::post("funds", read(file)?), Fields("funds_version funds wallets")),
+            A::Tokens(Tokens::Import { file }) => (Call::post("tokens", read(file)?), Fields("tokens")),
+            A::Abi(Abi::List) => (Call::get("abis"), List("abis", "name decoder_version active")),
+            A::Abi(Abi::Add { file, name }) => {
+                let name = name.clone().or_else(|| Some(file.file_stem()?.to_string_lossy().into_owned()));
+                (Call::post("abis", read(file)?).with("name", name), Fields("decoder_version tables"))
+            }
+            A::Users(Users::List) => (Call::get("users"), List("users", "name role funds")),
+            A::Users(Users::Add { name, role, funds }) => {
+                let rights = json!({"role": role, "funds": funds}).to_string();
+                (Call::new(Method::PUT, &["users", name]).body(rights), Fields("name role funds token"))
+            }
+            A::Users(Users::Remove { name }) => (Call::new(Method::DELETE, &["users", name]), Nothing),
+            A::Keys(Keys::List) => (Call::get("keys"), keys),
+            A::Keys(Keys::Rotate) => (Call::post("keys", ""), keys),
+            A::Nodes(Nodes::Drain { name }) => (Call::new(Method::PUT, &["nodes", name, "drain"]), Nothing),
+            A::Nodes(Nodes::Undrain { name }) => (Call::new(Method::DELETE, &["nodes", name, "drain"]), Nothing),
+            A::Nodes(Nodes::Remove { name, force }) => {
+                (Call::new(Method::DELETE, &["nodes", name]).with("force", Some(force)), Nothing)
+            }
+            A::Log { user, limit } => {
+                let call = Call::get("log").with("user", user.as_ref()).with("limit", Some(limit));
+                (call, List("entries", "time user node block certified request error"))
+            }
+            A::Backup { .. } => (Call::get("backup"), Nothing),
+        })
+    }
+}

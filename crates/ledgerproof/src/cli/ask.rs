@@ -1,0 +1,197 @@
+//! Analysts' commands.
+
+use super::Options;
+use super::client::{Call, Client};
+use super::print::{Format, Rows};
+use crate::setup::read;
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Ask {
+    /// Shows W, the lag, progress and nodes, and why W is stalled if it is
+    Status {
+        /// Keeps showing the rate, W and the time left
+        #[arg(long)]
+        follow: bool,
+    },
+    /// Lists every open gap
+    Gaps,
+    /// Runs a read-only SQL query
+    Sql {
+        query: String,
+        /// A books file, which the query can read as the table `books`
+        #[arg(long, value_name = "CSV")]
+        books: Option<PathBuf>,
+        #[command(flatten)]
+        bound: BoundOptions,
+    },
+    /// Shows the balances of a fund or a wallet
+    Holdings {
+        #[command(flatten)]
+        subject: SubjectOptions,
+        #[command(flatten)]
+        bound: BoundOptions,
+    },
+    /// Shows a roll-forward of each token, or the movements behind it
+    Statement {
+        #[command(flatten)]
+        subject: SubjectOptions,
+        /// Where the opening balances stand, in the form of --at [default: before block 0]
+        #[arg(long)]
+        after: Option<String>,
+        /// Lists each movement, with a running balance
+        #[arg(long)]
+        movements: bool,
+        /// Lists only this token's movements
+        #[arg(long, value_name = "ADDRESS", requires = "movements")]
+        of_token: Option<String>,
+        #[command(flatten)]
+        bound: BoundOptions,
+    },
+    /// Compares a books file with the chain, and exits 1 if there is a break
+    Reconcile {
+        /// A CSV file with the columns fund, token and amount
+        books: PathBuf,
+        /// Compares only this fund
+        #[arg(long)]
+        fund: Option<String>,
+        #[command(flatten)]
+        bound: BoundOptions,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct SubjectOptions {
+    fund: Option<String>,
+    /// Any address, in place of a fund
+    #[arg(long, value_name = "ADDRESS")]
+    wallet: Option<String>,
+}
+
+#[derive(clap::Args, serde::Serialize)]
+pub struct BoundOptions {
+    /// A block, or a date or time with its zone, such as 2026-12-31Z or 2026-12-31[Europe/London] [default: W]
+    #[arg(long)]
+    at: Option<String>,
+    /// Allows blocks past W. Such an answer is marked as not certified
+    #[arg(long)]
+    provisional: bool,
+    /// Uses an earlier version of the fund list
+    #[arg(long, value_name = "N")]
+    funds_version: Option<u64>,
+    /// Uses an earlier decoder version
+    #[arg(long, value_name = "N")]
+    decoder_version: Option<u64>,
+}
+
+impl SubjectOptions {
+    pub fn add_to(&self, call: Call) -> Call {
+        call.with("fund", self.fund.as_ref()).with("wallet", self.wallet.as_ref())
+    }
+}
+
+impl BoundOptions {
+    pub fn add_to(&self, call: Call) -> Call {
+        let call = call.with("at", self.at.as_ref()).with("provisional", self.provisional.then_some(true));
+        call.with("funds_version", self.funds_version).with("decoder_version", self.decoder_version)
+    }
+}
+
+impl Ask {
+    pub async fn run(self, options: Options) -> Result<ExitCode> {
+        let (client, format) = (&options.connect()?, options.format);
+        match self {
+            Ask::Status { follow: true } => super::status::follow(client).await?,
+            Ask::Status { follow: false } => super::status::show(client, format).await?,
+            Ask::Gaps => {
+                let reply = all_pages(client, Call::get("gaps"), "gaps", |next| Call::get("gaps").with("after", next)).await?;
+                format.print(&reply, &Rows::pick(&reply["gaps"], "block tx_index event_index kind last_block note"))?;
+            }
+            Ask::Sql { query, books, bound } => sql(client, format, query, books, bound).await?,
+            Ask::Holdings { subject, bound } => {
+                let reply = client.json(&bound.add_to(subject.add_to(Call::get("holdings")))).await?;
+                print_answer(format, &reply, "holdings", "token amount symbol decimals undecoded")?;
+            }
+            Ask::Statement { subject, after, movements: false, bound, .. } => {
+                let call = bound.add_to(subject.add_to(Call::get("statement"))).with("after", after);
+                let columns = "token opening in out joined left closing internal symbol decimals undecoded";
+                print_answer(format, &client.json(&call).await?, "lines", columns)?;
+            }
+            Ask::Statement { subject, after, movements: true, of_token, bound } => {
+                let page = || Call::get("movements").with("limit", Some(holdings::MAX_PAGE_ROWS));
+                let first = bound.add_to(subject.add_to(page())).with("after", after).with("token", of_token);
+                let reply = all_pages(client, first, "movements", |next| page().with("cursor", next)).await?;
+                let columns = "block tx_index event_index kind token amount balance symbol sender recipient tx_hash";
+                print_answer(format, &reply, "movements", columns)?;
+            }
+            Ask::Reconcile { books, fund, bound } => {
+                let call = bound.add_to(Call::post("reconcile", read(&books)?)).with("fund", fund);
+                return reconcile(format, &client.json(&call).await?);
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+async fn sql(client: &Client, format: Format, query: String, books: Option<PathBuf>, bound: BoundOptions) -> Result<()> {
+    let mut request = json!(bound);
+    request["sql"] = query.into();
+    if let Some(books) = books {
+        request["books"] = String::from_utf8(read(&books)?).context("save the books as UTF-8")?.into();
+    }
+    request["format"] = match format {
+        Format::Table | Format::Json => "json".into(),
+        Format::Csv => "csv".into(),
+        Format::Parquet => "parquet".into(),
+    };
+    let call = Call::post("sql", request.to_string());
+    if format == Format::Table {
+        let mut reply: Value = client.json(&call).await?;
+        let (columns, rows) = (reply["columns"].take(), reply["rows"].take());
+        return format.print(&reply, &Rows { columns: serde_json::from_value(columns)?, rows: serde_json::from_value(rows)? });
+    }
+    let (mut response, mut out) = (client.send(&call).await?, std::io::stdout().lock());
+    while let Some(chunk) = response.chunk().await.context("the query failed part-way, so discard this output")? {
+        out.write_all(&chunk)?;
+    }
+    out.write_all(if format == Format::Json { b"\n" } else { b"" })?;
+    Ok(out.flush()?)
+}
+
+/// The first page, with the rows under `list` of all later pages added.
+async fn all_pages(client: &Client, first: Call, list: &str, after: impl Fn(Option<&str>) -> Call) -> Result<Value> {
+    let mut reply: Value = client.json(&first).await?;
+    while reply["next"].is_string() {
+        let mut page: Value = client.json(&after(reply["next"].as_str())).await?;
+        let rows = page[list].as_array_mut().context("a page has no rows")?;
+        reply[list].as_array_mut().context("a page has no rows")?.append(rows);
+        reply["next"] = page["next"].take();
+    }
+    Ok(reply)
+}
+
+fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {
+    format.print(reply, &Rows::pick(&reply[list], columns))?;
+    let holdings::Undecoded { wallet_events, tokens } = serde_json::from_value(reply["undecoded"].clone())?;
+    if format != Format::Json && wallet_events + tokens > 0 {
+        format.remark(&format!(
+            "Undecoded events are in no balance: {wallet_events} name these wallets, and {tokens} of these tokens have some."
+        ))?;
+    }
+    Ok(())
+}
+
+fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {
+    let [breaks, absent] = ["breaks", "not_in_books"].map(|list| reply[list].as_array().map_or(0, Vec::len));
+    let (funds, matched) = (&reply["funds"], &reply["matched"]);
+    let totals = format!("Funds: {funds}. Matched: {matched}. Breaks: {breaks}. Registered funds not in the books: {absent}.");
+    let columns = "fund token kind books chain difference symbol undecoded";
+    let printed = print_answer(format, reply, "breaks", columns).and_then(|()| format.remark(&totals));
+    // A closed pipe must not turn a break into a success.
+    if breaks > 0 { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }
+}

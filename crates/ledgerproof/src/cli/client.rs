@@ -1,0 +1,170 @@
+//! Calls whichever of several nodes can answer.
+
+use anyhow::{Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use reqwest::{Certificate, Method, Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// How long a node may be silent before the next is asked as well. A paused node accepts connections and says nothing.
+const PROBE_STAGGER: Duration = Duration::from_millis(150);
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long to keep asking while the cluster elects a leader or reads a new fund's history.
+const UNAVAILABLE_PATIENCE: Duration = Duration::from_secs(5);
+const NOT_READY_PATIENCE: Duration = Duration::from_secs(120);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub struct Client {
+    http: reqwest::Client,
+    urls: Vec<Url>,
+    token: String,
+}
+
+/// One request, which can be sent any number of times.
+pub struct Call {
+    method: Method,
+    path: Vec<String>,
+    query: Vec<(&'static str, String)>,
+    body: Bytes,
+}
+
+impl Call {
+    /// `path` is below `/v1`.
+    pub fn new(method: Method, path: &[&str]) -> Self {
+        let path = ["v1"].iter().chain(path).map(ToString::to_string).collect();
+        Self { method, path, query: Vec::new(), body: Bytes::new() }
+    }
+
+    pub fn get(path: &str) -> Self {
+        Self::new(Method::GET, &[path])
+    }
+
+    pub fn post(path: &str, body: impl Into<Bytes>) -> Self {
+        Self::new(Method::POST, &[path]).body(body)
+    }
+
+    pub fn body(self, body: impl Into<Bytes>) -> Self {
+        Self { body: body.into(), ..self }
+    }
+
+    pub fn with(mut self, name: &'static str, value: Option<impl ToString>) -> Self {
+        self.query.extend(value.map(|value| (name, value.to_string())));
+        self
+    }
+}
+
+enum Failure {
+    /// Asking again will not help.
+    Final(anyhow::Error),
+    /// Another node may answer, and this one may within the time given.
+    Passing(anyhow::Error, Duration),
+}
+
+impl Client {
+    pub fn new(urls: Vec<String>, token: String, ca: Option<&Path>) -> Result<Self> {
+        let parse = |text: &String| match Url::parse(text) {
+            Ok(url) if ["http", "https"].contains(&url.scheme()) => Ok(url),
+            _ => Err(anyhow!("{text} is not an http:// or https:// URL")),
+        };
+        let urls: Vec<Url> = urls.iter().map(parse).collect::<Result<_>>()?;
+        ensure!(ca.is_some() || urls.iter().all(|url| url.scheme() == "http"), "https needs --ca, or LEDGERPROOF_CA");
+        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(PROBE_TIMEOUT);
+        for certificate in Certificate::from_pem_bundle(&ca.map(crate::setup::read).transpose()?.unwrap_or_default())? {
+            http = http.add_root_certificate(certificate);
+        }
+        Ok(Self { http: http.build()?, urls, token })
+    }
+
+    pub async fn is_ready(&self) -> bool {
+        self.probe(&self.urls[0], "readyz").await.is_ok_and(|response| response.status().is_success())
+    }
+
+    pub async fn json<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
+        Ok(serde_json::from_slice(&self.send(call).await?.bytes().await?)?)
+    }
+
+    /// The first successful response.
+    pub async fn send(&self, call: &Call) -> Result<Response> {
+        let started = Instant::now();
+        loop {
+            let (mut errors, mut patience) = (Vec::new(), Duration::ZERO);
+            let mut probes: FuturesUnordered<_> = (self.urls.iter().zip(0..))
+                .map(async |(url, nth)| {
+                    if nth > 0 {
+                        tokio::time::sleep(PROBE_STAGGER * nth).await;
+                    }
+                    (url, self.probe(url, "healthz").await)
+                })
+                .collect();
+            while let Some((url, alive)) = probes.next().await {
+                let attempt = match alive {
+                    Ok(_) => self.attempt(url, call).await,
+                    Err(error) => Err(unreachable(error)),
+                };
+                match attempt {
+                    Ok(response) => return Ok(response),
+                    Err(Failure::Final(error)) => return Err(error),
+                    Err(Failure::Passing(error, wait)) => {
+                        errors.push(format!("{}: {error}", url.authority()));
+                        patience = patience.max(wait);
+                    }
+                }
+            }
+            if started.elapsed() >= patience {
+                bail!("no node could answer\n  {}", errors.join("\n  "));
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn probe(&self, url: &Url, path: &str) -> reqwest::Result<Response> {
+        self.http.get(below(url, [path])).timeout(PROBE_TIMEOUT).send().await
+    }
+
+    async fn attempt(&self, url: &Url, call: &Call) -> Result<Response, Failure> {
+        let request = self.http.request(call.method.clone(), below(url, &call.path)).query(&call.query);
+        let response = tokio::select! {
+            response = request.bearer_auth(&self.token).body(call.body.clone()).send() => response,
+            error = self.watch(url) => Err(error),
+        };
+        let response = response.map_err(unreachable)?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body: Value = response.json().await.unwrap_or_default();
+        let [code, message] = ["code", "message"].map(|field| body["error"][field].as_str());
+        let error = code.zip(message).map_or_else(|| anyhow!("{status}"), |(code, message)| anyhow!("{message} [{code}]"));
+        Err(match (status, code) {
+            (_, Some("not_ready")) => Failure::Passing(error, NOT_READY_PATIENCE),
+            (StatusCode::SERVICE_UNAVAILABLE, _) => Failure::Passing(error, UNAVAILABLE_PATIENCE),
+            _ => Failure::Final(error),
+        })
+    }
+
+    /// Returns once the node stops showing signs of life. A slow query is no such thing, so it needs no time-out.
+    async fn watch(&self, url: &Url) -> reqwest::Error {
+        loop {
+            tokio::time::sleep(PROBE_TIMEOUT).await;
+            if let Err(error) = self.probe(url, "healthz").await {
+                return error;
+            }
+        }
+    }
+}
+
+fn unreachable(error: reqwest::Error) -> Failure {
+    Failure::Passing(anyhow!("{}", anyhow::Error::from(error).root_cause()), Duration::ZERO)
+}
+
+fn below(base: &Url, path: impl IntoIterator<Item = impl AsRef<str>>) -> Url {
+    let mut url = base.clone();
+    url.path_segments_mut().expect("an http URL has a path").pop_if_empty().extend(path);
+    url
+}

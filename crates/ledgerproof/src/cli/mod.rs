@@ -1,0 +1,47 @@
+//! The commands that talk to a running cluster.
+
+mod administer;
+mod ask;
+mod client;
+mod print;
+mod status;
+
+pub use administer::Administer;
+pub use ask::Ask;
+pub use client::Client;
+pub use status::follow;
+
+use crate::setup::ClusterFile;
+use anyhow::{Context, Result};
+use print::Format;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of the commands that talk to a cluster")]
+pub struct Options {
+    /// A query node. Several, repeated or with commas between, are tried in turn [default: the running demo's]
+    #[arg(long = "url", value_name = "URL", global = true, env = "LEDGERPROOF_URL", value_delimiter = ',')]
+    urls: Vec<String>,
+    #[arg(long, global = true, env = "LEDGERPROOF_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// The certificates to trust for https, such as the ca.pem that `init` wrote
+    #[arg(long, value_name = "PEM", global = true, env = "LEDGERPROOF_CA")]
+    ca: Option<PathBuf>,
+    #[arg(long, global = true, default_value = "table")]
+    format: Format,
+}
+
+impl Options {
+    pub fn connect(&self) -> Result<Client> {
+        let demo = || serde_json::from_slice::<ClusterFile>(&std::fs::read(crate::demo::pointer()?).ok()?).ok();
+        let demo = if self.urls.is_empty() || self.token.is_none() { demo() } else { None };
+        let demo_urls: Vec<String> = demo.iter().flat_map(|demo| &demo.nodes).map(|node| node.http.clone()).collect();
+        let given: Vec<String> = self.urls.iter().map(|url| url.trim().trim_end_matches('/').to_owned()).collect();
+        let urls = if given.is_empty() { demo_urls.clone() } else { given };
+        anyhow::ensure!(!urls.is_empty(), "no demo is running: start `ledgerproof demo`, or give --url and --token");
+        // The demo's token goes only to the demo.
+        let demo_token = demo.filter(|_| urls.iter().all(|url| demo_urls.contains(url))).map(|demo| demo.token);
+        let token = self.token.clone().or(demo_token).context("give --token, or set LEDGERPROOF_TOKEN")?;
+        Client::new(urls, token, self.ca.as_deref())
+    }
+}

@@ -1,0 +1,98 @@
+//! The cluster's status in words, once or as a running progress line.
+
+use super::client::{Call, Client};
+use super::print::{Format, Rows};
+use crate::http::status::{Status, Watermark};
+use anyhow::Result;
+use indicatif::{HumanBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
+use serde_json::Value;
+use std::collections::VecDeque;
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The time over which the rate is averaged.
+const RATE_WINDOW: Duration = Duration::from_secs(8);
+
+/// How often progress is printed where it cannot be redrawn.
+const LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+pub async fn show(client: &Client, format: Format) -> Result<()> {
+    let reply: Value = client.json(&Call::get("status")).await?;
+    if format == Format::Table {
+        writeln!(std::io::stdout(), "{}\n", summary(&serde_json::from_value(reply.clone())?).join("\n"))?;
+    }
+    format.print(&reply, &Rows::pick(&reply["nodes"], "name address zone roles up writable draining voter files bytes"))
+}
+
+fn summary(status: &Status) -> Vec<String> {
+    let or_none = |name: &Option<String>| name.clone().unwrap_or_else(|| "none".into());
+    let mut lines = vec![match &status.watermark {
+        Some(Watermark { block: Some(block), time, events, .. }) => {
+            format!("Everything through block {block} is here: {} events, to {}.", HumanCount(*events), or_none(time))
+        }
+        Some(_) => "No block is certified yet.".into(),
+        None => "W cannot be confirmed now.".into(),
+    }];
+    lines.extend(status.stalled.iter().map(|reason| format!("STALLED      {reason}")));
+    let (lag, ranges, stored) = (HumanCount(status.lag_blocks), status.ranges_left, HumanCount(status.stored_events));
+    lines.extend([
+        format!("Lag          {lag} blocks behind the settled tip, {ranges} ranges left to backfill"),
+        format!("Stored       {stored} events in {} segments, {} a copy", status.segments, HumanBytes(status.stored_bytes)),
+        format!("Gaps         {}", status.gaps),
+        format!("Copies       {} files under-replicated", status.under_replicated),
+        format!("Leader       {}, tip owner {}", or_none(&status.leader), or_none(&status.tip_owner)),
+        format!("Versions     fund list {}, decoder {}", status.funds_version, status.decoder_version),
+    ]);
+    let building = status.next_decoder.iter();
+    lines.extend(building.map(|next| format!("Building     decoder {}, at block {}", next.version, next.decoded_to)));
+    lines.extend(status.problems.iter().map(|problem| format!("Problem      {problem}")));
+    lines
+}
+
+/// Shows the rate, W and the time left, until the future is dropped.
+pub async fn follow(client: &Client) -> Result<()> {
+    let bar = ProgressBar::new(1).with_style(ProgressStyle::with_template("[{bar:20}] {wide_msg}")?.progress_chars("=> "));
+    let (mut samples, mut logged) = (VecDeque::new(), None::<(Instant, bool)>);
+    loop {
+        let (line, is_current) = match client.json::<Status>(&Call::get("status")).await {
+            Ok(status) => {
+                let done = status.watermark.as_ref().and_then(|watermark| watermark.block).map_or(0, |block| block + 1);
+                bar.set_length((done + status.lag_blocks).max(1));
+                bar.set_position(done);
+                samples.retain(|sample: &Sample| sample.at.elapsed() < RATE_WINDOW);
+                samples.push_back(Sample { at: Instant::now(), events: status.stored_events, ranges_left: status.ranges_left });
+                (progress(&status, &samples[0]), done > 0 && status.lag_blocks == 0)
+            }
+            Err(error) => (error.to_string().replace("\n ", ""), false),
+        };
+        if bar.is_hidden() && logged.is_none_or(|(at, was_current)| at.elapsed() > LOG_INTERVAL || (is_current && !was_current)) {
+            writeln!(std::io::stderr(), "{line}").ok();
+            logged = Some((Instant::now(), is_current));
+        }
+        bar.set_message(line);
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+    }
+}
+
+struct Sample {
+    at: Instant,
+    events: u64,
+    ranges_left: usize,
+}
+
+fn progress(status: &Status, earlier: &Sample) -> String {
+    let elapsed = earlier.at.elapsed().max(REFRESH_INTERVAL);
+    let rate = status.stored_events.saturating_sub(earlier.events) as f64 / elapsed.as_secs_f64();
+    let block = status.watermark.as_ref().and_then(|watermark| watermark.block);
+    let outlook = match (&status.stalled, earlier.ranges_left.saturating_sub(status.ranges_left)) {
+        (Some(reason), _) => format!("stalled: {reason}"),
+        _ if block.is_some() && status.ranges_left == 0 => "following the tip".into(),
+        (None, 0) => "backfilling".into(),
+        // Ranges are cut to hold about equally many events.
+        (None, done) => format!("{} left", HumanDuration(elapsed.mul_f64(status.ranges_left as f64 / done as f64))),
+    };
+    let (block, events) = (block.map_or("none".into(), |block| block.to_string()), HumanCount(status.stored_events));
+    format!("W {block} | {events} events | {} events/s | {outlook}", HumanCount(rate as u64))
+}

@@ -1,0 +1,254 @@
+//! `ledgerproof demo`: a simulated chain and a real cluster, as child processes on loopback.
+
+use crate::cli::{Client, follow};
+use crate::setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, found};
+use anyhow::{Context, Result, bail, ensure};
+use corvid::Chain;
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+
+/// Set for the demo's children, which then exit with it however it ends.
+pub const TETHER_VARIABLE: &str = "LEDGERPROOF_TETHERED";
+
+/// What the demo was first run with. It is written last, so a folder that has it can be resumed.
+const SETTINGS: &str = "demo.json";
+
+const DEFAULT_PORT: u16 = 7400;
+
+#[derive(clap::Args)]
+pub struct Demo {
+    /// Where everything is kept. Run again on the same folder, the demo resumes
+    #[arg(long, default_value = "ledgerproof-demo")]
+    dir: PathBuf,
+    /// `demo`, `brightmarsh`, or a TOML file [default: demo]
+    #[arg(long)]
+    profile: Option<String>,
+    /// How many nodes to start [default: 5]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..=500))]
+    nodes: Option<u16>,
+    /// The chain's port. Each node takes three more after it. 0 picks free ones [default: 7400]
+    #[arg(long)]
+    port: Option<u16>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Settings {
+    profile: String,
+    port: u16,
+    cluster: ClusterFile,
+}
+
+/// A link to the `cluster.json` of the demo that started last, where client commands look by default.
+pub fn pointer() -> Option<PathBuf> {
+    Some(std::env::home_dir()?.join(".ledgerproof-demo.json"))
+}
+
+pub fn exit_with_parent() {
+    std::thread::spawn(|| {
+        std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
+        nix::sys::signal::raise(nix::sys::signal::SIGKILL)
+    });
+}
+
+impl Demo {
+    pub async fn run(self) -> Result<()> {
+        let dir = Directory::new(&self.dir)?;
+        fs::create_dir_all(dir.join("logs")).with_context(|| format!("cannot create {}", self.dir.display()))?;
+        let lock = fs::File::open(&self.dir)?;
+        lock.try_lock().ok().with_context(|| format!("a demo is running in {} already", self.dir.display()))?;
+        let settings = if dir.join(SETTINGS).exists() { self.resume(&dir)? } else { self.create(&dir)? };
+        fs::remove_file(dir.join("cluster.json")).ok();
+
+        let mut children = Children::default();
+        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let result = tokio::select! {
+            biased;
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+            result = run(&dir, settings, &mut children) => result,
+        };
+        children.stop().await;
+        result
+    }
+
+    fn profile(&self) -> Result<Option<String>> {
+        let absolute = |profile: &String| match Path::new(profile).is_file() {
+            true => Ok(std::path::absolute(profile)?.display().to_string()),
+            false => Ok(profile.clone()),
+        };
+        self.profile.as_ref().map(absolute).transpose()
+    }
+
+    fn resume(&self, dir: &Directory) -> Result<Settings> {
+        let mut settings: Settings = serde_json::from_str(&dir.read_text(SETTINGS)?)?;
+        let (nodes, port) = (settings.cluster.nodes.len(), settings.port);
+        let is_same = self.nodes.is_none_or(|n| usize::from(n) == nodes) && self.port.is_none_or(|p| p == 0 || p == port);
+        ensure!(is_same, "{} holds a demo of {nodes} nodes on port {port}: keep those, or use another --dir", self.dir.display());
+        settings.profile = self.profile()?.unwrap_or(settings.profile);
+        let chain = crate::chain::open(&settings.profile, &dir.join("corvid"))?.chain();
+        ensure!(chain.key == settings.cluster.chain_key, "{} holds another chain: use another --dir", self.dir.display());
+        let cluster = &mut settings.cluster;
+        let entry = |config| dir.entry(config, &cluster.user, &cluster.token);
+        cluster.nodes = dir.configs(cluster)?.iter().map(entry).collect::<Result<_>>()?;
+        Ok(settings)
+    }
+
+    fn create(&self, dir: &Directory) -> Result<Settings> {
+        let (profile, nodes) = (self.profile()?.unwrap_or_else(|| "demo".into()), self.nodes.unwrap_or(5));
+        let port = match self.port.unwrap_or(DEFAULT_PORT) {
+            // Below the range that the system hands to outgoing connections.
+            0 => std::iter::repeat_with(|| rand::random_range(10_000..30_000))
+                .take(100)
+                .find(|&port| check_ports(port, nodes).is_ok())
+                .context("found no free ports")?,
+            port => check_ports(port, nodes).map(|()| port)?,
+        };
+        eprintln!("Preparing the chain...");
+        let chain = crate::chain::describe(&crate::chain::open(&profile, &dir.join("corvid"))?, &self.dir)?;
+        let node = |i: u16| NodeSpec {
+            name: format!("n{i}"),
+            host: Ipv4Addr::LOCALHOST.to_string(),
+            port: port + 3 * i - 2,
+            zone: None,
+            roles: None,
+            workers: Some(crate::cores().div_ceil(nodes.into())),
+        };
+        let sources = vec![format!("http://127.0.0.1:{port}")];
+        let layout = Layout { dir: self.dir.clone(), sources, nodes: (1..=nodes).map(node).collect() };
+        let registries = Registries { funds: Some(chain.funds_csv.clone()), tokens: Some(chain.tokens_csv), abis: chain.abis };
+        let backup = registries.into_backup(Chain { id: chain.chain_id, key: chain.chain_key })?;
+        let cluster = ClusterFile { funds_csv: Some(chain.funds_csv), ..found(&layout, backup, "admin")? };
+        let settings = Settings { profile, port, cluster };
+        dir.write(SETTINGS, serde_json::to_vec_pretty(&settings)?)?;
+        Ok(settings)
+    }
+}
+
+fn check_ports(first: u16, nodes: u16) -> Result<()> {
+    (first..=first.checked_add(3 * nodes).context("the ports run past 65535")?).try_for_each(|port| {
+        let bound = TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        bound.map(drop).with_context(|| format!("cannot listen on port {port}: choose others with --port"))
+    })
+}
+
+async fn run(dir: &Directory, settings: Settings, children: &mut Children) -> Result<()> {
+    let Settings { profile, port, mut cluster } = settings;
+    let (program, state) = (cluster.nodes[0].command[0].clone(), dir.join("corvid").display().to_string());
+    let listen = format!("127.0.0.1:{port}");
+    let corvid = [&program, "corvid", "serve", "--profile", &profile, "--dir", &state, "--listen", &listen];
+    children.spawn(dir, "corvid", &corvid.map(String::from))?;
+    tokio::select! {
+        ended = children.next_exit() => bail!(ended),
+        () = wait_until(async || tokio::net::TcpStream::connect(&listen).await.is_ok()) => {}
+    }
+    for node in &mut cluster.nodes {
+        node.pid = Some(children.spawn(dir, &node.name, &node.command)?);
+    }
+    for node in &cluster.nodes {
+        let client = Client::new(vec![node.http.clone()], cluster.token.clone(), None)?;
+        tokio::select! {
+            ended = children.next_exit() => bail!(ended),
+            () = wait_until(async || client.is_ready().await) => {}
+        }
+    }
+    dir.write_cluster("cluster.json", &cluster)?;
+    if let Some(pointer) = pointer() {
+        fs::remove_file(&pointer).ok();
+        // Without it, client commands need --url and --token, which cluster.json gives.
+        std::os::unix::fs::symlink(dir.join("cluster.json"), pointer).ok();
+    }
+    introduce(&cluster)?;
+
+    let client = Client::new(cluster.nodes.iter().map(|node| node.http.clone()).collect(), cluster.token, None)?;
+    let mut progress = std::pin::pin!(follow(&client));
+    loop {
+        tokio::select! {
+            ended = children.next_exit() => eprintln!("{ended}"),
+            result = &mut progress => return result,
+        }
+    }
+}
+
+async fn wait_until(is_done: impl AsyncFn() -> bool) {
+    while !is_done().await {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+fn introduce(cluster: &ClusterFile) -> Result<()> {
+    let funds = cluster.funds_csv.as_deref().map(csv::Reader::from_path).transpose()?;
+    let first = funds.and_then(|funds| funds.into_records().next()).transpose()?;
+    let fund = first.as_ref().and_then(|row| row.get(0)).unwrap_or("FUND");
+    let (node, program) = (&cluster.nodes[0], std::env::args().next().unwrap_or_default());
+    println!(
+        "Corvid is at {}, and {} nodes are indexing it. In another terminal, try:
+
+  {program} status
+  {program} holdings {fund}
+  {program} sql \"select token, count(*), sum(amount) from transfers group by 1 order by 2 desc limit 5\"
+  psql {}
+
+The console is at {}/#token={}
+Press Ctrl-C to stop.
+",
+        cluster.corvid,
+        cluster.nodes.len(),
+        node.pg,
+        node.http,
+        cluster.token
+    );
+    Ok(())
+}
+
+#[derive(Default)]
+struct Children {
+    /// Each child's standard input, whose closing ends it.
+    tethers: Vec<tokio::process::ChildStdin>,
+    stopping: tokio::sync::watch::Sender<()>,
+    /// Each task reaps one child, and says how it ended.
+    exits: JoinSet<String>,
+}
+
+impl Children {
+    fn spawn(&mut self, dir: &Directory, name: &str, command: &[String]) -> Result<u32> {
+        let (name, path) = (name.to_owned(), dir.join(format!("logs/{name}.log")));
+        let log = fs::File::options().create(true).append(true).open(&path)?;
+        let mut child = tokio::process::Command::new(&command[0])
+            .args(&command[1..])
+            .env(TETHER_VARIABLE, "true")
+            .stdin(Stdio::piped())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()?;
+        let (pid, mut stopping) = (child.id().context("the child has no process ID")?, self.stopping.subscribe());
+        self.tethers.extend(child.stdin.take());
+        self.exits.spawn(async move {
+            tokio::select! {
+                _ = child.wait() => {}
+                // Nodes are built to be killed, and this ends a paused one too.
+                _ = stopping.changed() => drop(child.kill().await),
+            }
+            let status = child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string());
+            format!("{name} has stopped ({status}). Its log is {}", path.display())
+        });
+        Ok(pid)
+    }
+
+    async fn next_exit(&mut self) -> String {
+        match self.exits.join_next().await {
+            Some(ended) => ended.unwrap_or_else(|error| error.to_string()),
+            None => std::future::pending().await,
+        }
+    }
+
+    async fn stop(self) {
+        self.stopping.send_replace(());
+        self.exits.join_all().await;
+    }
+}

@@ -1,0 +1,209 @@
+//! Users, keys, nodes, backups and checks.
+
+use super::App;
+use super::error::{ApiError, Result};
+use super::request::{Admin, Body, Caller, Params};
+use crate::node::Node;
+use crate::query_log::Entry;
+use crate::setup::{Backup, new_token};
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use corvid::B256;
+use ledger::{Command, Ledger, NodeName, Outcome, Role, User};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+const MAX_NAME_BYTES: usize = 63;
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new()
+        .routes(routes!(me))
+        .routes(routes!(list_users))
+        .routes(routes!(put_user, remove_user))
+        .routes(routes!(list_keys, rotate_key))
+        .routes(routes!(drain_node, undrain_node))
+        .routes(routes!(remove_node))
+        .routes(routes!(query_log))
+        .routes(routes!(backup))
+}
+
+/// Notes an admin's request in the query log, and then makes the change.
+pub async fn change(node: &Node, admin: &Admin, request: String, command: Command) -> Result<Outcome> {
+    node.query_log.record(&admin.0.user.name, request, Ok(None)).map_err(ApiError::unavailable)?;
+    Ok(node.ledger.submit(command).await?)
+}
+
+#[derive(Serialize, ToSchema)]
+struct UserEntry {
+    name: String,
+    #[serde(flatten)]
+    rights: Rights,
+    /// Shown once, when it is made.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Rights {
+    /// `analyst` or `admin`.
+    #[schema(value_type = String)]
+    role: Role,
+    /// The only funds that an analyst may see. Null means all.
+    funds: Option<BTreeSet<String>>,
+}
+
+impl UserEntry {
+    fn of(user: &User) -> Self {
+        Self { name: user.name.clone(), rights: Rights { role: user.role, funds: user.funds.clone() }, token: None }
+    }
+}
+
+/// Whose token this is.
+#[utoipa::path(get, path = "/v1/me", responses((status = OK, body = UserEntry), ApiError))]
+async fn me(caller: Caller) -> Json<UserEntry> {
+    Json(UserEntry::of(&caller.user))
+}
+
+#[derive(Serialize, ToSchema)]
+struct UserList {
+    users: Vec<UserEntry>,
+}
+
+/// Every user.
+#[utoipa::path(get, path = "/v1/users", responses((status = OK, body = UserList), ApiError))]
+async fn list_users(Admin(caller): Admin) -> Json<UserList> {
+    Json(UserList { users: caller.view.access.users.values().map(UserEntry::of).collect() })
+}
+
+/// Adds or replaces a user, with a new token. An earlier token stops working.
+#[utoipa::path(put, path = "/v1/users/{name}", request_body = Rights, responses((status = OK, body = UserEntry), ApiError))]
+async fn put_user(State(node): App, admin: Admin, Path(name): Path<String>, body: Body) -> Result<Json<UserEntry>> {
+    let rights: Rights = body.json()?;
+    if name.len() > MAX_NAME_BYTES || !name.chars().all(|c| c.is_alphanumeric() || "._-@".contains(c)) {
+        return Err(ApiError::invalid(format!("a name has up to {MAX_NAME_BYTES} bytes of letters, digits and ._-@")));
+    }
+    if rights.role == Role::Admin && rights.funds.is_some() {
+        return Err(ApiError::invalid("an admin cannot be limited to funds"));
+    }
+    let token = new_token();
+    let user = User { name: name.clone(), role: rights.role, funds: rights.funds.clone(), token_hash: User::hash_token(&token) };
+    change(&node, &admin, format!("set the user {name}: {}", serde_json::json!(rights)), Command::PutUser(user)).await?;
+    Ok(Json(UserEntry { name, rights, token: Some(token) }))
+}
+
+/// Removes a user, whose token stops working at once.
+#[utoipa::path(delete, path = "/v1/users/{name}", responses((status = NO_CONTENT), ApiError))]
+async fn remove_user(State(node): App, admin: Admin, Path(name): Path<String>) -> Result<StatusCode> {
+    change(&node, &admin, format!("remove the user {name}"), Command::RemoveUser(name)).await.map(no_content)
+}
+
+fn no_content(_: Outcome) -> StatusCode {
+    StatusCode::NO_CONTENT
+}
+
+#[derive(Serialize, ToSchema)]
+struct Keys {
+    chain_id: u64,
+    #[schema(value_type = String)]
+    chain_key: B256,
+    /// Oldest first. The last one signs, and what the others signed stays valid.
+    #[schema(value_type = Vec<String>)]
+    cluster_keys: Vec<B256>,
+}
+
+impl Keys {
+    fn of(view: &ledger::State) -> Json<Self> {
+        let chain = view.chain.unwrap_or_default();
+        Json(Self { chain_id: chain.id, chain_key: chain.key, cluster_keys: view.access.cluster_keys.clone() })
+    }
+}
+
+/// The public keys that certificates are checked with.
+#[utoipa::path(get, path = "/v1/keys", responses((status = OK, body = Keys), ApiError))]
+async fn list_keys(caller: Caller) -> Json<Keys> {
+    Keys::of(&caller.view)
+}
+
+/// Makes a new signing key.
+#[utoipa::path(post, path = "/v1/keys", responses((status = OK, body = Keys), ApiError))]
+async fn rotate_key(State(node): App, admin: Admin) -> Result<Json<Keys>> {
+    change(&node, &admin, "rotate the signing key".into(), Command::RotateSigningKey(B256::new(rand::random()))).await?;
+    Ok(Keys::of(&node.ledger.view()))
+}
+
+/// Starts moving a node's copies to the others. Status shows how many it still has.
+#[utoipa::path(put, path = "/v1/nodes/{name}/drain", responses((status = NO_CONTENT), ApiError))]
+async fn drain_node(State(node): App, admin: Admin, Path(name): Path<String>) -> Result<StatusCode> {
+    let command = Command::SetDraining { node: name.as_str().into(), draining: true };
+    change(&node, &admin, format!("drain {name}"), command).await.map(no_content)
+}
+
+/// Lets a drained node take copies again.
+#[utoipa::path(delete, path = "/v1/nodes/{name}/drain", responses((status = NO_CONTENT), ApiError))]
+async fn undrain_node(State(node): App, admin: Admin, Path(name): Path<String>) -> Result<StatusCode> {
+    let command = Command::SetDraining { node: name.as_str().into(), draining: false };
+    change(&node, &admin, format!("stop draining {name}"), command).await.map(no_content)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Removal {
+    /// Even if it holds a file's only copy. Those blocks are then fetched again.
+    #[serde(default)]
+    force: bool,
+}
+
+/// Takes a node, running or dead, out of the cluster and out of the ledger's voters. Its name cannot be used again.
+#[utoipa::path(delete, path = "/v1/nodes/{name}", params(Removal), responses((status = NO_CONTENT), ApiError))]
+async fn remove_node(
+    State(node): App,
+    admin: Admin,
+    Path(name): Path<String>,
+    Params(Removal { force }): Params<Removal>,
+) -> Result<StatusCode> {
+    let (name, nodes) = (NodeName::from(name.as_str()), &admin.0.view.nodes);
+    let is_member = node.ledger.members().iter().any(|member| member.name == name);
+    if nodes.get(&name).is_none() && !nodes.is_removed(&name) && !is_member {
+        return Err(ApiError::not_found(format!("there is no node named {name}")));
+    }
+    change(&node, &admin, format!("remove {name}"), Command::RemoveNode { node: name, force }).await.map(no_content)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct LogFilter {
+    user: Option<String>,
+    /// Only entries at or after this RFC 3339 time.
+    #[param(value_type = Option<String>)]
+    since: Option<jiff::Timestamp>,
+    /// Only the newest so many.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Log {
+    entries: Vec<Entry>,
+}
+
+/// Who asked what, at which bound, oldest first.
+#[utoipa::path(get, path = "/v1/log", params(LogFilter), responses((status = OK, body = Log), ApiError))]
+async fn query_log(State(node): App, _: Admin, Params(filter): Params<LogFilter>) -> Result<Json<Log>> {
+    let mut entries = node.query_log.entries().await.map_err(ApiError::unavailable)?;
+    entries.retain(|entry| filter.user.as_ref().is_none_or(|user| *user == entry.user) && Some(entry.time) >= filter.since);
+    entries.drain(..entries.len().saturating_sub(filter.limit.unwrap_or(usize::MAX)));
+    Ok(Json(Log { entries }))
+}
+
+/// What the chain cannot give again, for `ledgerproof restore`. It holds the signing key, so keep it secret.
+#[utoipa::path(get, path = "/v1/backup", responses((status = OK, body = Object), ApiError))]
+async fn backup(State(node): App, Admin(caller): Admin) -> Result<Json<Backup>> {
+    node.query_log.record(&caller.user.name, "take a backup".into(), Ok(None)).map_err(ApiError::unavailable)?;
+    let query_log = node.query_log.entries().await.map_err(ApiError::unavailable)?;
+    let genesis = node.ledger.view().genesis().expect("the caller was found in a founded ledger");
+    Ok(Json(Backup::new(genesis, query_log)))
+}

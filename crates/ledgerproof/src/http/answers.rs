@@ -1,0 +1,276 @@
+//! Analysts' questions. Every answer names its bound, and is noted in the query log before it is sent.
+
+use super::App;
+use super::error::{ApiError, Result};
+use super::request::{Body, Caller, Params};
+use crate::node::Node;
+use axum::Json;
+use axum::extract::State;
+use axum::http::{Uri, header::CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use corvid::{Address, Height};
+use holdings::{AsOf, Cursor, Subject};
+use ledger::{DecoderVersion, FundsVersion};
+use query::{Ask, At, Bound, Extra, Stamp};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use std::sync::Arc;
+use tokio::task::block_in_place;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+const DEFAULT_PAGE_ROWS: usize = 1000;
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new()
+        .routes(routes!(sql))
+        .routes(routes!(get_holdings))
+        .routes(routes!(statement))
+        .routes(routes!(movements))
+        .routes(routes!(reconcile))
+}
+
+/// The parameters of all questions but SQL. An unknown one is refused, since a misspelt bound would change the answer.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Question {
+    /// The fund that is asked about.
+    pub fund: Option<String>,
+    /// Any address, in place of a fund.
+    #[param(value_type = Option<String>)]
+    pub wallet: Option<Address>,
+    /// The bound: a block, or a date or time with its zone. By default, W.
+    pub at: Option<String>,
+    /// Allows a bound past W, and marks such an answer as not certified.
+    #[serde(default)]
+    pub provisional: bool,
+    /// By default, the newest.
+    pub funds_version: Option<u64>,
+    /// By default, the active one.
+    pub decoder_version: Option<u64>,
+    /// For statements and movements: where the opening balances stand, in the form of `at`. By default, before block 0.
+    pub after: Option<String>,
+    /// For movements: only this token's.
+    #[param(value_type = Option<String>)]
+    pub token: Option<Address>,
+    /// For movements: the `next` of the page before, which stands for all other parameters but `limit`.
+    pub cursor: Option<String>,
+    /// For movements: the rows in a page. 1,000 by default, and 10,000 at most.
+    pub limit: Option<usize>,
+}
+
+impl Question {
+    pub fn subject(&self, caller: &Caller) -> Result<Subject> {
+        match (&self.fund, self.wallet) {
+            (Some(fund), None) => caller.check_fund(fund).map(|()| Subject::Fund(fund.clone())),
+            (None, Some(wallet)) => Ok(Subject::Wallet(wallet)),
+            _ => Err(ApiError::invalid("name either a fund or a wallet")),
+        }
+    }
+
+    pub async fn bound(&self, node: &Node, caller: &Caller) -> Result<Bound> {
+        self.resolve(self.at.as_deref(), node, caller).await
+    }
+
+    /// The first block of the period.
+    pub async fn first_block(&self, node: &Node, caller: &Caller) -> Result<Height> {
+        let Some(after) = &self.after else { return Ok(0) };
+        Ok(self.resolve(Some(after), node, caller).await?.block + 1)
+    }
+
+    async fn resolve(&self, at: Option<&str>, node: &Node, caller: &Caller) -> Result<Bound> {
+        let ask = Ask {
+            at: at.map(str::parse).transpose()?,
+            provisional: self.provisional,
+            funds_version: self.funds_version.map(FundsVersion),
+            decoder_version: self.decoder_version.map(DecoderVersion),
+        };
+        Ok(Bound::resolve(caller.view.clone(), &*node.store, ask).await?)
+    }
+}
+
+pub fn as_of(bound: &Bound) -> AsOf {
+    let Bound { block, block_hash, funds_version: funds, decoder_version: decoder, .. } = *bound;
+    AsOf { view: bound.view.clone(), block, block_hash, funds, decoder }
+}
+
+/// Runs `work`, and notes in the query log what it was bounded by, or why it failed.
+pub async fn logged(
+    node: &Node,
+    caller: &Caller,
+    request: String,
+    work: impl Future<Output = Result<(Stamp, Response)>>,
+) -> Result<Response> {
+    let result = work.await;
+    let outcome = result.as_ref().map(|(stamp, _)| Some(stamp)).map_err(|error| error.message.clone());
+    node.query_log.record(&caller.user.name, request, outcome).map_err(ApiError::unavailable)?;
+    result.map(|(_, response)| response)
+}
+
+/// `body` as JSON, beside the fields that name its bound.
+fn stamped(bound: &Bound, body: impl Serialize) -> Result<(Stamp, Response)> {
+    #[derive(Serialize)]
+    struct Stamped<'a, T> {
+        #[serde(flatten)]
+        stamp: &'a Stamp,
+        #[serde(flatten)]
+        body: T,
+    }
+    let stamp = bound.stamp();
+    let response = Json(Stamped { stamp: &stamp, body }).into_response();
+    Ok((stamp, response))
+}
+
+/// How the query log names a request that came with a file.
+pub fn with_file(request: impl std::fmt::Display, file: &[u8]) -> String {
+    format!("{request} (file with SHA-256 {:x})", corvid::B256::new(Sha256::digest(file).into()))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct SqlRequest {
+    sql: String,
+    /// The bound: a block, or a date or time with its zone. By default, W.
+    #[schema(value_type = Option<Value>)]
+    at: Option<At>,
+    provisional: Option<bool>,
+    funds_version: Option<u64>,
+    decoder_version: Option<u64>,
+    /// The text of a books file, which the query can read as the table `books`.
+    books: Option<String>,
+    #[serde(default)]
+    #[schema(inline)]
+    format: Format,
+}
+
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Format {
+    #[default]
+    Json,
+    Csv,
+    Parquet,
+}
+
+/// One read-only SQL query.
+#[utoipa::path(post, path = "/v1/sql", request_body = SqlRequest, responses(
+    (status = OK, body = Object, description = "The bound, `columns` and `rows`; or a streamed CSV or Parquet file, \
+        whose transfer is broken off if the query fails."),
+    ApiError,
+))]
+async fn sql(State(node): App, caller: Caller, body: Body) -> Result<Response> {
+    let SqlRequest { sql, at, provisional, funds_version, decoder_version, books, format } = body.json()?;
+    let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(&sql, books.as_bytes()));
+    logged(&node, &caller, request, async {
+        let (funds_version, decoder_version) = (funds_version.map(FundsVersion), decoder_version.map(DecoderVersion));
+        let ask = Ask { at, provisional: provisional.unwrap_or(false), funds_version, decoder_version };
+        let books = books.map(|books| block_in_place(|| books_table(books.as_bytes()))).transpose()?;
+        let answer = node.engine.sql(&sql, ask, &caller.user, books.into_iter().collect()).await?;
+        let stamp = answer.bound.clone();
+        let (content_type, body) = match format {
+            Format::Json => ("application/json", answer.json().await?.into()),
+            Format::Csv => ("text/csv; charset=utf-8", axum::body::Body::from_stream(answer.csv())),
+            Format::Parquet => ("application/vnd.apache.parquet", axum::body::Body::from_stream(answer.parquet())),
+        };
+        Ok((stamp, ([(CONTENT_TYPE, content_type)], body).into_response()))
+    })
+    .await
+}
+
+fn books_table(file: &[u8]) -> Result<Extra> {
+    let books = holdings::import::books(file)?;
+    let lines = books.funds.iter().flat_map(|(fund, balances)| {
+        balances.iter().map(move |(token, amount)| (fund.clone(), *token, amount.to_string()))
+    });
+    Ok(Extra::books(lines)?)
+}
+
+/// The balances of a fund or a wallet.
+#[utoipa::path(get, path = "/v1/holdings", params(Question), responses(
+    (status = OK, body = Object, description = "The bound, `holdings` (`token` and `amount` of each) and `undecoded`."),
+    ApiError,
+))]
+async fn get_holdings(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+    logged(&node, &caller, uri.to_string(), async {
+        let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+        stamped(&bound, node.holdings.holdings(&as_of(&bound), &subject).await?)
+    })
+    .await
+}
+
+/// A roll-forward of each token, from `after` through `at`.
+#[utoipa::path(get, path = "/v1/statement", params(Question), responses(
+    (status = OK, body = Object, description = "The bound, `from_block`, `undecoded`, and `lines`: `token`, \
+        `opening`, `in`, `out`, `joined`, `left`, `closing` and `internal` of each."),
+    ApiError,
+))]
+async fn statement(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+    logged(&node, &caller, uri.to_string(), async {
+        let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+        let first = question.first_block(&node, &caller).await?;
+        stamped(&bound, node.holdings.statement(&as_of(&bound), &subject, first).await?)
+    })
+    .await
+}
+
+/// A page of movements with running balances, from `after` through `at`. Any node can give the next page.
+#[utoipa::path(get, path = "/v1/movements", params(Question), responses(
+    (status = OK, body = Object, description = "The bound, `movements`, `undecoded`, and `next`: a cursor, or null."),
+    ApiError,
+))]
+async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+    logged(&node, &caller, uri.to_string(), async {
+        let (bound, cursor) = match &question.cursor {
+            Some(cursor) => resume(&node, &caller, cursor.parse()?).await?,
+            None => {
+                let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+                let first = question.first_block(&node, &caller).await?;
+                let cursor = Cursor::first(&as_of(&bound), subject, first, question.token);
+                (bound, cursor)
+            }
+        };
+        let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+        stamped(&bound, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
+    })
+    .await
+}
+
+async fn resume(node: &Node, caller: &Caller, cursor: Cursor) -> Result<(Bound, Cursor)> {
+    if let Subject::Fund(fund) = &cursor.subject {
+        caller.check_fund(fund)?;
+    }
+    let (funds_version, decoder_version) = (Some(cursor.funds), Some(cursor.decoder));
+    let ask = Ask { at: Some(At::Block(cursor.block)), provisional: true, funds_version, decoder_version };
+    Ok((Bound::resolve(caller.view.clone(), &*node.store, ask).await?, cursor))
+}
+
+/// Compares a books file with the chain: every fund in it, or only `fund`.
+#[utoipa::path(post, path = "/v1/reconcile", params(Question),
+    request_body(content = String, content_type = "text/csv", description = "`fund`, `token` and `amount`."),
+    responses(
+        (status = OK, body = Object, description = "The bound, `funds`, `matched`, `not_in_books`, `undecoded`, and \
+            `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of each."),
+        ApiError,
+    ),
+)]
+async fn reconcile(
+    State(node): App,
+    caller: Caller,
+    uri: Uri,
+    Params(question): Params<Question>,
+    Body(file): Body,
+) -> Result<Response> {
+    logged(&node, &caller, with_file(uri, &file), async {
+        let books = block_in_place(|| holdings::import::books(&file))?;
+        match &question.fund {
+            Some(fund) => caller.check_fund(fund)?,
+            None => books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?,
+        }
+        let bound = question.bound(&node, &caller).await?;
+        let mut result = node.holdings.reconcile(&as_of(&bound), books, question.fund.as_deref()).await?;
+        result.not_in_books.retain(|fund| caller.user.may_see(fund));
+        block_in_place(|| stamped(&bound, result))
+    })
+    .await
+}

@@ -1,0 +1,122 @@
+//! How a request fails.
+
+use axum::Json;
+use axum::extract::rejection::{BytesRejection, QueryRejection};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use holdings::HoldingsError;
+use ledger::LedgerError;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use utoipa::ToSchema;
+use utoipa::openapi::{Content, RefOr, ResponseBuilder};
+
+pub type Result<T> = std::result::Result<T, ApiError>;
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    /// A stable name for programs to match on.
+    code: &'static str,
+    pub message: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ErrorBody {
+    #[schema(inline)]
+    error: ApiError,
+}
+
+impl ApiError {
+    fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
+        Self { status, code, message: format!("{message:#}") }
+    }
+
+    pub fn invalid(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid", message)
+    }
+
+    pub fn unauthorized(message: impl Display) -> Self {
+        Self::new(StatusCode::UNAUTHORIZED, "unauthorized", message)
+    }
+
+    pub fn forbidden(message: impl Display) -> Self {
+        Self::new(StatusCode::FORBIDDEN, "forbidden", message)
+    }
+
+    pub fn not_found(message: impl Display) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.status, Json(ErrorBody { error: self })).into_response()
+    }
+}
+
+impl utoipa::IntoResponses for ApiError {
+    fn responses() -> BTreeMap<String, RefOr<utoipa::openapi::Response>> {
+        let content = Content::new(Some(<ErrorBody as utoipa::PartialSchema>::schema()));
+        let description = "400 invalid, 401 unauthorized, 403 forbidden, 404 not_found or unknown_fund, \
+            409 past_watermark, 413 or 422 limit, 503 unavailable or not_ready";
+        let response = ResponseBuilder::new().description(description).content("application/json", content).build();
+        [("default".to_owned(), response.into())].into()
+    }
+}
+
+impl From<LedgerError> for ApiError {
+    fn from(error: LedgerError) -> Self {
+        match error {
+            LedgerError::Refused(refusal) => Self::invalid(refusal),
+            LedgerError::Unavailable(_) => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<query::QueryError> for ApiError {
+    fn from(error: query::QueryError) -> Self {
+        Self::new(StatusCode::from_u16(error.http_status()).expect("a status code"), error.code(), error)
+    }
+}
+
+impl From<HoldingsError> for ApiError {
+    fn from(error: HoldingsError) -> Self {
+        let status = match error {
+            HoldingsError::UnknownFund { .. } => StatusCode::NOT_FOUND,
+            HoldingsError::Invalid(_) => StatusCode::BAD_REQUEST,
+            HoldingsError::NotReady(_) | HoldingsError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self::new(status, error.code(), error)
+    }
+}
+
+impl From<holdings::import::ImportError> for ApiError {
+    fn from(error: holdings::import::ImportError) -> Self {
+        Self::invalid(error)
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::invalid(rejection.body_text())
+    }
+}
+
+impl From<BytesRejection> for ApiError {
+    fn from(rejection: BytesRejection) -> Self {
+        match rejection.status() {
+            StatusCode::PAYLOAD_TOO_LARGE => {
+                let message = format!("a request may have up to {} MiB", super::MAX_BODY_BYTES >> 20);
+                Self::new(StatusCode::PAYLOAD_TOO_LARGE, "limit", message)
+            }
+            _ => Self::invalid(rejection.body_text()),
+        }
+    }
+}

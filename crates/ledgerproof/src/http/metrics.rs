@@ -1,0 +1,78 @@
+//! Prometheus metrics: the cluster's status as this node sees it, and this node's requests.
+
+use super::App;
+use super::error::{ApiError, Result};
+use super::status::Status;
+use crate::node::Node;
+use axum::Extension;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderMap, header::CONTENT_TYPE};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use std::sync::Arc;
+use std::time::Instant;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new().routes(routes!(metrics))
+}
+
+/// The time to each reply's first byte, by path and status.
+pub struct Requests(Family<[(&'static str, String); 2], Histogram>);
+
+impl Default for Requests {
+    fn default() -> Self {
+        Self(Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.5, 12))))
+    }
+}
+
+pub async fn observe(State(requests): State<Arc<Requests>>, path: MatchedPath, request: Request, next: Next) -> Response {
+    let started = Instant::now();
+    let response = next.run(request).await;
+    let labels = [("path", path.as_str().to_owned()), ("status", response.status().as_u16().to_string())];
+    requests.0.get_or_create(&labels).observe(started.elapsed().as_secs_f64());
+    response
+}
+
+/// Metrics for Prometheus.
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String), ApiError))]
+async fn metrics(State(node): App, Extension(requests): Extension<Arc<Requests>>, headers: HeaderMap) -> Result<Response> {
+    let status = Status::read(&node, &headers).await?;
+    let mut registry = Registry::with_prefix("ledgerproof");
+    let count = |n: usize| n as u64;
+    let watermark = status.watermark.as_ref();
+    let gauges = [
+        ("watermark_block", "W", watermark.and_then(|watermark| watermark.block)),
+        ("watermark_events", "Events through W", watermark.map(|watermark| watermark.events)),
+        ("settled_tip_block", "The newest checkpoint seen", watermark.and_then(|watermark| watermark.settled_tip)),
+        ("lag_blocks", "Blocks from W to the settled tip", Some(status.lag_blocks)),
+        ("stalled", "1 if W cannot advance", Some(status.stalled.is_some().into())),
+        ("conflict", "1 if two signed checkpoints conflict", Some(status.conflict.is_some().into())),
+        ("has_quorum", "1 if this node reaches a quorum of the ledger", Some(status.leader.is_some().into())),
+        ("is_leader", "1 on the ledger's leader", Some((status.leader.as_ref() == Some(&status.node)).into())),
+        ("gaps", "Open gaps", Some(status.gaps)),
+        ("under_replicated_files", "Files with fewer than three copies up", Some(count(status.under_replicated))),
+        ("stored_events", "Events stored, certified or not", Some(status.stored_events)),
+        ("stored_bytes", "The size of one copy of everything", Some(status.stored_bytes)),
+        ("segments", "Segments in the catalogue", Some(count(status.segments))),
+        ("ranges_left", "Ranges that backfill has yet to store", Some(count(status.ranges_left))),
+        ("index_backlog", "Background work that the holdings index owes", Some(status.index_backlog)),
+        ("nodes_down", "Nodes listed as down", Some(count(status.nodes.iter().filter(|node| !node.up).count()))),
+        ("node_problems", "Distinct complaints from nodes", Some(count(status.problems.len()))),
+    ];
+    for (name, help, value) in gauges {
+        value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
+    }
+    registry.register("fenced_commits", "Commits refused because their lease had ended", ConstCounter::new(status.fenced_commits));
+    registry.register("http_request_seconds", "Time to a reply's first byte", requests.0.clone());
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::unavailable)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
+}

@@ -1,0 +1,86 @@
+//! The HTTP interface. Each handler carries its own part of the OpenAPI description.
+
+mod admin;
+mod answers;
+mod error;
+mod metrics;
+mod registries;
+mod request;
+pub mod status;
+
+use crate::node::Node;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::get;
+use axum::{Extension, Json, Router, middleware};
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use error::{ApiError, Result};
+use ledger::Ledger;
+use std::sync::Arc;
+use tower_http::catch_panic::CatchPanicLayer;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+/// The largest request body: room for books or funds of a million rows.
+const MAX_BODY_BYTES: usize = 128 << 20;
+
+type App = State<Arc<Node>>;
+
+#[derive(OpenApi)]
+#[openapi(info(title = "LedgerProof"), security(("token" = [])))]
+struct Description;
+
+/// A node without the query role answers only orchestrators and Prometheus.
+pub fn router(node: Arc<Node>, answers_queries: bool) -> Router {
+    let mut routes = OpenApiRouter::with_openapi(Description::openapi());
+    routes = routes.routes(routes!(health)).routes(routes!(readiness)).merge(metrics::routes());
+    if answers_queries {
+        routes = routes.merge(status::routes()).merge(answers::routes()).merge(registries::routes()).merge(admin::routes());
+    }
+    let (router, mut description) = routes.split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let requests = Arc::new(metrics::Requests::default());
+    router
+        .route("/openapi.json", get(move || async move { Json(description) }))
+        .route_layer(middleware::from_fn_with_state(requests.clone(), metrics::observe))
+        .fallback(async || ApiError::not_found("there is no such path: see /openapi.json"))
+        .layer(Extension(requests))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(CatchPanicLayer::new())
+        .with_state(node)
+}
+
+pub async fn serve(
+    router: Router,
+    listener: tokio::net::TcpListener,
+    tls: Option<rustls::ServerConfig>,
+) -> anyhow::Result<()> {
+    let server = axum_server::from_tcp(listener.into_std()?)?;
+    let (plain, service) = (axum_server::accept::NoDelayAcceptor::new(), router.into_make_service());
+    match tls {
+        Some(tls) => {
+            let acceptor = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls))).acceptor(plain);
+            Ok(server.acceptor(acceptor).serve(service).await?)
+        }
+        None => Ok(server.acceptor(plain).serve(service).await?),
+    }
+}
+
+/// Whether the process runs.
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = OK, body = String)))]
+async fn health() -> &'static str {
+    "ok\n"
+}
+
+/// Whether the node has joined the cluster and can confirm W.
+#[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = String), ApiError))]
+async fn readiness(State(node): App) -> Result<&'static str> {
+    let (view, vitals) = (request::founded(node.ledger.confirmed_view().await?)?, node.ledger.vitals());
+    let has_joined = view.nodes.get(vitals.node()).is_some_and(|listed| listed.incarnation == vitals.incarnation());
+    if !has_joined {
+        return Err(ApiError::unavailable("this node has not joined the cluster yet"));
+    }
+    status::check_restored(&view).map(|()| "ready\n")
+}

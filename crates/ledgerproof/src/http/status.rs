@@ -1,0 +1,300 @@
+//! W, the gaps, and the state of the cluster.
+
+use super::App;
+use super::error::{ApiError, Result};
+use super::request::{self, Caller, Params};
+use crate::node::Node;
+use axum::Json;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use corvid::{B256, Height};
+use ledger::{COPIES, Ledger, Task};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// How long status waits for a quorum before it reports that there is none.
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
+
+const DEFAULT_GAP_ROWS: usize = 10_000;
+const MAX_GAP_ROWS: usize = 100_000;
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new().routes(routes!(watermark)).routes(routes!(status)).routes(routes!(gaps))
+}
+
+/// Everything through `block` is here.
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+pub struct Watermark {
+    /// Null before the first checkpoint is certified.
+    pub block: Option<Height>,
+    #[schema(value_type = Option<String>)]
+    pub block_hash: Option<B256>,
+    pub time: Option<String>,
+    pub events: u64,
+    /// The RFC 6962 root of the ingest log through `block`.
+    #[schema(value_type = Option<String>)]
+    pub root: Option<B256>,
+    /// The newest checkpoint that the cluster has seen.
+    pub settled_tip: Option<Height>,
+    /// Present if two signed checkpoints conflict: answers from this block on are not certified.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disputed_from: Option<Height>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The node that replied.
+    pub node: String,
+    pub leader: Option<String>,
+    pub tip_owner: Option<String>,
+    /// Why W cannot advance, if it cannot.
+    pub stalled: Option<String>,
+    /// Null if no quorum confirms it. The other fields are then this node's last knowledge.
+    pub watermark: Option<Watermark>,
+    /// Blocks from W to the settled tip.
+    pub lag_blocks: u64,
+    /// The last block that a provisional answer can use.
+    pub provisional_tip: Option<Height>,
+    /// Files with fewer than three copies on nodes that are up.
+    pub under_replicated: usize,
+    pub gaps: u64,
+    pub segments: usize,
+    pub stored_events: u64,
+    /// The size of one copy of everything.
+    pub stored_bytes: u64,
+    /// Ranges that are pending or leased.
+    pub ranges_left: usize,
+    /// Pieces of background work that the holdings index still owes.
+    pub index_backlog: u64,
+    /// Commits that were refused because their lease had ended.
+    pub fenced_commits: u64,
+    pub funds_version: u64,
+    pub decoder_version: u64,
+    /// Present while a newer decoder version is being built.
+    pub next_decoder: Option<NextDecoder>,
+    /// Two validly signed checkpoints that cannot both be true.
+    #[schema(value_type = Option<Object>)]
+    pub conflict: Option<ledger::Conflict>,
+    /// What nodes complain of, without repeats.
+    pub problems: Vec<String>,
+    pub nodes: Vec<NodeStatus>,
+    pub leases: Vec<LeaseStatus>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NextDecoder {
+    pub version: u64,
+    /// It has decoded every block below this.
+    pub decoded_to: Height,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    pub name: String,
+    pub address: String,
+    pub zone: Option<String>,
+    pub roles: Vec<String>,
+    pub up: bool,
+    pub writable: bool,
+    pub draining: bool,
+    /// Whether it has a vote in the ledger.
+    pub voter: bool,
+    pub files: u64,
+    pub bytes: u64,
+    pub problems: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct LeaseStatus {
+    pub epoch: u64,
+    pub holder: String,
+    pub task: String,
+    pub from: Option<Height>,
+    /// Exclusive.
+    pub to: Option<Height>,
+}
+
+/// A restored cluster must not show a lower W than its predecessor did.
+pub fn check_restored(view: &ledger::State) -> Result<()> {
+    match view.issued.filter(|_| view.is_restoring()) {
+        Some(issued) => Err(ApiError::unavailable(format!("the cluster is being restored to block {}", issued.height))),
+        None => Ok(()),
+    }
+}
+
+impl Watermark {
+    fn of(view: &ledger::State) -> Result<Self> {
+        check_restored(view)?;
+        let settled_tip = view.log.settled_tip().map(|checkpoint| checkpoint.height);
+        let disputed_from = view.log.conflict.map(|_| view.log.certified_end());
+        let Some(watermark) = &view.log.watermark else {
+            return Ok(Self { settled_tip, disputed_from, ..Self::default() });
+        };
+        let time = i64::try_from(watermark.time).ok().and_then(|time| jiff::Timestamp::from_millisecond(time).ok());
+        Ok(Self {
+            block: Some(watermark.checkpoint.height),
+            block_hash: Some(watermark.checkpoint.hash),
+            time: time.map(|time| time.to_string()),
+            events: watermark.events,
+            root: Some(watermark.tree.root()),
+            settled_tip,
+            disputed_from,
+        })
+    }
+}
+
+impl Status {
+    /// Works without a quorum too, since that is when it is most wanted.
+    pub async fn read(node: &Node, headers: &HeaderMap) -> Result<Self> {
+        request::bearer(headers)?;
+        let confirmed = tokio::time::timeout(CONFIRM_TIMEOUT, node.ledger.confirmed_view()).await;
+        let confirmed = confirmed.ok().and_then(std::result::Result::ok);
+        let is_confirmed = confirmed.is_some();
+        let Caller { view, .. } = Caller::identify(confirmed.unwrap_or_else(|| node.ledger.view()), headers)?;
+        let (nodes, under_replicated) = survey_nodes(node, &view);
+        let (log, decoders) = (&view.log, &view.decoders);
+        let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
+        let problems: BTreeSet<_> = nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems).collect();
+        let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
+        Ok(Self {
+            node: node.ledger.vitals().node().to_string(),
+            leader: node.ledger.leader().filter(|_| is_confirmed).map(|name| name.to_string()),
+            tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
+            stalled: if is_confirmed { stall(&view) } else { Some("this node cannot reach a quorum of the ledger".into()) },
+            watermark: Watermark::of(&view).ok().filter(|_| is_confirmed),
+            lag_blocks: log.settled_tip().map_or(0, |tip| tip.end() - log.watermark_end()),
+            provisional_tip: log.linked_end().checked_sub(1),
+            under_replicated,
+            gaps: log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count))).sum(),
+            segments: log.segments.len(),
+            stored_events: log.stored_events,
+            stored_bytes: view.files.bytes,
+            ranges_left: log.pending.len() + leased_ranges,
+            index_backlog: holdings::backlog(&view),
+            fenced_commits: view.leases.fenced_commits,
+            funds_version: view.funds.version.0,
+            decoder_version: decoders.active.0,
+            next_decoder: (decoders.active != decoders.newest())
+                .then(|| NextDecoder { version: decoders.newest().0, decoded_to: decoders.newest_decoded_to }),
+            conflict: log.conflict,
+            problems: problems.into_iter().collect(),
+            nodes,
+            leases: view.leases.iter().map(LeaseStatus::of).collect(),
+        })
+    }
+}
+
+/// Each node with what it holds, and the number of files that are short of copies.
+fn survey_nodes(this: &Node, view: &ledger::State) -> (Vec<NodeStatus>, usize) {
+    let members = this.ledger.members();
+    let describe = |node: &ledger::Node| {
+        let (info, roles) = (&node.info, node.info.roles);
+        let roles = [("ledger", roles.ledger), ("worker", roles.worker), ("store", roles.store), ("query", roles.query)];
+        NodeStatus {
+            name: info.name.to_string(),
+            address: info.address.clone(),
+            zone: info.zone.clone(),
+            roles: roles.iter().filter(|(_, has)| *has).map(|(name, _)| name.to_string()).collect(),
+            up: node.health.up,
+            writable: node.health.writable,
+            draining: node.draining,
+            voter: members.iter().any(|member| member.voter && member.name == info.name),
+            files: 0,
+            bytes: 0,
+            problems: node.health.problems.clone(),
+        }
+    };
+    let mut nodes: Vec<NodeStatus> = view.nodes.iter().map(describe).collect();
+    let mut under_replicated = 0;
+    for file in view.files.all().values() {
+        let mut copies_up = 0;
+        for copy in &file.copies {
+            if let Ok(nth) = nodes.binary_search_by(|node| node.name.as_str().cmp(copy.node.as_str())) {
+                nodes[nth].files += 1;
+                nodes[nth].bytes += file.bytes;
+                copies_up += usize::from(nodes[nth].up);
+            }
+        }
+        under_replicated += usize::from(copies_up < COPIES);
+    }
+    (nodes, under_replicated)
+}
+
+/// The first reason why W cannot advance.
+fn stall(view: &ledger::State) -> Option<String> {
+    if let Some(conflict) = view.log.conflict {
+        let (lower, other) = (conflict.lower.height, conflict.other.height);
+        return Some(format!("the chain has signed conflicting checkpoints, at blocks {lower} and {other}"));
+    }
+    let unsettled = view.log.settled_tip().map_or(0, |tip| tip.end());
+    if let Some(gap) = view.log.gaps.values().flatten().next().filter(|gap| gap.blocks.start < unsettled) {
+        let (block, kind) = (gap.blocks.start, format!("{:?}", gap.kind).to_lowercase());
+        return Some(match gap.events {
+            Some(run) => format!("block {block}, transaction {}, event {} is {kind}", run.tx_index, run.event_index),
+            None => format!("block {block} is {kind}: {}", gap.note.as_deref().unwrap_or("no event can be named")),
+        });
+    }
+    if view.nodes.iter().filter(|node| node.takes_writes()).count() < 2 {
+        return Some("fewer than two stores take writes".into());
+    }
+    let workers = || view.nodes.iter().filter(|node| node.health.up && node.info.roles.worker);
+    if workers().next().is_none() {
+        return Some("no worker is up".into());
+    }
+    let watchers = || view.nodes.iter().filter(|node| node.health.up && node.info.roles.ledger);
+    let no_source = |node: &ledger::Node| node.health.problems.iter().find(|p| p.starts_with("source: every")).cloned();
+    let shared = |complaints: Option<Vec<String>>| complaints?.pop();
+    shared(workers().map(no_source).collect()).or_else(|| shared(watchers().map(no_source).collect()))
+}
+
+impl LeaseStatus {
+    fn of(lease: &ledger::Lease) -> Self {
+        let (task, span) = match lease.task {
+            Task::Range(span) => ("range", Some(span)),
+            Task::Tip => ("tip", None),
+            Task::Rewrite(span) => ("rewrite", Some(span)),
+            Task::Decode(_, span) => ("decode", Some(span)),
+            Task::Index(_) => ("index", None),
+            Task::Copy => ("copy", None),
+            Task::Archive => ("archive", None),
+        };
+        let (from, to) = span.map(|span| (span.start, span.end)).unzip();
+        Self { epoch: lease.epoch.0, holder: lease.holder.to_string(), task: task.into(), from, to }
+    }
+}
+
+/// W. It never goes back, whichever nodes are asked.
+#[utoipa::path(get, path = "/v1/watermark", responses((status = OK, body = Watermark), ApiError))]
+async fn watermark(caller: Caller) -> Result<Json<Watermark>> {
+    Watermark::of(&caller.view).map(Json)
+}
+
+/// Progress, nodes and leases, and why W is stalled if it is.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status), ApiError))]
+async fn status(State(node): App, headers: HeaderMap) -> Result<Json<Status>> {
+    Status::read(&node, &headers).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct GapParams {
+    /// The `next` of the page before.
+    after: Option<String>,
+    /// 10,000 by default, and 100,000 at most.
+    limit: Option<usize>,
+}
+
+/// Every open gap, in chain order.
+#[utoipa::path(get, path = "/v1/gaps", params(GapParams), responses(
+    (status = OK, body = Object, description = "`gaps`: `block`, `tx_index`, `event_index`, `kind`, `last_block`, \
+        `block_hash` and `note` of each. `next`: a cursor, if there are more."),
+    ApiError,
+))]
+async fn gaps(caller: Caller, Params(params): Params<GapParams>) -> Result<Json<query::GapPage>> {
+    let after = params.after.map(|after| after.parse()).transpose()?;
+    Ok(Json(query::gaps(&caller.view, after, params.limit.unwrap_or(DEFAULT_GAP_ROWS).clamp(1, MAX_GAP_ROWS))))
+}

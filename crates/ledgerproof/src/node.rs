@@ -1,0 +1,137 @@
+//! Starts the parts of one node and wires them together.
+
+use crate::query_log::QueryLog;
+use crate::setup::{Backup, Config};
+use anyhow::{Context, Result, ensure};
+use consensus::Consensus;
+use holdings::Holdings;
+use ledger::{Command, Ledger};
+use net::{Credentials, Peers, Routes};
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use store::Store;
+use tokio::net::TcpListener;
+
+/// How long a process that was just killed may still hold the data folder.
+const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a founder leaves it to the leader to found the ledger, so that the registries are usually sent once.
+const FOUNDING_PATIENCE: Duration = Duration::from_secs(3);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// A file that `init` wrote
+    #[arg(long)]
+    config: PathBuf,
+}
+
+/// The running parts that clients reach.
+pub struct Node {
+    pub ledger: Arc<Consensus>,
+    pub peers: Peers,
+    pub store: Arc<dyn Store>,
+    pub holdings: Arc<Holdings>,
+    pub engine: Arc<query::Engine>,
+    pub query_log: Arc<QueryLog>,
+}
+
+impl Run {
+    pub fn run(self) -> Result<()> {
+        let config = Config::load(&self.config)?;
+        crate::become_server()?;
+        let _lock = lock(&config)?;
+        let roles = config.info().roles;
+        let workers = if roles.worker { config.workers.unwrap_or_else(crate::cores) } else { 0 };
+        let threads = if roles.store || roles.query { crate::cores() } else { workers / 2 };
+        crate::block_on(threads.max(2), serve(config, workers))
+    }
+}
+
+fn lock(config: &Config) -> Result<std::fs::File> {
+    net::durable::create_dir(&config.data).with_context(|| format!("cannot create {}", config.data.display()))?;
+    let (folder, started) = (std::fs::File::open(&config.data)?, Instant::now());
+    while folder.try_lock().is_err() {
+        ensure!(started.elapsed() < LOCK_PATIENCE, "another process is using {}", config.data.display());
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(folder)
+}
+
+pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+async fn serve(config: Config, workers: usize) -> Result<()> {
+    let credentials = Credentials::load(&config.keys)?;
+    let peer_listener = listen((config.bind, config.peer_port()).into()).await?;
+    let http_listener = listen((config.bind, config.port).into()).await?;
+    let client_credentials = Credentials::load(config.client_keys.as_ref().unwrap_or(&config.keys))?;
+    let tls = config.uses_tls().then(|| client_credentials.server_config()).transpose()?;
+
+    let mut routes = Routes::default();
+    let node = Arc::new(start(&config, workers, Peers::new(&credentials)?, &mut routes)?);
+    routes.serve(peer_listener, &credentials)?;
+    tracing::info!(node = config.name, http = config.http_url(), workers, "started");
+
+    let router = crate::http::router(node.clone(), config.info().roles.query);
+    tokio::try_join!(crate::http::serve(router, http_listener, tls), found_ledger(&config, &node.ledger))?;
+    Ok(())
+}
+
+fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> Result<Node> {
+    let node = config.info();
+    let roles = node.roles;
+    let founders = config.ledger.iter().map(|(name, address)| (name.as_str().into(), address.clone())).collect();
+    let ledger = consensus::start(consensus::Config { dir: config.ledger_dir(), node, founders }, peers.clone(), routes)?;
+
+    let store_config = store::Config { dir: config.data.join("store"), keeps_files: roles.store };
+    let store = store::start(store_config, ledger.clone(), peers.clone(), routes)?;
+
+    let sources = config.source_urls()?;
+    let ingest_config = ingest::Config { sources, workers, watch_checkpoints: roles.ledger, ..Default::default() };
+    ingest::start(ingest_config, ledger.clone(), store.clone())?;
+
+    let holdings_config = holdings::Config { folds: roles.worker, ..Default::default() };
+    let holdings = Holdings::start(holdings_config, ledger.clone(), store.clone(), peers.clone(), routes);
+
+    let engine_config = query::Config::new(config.data.join("spill"));
+    let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
+
+    let query_log = QueryLog::start(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;
+    Ok(Node { ledger, peers, store, holdings, engine, query_log })
+}
+
+/// Waits until the ledger has a chain, founding it if this node holds the genesis, and fails if it is another chain.
+async fn found_ledger(config: &Config, ledger: &Consensus) -> Result<()> {
+    let (file, started) = (config.genesis_file(), Instant::now());
+    let chain = loop {
+        if let Some(chain) = ledger.view().chain {
+            break chain;
+        }
+        let is_our_turn = |leader| leader == *ledger.vitals().node() || started.elapsed() > FOUNDING_PATIENCE;
+        if ledger.leader().is_some_and(is_our_turn) && file.exists() {
+            let genesis = tokio::task::block_in_place(|| Backup::read(&file))?.genesis;
+            if let Err(error) = ledger.submit(Command::Found(Box::new(genesis))).await {
+                tracing::warn!(%error, "could not found the ledger yet");
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    ensure!(
+        chain == config.chain,
+        "the ledger holds chain {} with key {}, and this node is configured for chain {} with key {}",
+        chain.id,
+        chain.key,
+        config.chain.id,
+        config.chain.key
+    );
+    match std::fs::remove_file(file) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,187 @@
+//! One node's configuration file.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use corvid::Chain;
+use ledger::{NodeInfo, Roles};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::{Path, PathBuf};
+
+/// A node's ports follow one another in this order.
+const PORTS: u16 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Ledger,
+    Worker,
+    Store,
+    Query,
+}
+
+/// Relative paths are from the file's own folder.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub name: String,
+    /// Where clients and other nodes reach it.
+    pub host: String,
+    /// The address that it listens on. Off loopback, clients must use TLS.
+    #[serde(default = "loopback")]
+    pub bind: IpAddr,
+    /// For HTTP. PostgreSQL is on the next port, and other nodes call the one after that.
+    pub port: u16,
+    pub zone: Option<String>,
+    pub roles: Vec<Role>,
+    /// The cores that it gives to ingest. By default, all.
+    pub workers: Option<usize>,
+    pub data: PathBuf,
+    pub keys: PathBuf,
+    /// A folder with the `node.pem` and `node.key` to show clients, and their issuer's `ca.pem`. By default, `keys`.
+    pub client_keys: Option<PathBuf>,
+    /// The chain's native endpoints.
+    pub sources: Vec<String>,
+    pub chain: Chain,
+    /// Where to look for the ledger: the name and peer address of each node that had the role when this was written.
+    pub ledger: BTreeMap<String, String>,
+}
+
+fn loopback() -> IpAddr {
+    Ipv4Addr::LOCALHOST.into()
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Self> {
+        let context = || format!("cannot use {} as a node's configuration", path.display());
+        let mut config: Self = toml::from_slice(&super::read(path)?).with_context(context)?;
+        config.check().with_context(context)?;
+        let base = path.parent().unwrap_or(Path::new(""));
+        for path in [&mut config.data, &mut config.keys].into_iter().chain(&mut config.client_keys) {
+            *path = base.join(&path);
+        }
+        Ok(config)
+    }
+
+    pub fn check(&self) -> Result<()> {
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
+        ensure!(!self.name.is_empty() && self.name.chars().all(is_plain), "a node's name has only letters, digits, - and _");
+        ensure!(self.port > 0 && self.port.checked_add(PORTS - 1).is_some(), "a node needs {PORTS} ports in a row");
+        ensure!(self.workers != Some(0), "for no workers, leave out the worker role");
+        ensure!(!self.ledger.is_empty(), "no node has the ledger role");
+        self.source_urls().map(drop)
+    }
+
+    pub fn source_urls(&self) -> Result<Vec<ingest::Url>> {
+        ensure!(!self.sources.is_empty(), "no source is given");
+        let parse = |source: &String| match ingest::Url::parse(source) {
+            Ok(url) if url.scheme() == "http" => Ok(url),
+            _ => Err(anyhow!("the source {source} is not an http:// URL")),
+        };
+        self.sources.iter().map(parse).collect()
+    }
+
+    pub fn has(&self, role: Role) -> bool {
+        self.roles.contains(&role)
+    }
+
+    pub fn info(&self) -> NodeInfo {
+        let [ledger, worker, store, query] = [Role::Ledger, Role::Worker, Role::Store, Role::Query].map(|r| self.has(r));
+        let roles = Roles { ledger, worker, store, query };
+        NodeInfo { name: self.name.as_str().into(), address: self.peer_address(), zone: self.zone.clone(), roles }
+    }
+
+    pub fn postgres_port(&self) -> u16 {
+        self.port + 1
+    }
+
+    pub fn peer_port(&self) -> u16 {
+        self.port + 2
+    }
+
+    pub fn peer_address(&self) -> String {
+        format!("{}:{}", self.host, self.peer_port())
+    }
+
+    pub fn uses_tls(&self) -> bool {
+        !self.bind.is_loopback()
+    }
+
+    pub fn http_url(&self) -> String {
+        format!("{}://{}:{}", if self.uses_tls() { "https" } else { "http" }, self.host, self.port)
+    }
+
+    pub fn ledger_dir(&self) -> PathBuf {
+        self.data.join("ledger")
+    }
+
+    /// What a founder holds until the ledger has been founded with it.
+    pub fn genesis_file(&self) -> PathBuf {
+        self.data.join("genesis.json")
+    }
+
+    pub fn query_log_dir(&self) -> PathBuf {
+        self.data.join("query-log")
+    }
+}
+
+/// A node as the command line describes it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NodeSpec {
+    pub name: String,
+    pub host: String,
+    pub port: u16,
+    pub zone: Option<String>,
+    pub roles: Option<Vec<Role>>,
+    pub workers: Option<usize>,
+}
+
+impl NodeSpec {
+    /// Its configuration, without the ledger's addresses. `in_ledger` counts only if it names no roles.
+    pub fn config(self, in_ledger: bool, chain: Chain, sources: &[String]) -> Config {
+        let bind = match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => loopback(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let usual = in_ledger.then_some(Role::Ledger).into_iter().chain([Role::Worker, Role::Store, Role::Query]);
+        Config {
+            data: self.name.clone().into(),
+            keys: format!("{}.keys", self.name).into(),
+            client_keys: None,
+            name: self.name,
+            host: self.host,
+            bind,
+            port: self.port,
+            zone: self.zone,
+            roles: self.roles.unwrap_or_else(|| usual.collect()),
+            workers: self.workers,
+            sources: sources.to_vec(),
+            chain,
+            ledger: BTreeMap::new(),
+        }
+    }
+}
+
+impl std::str::FromStr for NodeSpec {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut fields = text.split(',').map(|field| field.split_once('=').context("each part is KEY=VALUE"));
+        let (name, address) = fields.next().context("it is empty")??;
+        let (host, port) = address.rsplit_once(':').context("an address is HOST:PORT")?;
+        let port = port.parse().ok().filter(|&port| port <= u16::MAX - PORTS).context("the port is out of range")?;
+        let mut node = Self { name: name.into(), host: host.into(), port, zone: None, roles: None, workers: None };
+        let role = |name| clap::ValueEnum::from_str(name, false).map_err(|_| anyhow!("there is no role named {name}"));
+        for field in fields {
+            match field? {
+                ("zone", zone) => node.zone = Some(zone.into()),
+                ("roles", roles) => node.roles = Some(roles.split('+').map(role).collect::<Result<_>>()?),
+                ("workers", workers) => node.workers = Some(workers.parse().context("workers is a number")?),
+                (key, _) => bail!("{key} is none of zone, roles and workers"),
+            }
+        }
+        Ok(node)
+    }
+}

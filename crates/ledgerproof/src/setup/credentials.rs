@@ -1,0 +1,34 @@
+//! Replacing the cluster's certificate authority. After each step, nodes that took it and nodes that have not yet
+//! still trust each other, so they can be restarted one at a time.
+
+use super::Directory;
+use anyhow::Result;
+use net::Authority;
+use std::fs;
+
+const CURRENT: &str = "authority.pem";
+const NEXT: &str = "next-authority.pem";
+
+/// Takes the step that is due, and says what the operator does next.
+pub fn rotate(dir: &Directory) -> Result<String> {
+    let (step, effect) = if dir.join(NEXT).exists() {
+        fs::rename(dir.join(NEXT), dir.join(CURRENT))?;
+        (2, "nodes show certificates from the new authority")
+    } else if dir.read_text("ca.pem")? != dir.authority(CURRENT)?.certificate() {
+        dir.write("ca.pem", dir.authority(CURRENT)?.certificate())?;
+        (3, "the old authority is no longer trusted")
+    } else {
+        let next = Authority::generate()?;
+        dir.write("ca.pem", [dir.authority(CURRENT)?.certificate(), next.certificate()].concat())?;
+        dir.write(NEXT, next.to_pem())?;
+        (1, "a new authority is trusted beside the old one")
+    };
+    let authority = dir.authority(CURRENT)?;
+    for config in dir.configs(&dir.read_cluster("cluster.json")?)? {
+        dir.issue(&authority, &config)?;
+    }
+    let again = if step < 3 { " Then run this again." } else { "" };
+    Ok(format!(
+        "Step {step} of 3: {effect}.\nGive clients ca.pem, give each node its NAME.keys, and restart them one at a time.{again}"
+    ))
+}

@@ -1,0 +1,151 @@
+//! Writing the files of a new cluster, or of one more node.
+
+use super::config::Role;
+use super::{Backup, ClusterFile, Config, Directory, NodeSpec, new_token, read};
+use crate::query_log::QueryLog;
+use anyhow::{Context, Result, ensure};
+use corvid::{B256, Chain};
+use ledger::{Abi, Genesis, User};
+use net::{Authority, durable};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Layout {
+    /// Where to write
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// A native endpoint of the chain. Give several
+    #[arg(long = "source", value_name = "URL", required = true)]
+    pub sources: Vec<String>,
+    /// NAME=HOST:PORT[,zone=ZONE][,roles=ledger+worker+store+query][,workers=N]. A node uses PORT and the two after it.
+    /// By default it has every role, the ledger's on the first five nodes only, or three in a smaller cluster
+    #[arg(long = "node", value_name = "NODE", required = true)]
+    pub nodes: Vec<NodeSpec>,
+}
+
+/// What to register before the first block is fetched, which spares a second pass over history.
+#[derive(clap::Args)]
+pub struct Registries {
+    /// A CSV file of funds and their wallets
+    #[arg(long, value_name = "CSV")]
+    pub funds: Option<PathBuf>,
+    /// A CSV file of token symbols and decimals
+    #[arg(long, value_name = "CSV")]
+    pub tokens: Option<PathBuf>,
+    /// A JSON ABI, named after its file. Give any number
+    #[arg(long = "abi", value_name = "JSON")]
+    pub abis: Vec<PathBuf>,
+}
+
+impl Registries {
+    pub fn into_backup(self, chain: Chain) -> Result<Backup> {
+        let mut genesis = Genesis { chain, ..Genesis::default() };
+        genesis.access.rotate_key(B256::new(rand::random()));
+        if let Some(path) = &self.funds {
+            genesis.funds.import(holdings::import::funds(&read(path)?).with_context(|| path.display().to_string())?);
+        }
+        if let Some(path) = &self.tokens {
+            genesis.tokens.extend(holdings::import::tokens(&read(path)?).with_context(|| path.display().to_string())?);
+        }
+        for path in &self.abis {
+            let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+            let version = genesis.decoders.add(Abi { name, json: String::from_utf8(read(path)?)?.into() });
+            segment::Decoder::new(version, genesis.decoders.abis(version)).with_context(|| path.display().to_string())?;
+        }
+        Ok(Backup::new(genesis, Vec::new()))
+    }
+}
+
+/// Writes every file of a cluster that starts from `backup`, with a new admin named `admin`.
+pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<ClusterFile> {
+    let dir = Directory::new(&layout.dir)?;
+    ensure!(!dir.join("cluster.json").exists(), "{} holds a cluster already", layout.dir.display());
+    let configs = plan(layout, backup.genesis.chain)?;
+    for config in &configs {
+        ensure!(!dir.join(&config.data).exists(), "{} exists already", dir.join(&config.data).display());
+    }
+
+    let token = new_token();
+    let user = User { name: admin.into(), role: ledger::Role::Admin, funds: None, token_hash: User::hash_token(&token) };
+    backup.genesis.access.users.insert(admin.into(), user);
+    let mut query_log = std::mem::take(&mut backup.query_log);
+    let genesis = serde_json::to_vec(&backup)?;
+
+    let authority = Authority::generate()?;
+    durable::create_dir(&layout.dir)?;
+    dir.write("authority.pem", authority.to_pem())?;
+    dir.write("ca.pem", authority.certificate())?;
+    for config in &configs {
+        let config = write_node(&dir, &authority, config)?;
+        durable::create_dir(&config.data)?;
+        if config.has(Role::Ledger) {
+            durable::write(&config.genesis_file(), &genesis)?;
+            QueryLog::restore(&config.query_log_dir(), &std::mem::take(&mut query_log))?;
+            consensus::mark_founder(&config.ledger_dir())?;
+        }
+    }
+    let cluster = ClusterFile {
+        corvid: layout.sources[0].clone(),
+        nodes: configs.iter().map(|config| dir.entry(config, admin, &token)).collect::<Result<_>>()?,
+        user: admin.into(),
+        token,
+        chain_key: backup.genesis.chain.key,
+        cluster_key: *backup.genesis.access.cluster_keys.last().context("the backup has no signing key")?,
+        ca: dir.join("ca.pem"),
+        funds_csv: None,
+    };
+    Ok(cluster)
+}
+
+pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
+    let mut cluster = dir.read_cluster("cluster.json")?;
+    let mut configs = dir.configs(&cluster)?;
+    let mut config = node.config(false, configs[0].chain, &configs[0].sources);
+    config.ledger = ledger_addresses(&configs);
+    configs.push(config.clone());
+    check(&configs)?;
+    write_node(dir, &dir.authority("authority.pem")?, &config)?;
+    cluster.nodes.push(dir.entry(&config, &cluster.user, &cluster.token)?);
+    dir.write_cluster("cluster.json", &cluster)
+}
+
+fn plan(layout: &Layout, chain: Chain) -> Result<Vec<Config>> {
+    let wanted: usize = if layout.nodes.len() >= 5 { 5 } else { 3 };
+    let named = layout.nodes.iter().filter(|node| node.roles.iter().flatten().any(|&role| role == Role::Ledger)).count();
+    let mut vacancies = 0..wanted.saturating_sub(named);
+    let config = |node: &NodeSpec| {
+        node.clone().config(node.roles.is_none() && vacancies.next().is_some(), chain, &layout.sources)
+    };
+    let mut configs: Vec<Config> = layout.nodes.iter().map(config).collect();
+    let ledger = ledger_addresses(&configs);
+    configs.iter_mut().for_each(|config| config.ledger = ledger.clone());
+    check(&configs)?;
+    Ok(configs)
+}
+
+fn ledger_addresses(configs: &[Config]) -> std::collections::BTreeMap<String, String> {
+    let members = configs.iter().filter(|config| config.has(Role::Ledger));
+    members.map(|config| (config.name.clone(), config.peer_address())).collect()
+}
+
+fn check(configs: &[Config]) -> Result<()> {
+    let count = |role| configs.iter().filter(|config| config.has(role)).count();
+    ensure!(count(Role::Ledger) >= 3 && count(Role::Store) >= 3, "a cluster needs three ledger nodes and three stores");
+    ensure!(count(Role::Worker) > 0 && count(Role::Query) > 0, "a cluster needs a worker and a query node");
+    let (mut names, mut ports) = (BTreeSet::new(), BTreeSet::new());
+    for config in configs {
+        config.check()?;
+        ensure!(names.insert(&config.name), "two nodes are named {}", config.name);
+        let is_alone = (config.port..=config.peer_port()).all(|port| ports.insert((&config.host, port)));
+        ensure!(is_alone, "the three ports of {} overlap another node's", config.name);
+    }
+    Ok(())
+}
+
+/// Returns the configuration as the node will read it.
+fn write_node(dir: &Directory, authority: &Authority, config: &Config) -> Result<Config> {
+    dir.issue(authority, config)?;
+    dir.write(&format!("{}.toml", config.name), toml::to_string(config)?)?;
+    Config::load(&dir.config_file(&config.name))
+}

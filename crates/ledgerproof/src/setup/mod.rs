@@ -1,0 +1,96 @@
+//! The commands that work on a cluster's files, with no cluster running.
+
+mod backup;
+mod config;
+mod credentials;
+mod directory;
+mod init;
+
+pub use backup::Backup;
+pub use config::{Config, NodeSpec};
+pub use directory::{ClusterFile, Directory};
+pub use init::{Layout, Registries, found};
+
+use anyhow::{Context, Result};
+use corvid::{B256, Chain};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Subcommand)]
+pub enum Setup {
+    /// Writes a new cluster's configuration and credentials
+    Init {
+        #[command(flatten)]
+        layout: Layout,
+        #[arg(long)]
+        chain_id: u64,
+        /// The public key that signs the chain's checkpoints. Get it from the chain's operator, not from an endpoint
+        #[arg(long)]
+        chain_key: B256,
+        #[command(flatten)]
+        registries: Registries,
+    },
+    /// Writes the configuration of a cluster that takes over from a backup
+    Restore {
+        backup: PathBuf,
+        #[command(flatten)]
+        layout: Layout,
+    },
+    /// Writes the configuration and credentials of one more node, which joins when it is started
+    AddNode {
+        /// The folder that `init` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        /// NAME=HOST:PORT[,zone=ZONE][,roles=ledger+worker+store+query][,workers=N]
+        node: NodeSpec,
+    },
+    /// Takes the next of three steps that replace every node's TLS credentials with no downtime
+    RotateCredentials {
+        /// The folder that `init` wrote
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Vouches that a waiting ledger member's disk is its latest, when too few members are left to confirm that
+    TrustDisk {
+        #[arg(long)]
+        config: PathBuf,
+    },
+}
+
+impl Setup {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Setup::Init { layout, chain_id, chain_key, registries } => {
+                let backup = registries.into_backup(Chain { id: chain_id, key: chain_key })?;
+                initialise(&layout, backup, "admin")
+            }
+            Setup::Restore { backup, layout } => initialise(&layout, Backup::read(&backup)?, "recovery"),
+            Setup::AddNode { dir, node } => {
+                let name = node.name.clone();
+                init::add_node(&Directory::new(&dir)?, node)?;
+                println!("Copy {name}.toml and {name}.keys from {} to the node, and start it.", dir.display());
+                Ok(())
+            }
+            Setup::RotateCredentials { dir } => credentials::rotate(&Directory::new(&dir)?).map(|next| println!("{next}")),
+            Setup::TrustDisk { config } => Ok(consensus::trust_disk(&Config::load(&config)?.ledger_dir())?),
+        }
+    }
+}
+
+fn initialise(layout: &Layout, backup: Backup, admin: &str) -> Result<()> {
+    let (cluster, dir) = (found(layout, backup, admin)?, &layout.dir);
+    Directory::new(dir)?.write_cluster("cluster.json", &cluster)?;
+    println!("Wrote {} nodes to {}. For each node NAME:", cluster.nodes.len(), dir.display());
+    println!("  copy NAME.toml, NAME.keys and NAME to its machine, and run `ledgerproof node --config NAME.toml`.");
+    println!("cluster.json has the addresses and an admin's token. Keep it and authority.pem secret.");
+    Ok(())
+}
+
+/// Reads a file that the user named.
+pub fn read(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A new secret for a user to present.
+pub fn new_token() -> String {
+    format!("lp_{:x}", B256::new(rand::random()))
+}
