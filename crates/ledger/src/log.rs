@@ -164,6 +164,13 @@ impl IngestLog {
         Ok(())
     }
 
+    /// The ledger cannot see inside a settled segment, so a checkpoint there counts only against one reported with it.
+    pub(crate) fn forget_if_unverifiable(&mut self, height: Height) {
+        if height < self.frontier && self.segment_at(height).is_some_and(|segment| segment.span().last() != height) {
+            self.checkpoints.remove(&height);
+        }
+    }
+
     /// Records that `lower` is contradicted by the first known checkpoint at or above `from`. The lowest dispute stays.
     pub(crate) fn dispute(&mut self, lower: Checkpoint, from: Height) {
         let other = *self.checkpoints.get_next(&from).expect("a checkpoint stands above every settled block").1;

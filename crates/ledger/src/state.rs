@@ -169,6 +169,7 @@ impl State {
     fn settle(&mut self, checkpoints: &[Checkpoint], cuts: &[Height]) -> Result<(), Refusal> {
         let chain = self.founded_chain()?;
         checkpoints.iter().try_for_each(|&checkpoint| self.log.note_checkpoint(&chain, checkpoint))?;
+        checkpoints.iter().for_each(|checkpoint| self.log.forget_if_unverifiable(checkpoint.height));
         self.log.settle_tip();
         if let Some(&newest) = self.log.settled_tip().filter(|newest| self.leaves_tip_behind(newest)) {
             if let Some(tip) = self.leases.tip() {
@@ -185,6 +186,7 @@ impl State {
     }
 
     fn acquire(&mut self, node: NodeName, task: Option<Task>) -> Result<Lease, Refusal> {
+        self.nodes.get(&node).ok_or_else(|| Refusal::StaleIncarnation(node.clone()))?;
         let fresh =
             || self.log.pending.values().find(|pending| !pending.faulty).map(|pending| Task::Range(pending.span));
         let task = task.or_else(fresh).ok_or(Refusal::Taken)?;

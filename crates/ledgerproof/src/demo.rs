@@ -88,11 +88,20 @@ impl Demo {
     fn resume(&self, dir: &Directory) -> Result<Settings> {
         let mut settings: Settings = serde_json::from_str(&dir.read_text(SETTINGS)?)?;
         let (nodes, port) = (settings.cluster.nodes.len(), settings.port);
-        let is_same = self.nodes.is_none_or(|n| usize::from(n) == nodes) && self.port.is_none_or(|p| p == 0 || p == port);
-        ensure!(is_same, "{} holds a demo of {nodes} nodes on port {port}: keep those, or use another --dir", self.dir.display());
+        let is_same =
+            self.nodes.is_none_or(|n| usize::from(n) == nodes) && self.port.is_none_or(|p| p == 0 || p == port);
+        ensure!(
+            is_same,
+            "{} holds a demo of {nodes} nodes on port {port}: keep those, or use another --dir",
+            self.dir.display()
+        );
         settings.profile = self.profile()?.unwrap_or(settings.profile);
         let chain = crate::chain::open(&settings.profile, &dir.join("corvid"))?.chain();
-        ensure!(chain.key == settings.cluster.chain_key, "{} holds another chain: use another --dir", self.dir.display());
+        ensure!(
+            chain.key == settings.cluster.chain_key,
+            "{} holds another chain: use another --dir",
+            self.dir.display()
+        );
         let cluster = &mut settings.cluster;
         let entry = |config| dir.entry(config, &cluster.user, &cluster.token);
         cluster.nodes = dir.configs(cluster)?.iter().map(entry).collect::<Result<_>>()?;
@@ -121,7 +130,8 @@ impl Demo {
         };
         let sources = vec![format!("http://127.0.0.1:{port}")];
         let layout = Layout { dir: self.dir.clone(), sources, nodes: (1..=nodes).map(node).collect() };
-        let registries = Registries { funds: Some(chain.funds_csv.clone()), tokens: Some(chain.tokens_csv), abis: chain.abis };
+        let registries =
+            Registries { funds: Some(chain.funds_csv.clone()), tokens: Some(chain.tokens_csv), abis: chain.abis };
         let backup = registries.into_backup(Chain { id: chain.chain_id, key: chain.chain_key })?;
         let cluster = ClusterFile { funds_csv: Some(chain.funds_csv), ..found(&layout, backup, "admin")? };
         let settings = Settings { profile, port, cluster };

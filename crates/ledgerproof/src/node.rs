@@ -87,14 +87,15 @@ fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> 
     let node = config.info();
     let roles = node.roles;
     let founders = config.ledger.iter().map(|(name, address)| (name.as_str().into(), address.clone())).collect();
-    let ledger = consensus::start(consensus::Config { dir: config.ledger_dir(), node, founders }, peers.clone(), routes)?;
+    let ledger =
+        consensus::start(consensus::Config { dir: config.ledger_dir(), node, founders }, peers.clone(), routes)?;
 
     let store_config = store::Config { dir: config.data.join("store"), keeps_files: roles.store };
     let store = store::start(store_config, ledger.clone(), peers.clone(), routes)?;
 
     let sources = config.source_urls()?;
     let ingest_config = ingest::Config { sources, workers, watch_checkpoints: roles.ledger, ..Default::default() };
-    ingest::start(ingest_config, ledger.clone(), store.clone())?;
+    ingest::start(ingest_config, ledger.clone(), store.clone())?.serve_audits(routes);
 
     let holdings_config = holdings::Config { folds: roles.worker, ..Default::default() };
     let holdings = Holdings::start(holdings_config, ledger.clone(), store.clone(), peers.clone(), routes);

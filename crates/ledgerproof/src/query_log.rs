@@ -129,8 +129,12 @@ impl QueryLog {
             let flushed = self.peers.call(address, &Flush, FLUSH_TIMEOUT).await.map_err(|error| error.to_string());
             flushed.flatten().map_err(|error| anyhow::anyhow!("{name} could not archive its query log: {error}"))
         };
-        let nodes = view.nodes.iter().filter(|node| node.health.up && (node.info.roles.query || node.info.roles.ledger));
-        join_all(nodes.map(|node| flush(&node.info.name, &node.info.address))).await.into_iter().collect::<Result<()>>()?;
+        let nodes =
+            view.nodes.iter().filter(|node| node.health.up && (node.info.roles.query || node.info.roles.ledger));
+        join_all(nodes.map(|node| flush(&node.info.name, &node.info.address)))
+            .await
+            .into_iter()
+            .collect::<Result<()>>()?;
         self.read_pieces(&self.ledger.confirmed_view().await?).await
     }
 
@@ -140,7 +144,9 @@ impl QueryLog {
         for file in view.query_log.iter().filter_map(|&id| view.files.get(id)).filter(|file| !file.copies.is_empty()) {
             let lines = zstd::decode_all(&self.store.read_all(file).await?[..])?;
             // A crash or a full disk can cut a line short. Its answer was never sent.
-            entries.extend(lines.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice::<Entry>(line).ok()));
+            entries.extend(
+                lines.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice::<Entry>(line).ok()),
+            );
         }
         entries.sort_unstable();
         entries.dedup();

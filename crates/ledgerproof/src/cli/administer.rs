@@ -38,6 +38,8 @@ pub enum Administer {
         #[arg(long, default_value_t = 100)]
         limit: usize,
     },
+    /// Reads every copy and recomputes every record from it, and exits 1 if anything is wrong
+    Check,
     /// Saves what the chain cannot give again: registries, users, keys, the query log and W
     Backup {
         /// The file holds the signing key, so keep it secret
@@ -116,6 +118,8 @@ pub enum Nodes {
 /// How a reply is shown.
 enum Shown {
     Nothing,
+    /// Too deep for a table. It has a field `clean`.
+    Report,
     Fields(&'static str),
     /// The list's name, and its columns.
     List(&'static str, &'static str),
@@ -132,6 +136,11 @@ impl Administer {
         }
         let (list, columns) = match shown {
             Shown::Nothing => return Ok(ExitCode::SUCCESS),
+            Shown::Report => {
+                let report: Value = serde_json::from_slice(&body)?;
+                println!("{report:#}");
+                return Ok(if report["clean"] == true { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+            }
             Shown::Fields(columns) => (None, columns),
             Shown::List(list, columns) => (Some(list), columns),
         };
@@ -145,7 +154,9 @@ impl Administer {
         let keys = Fields("chain_id chain_key cluster_keys");
         Ok(match self {
             A::Funds(Funds::List) => (Call::get("funds"), List("funds", "fund wallets")),
-            A::Funds(Funds::Import { file }) => (Call::post("funds", read(file)?), Fields("funds_version funds wallets")),
+            A::Funds(Funds::Import { file }) => {
+                (Call::post("funds", read(file)?), Fields("funds_version funds wallets"))
+            }
             A::Tokens(Tokens::Import { file }) => (Call::post("tokens", read(file)?), Fields("tokens")),
             A::Abi(Abi::List) => (Call::get("abis"), List("abis", "name decoder_version active")),
             A::Abi(Abi::Add { file, name }) => {
@@ -169,6 +180,7 @@ impl Administer {
                 let call = Call::get("log").with("user", user.as_ref()).with("limit", Some(limit));
                 (call, List("entries", "time user node block certified request error"))
             }
+            A::Check => (Call::post("check", ""), Report),
             A::Backup { .. } => (Call::get("backup"), Nothing),
         })
     }

@@ -109,7 +109,8 @@ impl Ask {
             Ask::Status { follow: true } => super::status::follow(client).await?,
             Ask::Status { follow: false } => super::status::show(client, format).await?,
             Ask::Gaps => {
-                let reply = all_pages(client, Call::get("gaps"), "gaps", |next| Call::get("gaps").with("after", next)).await?;
+                let reply =
+                    all_pages(client, Call::get("gaps"), "gaps", |next| Call::get("gaps").with("after", next)).await?;
                 format.print(&reply, &Rows::pick(&reply["gaps"], "block tx_index event_index kind last_block note"))?;
             }
             Ask::Sql { query, books, bound } => sql(client, format, query, books, bound).await?,
@@ -138,7 +139,13 @@ impl Ask {
     }
 }
 
-async fn sql(client: &Client, format: Format, query: String, books: Option<PathBuf>, bound: BoundOptions) -> Result<()> {
+async fn sql(
+    client: &Client,
+    format: Format,
+    query: String,
+    books: Option<PathBuf>,
+    bound: BoundOptions,
+) -> Result<()> {
     let mut request = json!(bound);
     request["sql"] = query.into();
     if let Some(books) = books {
@@ -153,7 +160,8 @@ async fn sql(client: &Client, format: Format, query: String, books: Option<PathB
     if format == Format::Table {
         let mut reply: Value = client.json(&call).await?;
         let (columns, rows) = (reply["columns"].take(), reply["rows"].take());
-        return format.print(&reply, &Rows { columns: serde_json::from_value(columns)?, rows: serde_json::from_value(rows)? });
+        return format
+            .print(&reply, &Rows { columns: serde_json::from_value(columns)?, rows: serde_json::from_value(rows)? });
     }
     let (mut response, mut out) = (client.send(&call).await?, std::io::stdout().lock());
     while let Some(chunk) = response.chunk().await.context("the query failed part-way, so discard this output")? {
@@ -189,7 +197,8 @@ fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Res
 fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {
     let [breaks, absent] = ["breaks", "not_in_books"].map(|list| reply[list].as_array().map_or(0, Vec::len));
     let (funds, matched) = (&reply["funds"], &reply["matched"]);
-    let totals = format!("Funds: {funds}. Matched: {matched}. Breaks: {breaks}. Registered funds not in the books: {absent}.");
+    let totals =
+        format!("Funds: {funds}. Matched: {matched}. Breaks: {breaks}. Registered funds not in the books: {absent}.");
     let columns = "fund token kind books chain difference symbol undecoded";
     let printed = print_answer(format, reply, "breaks", columns).and_then(|()| format.remark(&totals));
     // A closed pipe must not turn a break into a success.

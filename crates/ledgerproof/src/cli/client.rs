@@ -140,7 +140,8 @@ impl Client {
         }
         let body: Value = response.json().await.unwrap_or_default();
         let [code, message] = ["code", "message"].map(|field| body["error"][field].as_str());
-        let error = code.zip(message).map_or_else(|| anyhow!("{status}"), |(code, message)| anyhow!("{message} [{code}]"));
+        let error =
+            code.zip(message).map_or_else(|| anyhow!("{status}"), |(code, message)| anyhow!("{message} [{code}]"));
         Err(match (status, code) {
             (_, Some("not_ready")) => Failure::Passing(error, NOT_READY_PATIENCE),
             (StatusCode::SERVICE_UNAVAILABLE, _) => Failure::Passing(error, UNAVAILABLE_PATIENCE),

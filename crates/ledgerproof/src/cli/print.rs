@@ -68,7 +68,9 @@ fn csv(reply: &Value, rows: &Rows) -> Result<Vec<u8>> {
     let mut out = csv::Writer::from_writer(Vec::new());
     out.write_record(rows.columns.iter().chain(bound.iter().map(|(column, _)| column)))?;
     for row in &rows.rows {
-        out.write_record(row.iter().map(|value| inert(text(value))).chain(bound.iter().map(|(_, value)| value.clone())))?;
+        out.write_record(
+            row.iter().map(|value| inert(text(value))).chain(bound.iter().map(|(_, value)| value.clone())),
+        )?;
     }
     Ok(out.into_inner()?)
 }
@@ -91,7 +93,9 @@ pub fn text(value: &Value) -> String {
     match value {
         Value::Null => String::new(),
         Value::String(text) => text.clone(),
-        Value::Array(items) if items.iter().all(Value::is_string) => items.iter().map(text).collect::<Vec<_>>().join(", "),
+        Value::Array(items) if items.iter().all(Value::is_string) => {
+            items.iter().map(text).collect::<Vec<_>>().join(", ")
+        }
         other => other.to_string(),
     }
 }

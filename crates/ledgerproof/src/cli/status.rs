@@ -39,7 +39,11 @@ fn summary(status: &Status) -> Vec<String> {
     let (lag, ranges, stored) = (HumanCount(status.lag_blocks), status.ranges_left, HumanCount(status.stored_events));
     lines.extend([
         format!("Lag          {lag} blocks behind the settled tip, {ranges} ranges left to backfill"),
-        format!("Stored       {stored} events in {} segments, {} a copy", status.segments, HumanBytes(status.stored_bytes)),
+        format!(
+            "Stored       {stored} events in {} segments, {} a copy",
+            status.segments,
+            HumanBytes(status.stored_bytes)
+        ),
         format!("Gaps         {}", status.gaps),
         format!("Copies       {} files under-replicated", status.under_replicated),
         format!("Leader       {}, tip owner {}", or_none(&status.leader), or_none(&status.tip_owner)),
@@ -53,7 +57,8 @@ fn summary(status: &Status) -> Vec<String> {
 
 /// Shows the rate, W and the time left, until the future is dropped.
 pub async fn follow(client: &Client) -> Result<()> {
-    let bar = ProgressBar::new(1).with_style(ProgressStyle::with_template("[{bar:20}] {wide_msg}")?.progress_chars("=> "));
+    let bar =
+        ProgressBar::new(1).with_style(ProgressStyle::with_template("[{bar:20}] {wide_msg}")?.progress_chars("=> "));
     let (mut samples, mut logged) = (VecDeque::new(), None::<(Instant, bool)>);
     loop {
         let (line, is_current) = match client.json::<Status>(&Call::get("status")).await {
@@ -62,12 +67,18 @@ pub async fn follow(client: &Client) -> Result<()> {
                 bar.set_length((done + status.lag_blocks).max(1));
                 bar.set_position(done);
                 samples.retain(|sample: &Sample| sample.at.elapsed() < RATE_WINDOW);
-                samples.push_back(Sample { at: Instant::now(), events: status.stored_events, ranges_left: status.ranges_left });
+                samples.push_back(Sample {
+                    at: Instant::now(),
+                    events: status.stored_events,
+                    ranges_left: status.ranges_left,
+                });
                 (progress(&status, &samples[0]), done > 0 && status.lag_blocks == 0)
             }
             Err(error) => (error.to_string().replace("\n ", ""), false),
         };
-        if bar.is_hidden() && logged.is_none_or(|(at, was_current)| at.elapsed() > LOG_INTERVAL || (is_current && !was_current)) {
+        if bar.is_hidden()
+            && logged.is_none_or(|(at, was_current)| at.elapsed() > LOG_INTERVAL || (is_current && !was_current))
+        {
             writeln!(std::io::stderr(), "{line}").ok();
             logged = Some((Instant::now(), is_current));
         }

@@ -29,6 +29,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(remove_node))
         .routes(routes!(query_log))
         .routes(routes!(backup))
+        .routes(routes!(check))
 }
 
 /// Notes an admin's request in the query log, and then makes the change.
@@ -91,8 +92,14 @@ async fn put_user(State(node): App, admin: Admin, Path(name): Path<String>, body
         return Err(ApiError::invalid("an admin cannot be limited to funds"));
     }
     let token = new_token();
-    let user = User { name: name.clone(), role: rights.role, funds: rights.funds.clone(), token_hash: User::hash_token(&token) };
-    change(&node, &admin, format!("set the user {name}: {}", serde_json::json!(rights)), Command::PutUser(user)).await?;
+    let user = User {
+        name: name.clone(),
+        role: rights.role,
+        funds: rights.funds.clone(),
+        token_hash: User::hash_token(&token),
+    };
+    change(&node, &admin, format!("set the user {name}: {}", serde_json::json!(rights)), Command::PutUser(user))
+        .await?;
     Ok(Json(UserEntry { name, rights, token: Some(token) }))
 }
 
@@ -132,7 +139,8 @@ async fn list_keys(caller: Caller) -> Json<Keys> {
 /// Makes a new signing key.
 #[utoipa::path(post, path = "/v1/keys", responses((status = OK, body = Keys), ApiError))]
 async fn rotate_key(State(node): App, admin: Admin) -> Result<Json<Keys>> {
-    change(&node, &admin, "rotate the signing key".into(), Command::RotateSigningKey(B256::new(rand::random()))).await?;
+    change(&node, &admin, "rotate the signing key".into(), Command::RotateSigningKey(B256::new(rand::random())))
+        .await?;
     Ok(Keys::of(&node.ledger.view()))
 }
 
@@ -194,7 +202,9 @@ struct Log {
 #[utoipa::path(get, path = "/v1/log", params(LogFilter), responses((status = OK, body = Log), ApiError))]
 async fn query_log(State(node): App, _: Admin, Params(filter): Params<LogFilter>) -> Result<Json<Log>> {
     let mut entries = node.query_log.entries().await.map_err(ApiError::unavailable)?;
-    entries.retain(|entry| filter.user.as_ref().is_none_or(|user| *user == entry.user) && Some(entry.time) >= filter.since);
+    entries.retain(|entry| {
+        filter.user.as_ref().is_none_or(|user| *user == entry.user) && Some(entry.time) >= filter.since
+    });
     entries.drain(..entries.len().saturating_sub(filter.limit.unwrap_or(usize::MAX)));
     Ok(Json(Log { entries }))
 }
@@ -206,4 +216,24 @@ async fn backup(State(node): App, Admin(caller): Admin) -> Result<Json<Backup>> 
     let query_log = node.query_log.entries().await.map_err(ApiError::unavailable)?;
     let genesis = node.ledger.view().genesis().expect("the caller was found in a founded ledger");
     Ok(Json(Backup::new(genesis, query_log)))
+}
+
+#[derive(Serialize, ToSchema)]
+struct CheckReport {
+    /// False if anything was wrong, even if it has been put right since.
+    clean: bool,
+    #[schema(value_type = Object)]
+    copies: store::CheckReport,
+    #[schema(value_type = Object)]
+    segments: ingest::AuditReport,
+}
+
+/// Reads every copy of every file, then recomputes every record and anti-join on a node other than the writer.
+#[utoipa::path(post, path = "/v1/check", responses((status = OK, body = CheckReport), ApiError))]
+async fn check(State(node): App, Admin(Caller { user, view }): Admin) -> Result<Json<CheckReport>> {
+    drop(view);
+    node.query_log.record(&user.name, "check everything".into(), Ok(None)).map_err(ApiError::unavailable)?;
+    let copies = store::check(&*node.ledger, &node.peers).await?;
+    let segments = ingest::audit(&*node.ledger, &node.peers).await?;
+    Ok(Json(CheckReport { clean: copies.is_clean() && segments.is_clean(), copies, segments }))
 }

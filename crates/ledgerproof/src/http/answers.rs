@@ -191,7 +191,12 @@ fn books_table(file: &[u8]) -> Result<Extra> {
     (status = OK, body = Object, description = "The bound, `holdings` (`token` and `amount` of each) and `undecoded`."),
     ApiError,
 ))]
-async fn get_holdings(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+async fn get_holdings(
+    State(node): App,
+    caller: Caller,
+    uri: Uri,
+    Params(question): Params<Question>,
+) -> Result<Response> {
     logged(&node, &caller, uri.to_string(), async {
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
         stamped(&bound, node.holdings.holdings(&as_of(&bound), &subject).await?)

@@ -33,7 +33,12 @@ impl Default for Requests {
     }
 }
 
-pub async fn observe(State(requests): State<Arc<Requests>>, path: MatchedPath, request: Request, next: Next) -> Response {
+pub async fn observe(
+    State(requests): State<Arc<Requests>>,
+    path: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
     let started = Instant::now();
     let response = next.run(request).await;
     let labels = [("path", path.as_str().to_owned()), ("status", response.status().as_u16().to_string())];
@@ -43,7 +48,11 @@ pub async fn observe(State(requests): State<Arc<Requests>>, path: MatchedPath, r
 
 /// Metrics for Prometheus.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String), ApiError))]
-async fn metrics(State(node): App, Extension(requests): Extension<Arc<Requests>>, headers: HeaderMap) -> Result<Response> {
+async fn metrics(
+    State(node): App,
+    Extension(requests): Extension<Arc<Requests>>,
+    headers: HeaderMap,
+) -> Result<Response> {
     let status = Status::read(&node, &headers).await?;
     let mut registry = Registry::with_prefix("ledgerproof");
     let count = |n: usize| n as u64;
@@ -70,7 +79,11 @@ async fn metrics(State(node): App, Extension(requests): Extension<Arc<Requests>>
     for (name, help, value) in gauges {
         value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
     }
-    registry.register("fenced_commits", "Commits refused because their lease had ended", ConstCounter::new(status.fenced_commits));
+    registry.register(
+        "fenced_commits",
+        "Commits refused because their lease had ended",
+        ConstCounter::new(status.fenced_commits),
+    );
     registry.register("http_request_seconds", "Time to a reply's first byte", requests.0.clone());
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::unavailable)?;

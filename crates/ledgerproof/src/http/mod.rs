@@ -36,7 +36,8 @@ pub fn router(node: Arc<Node>, answers_queries: bool) -> Router {
     let mut routes = OpenApiRouter::with_openapi(Description::openapi());
     routes = routes.routes(routes!(health)).routes(routes!(readiness)).merge(metrics::routes());
     if answers_queries {
-        routes = routes.merge(status::routes()).merge(answers::routes()).merge(registries::routes()).merge(admin::routes());
+        routes =
+            routes.merge(status::routes()).merge(answers::routes()).merge(registries::routes()).merge(admin::routes());
     }
     let (router, mut description) = routes.split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -128,7 +128,12 @@ struct AbiAdded {
     request_body(content = Value, description = "A standard JSON ABI of up to 1 MiB."),
     responses((status = OK, body = AbiAdded), ApiError),
 )]
-async fn add_abi(State(node): App, admin: Admin, Params(abi): Params<AbiName>, Body(file): Body) -> Result<Json<AbiAdded>> {
+async fn add_abi(
+    State(node): App,
+    admin: Admin,
+    Params(abi): Params<AbiName>,
+    Body(file): Body,
+) -> Result<Json<AbiAdded>> {
     if file.len() > MAX_ABI_BYTES {
         return Err(ApiError::invalid(format!("an ABI may have up to {} MiB", MAX_ABI_BYTES >> 20)));
     }
@@ -138,7 +143,8 @@ async fn add_abi(State(node): App, admin: Admin, Params(abi): Params<AbiName>, B
     let before = segment::Decoder::of(&decoders, decoders.newest()).map_err(ApiError::unavailable)?;
     let version = decoders.add(abi.clone());
     let after = block_in_place(|| segment::Decoder::new(version, decoders.abis(version))).map_err(ApiError::invalid)?;
-    let tables = after.tables().iter().map(|table| table.name.clone()).filter(|name| before.table(name).is_none()).collect();
+    let tables =
+        after.tables().iter().map(|table| table.name.clone()).filter(|name| before.table(name).is_none()).collect();
     let outcome = change(&node, &admin, request, Command::AddAbi(abi)).await?;
     let Outcome::Decoder(version) = outcome else { unreachable!("{outcome:?} is no answer to an ABI") };
     Ok(Json(AbiAdded { decoder_version: version.0, tables }))

@@ -164,7 +164,11 @@ impl Status {
             node: node.ledger.vitals().node().to_string(),
             leader: node.ledger.leader().filter(|_| is_confirmed).map(|name| name.to_string()),
             tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
-            stalled: if is_confirmed { stall(&view) } else { Some("this node cannot reach a quorum of the ledger".into()) },
+            stalled: if is_confirmed {
+                stall(&view)
+            } else {
+                Some("this node cannot reach a quorum of the ledger".into())
+            },
             watermark: Watermark::of(&view).ok().filter(|_| is_confirmed),
             lag_blocks: log.settled_tip().map_or(0, |tip| tip.end() - log.watermark_end()),
             provisional_tip: log.linked_end().checked_sub(1),
@@ -193,7 +197,8 @@ fn survey_nodes(this: &Node, view: &ledger::State) -> (Vec<NodeStatus>, usize) {
     let members = this.ledger.members();
     let describe = |node: &ledger::Node| {
         let (info, roles) = (&node.info, node.info.roles);
-        let roles = [("ledger", roles.ledger), ("worker", roles.worker), ("store", roles.store), ("query", roles.query)];
+        let roles =
+            [("ledger", roles.ledger), ("worker", roles.worker), ("store", roles.store), ("query", roles.query)];
         NodeStatus {
             name: info.name.to_string(),
             address: info.address.clone(),

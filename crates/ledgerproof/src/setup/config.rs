@@ -65,7 +65,10 @@ impl Config {
 
     pub fn check(&self) -> Result<()> {
         let is_plain = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
-        ensure!(!self.name.is_empty() && self.name.chars().all(is_plain), "a node's name has only letters, digits, - and _");
+        ensure!(
+            !self.name.is_empty() && self.name.chars().all(is_plain),
+            "a node's name has only letters, digits, - and _"
+        );
         ensure!(self.port > 0 && self.port.checked_add(PORTS - 1).is_some(), "a node needs {PORTS} ports in a row");
         ensure!(self.workers != Some(0), "for no workers, leave out the worker role");
         ensure!(!self.ledger.is_empty(), "no node has the ledger role");
@@ -86,7 +89,8 @@ impl Config {
     }
 
     pub fn info(&self) -> NodeInfo {
-        let [ledger, worker, store, query] = [Role::Ledger, Role::Worker, Role::Store, Role::Query].map(|r| self.has(r));
+        let [ledger, worker, store, query] =
+            [Role::Ledger, Role::Worker, Role::Store, Role::Query].map(|r| self.has(r));
         let roles = Roles { ledger, worker, store, query };
         NodeInfo { name: self.name.as_str().into(), address: self.peer_address(), zone: self.zone.clone(), roles }
     }

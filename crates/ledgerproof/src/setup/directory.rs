@@ -83,7 +83,8 @@ impl Directory {
     }
 
     pub fn entry(&self, config: &Config, user: &str, token: &str) -> Result<NodeEntry> {
-        let [program, file] = [std::env::current_exe()?, self.config_file(&config.name)].map(|p| p.display().to_string());
+        let [program, file] =
+            [std::env::current_exe()?, self.config_file(&config.name)].map(|p| p.display().to_string());
         Ok(NodeEntry {
             name: config.name.clone(),
             pid: None,

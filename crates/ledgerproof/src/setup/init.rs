@@ -51,7 +51,8 @@ impl Registries {
         for path in &self.abis {
             let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
             let version = genesis.decoders.add(Abi { name, json: String::from_utf8(read(path)?)?.into() });
-            segment::Decoder::new(version, genesis.decoders.abis(version)).with_context(|| path.display().to_string())?;
+            segment::Decoder::new(version, genesis.decoders.abis(version))
+                .with_context(|| path.display().to_string())?;
         }
         Ok(Backup::new(genesis, Vec::new()))
     }
@@ -67,7 +68,8 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     }
 
     let token = new_token();
-    let user = User { name: admin.into(), role: ledger::Role::Admin, funds: None, token_hash: User::hash_token(&token) };
+    let user =
+        User { name: admin.into(), role: ledger::Role::Admin, funds: None, token_hash: User::hash_token(&token) };
     backup.genesis.access.users.insert(admin.into(), user);
     let mut query_log = std::mem::take(&mut backup.query_log);
     let genesis = serde_json::to_vec(&backup)?;
@@ -112,7 +114,8 @@ pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
 
 fn plan(layout: &Layout, chain: Chain) -> Result<Vec<Config>> {
     let wanted: usize = if layout.nodes.len() >= 5 { 5 } else { 3 };
-    let named = layout.nodes.iter().filter(|node| node.roles.iter().flatten().any(|&role| role == Role::Ledger)).count();
+    let named =
+        layout.nodes.iter().filter(|node| node.roles.iter().flatten().any(|&role| role == Role::Ledger)).count();
     let mut vacancies = 0..wanted.saturating_sub(named);
     let config = |node: &NodeSpec| {
         node.clone().config(node.roles.is_none() && vacancies.next().is_some(), chain, &layout.sources)

@@ -70,7 +70,9 @@ impl Setup {
                 println!("Copy {name}.toml and {name}.keys from {} to the node, and start it.", dir.display());
                 Ok(())
             }
-            Setup::RotateCredentials { dir } => credentials::rotate(&Directory::new(&dir)?).map(|next| println!("{next}")),
+            Setup::RotateCredentials { dir } => {
+                credentials::rotate(&Directory::new(&dir)?).map(|next| println!("{next}"))
+            }
             Setup::TrustDisk { config } => Ok(consensus::trust_disk(&Config::load(&config)?.ledger_dir())?),
         }
     }
