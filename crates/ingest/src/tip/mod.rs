@@ -16,7 +16,7 @@ use corvid::wire::{Frame, Request};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
 use futures::future::{Either, join_all, select};
 use futures::{StreamExt, stream};
-use ledger::{Gap, Grant, IngestLog, State, Task, Work};
+use ledger::{Gap, Grant, IngestLog, Segment, State, Task, Work};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +58,16 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
 fn is_free(view: &State) -> bool {
     let is_needed = view.log.settled_tip().is_some_and(|newest| !view.leaves_tip_behind(newest));
     is_needed && view.leases.tip().is_none() && can_commit(view)
+}
+
+/// The start of the lowest unsettled segment that has lost a file, or is older than the active decoder.
+fn first_unusable(view: &State) -> Option<Height> {
+    let has_copy = |file| view.files.get(file).is_some_and(|file| !file.copies.is_empty());
+    let is_usable = |it: &Segment| {
+        let outcomes = it.decodings.get(&view.decoders.active).map(|decoding| decoding.outcomes);
+        has_copy(it.records) && has_copy(it.events) && outcomes.is_some_and(has_copy)
+    };
+    view.log.segments.range(view.log.frontier..).find(|(_, segment)| !is_usable(segment)).map(|(&start, _)| start)
 }
 
 struct Owner {
@@ -135,12 +145,12 @@ impl Owner {
             if view.leases.get(self.grant.lease().epoch).is_none() {
                 break;
             }
-            let log = view.log.clone();
+            let (log, unusable) = (view.log.clone(), first_unusable(&view));
             drop(view);
             let branch = branch::choose(&log, branches.borrow_and_update().iter().flatten());
             if let Some(branch) = branch {
                 let retries = last_retry.elapsed() >= RETRY_INTERVAL;
-                let has_stored = self.step(&log, &branch, retries).await?;
+                let has_stored = self.step(&log, &branch, unusable, retries).await?;
                 last_followed = Instant::now();
                 last_retry = if retries { last_followed } else { last_retry };
                 if has_stored {
@@ -153,8 +163,14 @@ impl Owner {
     }
 
     /// Brings the log nearer to `branch` in one commit, and tells whether that stored any block.
-    async fn step(&self, log: &IngestLog, branch: &Branch, retries: bool) -> Result<bool, Unpublished> {
-        let rollback_from = branch.rollback_from(log);
+    async fn step(
+        &self,
+        log: &IngestLog,
+        branch: &Branch,
+        unusable: Option<Height>,
+        retries: bool,
+    ) -> Result<bool, Unpublished> {
+        let rollback_from = branch.rollback_from(log).into_iter().chain(unusable).min();
         let stays = |height| rollback_from.is_none_or(|from| height < from);
         let listed = |height| log.gaps.get(&height).filter(|_| stays(height));
         let is_stored = |height| stays(height) && log.segment_at(height).is_some();
@@ -184,7 +200,7 @@ impl Owner {
                 gaps: gaps.clone(),
             });
             publishing.await?;
-            rollback_from.inspect(|from| tracing::info!(from, "a fork was rolled back"));
+            rollback_from.inspect(|from| tracing::info!(from, "unsettled blocks were rolled back"));
         }
         Ok(!packed.is_empty())
     }

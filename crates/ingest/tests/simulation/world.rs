@@ -1,0 +1,111 @@
+//! The real ledger and overseer, and the files of all stores. Every command is followed by a check of the invariants.
+
+use crate::chain::Canon;
+use crate::dice::Dice;
+use crate::invariants;
+use bytes::Bytes;
+use ledger::{Command, FileId, HEARTBEAT_INTERVAL, Outcome, Overseer, Refusal, Request, View};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+pub struct World {
+    pub dice: Dice,
+    pub canon: Arc<Canon>,
+    pub started: Instant,
+    pub overseer: Mutex<Overseer>,
+    pub files: Mutex<BTreeMap<FileId, Bytes>>,
+    /// Of a hundred messages, how many are lost.
+    pub loss: AtomicU64,
+    pub changed: Notify,
+    state: Mutex<View>,
+    last_id: AtomicU64,
+    trace: Mutex<DefaultHasher>,
+}
+
+impl World {
+    pub fn new(dice: Dice, canon: Arc<Canon>) -> Arc<Self> {
+        Arc::new(Self {
+            dice,
+            canon,
+            started: Instant::now(),
+            overseer: Mutex::new(Overseer::new(Default::default())),
+            files: Mutex::default(),
+            loss: AtomicU64::new(0),
+            changed: Notify::new(),
+            state: Mutex::default(),
+            last_id: AtomicU64::new(0),
+            trace: Mutex::default(),
+        })
+    }
+
+    pub fn state(&self) -> View {
+        self.state.lock().clone()
+    }
+
+    /// A digest of every command so far, with its time and result.
+    pub fn trace(&self) -> u64 {
+        self.trace.lock().finish()
+    }
+
+    pub fn loses_message(&self) -> bool {
+        self.dice.percent(self.loss.load(Ordering::Relaxed))
+    }
+
+    pub fn request(&self, command: Command) -> Request {
+        Request { id: self.last_id.fetch_add(1, Ordering::Relaxed).into(), command }
+    }
+
+    pub fn command(&self, command: Command) -> Result<Outcome, Refusal> {
+        self.apply(self.request(command))
+    }
+
+    pub fn apply(&self, request: Request) -> Result<Outcome, Refusal> {
+        let before = self.state();
+        let mut after = (*before).clone();
+        let summary = describe(&request.command);
+        let result = after.apply(request);
+        let line = format!("{:?} {summary} -> {result:?}", self.started.elapsed());
+        if std::env::var_os("SIMULATION_SEED").is_some() {
+            println!("{line}");
+        }
+        line.hash(&mut *self.trace.lock());
+        invariants::check_step(&self.canon, &before, &after);
+        let files = self.files.lock();
+        assert!(after.files.all().values().all(|it| it.copies.is_empty() || files.contains_key(&it.id)));
+        *self.state.lock() = Arc::new(after);
+        self.changed.notify_waiters();
+        result
+    }
+
+    /// Does what the leader does. Any copy that no commit can list any more is collected at once.
+    pub async fn lead(self: Arc<Self>) {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let commands = self.overseer.lock().decide(&self.state(), self.started.elapsed());
+            commands.into_iter().for_each(|command| drop(self.command(command)));
+            let state = self.state();
+            self.files.lock().retain(|&id, _| state.files.get(id).is_some() || state.leases.can_publish(id));
+        }
+    }
+}
+
+fn describe(command: &Command) -> String {
+    use ledger::Work::{Range, Rewrite, Tip};
+    let spans = |segments: &[ledger::Segment]| segments.iter().map(|it| it.span().to_string()).collect::<Vec<_>>();
+    match command {
+        Command::Commit { epoch, work: Range { through, segments, gaps, .. }, .. } => {
+            format!("range {epoch} through {through} {:?} {gaps:?}", spans(segments))
+        }
+        Command::Commit { epoch, work: Tip { rollback_from, segments, gaps }, .. } => {
+            format!("tip {epoch} from {rollback_from:?} {:?} {gaps:?}", spans(segments))
+        }
+        Command::Commit { epoch, work: Rewrite(segments), .. } => format!("rewrite {epoch} {:?}", spans(segments)),
+        Command::Commit { epoch, work, .. } => format!("commit {epoch} {work:?}"),
+        other => format!("{other:?}"),
+    }
+}

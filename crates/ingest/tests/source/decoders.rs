@@ -1,0 +1,92 @@
+//! Decoders that drop, repeat or invent a row.
+
+use crate::rig::{HISTORY, Rig, holes, reported};
+use corvid::body::Event;
+use corvid::{Height, Span};
+use ingest::DecoderFactory;
+use ledger::{Abi, Command, DecoderVersion, GapKind};
+use segment::{Decode, Decoder, Row};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// What a decoder does to a block's rows, given the index of the last.
+type Fault = fn(&mut Vec<Row>, usize);
+
+const DROP: Fault = |rows, last| rows.truncate(last);
+const REPEAT: Fault = |rows, last| rows.push(rows[last]);
+const INVENT: Fault = |rows, last| {
+    rows.push(rows[last]);
+    rows[last + 1].position.event_index += 1;
+};
+
+struct Faulty {
+    rules: Arc<Decoder>,
+    block: Height,
+    fault: Option<Fault>,
+}
+
+impl Decode for Faulty {
+    fn rules(&self) -> &Decoder {
+        &self.rules
+    }
+
+    fn decode(&self, block: Height, events: &[Event<'_>], rows: &mut Vec<Row>) {
+        self.rules.decode(block, events, rows);
+        if let Some(fault) = self.fault.filter(|_| block == self.block) {
+            fault(rows, rows.len() - 1);
+        }
+    }
+}
+
+/// Decoders of which `version` has `fault` at `block`, until the flag is set.
+fn faulty(version: u64, block: Height, fault: Fault) -> (DecoderFactory, Arc<AtomicBool>) {
+    let fixed = Arc::new(AtomicBool::new(false));
+    let is_fixed = fixed.clone();
+    let factory: DecoderFactory = Arc::new(move |decoders, asked| {
+        let fault = (asked.0 == version && !is_fixed.load(Ordering::Relaxed)).then_some(fault);
+        Ok(Arc::new(Faulty { rules: Decoder::of(decoders, asked)?, block, fault }))
+    });
+    (factory, fixed)
+}
+
+#[tokio::test]
+async fn the_watermark_does_not_pass_a_failed_anti_join() {
+    for (fault, kind, past) in
+        [(DROP, GapKind::Missing, 0), (REPEAT, GapKind::Duplicate, 0), (INVENT, GapKind::Unexpected, 1)]
+    {
+        let mut rig = Rig::history(1).await;
+        let (block, ..) = rig.busy_transaction(200);
+        let (decoders, fixed) = faulty(0, block, fault);
+        rig.decoders = Some(decoders);
+        rig.start();
+        let view = rig.until_stalled().await;
+        let served = rig.sim.blocks(Span::single(block)).next().unwrap();
+        let last = served.events().last().unwrap().unwrap();
+        assert_eq!(reported(&view), [(block, last.tx_index, last.event_index + past, kind)]);
+        assert!(view.log.gaps[&block][0].note.as_ref().unwrap().contains("anti-join"));
+        assert_eq!((view.log.watermark_end(), holes(&view)), (192, vec![Span::new(192, 256)]));
+        fixed.store(true, Ordering::Relaxed);
+        rig.certifies(HISTORY).await;
+    }
+}
+
+#[tokio::test]
+async fn a_failed_anti_join_at_the_tip_leaves_a_hole() {
+    let mut rig = Rig::history(1).await;
+    rig.decoders = Some(faulty(0, HISTORY + 5, DROP).0);
+    rig.start();
+    let view = rig.until("stored the rest", |view| view.log.segment_at(HISTORY + 6).is_some()).await;
+    assert!(view.log.gaps.keys().eq(&[HISTORY + 5]) && view.log.segment_at(HISTORY + 5).is_none());
+}
+
+#[tokio::test]
+async fn a_faulty_new_version_never_takes_over_and_holds_up_nothing_else() {
+    let mut rig = Rig::live(1).await;
+    rig.decoders = Some(faulty(1, HISTORY + 40, DROP).0);
+    rig.start();
+    rig.certifies(HISTORY + 64).await;
+    let (name, json) = rig.sim.abis().remove(0);
+    rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
+    rig.until("showed the problem", |_| rig.problems().iter().any(|it| it.starts_with("decoder version 1"))).await;
+    assert_eq!(rig.certifies(HISTORY + 192).await.decoders.active, DecoderVersion(0));
+}

@@ -1,0 +1,133 @@
+//! Endpoints that are behind, broken, silent, or of another chain or history.
+
+use crate::rig::{HISTORY, Rig, holes};
+use corvid::Span;
+use ledger::Ledger;
+use serde_json::json;
+
+#[tokio::test]
+async fn one_honest_endpoint_among_faulty_ones_is_enough() {
+    let faults = [
+        ("behind", json!({"blocks": 400})),
+        ("pruned", json!({"block": 500})),
+        ("short_range", json!({})),
+        ("empty_block", json!({})),
+        ("skip_block", json!({"rate": 0.1})),
+        ("orphan_block", json!({"rate": 0.1})),
+        ("wrong_parent", json!({"rate": 0.1})),
+        ("wrong_chain", json!({})),
+        ("bad_signature", json!({})),
+        ("alter", json!({"rate": 0.3})),
+        ("silent", json!({})),
+        ("stall", json!({"rate": 0.5})),
+        ("cut", json!({"rate": 0.5})),
+        ("rate_limit", json!({})),
+        ("down", json!({})),
+    ];
+    let runs = faults.map(|(call, body)| async move {
+        let rig = Rig::history(2).await;
+        rig.control(0, call, body).await;
+        rig.start();
+        rig.certifies(HISTORY).await;
+    });
+    futures::future::join_all(runs).await;
+}
+
+#[tokio::test]
+async fn a_lone_endpoint_that_fails_now_and_then_is_retried() {
+    let rig = Rig::history(1).await;
+    for call in ["cut", "error", "rate_limit", "short_range"] {
+        rig.control_all(call, json!({"rate": 0.15})).await;
+    }
+    rig.start();
+    rig.certifies(HISTORY).await;
+}
+
+#[tokio::test]
+async fn an_outage_is_named_in_the_status_and_ends_by_itself() {
+    let causes = [
+        ("silent", "is silent"),
+        ("stall", "is silent"),
+        ("cut", "in the middle"),
+        ("rate_limit", "rate-limiting"),
+        ("down", "HTTP status 503"),
+        ("wrong_chain", "another chain"),
+        ("bad_signature", "bad signature"),
+    ];
+    let runs = causes.map(|(call, words)| async move {
+        let rig = Rig::history(2).await;
+        rig.control_all(call, json!({})).await;
+        rig.start();
+        rig.until_problem(words).await;
+        rig.until_problem("source: every endpoint").await;
+        assert!(rig.ledger.view().log.segments.is_empty());
+        rig.release().await;
+        rig.certifies(HISTORY).await;
+        rig.until("withdrew the problems", |_| rig.problems().is_empty()).await;
+    });
+    futures::future::join_all(runs).await;
+}
+
+#[tokio::test]
+async fn an_endpoint_that_nobody_listens_on_is_unreachable() {
+    let mut rig = Rig::history(1).await;
+    // Bound and not listening, so that no other test can get the port.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    rig.urls.push(format!("http://user:secret@{}", socket.local_addr().unwrap()));
+    rig.start();
+    rig.until_problem("is unreachable").await;
+    assert!(!rig.problems().concat().contains("secret"));
+    rig.certifies(HISTORY).await;
+}
+
+#[tokio::test]
+async fn blocks_without_a_signed_header_are_reported_as_such() {
+    let rig = Rig::history(2).await;
+    rig.control_all("pruned", json!({"block": 100})).await;
+    rig.control_all("wrong_parent", json!({"block": 200})).await;
+    rig.control_all("bad_signature", json!({"block": 383})).await;
+    rig.start();
+    let view = rig.until_stalled().await;
+    let gaps: Vec<_> = view.log.gaps.values().flatten().collect();
+    let unknown = (0..HISTORY).filter(|&block| gaps.iter().any(|gap| gap.blocks.contains(block)));
+    assert!(unknown.eq((0..100).chain(192..201).chain(320..384)), "{gaps:?}");
+    assert!(gaps.iter().all(|gap| gap.block_hash.is_none() && gap.note.as_ref().unwrap().contains("header")));
+    assert_eq!(holes(&view), [Span::new(0, 128), Span::new(192, 256), Span::new(320, 384)]);
+    for words in ["pruned", "parent hashes", "bad signature"] {
+        rig.until_problem(words).await;
+    }
+    rig.release().await;
+    rig.certifies(HISTORY).await;
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_conflicts_with_a_stored_one_freezes_the_watermark() {
+    // One that the ledger holds, and one that only a page of records does.
+    for height in [HISTORY - 1, 63] {
+        let rig = Rig::live(1).await;
+        rig.start();
+        rig.certifies(HISTORY).await;
+        rig.control_all("conflicting_checkpoint", json!({"block": height})).await;
+        let view = rig.until("saw the conflict", |view| view.log.conflict.is_some()).await;
+        let conflict = view.log.conflict.unwrap();
+        assert_eq!((conflict.other, conflict.lower.height), (rig.sim.checkpoint(height), height));
+        assert!(conflict.lower.is_signed_by(&rig.sim.chain()) && conflict.lower.hash != conflict.other.hash);
+        assert_eq!(view.log.certified_end(), height - 63);
+
+        rig.release().await;
+        let later = rig.until("went on", |later| later.log.frontier > view.log.frontier).await;
+        assert_eq!(later.log.watermark, view.log.watermark);
+    }
+}
+
+#[tokio::test]
+async fn of_two_histories_the_lowest_conflicting_pair_is_kept() {
+    let rig = Rig::history(2).await;
+    for height in (4..=HISTORY / 64).rev().map(|nth| 64 * nth - 1) {
+        rig.control(1, "conflicting_checkpoint", json!({"block": height})).await;
+    }
+    rig.start();
+    let view = rig.until("found the lowest", |view| view.log.conflict.is_some_and(|it| it.lower.height == 255)).await;
+    assert!(view.log.certified_end() <= 192);
+}

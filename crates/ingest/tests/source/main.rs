@@ -1,0 +1,8 @@
+//! Each way in which a source reports success and is wrong, and each faulty decoder, against the simulated chain.
+
+mod decoders;
+mod endpoints;
+mod events;
+mod rig;
+mod tip;
+mod upkeep;

@@ -1,0 +1,106 @@
+//! The unsettled blocks.
+
+use crate::rig::{HISTORY, Rig, reported};
+use corvid::{Height, Span};
+use ledger::{Command, GapKind, Ledger, State};
+use serde_json::json;
+
+/// The stored blocks above W that are not the canonical chain's.
+fn orphans(rig: &Rig, view: &State) -> u64 {
+    let above = view.log.segments.range(view.log.watermark_end()..).map(|(_, segment)| segment);
+    above.filter(|it| rig.sim.checkpoint(it.span().last()).hash != it.summary.last_hash).map(|it| it.span().len()).sum()
+}
+
+async fn follows_past(rig: &Rig, blocks: u64) {
+    let end = rig.ledger.view().log.linked_end();
+    rig.certifies(end + blocks).await;
+}
+
+#[tokio::test]
+async fn every_kind_of_deep_fork_is_rolled_back() {
+    let runs = ["fresh", "same_counts", "returning", "comeback"].map(|kind| async move {
+        let rig = Rig::new(1, "block_time_ms = 100").await;
+        rig.start();
+        rig.until("followed the tip", |view| view.log.linked_end() > HISTORY + 32).await;
+        rig.control_all("fork", json!({"depth": 30, "kind": kind})).await;
+        rig.until("stored an orphan", |view| orphans(&rig, view) > 0).await;
+        rig.until("dropped the orphans", |view| orphans(&rig, view) == 0).await;
+        follows_past(&rig, 0).await;
+    });
+    futures::future::join_all(runs).await;
+}
+
+#[tokio::test]
+async fn endpoints_on_different_branches_do_not_make_the_tip_flap() {
+    let rig = Rig::new(2, "block_time_ms = 100").await;
+    rig.start();
+    let mut view = rig.until("followed the tip", |view| view.log.linked_end() > HISTORY + 32).await;
+    rig.control(0, "fork", json!({"depth": 30})).await;
+    let (end, mut rollbacks) = (view.log.linked_end() + 40, 0);
+    while view.log.linked_end() < end {
+        let next = rig.ledger.view_after(view.revision).await;
+        let top = view.log.segments.get_max().unwrap().1.clone();
+        let is_kept = next.log.frontier >= top.span().end || next.log.segments.get(&top.span().start) == Some(&top);
+        rollbacks += u32::from(!is_kept);
+        view = next;
+    }
+    assert!(rollbacks <= 2, "{rollbacks} rollbacks");
+    rig.certifies(end).await;
+}
+
+#[tokio::test]
+async fn the_tip_moves_on_whatever_becomes_of_head_notices() {
+    let rig = Rig::live(1).await;
+    for call in ["phantom_head", "lose_heads", "repeat_heads", "reorder_heads"] {
+        rig.control_all(call, json!({"rate": 0.4})).await;
+    }
+    rig.start();
+    rig.certifies(HISTORY).await;
+    follows_past(&rig, 64).await;
+}
+
+#[tokio::test]
+async fn one_gap_at_the_tip_hides_no_other() {
+    let rig = Rig::new(1, "block_time_ms = 3_600_000").await;
+    let [low, high] = [HISTORY + 1, HISTORY + 12].map(|from| rig.busy_transaction(from));
+    for (block, tx, _) in [low, high] {
+        rig.control_all("withhold", json!({"block": block, "tx_index": tx, "event_index": 2})).await;
+    }
+    rig.start();
+    let expected = [low, high].map(|(block, tx, _)| (block, tx, 2, GapKind::Missing));
+    let view = rig.until("listed both", |view| reported(view) == expected && view.log.watermark_end() == HISTORY).await;
+    let absent = (HISTORY..HISTORY + 30).filter(|&block| view.log.segment_at(block).is_none());
+    assert_eq!((absent.collect::<Vec<Height>>(), view.log.linked_end()), (vec![low.0, high.0], low.0));
+    rig.release().await;
+    rig.until("filled the holes", |view| view.log.gaps.is_empty() && view.log.linked_end() == HISTORY + 30).await;
+}
+
+#[tokio::test]
+async fn a_gap_that_outlasts_the_tip_goes_to_backfill_and_stays_listed() {
+    let rig = Rig::live(1).await;
+    let (block, tx, _) = rig.busy_transaction(HISTORY + 70);
+    rig.control_all("withhold", json!({"block": block, "tx_index": tx, "event_index": 0})).await;
+    rig.start();
+    let view = rig
+        .until("handed over", |view| view.log.frontier > block && view.log.segment_at(HISTORY + 128).is_some())
+        .await;
+    assert_eq!(reported(&view), [(block, tx, 0, GapKind::Missing)]);
+    assert!(view.log.watermark_end() <= block);
+    rig.release().await;
+    rig.certifies(HISTORY + 256).await;
+}
+
+#[tokio::test]
+async fn a_revoked_tip_is_taken_again_and_settled_blocks_are_compacted_with_their_checkpoints() {
+    let rig = Rig::live(1).await;
+    rig.start();
+    let view =
+        rig.until("followed the tip", |view| view.log.linked_end() > HISTORY + 40 && view.leases.tip().is_some()).await;
+    rig.ledger.apply(Command::Revoke(view.leases.tip().unwrap().epoch)).unwrap();
+    let window = Span::new(HISTORY, HISTORY + 64);
+    rig.until("compacted", |view| view.log.watermark_end() >= window.end && view.log.segments_in(window).count() == 1)
+        .await;
+    let view = rig.certifies(window.end).await;
+    let reader = segment::Reader::new(&*rig.store, &view, view.log.segment_at(window.last()).unwrap());
+    assert_eq!(reader.record(window.last()).await.unwrap().checkpoint, Some(rig.sim.checkpoint(window.last())));
+}

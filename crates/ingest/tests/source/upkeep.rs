@@ -1,0 +1,80 @@
+//! Lost files, new decoders and the audit.
+
+use crate::rig::{HISTORY, Rig, node};
+use ingest::Ingest;
+use ledger::{Abi, Command, DecoderVersion, FileId, Grant, Ledger, State, Task, Work};
+use serde_json::json;
+use std::sync::Arc;
+use store::{Priority, Store};
+
+fn lose(rig: &Rig, id: FileId) {
+    for copy in &rig.ledger.view().files.get(id).unwrap().copies {
+        let (node, incarnation) = (copy.node.clone(), copy.incarnation);
+        rig.ledger.apply(Command::Lose { node, incarnation, copies: vec![(id, copy.name)] }).unwrap();
+    }
+    rig.store.lose(id);
+}
+
+fn is_whole(view: &State) -> bool {
+    view.files.all().values().all(|file| !file.copies.is_empty())
+}
+
+#[tokio::test]
+async fn lost_events_and_records_are_fetched_again_and_nothing_else_is() {
+    let rig = Rig::history(1).await;
+    rig.start();
+    let before = rig.certifies(HISTORY).await;
+    let segments: Vec<_> = before.log.segments.values().collect();
+    lose(&rig, segments[0].events);
+    lose(&rig, segments[2].records);
+    rig.until("restored them", is_whole).await;
+    let after = rig.certifies(HISTORY).await;
+    assert_eq!(after.log.watermark, before.log.watermark);
+    assert_eq!(after.log.segment_at(segments[1].span().start), Some(segments[1]));
+}
+
+#[tokio::test]
+async fn outcomes_are_made_from_stored_events_with_no_source() {
+    let rig = Rig::history(1).await;
+    rig.start();
+    let before = rig.certifies(HISTORY).await;
+    rig.control_all("down", json!({})).await;
+    lose(&rig, before.log.segments[&0].decodings[&DecoderVersion(0)].outcomes);
+    rig.until("made the lost outcomes again", is_whole).await;
+
+    for (name, json) in rig.sim.abis() {
+        rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
+    }
+    let after = rig.until("switched decoders", |view| view.decoders.active == view.decoders.newest()).await;
+    let decodings = &after.log.segments[&0].decodings;
+    assert!(decodings[&after.decoders.active].decoded > decodings[&DecoderVersion(0)].decoded);
+}
+
+#[tokio::test]
+async fn another_node_audits_every_segment_and_rewrites_one_that_fails() {
+    let rig = Rig::history(1).await;
+    rig.start();
+    let view = rig.certifies(HISTORY).await;
+    let (listener, address) = net::testing::listener().await;
+    let auditor = Ingest::new(rig.parts(rig.ledger.join(node("auditor", &address, true))));
+    let (mut routes, credentials) = (net::Routes::default(), net::testing::credentials());
+    auditor.serve_audits(&mut routes);
+    routes.serve(listener, &credentials).unwrap();
+    let peers = net::Peers::new(&credentials).unwrap();
+    let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
+    assert!(report.is_clean() && report.events == view.log.watermark.as_ref().unwrap().events, "{report:?}");
+
+    // A writer lists counts that add up, and that are not those of its outcomes file.
+    let (ledger, victim) = (rig.ledger.clone() as Arc<dyn Ledger>, &view.log.segments[&0]);
+    let mut decoding = victim.decodings[&DecoderVersion(0)].clone();
+    let grant = Grant::acquire(&ledger, Some(Task::Decode(DecoderVersion(0), victim.span()))).await.unwrap();
+    let bytes = rig.store.read_all(view.files.get(decoding.outcomes).unwrap()).await.unwrap();
+    (decoding.outcomes, decoding.decoded, decoding.failed) =
+        (grant.next_name(), decoding.decoded - 1, decoding.failed + 1);
+    let files = rig.store.put(vec![(decoding.outcomes, bytes)], Priority::Bulk).await.unwrap();
+    grant.commit(files, Work::Decode(vec![(0, decoding)])).await.unwrap();
+    let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
+    let [finding] = &report.findings[..] else { panic!("{report:?}") };
+    assert_eq!((finding.blocks, finding.rewritten), (victim.span(), true));
+    assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
+}
