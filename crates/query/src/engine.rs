@@ -1,65 +1,96 @@
-//! Plans and runs SQL.
-#![allow(unused)]
+//! One node's query engine: its threads, memory and admission.
 
-use crate::{Ask, QueryError, Stamp};
-use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
-use futures::stream::BoxStream;
+use crate::exact::sum::Summing;
+use crate::plan::functions::{Planner, deferred};
+use crate::scatter::Cluster;
+use crate::tables::order::ReadInOrder;
+use crate::threads::{HomeStore, Threads};
+use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::memory_pool::GreedyMemoryPool;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults as Defaults};
+use datafusion::logical_expr::{AggregateUDF, planner::ExprPlanner};
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::prelude::SessionConfig;
 use ledger::{Ledger, User};
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, io, path::PathBuf, sync::Arc, time::Duration};
 use store::Store;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-#[derive(Clone, Debug)]
+/// Planning and small queries give way to nothing but the node's own threads.
+const QUICK_NICENESS: i32 = 1;
+/// Wide scans take only what look-ups and ingest leave.
+const WIDE_NICENESS: i32 = 15;
+/// Small queries that may be open at once. Most of them wait for a client or a disk.
+const QUICK_QUERIES: usize = 512;
+
+#[derive(Clone)]
 pub struct Config {
     /// Where sorts and aggregates spill. It is emptied at the start.
     pub dir: PathBuf,
-    /// Shared by all queries on this node.
+    /// For the joins, sorts and aggregates of all queries on this node together.
     pub memory_bytes: usize,
+    pub spill_bytes: u64,
+    /// From a query's admission until the client has taken its last row.
     pub time_limit: Duration,
     pub threads: usize,
+    /// Wide queries that this node leads at once.
+    pub wide_queries: usize,
+    /// How long one more waits for its turn.
+    pub queue_limit: Duration,
+    /// The rows to be read from which a query counts as wide.
+    pub wide_rows: u64,
+    /// The size of a JSON reply, which is held whole. CSV and Parquet stream, and have no limit.
+    pub json_bytes: usize,
+    /// Without it there is no `holdings('fund')`.
+    pub holdings: Option<Arc<dyn HoldingsSource>>,
 }
 
 impl Config {
     pub fn new(dir: PathBuf) -> Self {
-        todo!()
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+        Self {
+            dir,
+            memory_bytes: (threads.max(4) * 256) << 20,
+            spill_bytes: 16 << 30,
+            time_limit: Duration::from_secs(600),
+            threads,
+            wide_queries: 4,
+            queue_limit: Duration::from_secs(60),
+            wide_rows: 500_000,
+            json_bytes: 256 << 20,
+            holdings: None,
+        }
     }
 }
 
-/// A table that one request brings along.
-pub struct Extra {
-    pub name: String,
-    pub rows: RecordBatch,
+/// Threads, and a limit on the queries that share them.
+pub(crate) struct Lane {
+    pub threads: Threads,
+    turns: Arc<Semaphore>,
 }
 
-impl Extra {
-    /// The table `books`, from each line's fund, token and decimal amount.
-    pub fn books(lines: impl IntoIterator<Item = (String, corvid::Address, String)>) -> Result<Self, QueryError> {
-        todo!()
+impl Lane {
+    pub async fn admit(&self, patience: Duration) -> Result<OwnedSemaphorePermit, QueryError> {
+        let turn = tokio::time::timeout(patience, self.turns.clone().acquire_owned()).await.ok().and_then(Result::ok);
+        turn.ok_or_else(|| {
+            QueryError::Unavailable("this node is busy with other queries: ask again, or ask another".into())
+        })
     }
 }
 
-/// Dropping it cancels the query.
-pub struct Answer {
-    pub bound: Stamp,
-    pub columns: SchemaRef,
-    pub batches: BoxStream<'static, Result<RecordBatch, QueryError>>,
+pub struct Engine {
+    pub(crate) config: Config,
+    /// Each session starts from a clone.
+    pub(crate) state: SessionState,
+    pub(crate) quick: Lane,
+    pub(crate) wide: Lane,
+    pub(crate) cluster: Arc<Cluster>,
+    ledger: Arc<dyn Ledger>,
+    store: Arc<dyn Store>,
 }
-
-impl Answer {
-    /// The whole body of a reply to `POST /v1/sql`.
-    pub async fn json(self) -> Result<Vec<u8>, QueryError> {
-        todo!()
-    }
-
-    pub fn csv(self) -> BoxStream<'static, Result<bytes::Bytes, QueryError>> {
-        todo!()
-    }
-
-    pub fn parquet(self) -> BoxStream<'static, Result<bytes::Bytes, QueryError>> {
-        todo!()
-    }
-}
-
-pub struct Engine {}
 
 impl Engine {
     /// Every node that keeps files starts one too, to run its share of other nodes' scans.
@@ -69,11 +100,91 @@ impl Engine {
         store: Arc<dyn Store>,
         peers: net::Peers,
         routes: &mut net::Routes,
-    ) -> std::io::Result<Arc<Self>> {
-        todo!()
+    ) -> io::Result<Arc<Self>> {
+        if config.dir.exists() {
+            fs::remove_dir_all(&config.dir)?;
+        }
+        fs::create_dir_all(&config.dir)?;
+        let lane = |name, niceness, queries| {
+            let threads = Threads::start(name, config.threads.max(2), niceness)?;
+            io::Result::Ok(Lane { threads, turns: Arc::new(Semaphore::new(queries)) })
+        };
+        let quick = lane("sql-quick", QUICK_NICENESS, QUICK_QUERIES)?;
+        let wide = lane("sql-wide", WIDE_NICENESS, config.wide_queries)?;
+        let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
+        let plain = plain_state(&config).map_err(io::Error::other)?;
+        let cluster =
+            Cluster::start(ledger.clone(), store.clone(), peers, plain.task_ctx(), wide.threads.handle.clone(), routes);
+        Ok(Arc::new(Self { config, state: exact_state(plain), quick, wide, cluster, ledger, store }))
     }
 
-    pub async fn sql(&self, text: &str, ask: Ask, user: &User, extra: Vec<Extra>) -> Result<Answer, QueryError> {
-        todo!()
+    /// Confirms the ledger's state with a quorum, and fixes the bound that `ask` names in it.
+    pub async fn pin(&self, ask: Ask) -> Result<Snapshot, QueryError> {
+        Snapshot::new(self.ledger.confirmed_view().await?, self.store.clone(), ask).await
     }
+
+    pub fn session(self: &Arc<Self>, snapshot: Snapshot, user: &User) -> Session {
+        Session::new(self.clone(), snapshot, user)
+    }
+
+    /// Runs one statement. Errors that are known before the first row come from here, and the rest from the answer.
+    pub async fn sql(
+        self: &Arc<Self>,
+        text: &str,
+        ask: Ask,
+        user: &User,
+        extra: Vec<Extra>,
+    ) -> Result<Answer, QueryError> {
+        let session = self.session(self.pin(ask).await?, user);
+        extra.into_iter().try_for_each(|table| session.add_table(table))?;
+        session.run(text, Vec::new()).await
+    }
+}
+
+/// DataFusion's own functions, with no file formats or table factories: SQL has no way to name a file.
+fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
+    let disk = DiskManagerBuilder::default()
+        .with_mode(DiskManagerMode::Directories(vec![config.dir.clone()]))
+        .with_max_temp_directory_size(config.spill_bytes);
+    let runtime = RuntimeEnvBuilder::new()
+        .with_memory_pool(Arc::new(GreedyMemoryPool::new(config.memory_bytes)))
+        .with_disk_manager_builder(disk);
+    let mut session = SessionConfig::new()
+        .with_default_catalog_and_schema(crate::CATALOG, crate::SCHEMA)
+        .with_create_default_catalog_and_schema(false)
+        .with_information_schema(true)
+        .with_target_partitions(1)
+        // Scans are split by segment already, and a shuffle above one would keep its filters from being shipped.
+        .with_round_robin_repartition(false);
+    let options = session.options_mut();
+    options.execution.time_zone = Some("UTC".into());
+    options.optimizer.enable_dynamic_filter_pushdown = false;
+    options.optimizer.enable_join_dynamic_filter_pushdown = false;
+    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
+    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    Ok(SessionStateBuilder::new()
+        .with_config(session)
+        .with_runtime_env(runtime.build_arc()?)
+        .with_scalar_functions(Defaults::default_scalar_functions())
+        .with_aggregate_functions(Defaults::default_aggregate_functions())
+        .with_window_functions(Defaults::default_window_functions())
+        .with_table_function_list(Defaults::default_table_functions())
+        .build())
+}
+
+/// `plain`, planning with exact numbers.
+fn exact_state(plain: SessionState) -> SessionState {
+    let scalars = deferred(Defaults::default_scalar_functions());
+    let mut aggregates = Defaults::default_aggregate_functions();
+    aggregates.retain(|function| !matches!(function.name(), "sum" | "avg"));
+    aggregates.extend([Summing::Sum, Summing::Average].map(|summing| Arc::new(AggregateUDF::from(summing))));
+    let planners = [vec![Arc::new(Planner) as Arc<dyn ExprPlanner>], Defaults::default_expr_planners()].concat();
+    let rules = [vec![Arc::new(ReadInOrder) as _], PhysicalOptimizer::new().rules].concat();
+    SessionStateBuilder::new_from_existing(plain)
+        .with_scalar_functions(scalars)
+        .with_aggregate_functions(aggregates)
+        .with_expr_planners(planners)
+        .with_type_planner(Arc::new(Planner))
+        .with_physical_optimizer_rules(rules)
+        .build()
 }

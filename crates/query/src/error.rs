@@ -63,6 +63,12 @@ impl From<segment::ReadError> for QueryError {
     }
 }
 
+impl From<segment::AbiError> for QueryError {
+    fn from(error: segment::AbiError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
 impl From<QueryError> for DataFusionError {
     fn from(error: QueryError) -> Self {
         Self::External(Box::new(error))

@@ -1,14 +1,35 @@
-//! Exact, read-only SQL over one pinned view of the ledger.
-#![allow(dead_code)]
+//! Exact, read-only SQL over one pinned view of the ledger. `docs/sql.md` describes it as users see it.
+//!
+//! A [`Bound`] is the block that an answer ends at. An [`Engine`] pins one as a [`Snapshot`], and a [`Session`] over
+//! that plans statements (`plan`), reads `tables`, runs wide scans where their data is (`scatter`), and gives an
+//! [`Answer`] to `render`. `exact` has the number type.
 
 mod at;
 mod bound;
 mod engine;
 mod error;
+mod exact;
 mod gaps;
+mod plan;
+mod render;
+mod scatter;
+mod session;
+mod snapshot;
+mod tables;
+mod threads;
 
 pub use at::At;
 pub use bound::{Ask, Bound, Stamp};
-pub use engine::{Answer, Config, Engine, Extra};
+pub use engine::{Config, Engine};
 pub use error::QueryError;
+pub use exact::{ADDRESS, HASH, NUMERIC};
 pub use gaps::{GapCursor, GapPage, GapRow, gaps};
+pub use plan::syntax::{Param, parse};
+pub use render::{Answer, defused, text, type_name};
+pub use session::{Description, Session, Sql};
+pub use snapshot::Snapshot;
+pub use tables::registries::{Extra, HoldingsSource};
+
+/// The database and the schema that the tables are in.
+pub const CATALOG: &str = "ledgerproof";
+pub const SCHEMA: &str = "public";

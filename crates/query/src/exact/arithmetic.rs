@@ -1,0 +1,183 @@
+//! Arithmetic that is exact or fails.
+
+use super::convert::{convert, strict_cast};
+use super::number::{self, MAX_PLACES, Number};
+use super::{NUMERIC, numbers};
+use crate::{QueryError, error::invalid};
+use bigdecimal::num_bigint::BigInt;
+use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive, Zero};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use datafusion::arrow::compute::try_binary;
+use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::error::ArrowError;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A quotient that never ends is cut after this many places, or this many significant digits if that is later.
+const QUOTIENT_DIGITS: i64 = 30;
+/// A power with more bits than this could not be stored, so it is refused before it is worked out.
+const MAX_POWER_BITS: u64 = 8192;
+
+/// An operation on two numbers. Those that need one ignore the second, and the roundings take it as the places.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+    /// The quotient without its fraction.
+    Div,
+    Power,
+    Abs,
+    Sign,
+    Round,
+    Trunc,
+    Floor,
+    Ceil,
+}
+
+impl Operation {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Add => "add",
+            Self::Subtract => "subtract",
+            Self::Multiply => "multiply",
+            Self::Divide => "divide",
+            Self::Remainder => "mod",
+            Self::Div => "div",
+            Self::Power => "power",
+            Self::Abs => "abs",
+            Self::Sign => "sign",
+            Self::Round => "round",
+            Self::Trunc => "trunc",
+            Self::Floor => "floor",
+            Self::Ceil => "ceil",
+        }
+    }
+
+    /// Integers stay integers as in PostgreSQL, so their quotient has no fraction.
+    pub fn result_type(self, operands: &[DataType]) -> DataType {
+        let keeps_integers = !matches!(self, Self::Power | Self::Div);
+        let are_integers = operands.iter().all(|operand| operand.is_integer() || operand.is_null());
+        if keeps_integers && are_integers { DataType::Int64 } else { NUMERIC }
+    }
+
+    /// `left` and `right` have `rows` values, or one that stands for all.
+    pub fn apply(self, left: &ArrayRef, right: &ArrayRef, rows: usize) -> Result<ArrayRef, QueryError> {
+        if self.result_type(&[left.data_type().clone(), right.data_type().clone()]) == DataType::Int64 {
+            return self.on_integers(left, right, rows);
+        }
+        let (left, right) = (convert(left, &NUMERIC)?, convert(right, &NUMERIC)?);
+        let (left, right) = (left.as_binary::<i64>(), right.as_binary::<i64>());
+        numbers(rows, |row, out| {
+            let (a, b) = (row.min(left.len() - 1), row.min(right.len() - 1));
+            if left.is_null(a) || right.is_null(b) {
+                return Ok(());
+            }
+            let (a, b) = (Number::read(left.value(a))?, Number::read(right.value(b))?);
+            match a.to_i128().zip(b.to_i128()).and_then(|(a, b)| self.on_small(a, b)) {
+                Some(small) => number::write_i128(small, out),
+                None => number::write_decimal(&self.on_any(a.to_decimal(), b.to_decimal())?, out)?,
+            }
+            Ok(())
+        })
+    }
+
+    fn on_integers(self, left: &ArrayRef, right: &ArrayRef, rows: usize) -> Result<ArrayRef, QueryError> {
+        let spread = |array: &ArrayRef| -> Result<Int64Array, QueryError> {
+            let array = strict_cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().clone();
+            Ok(if array.len() == rows {
+                array
+            } else {
+                std::iter::repeat_n(array.iter().next().flatten(), rows).collect()
+            })
+        };
+        let operation = if self == Self::Divide { Self::Div } else { self };
+        let one = |a: i64, b: i64| -> Result<i64, QueryError> {
+            let result = match operation.on_small(a.into(), b.into()) {
+                Some(small) => small.to_i64(),
+                None => operation.on_any(a.into(), b.into())?.to_i64(),
+            };
+            result.map_or_else(|| invalid!("the result does not fit in 64 bits: cast an operand to NUMERIC"), Ok)
+        };
+        let checked = |a, b| one(a, b).map_err(|error| ArrowError::ExternalError(error.into()));
+        Ok(Arc::new(try_binary::<_, _, _, Int64Type>(&spread(left)?, &spread(right)?, checked)?))
+    }
+
+    /// The fast path. `None` leaves the case to [`Self::on_any`].
+    fn on_small(self, a: i128, b: i128) -> Option<i128> {
+        match self {
+            Self::Add => a.checked_add(b),
+            Self::Subtract => a.checked_sub(b),
+            Self::Multiply => a.checked_mul(b),
+            Self::Remainder => a.checked_rem(b),
+            Self::Div => a.checked_div(b),
+            Self::Abs => a.checked_abs(),
+            Self::Sign => Some(a.signum()),
+            Self::Round | Self::Trunc | Self::Floor | Self::Ceil => (b >= 0).then_some(a),
+            Self::Divide | Self::Power => None,
+        }
+    }
+
+    fn on_any(self, a: BigDecimal, b: BigDecimal) -> Result<BigDecimal, QueryError> {
+        let rounded = |mode| Ok(a.with_scale_round(small_whole(&b, "the number of places")?, mode));
+        match self {
+            Self::Divide | Self::Remainder | Self::Div if b.is_zero() => invalid!("division by zero"),
+            Self::Add => Ok(a + b),
+            Self::Subtract => Ok(a - b),
+            Self::Multiply => Ok(a * b),
+            Self::Divide => Ok(divide(&a, &b)),
+            Self::Remainder => Ok(a % b),
+            Self::Div => Ok(divide_to(&a, &b, 0).0),
+            Self::Power => power(a, small_whole(&b, "an exponent")?),
+            Self::Abs => Ok(a.abs()),
+            Self::Sign => Ok((a.cmp(&BigDecimal::zero()) as i8).into()),
+            Self::Round => rounded(RoundingMode::HalfUp),
+            Self::Trunc => rounded(RoundingMode::Down),
+            Self::Floor => rounded(RoundingMode::Floor),
+            Self::Ceil => rounded(RoundingMode::Ceiling),
+        }
+    }
+}
+
+fn small_whole(value: &BigDecimal, what: &str) -> Result<i64, QueryError> {
+    match value.to_i64() {
+        Some(whole) if value.is_integer() && whole.unsigned_abs() <= MAX_PLACES as u64 => Ok(whole),
+        _ => invalid!("{what} must be a whole number from -{MAX_PLACES} to {MAX_PLACES}"),
+    }
+}
+
+fn power(base: BigDecimal, exponent: i64) -> Result<BigDecimal, QueryError> {
+    let (digits, places) = base.into_bigint_and_exponent();
+    if digits.bits() * exponent.unsigned_abs() > MAX_POWER_BITS || places * exponent.abs() > MAX_PLACES {
+        return invalid!("the power is too long for an exact number");
+    }
+    let raised = BigDecimal::new(digits.pow(exponent.unsigned_abs() as u32), places * exponent.abs());
+    if exponent < 0 { Operation::Divide.on_any(1.into(), raised) } else { Ok(raised) }
+}
+
+/// The whole quotient if it ends. If not, it is cut toward zero, so that rounding it to fewer places is still right.
+pub(crate) fn divide(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {
+    let shift = a.fractional_digit_count() - b.fractional_digit_count();
+    // A quotient that ends has at most as many more places as the divisor has factors of two or of five.
+    let divisor = b.as_bigint_and_scale().0;
+    let fives =
+        std::iter::successors(Some(divisor.as_ref().clone()), |rest| (rest % 5u32).is_zero().then(|| rest / 5u32));
+    let ends_within = divisor.trailing_zeros().unwrap_or(0).max(fives.count() as u64 - 1) as i64 + shift;
+    match divide_to(a, b, ends_within) {
+        (quotient, true) => quotient,
+        _ => divide_to(a, b, QUOTIENT_DIGITS + (b.order_of_magnitude() - a.order_of_magnitude()).max(0)).0,
+    }
+}
+
+/// The quotient cut after `places`, and whether nothing was cut.
+fn divide_to(a: &BigDecimal, b: &BigDecimal, places: i64) -> (BigDecimal, bool) {
+    let ((a, a_places), (b, b_places)) = (a.as_bigint_and_exponent(), b.as_bigint_and_exponent());
+    let shift = places - a_places + b_places;
+    let scale = BigInt::from(10).pow(shift.unsigned_abs() as u32);
+    let (a, b) = if shift < 0 { (a, b * scale) } else { (a * scale, b) };
+    let quotient = &a / &b;
+    let is_whole = &quotient * b == a;
+    (BigDecimal::new(quotient, places), is_whole)
+}

@@ -1,0 +1,152 @@
+//! Conversions to and from exact numbers, addresses, hashes and bytes.
+
+use super::number::{self, Number};
+use super::{NUMERIC, is_hex, numbers};
+use crate::{QueryError, error::invalid};
+use alloy_primitives::hex;
+use bigdecimal::{BigDecimal, RoundingMode, num_bigint::BigInt, num_bigint::Sign};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, Int64Array, StringBuilder, new_null_array,
+};
+use datafusion::arrow::compute::{CastOptions, cast_with_options, concat};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
+use std::sync::Arc;
+
+/// Arrow's cast, but failing where its default gives NULL.
+pub(crate) fn strict_cast(array: &dyn Array, to: &DataType) -> Result<ArrayRef, QueryError> {
+    Ok(cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })?)
+}
+
+pub(crate) fn is_possible(from: &DataType, to: &DataType) -> bool {
+    let is_number = |data_type: &DataType| *data_type == NUMERIC || data_type.is_numeric();
+    let is_text_or_hex = |data_type: &DataType| data_type.is_string() || is_hex(data_type);
+    from.is_null()
+        || (is_number(from) && (is_number(to) || to.is_string()))
+        || (is_text_or_hex(from) && (is_number(to) || is_text_or_hex(to)))
+}
+
+pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
+    let from = array.data_type();
+    if from == to {
+        Ok(array.clone())
+    } else if from.is_null() {
+        Ok(new_null_array(to, array.len()))
+    } else if *to == NUMERIC {
+        to_numbers(array)
+    } else if is_hex(to) {
+        to_bytes(array, to)
+    } else if to.is_integer() {
+        strict_cast(&to_integers(&convert(array, &NUMERIC)?)?, to)
+    } else if to.is_string() {
+        strict_cast(&to_text(array)?, to)
+    } else {
+        strict_cast(&to_text(&convert(array, &NUMERIC)?)?, to)
+    }
+}
+
+/// `TRY_CAST`: NULL for each value that [`convert`] refuses.
+pub(crate) fn try_convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
+    convert(array, to).or_else(|_| {
+        let one = |row| convert(&array.slice(row, 1), to).unwrap_or_else(|_| new_null_array(to, 1));
+        let rows: Vec<ArrayRef> = (0..array.len()).map(one).collect();
+        Ok(concat(&rows.iter().map(Arc::as_ref).collect::<Vec<_>>())?)
+    })
+}
+
+/// Reads a column of ABI words as numbers.
+pub(crate) fn from_words(words: &FixedSizeBinaryArray, signed: bool) -> Result<ArrayRef, QueryError> {
+    numbers(words.len(), |row, out| {
+        if words.is_valid(row) {
+            let word = words.value(row);
+            number::write_whole(signed && word[0] >= 0x80, word, out);
+        }
+        Ok(())
+    })
+}
+
+fn to_numbers(array: &ArrayRef) -> Result<ArrayRef, QueryError> {
+    if array.data_type().is_signed_integer() {
+        let integers = strict_cast(array, &DataType::Int64)?;
+        let integers = integers.as_primitive::<Int64Type>();
+        return numbers(array.len(), |row, out| {
+            if integers.is_valid(row) {
+                number::write_i128(integers.value(row).into(), out);
+            }
+            Ok(())
+        });
+    }
+    let is_big_endian = is_hex(array.data_type());
+    let source = strict_cast(array, if is_big_endian { &DataType::Binary } else { &DataType::Utf8 })?;
+    numbers(array.len(), |row, out| match (source.is_valid(row), is_big_endian) {
+        (false, _) => Ok(()),
+        (true, false) => number::write_decimal(&number::parse(source.as_string::<i32>().value(row))?, out),
+        (true, true) => {
+            let value = BigInt::from_bytes_be(Sign::Plus, source.as_binary::<i32>().value(row));
+            number::write_decimal(&BigDecimal::from(value), out)
+        }
+    })
+}
+
+/// Rounds half away from zero, as PostgreSQL's cast does.
+fn to_integers(array: &ArrayRef) -> Result<Int64Array, QueryError> {
+    let integer = |bytes| {
+        let number = Number::read(bytes)?;
+        let rounded = || number.to_decimal().with_scale_round(0, RoundingMode::HalfUp).into_bigint_and_exponent().0;
+        let fitted = number.to_i128().map_or_else(|| rounded().try_into().ok(), |small| small.try_into().ok());
+        fitted.map_or_else(|| invalid!("{} does not fit in 64 bits", number.to_decimal().to_plain_string()), Ok)
+    };
+    array.as_binary::<i64>().iter().map(|bytes| bytes.map(integer).transpose()).collect()
+}
+
+fn to_text(array: &ArrayRef) -> Result<ArrayRef, QueryError> {
+    let is_number = *array.data_type() == NUMERIC;
+    let source = strict_cast(array, &DataType::LargeBinary)?;
+    let (mut texts, mut text) = (StringBuilder::with_capacity(array.len(), 0), Vec::new());
+    for bytes in source.as_binary::<i64>() {
+        text.clear();
+        match bytes {
+            Some(bytes) if is_number => Number::read(bytes)?.write_text(&mut text),
+            Some(bytes) => write_hex(bytes, &mut text),
+            None => {}
+        }
+        texts.append_option(bytes.and(str::from_utf8(&text).ok()));
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
+    out.extend(b"0x");
+    let start = out.len();
+    out.resize(start + 2 * bytes.len(), 0);
+    hex::encode_to_slice(bytes, &mut out[start..]).expect("there are two digits for each byte");
+}
+
+fn to_bytes(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
+    let from = array.data_type();
+    let source = strict_cast(array, &DataType::Binary)?;
+    let value = |bytes: &[u8]| {
+        let bytes = if from.is_string() { parse_hex(bytes)? } else { bytes.to_vec() };
+        match (from, to) {
+            (&super::ADDRESS, &super::HASH) => Ok([&[0; 12], &bytes[..]].concat()),
+            (&super::HASH, &super::ADDRESS) if bytes.starts_with(&[0; 12]) => Ok(bytes[12..].to_vec()),
+            (_, &DataType::FixedSizeBinary(wanted)) if bytes.len() != wanted as usize => {
+                let kind = if *to == super::ADDRESS { "an address" } else { "a hash" };
+                invalid!("'{:.100}' is not {kind}: that has {} hex digits", hex::encode_prefixed(bytes), 2 * wanted)
+            }
+            _ => Ok::<_, QueryError>(bytes),
+        }
+    };
+    let values = source.as_binary::<i32>().iter().map(|bytes| bytes.map(value).transpose());
+    strict_cast(&values.collect::<Result<BinaryArray, _>>()?, to)
+}
+
+/// Takes `0x`, or the `\x` that PostgreSQL's clients write, and digits in either case.
+fn parse_hex(text: &[u8]) -> Result<Vec<u8>, QueryError> {
+    let digits = match text {
+        [b'0' | b'\\', b'x' | b'X', digits @ ..] if digits.iter().all(u8::is_ascii_hexdigit) => {
+            hex::decode(digits).ok()
+        }
+        _ => None,
+    };
+    digits.map_or_else(|| invalid!("'{:.100}' is not 0x and pairs of hex digits", String::from_utf8_lossy(text)), Ok)
+}

@@ -1,0 +1,81 @@
+//! The exact kernels as DataFusion functions.
+
+use super::arithmetic::Operation;
+use super::convert::{convert, try_convert};
+use datafusion::arrow::array::{ArrayRef, Int64Array};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::sync::{Arc, LazyLock};
+
+/// Takes any arguments as they are, so that DataFusion inserts no cast of its own.
+pub(crate) static AS_GIVEN: LazyLock<Signature> = LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Exact {
+    Apply(Operation),
+    Cast(#[serde(serialize_with = "write_type", deserialize_with = "read_type")] DataType),
+    TryCast(#[serde(serialize_with = "write_type", deserialize_with = "read_type")] DataType),
+}
+
+fn write_type<S: Serializer>(data_type: &DataType, out: S) -> Result<S::Ok, S::Error> {
+    out.collect_str(data_type)
+}
+
+fn read_type<'de, D: Deserializer<'de>>(input: D) -> Result<DataType, D::Error> {
+    String::deserialize(input)?.parse().map_err(serde::de::Error::custom)
+}
+
+impl Exact {
+    pub fn call(self, args: Vec<Expr>) -> Expr {
+        ScalarUDF::new_from_impl(self).call(args)
+    }
+
+    /// The function and arguments of `expr`, if it is a call of one of these.
+    pub fn of(expr: &Expr) -> Option<(&Self, &[Expr])> {
+        let Expr::ScalarFunction(call) = expr else { return None };
+        Some((call.func.inner().downcast_ref::<Self>()?, &call.args))
+    }
+}
+
+impl ScalarUDFImpl for Exact {
+    fn name(&self) -> &str {
+        match self {
+            Self::Cast(_) => "exact_cast",
+            Self::TryCast(_) => "exact_try_cast",
+            Self::Apply(operation) => operation.name(),
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        &AS_GIVEN
+    }
+
+    fn return_type(&self, args: &[DataType]) -> Result<DataType> {
+        Ok(match self {
+            Self::Apply(operation) => operation.result_type(args),
+            Self::Cast(to) | Self::TryCast(to) => to.clone(),
+        })
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let is_constant = call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
+        let array = |arg| match arg {
+            ColumnarValue::Array(array) => Ok(array),
+            ColumnarValue::Scalar(value) => value.to_array(),
+        };
+        let args = call.args.into_iter().map(array).collect::<Result<Vec<ArrayRef>>>()?;
+        let result = match self {
+            Self::Cast(to) => convert(&args[0], to)?,
+            Self::TryCast(to) => try_convert(&args[0], to)?,
+            Self::Apply(operation) => {
+                let right = args.get(1).cloned().unwrap_or_else(|| Arc::new(Int64Array::from(vec![0])));
+                operation.apply(&args[0], &right, if is_constant { 1 } else { call.number_rows })?
+            }
+        };
+        Ok(if is_constant { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
+    }
+}

@@ -1,0 +1,44 @@
+//! The types that DataFusion lacks, and the kernels that work on them: exact numbers, addresses and hashes.
+
+pub(crate) mod arithmetic;
+pub(crate) mod convert;
+pub(crate) mod function;
+pub(crate) mod number;
+pub(crate) mod sum;
+
+use crate::QueryError;
+use datafusion::arrow::array::{ArrayRef, LargeBinaryArray, NullBufferBuilder};
+use datafusion::arrow::{buffer::OffsetBuffer, datatypes::DataType};
+use std::sync::Arc;
+
+/// The Arrow type of an exact number. No other value has it.
+pub const NUMERIC: DataType = DataType::LargeBinary;
+pub const ADDRESS: DataType = DataType::FixedSizeBinary(20);
+pub const HASH: DataType = DataType::FixedSizeBinary(32);
+
+/// Whether values of this type are written and shown as `0x` hex.
+pub(crate) fn is_hex(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::FixedSizeBinary(_) | DataType::Binary | DataType::BinaryView)
+}
+
+/// Whether DataFusion would misread this type's bytes.
+pub(crate) fn is_ours(data_type: &DataType) -> bool {
+    *data_type == NUMERIC || is_hex(data_type)
+}
+
+/// Builds a column of numbers. `write` appends one row's bytes, or nothing for NULL.
+pub(crate) fn numbers(
+    rows: usize,
+    mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<(), QueryError>,
+) -> Result<ArrayRef, QueryError> {
+    let (mut bytes, mut offsets) = (Vec::with_capacity(rows * 12), Vec::with_capacity(rows + 1));
+    let mut nulls = NullBufferBuilder::new(rows);
+    offsets.push(0);
+    for row in 0..rows {
+        let start = bytes.len();
+        write(row, &mut bytes)?;
+        nulls.append(bytes.len() > start);
+        offsets.push(bytes.len() as i64);
+    }
+    Ok(Arc::new(LargeBinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls.finish())))
+}

@@ -1,0 +1,266 @@
+//! `sum` and `avg` that never wrap or round: plain, grouped, distinct and over windows.
+
+use super::arithmetic::divide;
+use super::convert::convert;
+use super::function::AS_GIVEN;
+use super::number::{self, Number};
+use super::{NUMERIC, numbers};
+use crate::{QueryError, error::invalid};
+use alloy_primitives::Uint;
+use bigdecimal::BigDecimal;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, LargeBinaryArray};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
+use datafusion::common::{Result, ScalarValue, utils::SingleRowListArrayBuilder};
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
+use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature};
+use std::{collections::HashMap, sync::Arc};
+
+/// Two's complement with 64 bits to spare above a `uint256`, so that no count of rows that fits an `i64` can wrap it.
+type Wide = Uint<320, 5>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub(crate) enum Summing {
+    Sum,
+    Average,
+}
+
+impl AggregateUDFImpl for Summing {
+    fn name(&self) -> &str {
+        if *self == Self::Sum { "sum" } else { "avg" }
+    }
+
+    fn signature(&self) -> &Signature {
+        &AS_GIVEN
+    }
+
+    /// A sum of integers is a count, and stays an integer. The planner hands floats and intervals to DataFusion.
+    fn return_type(&self, args: &[DataType]) -> Result<DataType> {
+        match args {
+            [arg] if arg.is_integer() && *self == Self::Sum => Ok(DataType::Int64),
+            [arg] if *arg == NUMERIC || arg.is_integer() || arg.is_decimal() || arg.is_null() => Ok(NUMERIC),
+            [arg] if arg.is_floating() => Ok(DataType::Float64),
+            [arg @ (DataType::Duration(_) | DataType::Interval(_))] => Ok(arg.clone()),
+            _ => invalid!("{} takes one number", self.name()),
+        }
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        let field = |name, data_type| Arc::new(Field::new(format_state_name(args.name, name), data_type, true));
+        Ok(if args.is_distinct {
+            vec![field("values", DataType::new_list(NUMERIC, true))]
+        } else {
+            vec![field("total", NUMERIC), field("count", DataType::Int64)]
+        })
+    }
+
+    fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let seen = args.is_distinct.then(HashMap::new);
+        Ok(Box::new(Running { output: self.output(&args), total: Total::default(), seen }))
+    }
+
+    fn groups_accumulator_supported(&self, args: AccumulatorArgs) -> bool {
+        !args.is_distinct
+    }
+
+    fn create_groups_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(Box::new(Grouped { output: self.output(&args), totals: Vec::new() }))
+    }
+
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        AggregateOrderSensitivity::Insensitive
+    }
+
+    fn reverse_expr(&self) -> ReversedUDAF {
+        ReversedUDAF::Identical
+    }
+}
+
+impl Summing {
+    fn output(self, args: &AccumulatorArgs) -> Output {
+        Output { summing: self, data_type: args.return_field.data_type().clone() }
+    }
+}
+
+#[derive(Debug)]
+struct Output {
+    summing: Summing,
+    data_type: DataType,
+}
+
+impl Output {
+    fn of(&self, totals: &[Total]) -> Result<ArrayRef> {
+        let results = numbers(totals.len(), |row, out| totals[row].write(self.summing, out))?;
+        Ok(convert(&results, &self.data_type)?)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Total {
+    /// The whole numbers of up to 256 bits, which is nearly all of them.
+    wide: Wide,
+    rest: Option<Box<BigDecimal>>,
+    count: i64,
+}
+
+impl Total {
+    /// Adds a value that stands for `count` rows, or takes it away if `count` is negative.
+    #[inline]
+    fn add(&mut self, bytes: &[u8], count: i64) -> Result<(), QueryError> {
+        let number = Number::read(bytes)?;
+        self.count += count;
+        match number.to_be_bytes::<40>().filter(|_| number.floor.len() <= 32).map(Wide::from_be_bytes) {
+            Some(wide) if count < 0 => self.wide = self.wide.wrapping_sub(wide),
+            Some(wide) => self.wide = self.wide.wrapping_add(wide),
+            None => **self.rest.get_or_insert_default() += number.to_decimal() * count.signum(),
+        }
+        Ok(())
+    }
+
+    fn write(&self, summing: Summing, out: &mut Vec<u8>) -> Result<(), QueryError> {
+        if self.count == 0 {
+            return Ok(());
+        }
+        let start = out.len();
+        number::write_whole(self.wide.bit(Wide::BITS - 1), &self.wide.to_be_bytes::<40>(), out);
+        if self.rest.is_none() && summing == Summing::Sum {
+            return Ok(());
+        }
+        let sum = Number::read(&out.split_off(start))?.to_decimal() + *self.rest.clone().unwrap_or_default();
+        number::write_decimal(&if summing == Summing::Sum { sum } else { divide(&sum, &self.count.into()) }, out)
+    }
+}
+
+fn partial_state(totals: &[Total]) -> Result<Vec<ArrayRef>> {
+    let sums = numbers(totals.len(), |row, out| totals[row].write(Summing::Sum, out))?;
+    Ok(vec![sums, Arc::new(Int64Array::from_iter_values(totals.iter().map(|total| total.count)))])
+}
+
+fn merge(state: &[ArrayRef], totals: &mut [Total], groups: impl Iterator<Item = usize>) -> Result<()> {
+    let counts = state[1].as_primitive::<Int64Type>().values();
+    for ((sum, &count), group) in state[0].as_binary::<i64>().iter().zip(counts).zip(groups) {
+        if let Some(sum) = sum {
+            totals[group].add(sum, count)?;
+        }
+    }
+    Ok(())
+}
+
+/// The values as numbers, with NULL for those that a `FILTER` clause leaves out.
+fn operands(values: &ArrayRef, filter: Option<&BooleanArray>) -> Result<ArrayRef> {
+    let values = convert(values, &NUMERIC)?;
+    let Some(filter) = filter else { return Ok(values) };
+    let left_out = BooleanArray::from_iter(filter.iter().map(|passes| Some(passes != Some(true))));
+    Ok(datafusion::arrow::compute::nullif(&values, &left_out)?)
+}
+
+struct Grouped {
+    output: Output,
+    totals: Vec<Total>,
+}
+
+impl GroupsAccumulator for Grouped {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        self.totals.resize_with(group_count, Total::default);
+        for (value, &group) in operands(&values[0], filter)?.as_binary::<i64>().iter().zip(groups) {
+            if let Some(value) = value {
+                self.totals[group].add(value, 1)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn merge_batch(&mut self, state: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
+        self.totals.resize_with(group_count, Total::default);
+        merge(state, &mut self.totals, groups.iter().copied())
+    }
+
+    fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
+        self.output.of(&emit.take_needed(&mut self.totals))
+    }
+
+    fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
+        partial_state(&emit.take_needed(&mut self.totals))
+    }
+
+    fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+        Ok(vec![operands(&values[0], filter)?, Arc::new(Int64Array::from_value(1, values[0].len()))])
+    }
+
+    fn size(&self) -> usize {
+        self.totals.capacity() * size_of::<Total>()
+    }
+}
+
+/// One total, which a window's frame may slide over.
+#[derive(Debug)]
+struct Running {
+    output: Output,
+    total: Total,
+    /// Under `DISTINCT`, how often each value is there.
+    seen: Option<HashMap<Vec<u8>, i64>>,
+}
+
+impl Running {
+    fn add(&mut self, values: &ArrayRef, step: i64) -> Result<()> {
+        for value in convert(values, &NUMERIC)?.as_binary::<i64>().iter().flatten() {
+            if let Some(seen) = &mut self.seen {
+                let times = seen.entry(value.to_vec()).or_default();
+                *times += step;
+                match (*times, step) {
+                    (0, _) => drop(seen.remove(value)),
+                    (1, 1) => {}
+                    _ => continue,
+                }
+            }
+            self.total.add(value, step)?;
+        }
+        Ok(())
+    }
+}
+
+impl Accumulator for Running {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.add(&values[0], 1)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.add(&values[0], -1)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        if let Some(seen) = &self.seen {
+            let values = Arc::new(LargeBinaryArray::from_iter_values(seen.keys()));
+            return Ok(vec![SingleRowListArrayBuilder::new(values).build_list_scalar()]);
+        }
+        let state = partial_state(std::slice::from_ref(&self.total))?;
+        state.iter().map(|column| ScalarValue::try_from_array(column, 0)).collect()
+    }
+
+    fn merge_batch(&mut self, state: &[ArrayRef]) -> Result<()> {
+        if self.seen.is_some() {
+            return state[0].as_list::<i32>().iter().flatten().try_for_each(|values| self.add(&values, 1));
+        }
+        merge(state, std::slice::from_mut(&mut self.total), std::iter::repeat(0))
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        ScalarValue::try_from_array(&self.output.of(std::slice::from_ref(&self.total))?, 0)
+    }
+
+    fn size(&self) -> usize {
+        /// A map entry, and a value of about 32 bytes.
+        const SEEN_BYTES: usize = 64;
+        size_of::<Self>() + self.seen.as_ref().map_or(0, |seen| seen.capacity() * SEEN_BYTES)
+    }
+}

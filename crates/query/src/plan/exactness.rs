@@ -1,0 +1,313 @@
+//! Gives every operation on an exact number, an address or a hash its exact form.
+//!
+//! [`make_exact`] runs before DataFusion's type coercion and leaves it nothing to do for these types. [`check`] runs
+//! after it and refuses the query if it did something anyway, so a case that was overlooked is an error, not a wrong
+//! answer.
+
+use super::functions::Deferred;
+use crate::error::invalid;
+use crate::exact::convert::{convert, is_possible};
+use crate::exact::function::Exact;
+use crate::exact::number::Number;
+use crate::exact::sum::Summing;
+use crate::exact::{NUMERIC, is_hex, is_ours};
+use datafusion::arrow::datatypes::{DataType, FieldRef, TimeUnit};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, TableReference};
+use datafusion::functions_aggregate::{average::avg_udaf, sum::sum_udaf};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison, WindowFunction};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    AggregateUDF, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, TryCast, Union,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
+};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use std::sync::Arc;
+
+pub(crate) fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let exact_node = |plan: LogicalPlan| {
+        let schema = merge_schema(&plan.inputs());
+        let names = NamePreserver::new(&plan);
+        let plan = plan.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let exact = expr.transform_up(|expr| exact_expr(expr, &schema).map(Transformed::yes))?;
+            Ok(exact.update_data(|expr| name.restore(expr)))
+        })?;
+        let plan = match plan.data {
+            LogicalPlan::Union(union) => exact_union(union)?,
+            LogicalPlan::Join(mut join) => {
+                join.on.iter_mut().try_for_each(|(left, right)| {
+                    exact_join_keys(left, join.left.schema(), right, join.right.schema())
+                })?;
+                LogicalPlan::Join(join)
+            }
+            other => other,
+        };
+        plan.recompute_schema().map(Transformed::yes)
+    };
+    Ok(plan.transform_up_with_subqueries(exact_node)?.data)
+}
+
+pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
+    let check_node = |node: &LogicalPlan| {
+        let schema = merge_schema(&node.inputs());
+        node.apply_expressions(|expr| {
+            expr.apply(|expr| {
+                if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = expr {
+                    let (from, to) = (expr.get_type(&schema)?, field.data_type());
+                    if !from.is_null() && !from.equals_datatype(to) && (holds_ours(&from) || holds_ours(to)) {
+                        return invalid!("{from} cannot stand for {to} here: cast it first");
+                    }
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    };
+    plan.apply_with_subqueries(check_node).map(drop)
+}
+
+fn holds_ours(data_type: &DataType) -> bool {
+    use DataType::*;
+    match data_type {
+        List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => holds_ours(item.data_type()),
+        Struct(fields) => fields.iter().any(|field| holds_ours(field.data_type())),
+        Dictionary(_, values) => holds_ours(values),
+        other => is_ours(other),
+    }
+}
+
+pub(crate) fn is_constant(expr: &Expr) -> bool {
+    let varies = |expr: &Expr| {
+        use Expr::*;
+        Ok(expr.is_volatile_node()
+            || matches!(expr, Column(_) | OuterReferenceColumn(..) | Placeholder(_) | AggregateFunction(_))
+            || matches!(expr, WindowFunction(_) | ScalarSubquery(_) | InSubquery(_) | Exists(_) | SetComparison(_)))
+    };
+    !expr.exists(varies).unwrap_or(true)
+}
+
+fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    match &mut expr {
+        Expr::Cast(Cast { expr: inner, field }) if involves_ours(inner, field.data_type(), schema)? => {
+            return conversion(std::mem::take(inner), field.data_type(), schema);
+        }
+        Expr::TryCast(TryCast { expr: inner, field }) if involves_ours(inner, field.data_type(), schema)? => {
+            return Ok(Exact::TryCast(field.data_type().clone()).call(vec![std::mem::take(inner)]));
+        }
+        Expr::ScalarFunction(call) => {
+            if let Some(deferred) = call.func.inner().downcast_ref::<Deferred>() {
+                return deferred.resolve(std::mem::take(&mut call.args), schema);
+            }
+        }
+        Expr::BinaryExpr(binary) if is_comparison(binary.op) => {
+            compare(vec![&mut binary.left, &mut binary.right], schema)?
+        }
+        Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {}
+        Expr::BinaryExpr(binary) => as_text(vec![&mut binary.left, &mut binary.right], schema)?,
+        Expr::Like(like) | Expr::SimilarTo(like) => {
+            as_text(vec![&mut like.expr, &mut like.pattern], schema)?;
+            lower_hex_literals(&mut [&mut like.expr, &mut like.pattern], schema);
+        }
+        Expr::Between(between) => compare(vec![&mut between.expr, &mut between.low, &mut between.high], schema)?,
+        Expr::InList(list) => compare([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?,
+        Expr::Case(case) => {
+            let (whens, thens): (Vec<_>, Vec<_>) =
+                case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
+            unify(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), schema)?;
+            if let Some(subject) = &mut case.expr {
+                compare([&mut **subject].into_iter().chain(whens).collect(), schema)?;
+            }
+        }
+        Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => exact_subquery(expr, subquery, schema)?,
+        Expr::AggregateFunction(call) => exact_aggregate(&mut call.func, &mut call.params.args, schema)?,
+        Expr::WindowFunction(call) => exact_window(call, schema)?,
+        _ => {}
+    }
+    Ok(expr)
+}
+
+fn is_comparison(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+}
+
+fn involves_ours(expr: &Expr, to: &DataType, schema: &DFSchema) -> Result<bool> {
+    Ok(is_ours(to) || is_ours(&expr.get_type(schema)?))
+}
+
+/// A literal is converted now, so that a malformed one is an error even where no row would reach it.
+fn conversion(expr: Expr, to: &DataType, schema: &dyn ExprSchema) -> Result<Expr> {
+    let from = expr.get_type(schema)?;
+    match expr {
+        _ if from == *to => Ok(expr),
+        _ if !is_possible(&from, to) => invalid!("{from} cannot be cast to {to}"),
+        Expr::Literal(value, _) => Ok(lit(ScalarValue::try_from_array(&convert(&value.to_array()?, to)?, 0)?)),
+        _ => Ok(Exact::Cast(to.clone()).call(vec![expr])),
+    }
+}
+
+/// A conversion that the user did not write, and that may therefore lose nothing.
+pub(crate) fn coerce(expr: &mut Expr, to: &DataType, schema: &dyn ExprSchema) -> Result<()> {
+    let from = expr.get_type(schema)?;
+    if from == NUMERIC && to.is_floating() && !is_constant(expr) {
+        return invalid!(
+            "an exact number would be rounded to a float here: cast one side to NUMERIC or DOUBLE PRECISION"
+        );
+    }
+    let mixes_kinds = (from.is_numeric() || from == NUMERIC) && is_hex(to) || is_hex(&from) && *to == NUMERIC;
+    if mixes_kinds {
+        return invalid!("{from} cannot stand for {to} here: cast it first");
+    }
+    *expr = match std::mem::take(expr) {
+        // The planner gives a parameter the type of what it is compared with.
+        parameter @ Expr::Placeholder(_) if from.is_null() => parameter,
+        other => conversion(other, to, schema)?,
+    };
+    Ok(())
+}
+
+/// The type in which values meet, if one of them has a type of ours.
+fn common_type(types: &[DataType]) -> Option<DataType> {
+    let ours = types.iter().filter(|data_type| is_ours(data_type));
+    let widest = ours.max_by_key(|data_type| match data_type {
+        DataType::FixedSizeBinary(bytes) => *bytes,
+        _ => 0,
+    })?;
+    let meets_float = *widest == NUMERIC && types.iter().any(DataType::is_floating);
+    Some(if meets_float { DataType::Float64 } else { widest.clone() })
+}
+
+fn types_of(exprs: &[&mut Expr], schema: &dyn ExprSchema) -> Result<Vec<DataType>> {
+    exprs.iter().map(|expr| expr.get_type(schema)).collect()
+}
+
+pub(crate) fn unify(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
+    let Some(common) = common_type(&types_of(&exprs, schema)?) else { return Ok(()) };
+    exprs.into_iter().try_for_each(|expr| coerce(expr, &common, schema))
+}
+
+/// Unifies values that are compared with one another.
+pub(crate) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
+    let types = types_of(&exprs, schema)?;
+    let has_integer = types.iter().any(DataType::is_integer);
+    let has_time = types.iter().any(|data_type| matches!(data_type, DataType::Timestamp(..)));
+    for expr in &mut exprs {
+        match &**expr {
+            // `block < 1e6` stays a comparison of integers, which a scan can use.
+            Expr::Literal(ScalarValue::LargeBinary(Some(bytes)), _) if has_integer => {
+                if let Some(Ok(whole)) = Number::read(bytes)?.to_i128().map(i64::try_from) {
+                    **expr = lit(whole);
+                }
+            }
+            Expr::Literal(ScalarValue::Utf8(Some(text)), _) if has_integer && text.parse::<i64>().is_err() => {
+                coerce(expr, &NUMERIC, schema)?
+            }
+            Expr::Literal(ScalarValue::Utf8(_), _) if has_time => {
+                **expr = cast(std::mem::take(*expr), DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())))
+            }
+            _ => {}
+        }
+    }
+    lower_hex_literals(&mut exprs, schema);
+    unify(exprs, schema)
+}
+
+/// Gives the operands of a text operator as text.
+pub(crate) fn as_text(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
+    let types = types_of(&exprs, schema)?;
+    if types.iter().all(|data_type| !data_type.is_nested() && !data_type.is_temporal()) {
+        for (expr, _) in exprs.iter_mut().zip(&types).filter(|(_, data_type)| is_ours(data_type)) {
+            coerce(expr, &DataType::Utf8, schema)?;
+        }
+    }
+    Ok(())
+}
+
+/// Hex is shown in lower case, so a literal that is matched against its text is read in lower case too.
+fn lower_hex_literals(exprs: &mut [&mut Expr], schema: &dyn ExprSchema) {
+    let is_hex_text = |expr: &Expr| match Exact::of(expr) {
+        Some((Exact::Cast(to), [inner])) => to.is_string() && inner.get_type(schema).is_ok_and(|from| is_hex(&from)),
+        _ => false,
+    };
+    if exprs.iter().any(|expr| is_hex_text(expr)) {
+        for expr in exprs {
+            if let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr {
+                text.make_ascii_lowercase();
+            }
+        }
+    }
+}
+
+fn exact_join_keys(left: &mut Expr, left_schema: &DFSchema, right: &mut Expr, right_schema: &DFSchema) -> Result<()> {
+    let Some(common) = common_type(&[left.get_type(left_schema)?, right.get_type(right_schema)?]) else {
+        return Ok(());
+    };
+    coerce(left, &common, left_schema)?;
+    coerce(right, &common, right_schema)
+}
+
+/// `plan`, with each column for which a type is given converted to it.
+fn with_types(plan: &Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<Arc<LogicalPlan>> {
+    let schema = plan.schema();
+    if schema.fields().iter().zip(types).all(|(field, to)| to.as_ref().is_none_or(|to| to == field.data_type())) {
+        return Ok(plan.clone());
+    }
+    let column = |((qualifier, field), to): ((Option<&TableReference>, &FieldRef), &Option<DataType>)| {
+        let mut expr = Expr::from((qualifier, field));
+        let Some(to) = to.as_ref().filter(|&to| to != field.data_type()) else { return Ok(expr) };
+        coerce(&mut expr, to, schema.as_ref())?;
+        Ok(expr.alias_qualified(qualifier.cloned(), field.name()))
+    };
+    let columns = schema.iter().zip(types).map(column).collect::<Result<_>>()?;
+    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, plan.clone())?)))
+}
+
+fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -> Result<()> {
+    let [field] = &subquery.subquery.schema().fields()[..] else { return Ok(()) };
+    let Some(common) = common_type(&[expr.get_type(schema)?, field.data_type().clone()]) else { return Ok(()) };
+    coerce(expr, &common, schema)?;
+    subquery.subquery = with_types(&subquery.subquery, &[Some(common)])?;
+    Ok(())
+}
+
+fn exact_union(union: Union) -> Result<LogicalPlan> {
+    let common = |column| {
+        let types = union.inputs.iter().map(|input| input.schema().field(column).data_type().clone());
+        common_type(&types.collect::<Vec<_>>())
+    };
+    let types: Vec<_> = (0..union.schema.fields().len()).map(common).collect();
+    let inputs = union.inputs.iter().map(|input| with_types(input, &types)).collect::<Result<_>>()?;
+    TypeCoercionRewriter::coerce_union(Union::try_new_with_loose_types(inputs)?)
+}
+
+fn exact_aggregate(function: &mut Arc<AggregateUDF>, args: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    let (Some(summing), [arg]) = (function.inner().downcast_ref::<Summing>(), args) else { return Ok(()) };
+    let data_type = arg.get_type(schema)?;
+    if data_type.is_floating() || data_type.is_temporal() {
+        *function = if *summing == Summing::Sum { sum_udaf() } else { avg_udaf() };
+    }
+    Ok(())
+}
+
+fn exact_window(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
+    let params = &mut call.params;
+    match (&mut call.fun, &mut params.args[..]) {
+        (WindowFunctionDefinition::AggregateUDF(function), args) => exact_aggregate(function, args, schema)?,
+        // The default of `lag` and `lead`.
+        (WindowFunctionDefinition::WindowUDF(_), [value, _, default]) => unify(vec![value, default], schema)?,
+        _ => {}
+    }
+    // DataFusion has no RANGE over bytes. With no offsets, GROUPS is the same frame.
+    let frame = &mut params.window_frame;
+    let first_key = params.order_by.first().map(|sort| sort.expr.get_type(schema)).transpose()?;
+    if frame.units == WindowFrameUnits::Range && first_key.is_some_and(|key| is_ours(&key)) {
+        let has_offset = |bound: &WindowFrameBound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow;
+        if has_offset(&frame.start_bound) || has_offset(&frame.end_bound) {
+            return invalid!("a RANGE frame over an exact number, address or hash cannot have an offset");
+        }
+        frame.units = WindowFrameUnits::Groups;
+    }
+    Ok(())
+}

@@ -1,0 +1,287 @@
+//! What DataFusion's SQL planner needs in order to accept exact numbers, addresses and hashes.
+//!
+//! The planner's idea of a type is provisional: it gives a CASE or a UNION the type of its first branch. So functions
+//! and operators are only noted here, and [`super::exactness`] picks their final form.
+
+use super::exactness::{coerce, is_constant, unify};
+use crate::error::invalid;
+use crate::exact::arithmetic::Operation;
+use crate::exact::function::Exact;
+use crate::exact::{ADDRESS, HASH, NUMERIC, is_hex, is_ours};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, internal_err};
+use datafusion::functions::{math, unicode};
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, TypePlanner};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, TypeSignature, Volatility, binary_expr, cast, lit,
+};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, TimezoneInfo};
+use std::sync::{Arc, LazyLock};
+
+/// The function that unary minus is parsed into.
+pub(crate) const NEGATE: &str = "negate";
+
+/// These could forge a number's bytes, or fill memory that no pool accounts for.
+const WITHHELD: [&str; 10] = [
+    "arrow_cast",
+    "arrow_try_cast",
+    "cast_to_type",
+    "try_cast_to_type",
+    "repeat",
+    "array_repeat",
+    "array_resize",
+    "range",
+    "generate_series",
+    "version",
+];
+/// These pick one of their arguments, so all must have one type.
+const CHOOSERS: [&str; 5] = ["coalesce", "nullif", "nvl", "greatest", "least"];
+/// These hold or move values without reading them, as do those whose name starts with `array_`.
+const CONTAINERS: [&str; 7] = ["make_array", "struct", "named_struct", "get_field", "nvl2", "map", "arrow_typeof"];
+/// These read an address, a hash or bytes as bytes. All others get the hex text.
+const BYTE_READERS: [&str; 6] = ["encode", "md5", "sha256", "sha512", "digest", "octet_length"];
+
+/// DataFusion's scalar functions and ours, each deferred.
+pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
+    let offered = functions.into_iter().filter(|function| !WITHHELD.contains(&function.name()));
+    let ours = [Operation::Div, Operation::Remainder, Operation::Sign].map(Deferred::Operation);
+    let all = offered.map(Deferred::Function).chain(ours).chain([Deferred::Negate]);
+    all.map(|function| Arc::new(function.into())).collect()
+}
+
+/// A call whose final form waits for the final types of its arguments.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Deferred {
+    Function(Arc<ScalarUDF>),
+    Operation(Operation),
+    Negate,
+}
+
+impl Deferred {
+    fn operation(&self) -> Option<Operation> {
+        match self {
+            Self::Operation(operation) => Some(*operation),
+            Self::Negate => None,
+            Self::Function(function) => match function.name() {
+                "abs" => Some(Operation::Abs),
+                "round" => Some(Operation::Round),
+                "trunc" => Some(Operation::Trunc),
+                "floor" => Some(Operation::Floor),
+                "ceil" => Some(Operation::Ceil),
+                "power" => Some(Operation::Power),
+                "signum" => Some(Operation::Sign),
+                _ => None,
+            },
+        }
+    }
+
+    pub fn resolve(&self, mut args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
+        let types = args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
+        let is_exact = |data_type: &DataType| {
+            *data_type == NUMERIC || data_type.is_integer() || data_type.is_decimal() || data_type.is_null()
+        };
+        let are_exact = types.iter().any(is_exact) && types.iter().all(|arg| is_exact(arg) || arg.is_string());
+        if let Some(operation) = self.operation().filter(|_| are_exact) {
+            return apply(operation, args, &types);
+        }
+        match (self, &args[..]) {
+            (Self::Negate, [_]) if are_exact => {
+                Ok(Exact::Apply(Operation::Subtract).call(vec![lit(0i64), args.remove(0)]))
+            }
+            (Self::Negate, [_]) => Ok(Expr::Negative(Box::new(args.remove(0)))),
+            (Self::Function(function), _) => Ok(function.call(adapt(function, args, &types, schema)?)),
+            (Self::Operation(operation), [_, _]) if let Some(operator) = operator_of(*operation) => {
+                if types.iter().any(DataType::is_floating) {
+                    unify(args.iter_mut().collect(), schema)?;
+                }
+                Ok(binary_expr(args.remove(0), operator, args.remove(0)))
+            }
+            _ => invalid!("{} takes exact numbers", self.name()),
+        }
+    }
+}
+
+fn operator_of(operation: Operation) -> Option<Operator> {
+    match operation {
+        Operation::Add => Some(Operator::Plus),
+        Operation::Subtract => Some(Operator::Minus),
+        Operation::Multiply => Some(Operator::Multiply),
+        Operation::Divide => Some(Operator::Divide),
+        Operation::Remainder => Some(Operator::Modulo),
+        _ => None,
+    }
+}
+
+/// A quoted operand takes the type of the other, as in PostgreSQL, if it can.
+fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Result<Expr> {
+    let counts = match operation {
+        Operation::Round | Operation::Trunc => 1..=2,
+        Operation::Abs | Operation::Sign | Operation::Floor | Operation::Ceil => 1..=1,
+        _ => 2..=2,
+    };
+    if !counts.contains(&args.len()) {
+        return invalid!("{} does not take {} arguments", operation.name(), args.len());
+    }
+    let operand = |(arg, data_type): (Expr, &DataType)| match &arg {
+        Expr::Literal(value, _)
+            if let Some(Some(Ok(whole))) = value.try_as_str().map(|text| text.map(str::parse::<i64>)) =>
+        {
+            lit(whole)
+        }
+        _ if data_type.is_string() => Exact::Cast(NUMERIC).call(vec![arg]),
+        _ => arg,
+    };
+    Ok(Exact::Apply(operation).call(args.into_iter().zip(types).map(operand).collect()))
+}
+
+/// Converts the arguments that `function` would misread.
+fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: &dyn ExprSchema) -> Result<Vec<Expr>> {
+    static MATHS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(math::functions);
+    let name = function.name();
+    if CHOOSERS.contains(&name) || name == "make_array" {
+        unify(args.iter_mut().collect(), schema)?;
+    } else if !CONTAINERS.contains(&name) && !name.starts_with("array_") {
+        let is_maths = MATHS.iter().any(|maths| maths.name() == name) || name == "to_timestamp";
+        for (arg, data_type) in args.iter_mut().zip(types).filter(|(_, data_type)| is_ours(data_type)) {
+            let wanted = match is_hex(data_type) {
+                true if BYTE_READERS.contains(&name) => DataType::Binary,
+                false if is_maths => DataType::Float64,
+                _ => DataType::Utf8,
+            };
+            coerce(arg, &wanted, schema)?;
+        }
+    }
+    Ok(args)
+}
+
+impl ScalarUDFImpl for Deferred {
+    fn name(&self) -> &str {
+        match self {
+            Self::Function(function) => function.name(),
+            Self::Operation(operation) => operation.name(),
+            Self::Negate => NEGATE,
+        }
+    }
+
+    fn aliases(&self) -> &[String] {
+        if let Self::Function(function) = self { function.aliases() } else { &[] }
+    }
+
+    fn signature(&self) -> &Signature {
+        static ANY: LazyLock<Signature> = LazyLock::new(|| {
+            Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Immutable)
+        });
+        match self {
+            Self::Function(function) if function.signature().volatility != Volatility::Immutable => {
+                function.signature()
+            }
+            _ => &ANY,
+        }
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        internal_err!("the type of {} comes from its fields", self.name())
+    }
+
+    /// That of the call which arguments of these types would resolve to.
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let stand_in = |(field, value): (&FieldRef, &Option<&ScalarValue>)| match value {
+            Some(value) => Ok(lit((*value).clone())),
+            None => ScalarValue::try_from(field.data_type()).map(|null| cast(lit(null), field.data_type().clone())),
+        };
+        let args = call.arg_fields.iter().zip(call.scalar_arguments).map(stand_in).collect::<Result<_>>()?;
+        let schema = DFSchema::empty();
+        Ok(Arc::new(Field::new(self.name(), self.resolve(args, &schema)?.get_type(&schema)?, true)))
+    }
+
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        invalid!("{} cannot be used here", self.name())
+    }
+}
+
+/// Plans operators and type names.
+#[derive(Debug)]
+pub(crate) struct Planner;
+
+fn defer(function: Deferred, args: Vec<Expr>) -> Expr {
+    ScalarUDF::from(function).call(args)
+}
+
+impl ExprPlanner for Planner {
+    fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::*;
+        let operation = match raw.op {
+            Plus => Operation::Add,
+            Minus => Operation::Subtract,
+            Multiply => Operation::Multiply,
+            Divide => Operation::Divide,
+            Modulo => Operation::Remainder,
+            PGBitwiseShiftLeft => return invalid!("<< would lose bits silently: multiply by a power of 2"),
+            And | Or => return Ok(PlannerResult::Original(raw)),
+            _ => {
+                // A name that only an enclosing query or a later step can resolve has no type yet.
+                if raw.left.get_type(schema).is_ok() && raw.right.get_type(schema).is_ok() {
+                    match raw.op {
+                        Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship => {
+                            super::exactness::compare(vec![&mut raw.left, &mut raw.right], schema)?
+                        }
+                        PGExp => {}
+                        _ => super::exactness::as_text(vec![&mut raw.left, &mut raw.right], schema)?,
+                    }
+                }
+                return Ok(PlannerResult::Original(raw));
+            }
+        };
+        Ok(PlannerResult::Planned(defer(Deferred::Operation(operation), vec![raw.left, raw.right])))
+    }
+
+    fn plan_substring(&self, args: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        Ok(PlannerResult::Planned(defer(Deferred::Function(unicode::substr()), args)))
+    }
+
+    fn plan_position(&self, args: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        Ok(PlannerResult::Planned(defer(Deferred::Function(unicode::strpos()), args)))
+    }
+
+    fn plan_array_literal(&self, items: Vec<Expr>, _: &DFSchema) -> Result<PlannerResult<Vec<Expr>>> {
+        let make_array = datafusion::functions_nested::make_array::make_array_udf();
+        Ok(PlannerResult::Planned(defer(Deferred::Function(make_array), items)))
+    }
+
+    /// The fraction in `percentile_cont(0.5)` is a float. `string_agg` joins the text of what it is given.
+    fn plan_aggregate(&self, mut raw: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
+        match (raw.func.name(), &mut raw.args[..]) {
+            ("string_agg", [value, ..]) => *value = cast(value.clone(), DataType::Utf8),
+            (name, [_, rest @ ..]) if name.contains("percentile") => {
+                for fraction in rest.iter_mut().filter(|arg| is_constant(arg)) {
+                    if fraction.get_type(&DFSchema::empty())? == NUMERIC {
+                        *fraction = cast(fraction.clone(), DataType::Float64);
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(PlannerResult::Original(raw))
+    }
+}
+
+impl TypePlanner for Planner {
+    fn plan_type(&self, sql_type: &ast::DataType) -> Result<Option<DataType>> {
+        Ok(match sql_type {
+            _ if super::syntax::exact_number_info(sql_type).is_some() => Some(NUMERIC),
+            ast::DataType::Custom(name, _) => match name.to_string().to_lowercase().as_str() {
+                "address" => Some(ADDRESS),
+                "hash" => Some(HASH),
+                _ => None,
+            },
+            // As in PostgreSQL. DataFusion's FLOAT has 32 bits, and its nanoseconds end in 2262.
+            ast::DataType::Float(ast::ExactNumberInfo::None) => Some(DataType::Float64),
+            ast::DataType::Timestamp(None, zone) => {
+                let is_zoned = matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
+                Some(DataType::Timestamp(TimeUnit::Microsecond, is_zoned.then(|| "UTC".into())))
+            }
+            _ => None,
+        })
+    }
+}

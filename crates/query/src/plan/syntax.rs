@@ -1,0 +1,242 @@
+//! Parsing, and the rewrites that must come before DataFusion reads a statement.
+
+use crate::{QueryError, error::invalid};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator as Op, CastKind, DataType, ExactNumberInfo, Expr, LimitClause, Query, SetExpr, Statement,
+    UnaryOperator, Value, Values, VisitMut, VisitorMut,
+};
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
+use std::ops::ControlFlow;
+
+/// Room for a list of 90,000 addresses.
+const MAX_SQL_BYTES: usize = 4 << 20;
+/// Names, keywords and operators. Each can deepen the tree, which is walked and dropped on the stack.
+const MAX_WORDS: usize = 20_000;
+/// Of one expression. Planning time grows with the square of it.
+const MAX_DEPTH: usize = 500;
+
+/// The value of a `$1` parameter.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Param {
+    Null,
+    Bool(bool),
+    /// Decimal digits, as in SQL.
+    Number(String),
+    /// Read as a quoted literal would be, so it may be an amount, address, hash or time as well.
+    Text(String),
+    List(Vec<Param>),
+}
+
+/// Parses any number of statements.
+pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
+    if text.len() > MAX_SQL_BYTES {
+        return Err(QueryError::Limit(format!("SQL may have at most {MAX_SQL_BYTES} bytes")));
+    }
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+    let tokens = tokens.map_err(|error| QueryError::Invalid(error.to_string()))?;
+    let is_flat = |token: &Token| {
+        use Token::*;
+        matches!(token, Whitespace(_) | Comma | LParen | RParen | Number(..) | SingleQuotedString(_) | Placeholder(_))
+    };
+    if tokens.iter().filter(|token| !is_flat(&token.token)).count() > MAX_WORDS {
+        return Err(QueryError::Limit(format!("SQL may have at most {MAX_WORDS} names, keywords and operators")));
+    }
+    let statements = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_statements();
+    statements.map_err(|error| QueryError::Invalid(error.to_string()))
+}
+
+/// Refuses all but queries, fills in `params` if they are given, and keeps every literal exact.
+pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
+    statement.visit(&mut Preparer { params, depth: 0 }).break_value().map_or(Ok(()), Err)
+}
+
+struct Preparer<'a> {
+    params: Option<&'a [Param]>,
+    depth: usize,
+}
+
+fn flow(result: Result<(), QueryError>) -> ControlFlow<QueryError> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+fn read_only() -> QueryError {
+    QueryError::Forbidden("SQL is read-only here: only queries and EXPLAIN are run".into())
+}
+
+impl VisitorMut for Preparer<'_> {
+    type Break = QueryError;
+
+    fn pre_visit_statement(&mut self, statement: &mut Statement) -> ControlFlow<QueryError> {
+        flow(matches!(statement, Statement::Query(_) | Statement::Explain { .. }).then_some(()).ok_or_else(read_only))
+    }
+
+    fn pre_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
+        super::names::name_columns(&mut select.projection);
+        flow(select.into.is_none().then_some(()).ok_or_else(read_only))
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
+        if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
+            for count in limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value)) {
+                if matches!(count, Expr::Value(value) if matches!(value.value, Value::SingleQuotedString(_))) {
+                    *count = cast(count.clone(), DataType::BigInt(None));
+                }
+            }
+        }
+        if let SetExpr::Values(values) = &mut *query.body {
+            widen_values(values);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<QueryError> {
+        self.depth += 1;
+        if self.depth > MAX_DEPTH {
+            return ControlFlow::Break(QueryError::Limit(format!("an expression may be at most {MAX_DEPTH} deep")));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<QueryError> {
+        self.depth -= 1;
+        let written = std::mem::replace(expr, Expr::value(Value::Null));
+        flow(self.rewrite(written).map(|rewritten| *expr = rewritten))
+    }
+}
+
+impl Preparer<'_> {
+    fn rewrite(&self, expr: Expr) -> Result<Expr, QueryError> {
+        Ok(match expr {
+            Expr::Value(value) => match (value.value, self.params) {
+                (Value::Number(digits, _), _) => number(digits),
+                (Value::Placeholder(name), Some(params)) => {
+                    let nth = name.strip_prefix('$').and_then(|nth| nth.parse::<usize>().ok()?.checked_sub(1));
+                    match nth.and_then(|nth| params.get(nth)) {
+                        Some(param) => literal(param),
+                        None => return invalid!("no value is given for {name}"),
+                    }
+                }
+                (other, _) => Expr::value(other),
+            },
+            Expr::UnaryOp { op: UnaryOperator::Plus, expr } => *expr,
+            // DataFusion's own negation wraps, and knows no exact numbers.
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr }
+                if !matches!(*expr, Expr::Value(_) | Expr::Interval(_)) =>
+            {
+                super::names::call(super::functions::NEGATE, vec![*expr])
+            }
+            Expr::Cast { kind, expr, data_type, array, format } => {
+                let places = places_of(&data_type);
+                let cast = Expr::Cast { kind, expr, data_type, array, format };
+                match places {
+                    Some(places) => super::names::call("round", vec![cast, number(places.to_string())]),
+                    None => cast,
+                }
+            }
+            Expr::AnyOp { left, compare_op: Op::Eq, right, .. } if matches!(*right, Expr::Array(_)) => {
+                in_list(left, *right, false)
+            }
+            Expr::AllOp { left, compare_op: Op::NotEq, right } if matches!(*right, Expr::Array(_)) => {
+                in_list(left, *right, true)
+            }
+            Expr::BinaryOp { left, op, right } => match (&*left, &*right) {
+                (Expr::Tuple(left), Expr::Tuple(right)) => compare_rows(left, op, right)?,
+                _ => Expr::BinaryOp { left, op, right },
+            },
+            other => other,
+        })
+    }
+}
+
+fn cast(expr: Expr, data_type: DataType) -> Expr {
+    Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, array: false, format: None }
+}
+
+const NUMERIC: DataType = DataType::Numeric(ExactNumberInfo::None);
+
+/// DataFusion would read anything but a 64-bit integer as a float.
+fn number(digits: String) -> Expr {
+    match digits.parse::<i64>() {
+        Ok(_) => Expr::value(Value::Number(digits, false)),
+        Err(_) => cast(Expr::value(Value::SingleQuotedString(digits)), NUMERIC),
+    }
+}
+
+fn literal(param: &Param) -> Expr {
+    match param {
+        Param::Null => Expr::value(Value::Null),
+        Param::Bool(value) => Expr::value(Value::Boolean(*value)),
+        Param::Number(digits) => number(digits.clone()),
+        Param::Text(text) => Expr::value(Value::SingleQuotedString(text.clone())),
+        Param::List(items) => Expr::Array(datafusion::sql::sqlparser::ast::Array {
+            elem: items.iter().map(literal).collect(),
+            named: true,
+        }),
+    }
+}
+
+/// The digits and places that a type declares, if it is one of the names of NUMERIC.
+pub(crate) fn exact_number_info(data_type: &DataType) -> Option<&ExactNumberInfo> {
+    use DataType::*;
+    if let Numeric(info) | Decimal(info) | Dec(info) | BigNumeric(info) | BigDecimal(info) = data_type {
+        return Some(info);
+    }
+    None
+}
+
+fn places_of(data_type: &DataType) -> Option<i64> {
+    match exact_number_info(data_type)? {
+        ExactNumberInfo::None => None,
+        ExactNumberInfo::Precision(_) => Some(0),
+        ExactNumberInfo::PrecisionAndScale(_, places) => Some(*places),
+    }
+}
+
+fn in_list(expr: Box<Expr>, array: Expr, negated: bool) -> Expr {
+    match array {
+        Expr::Array(array) if !array.elem.is_empty() => Expr::InList { expr, list: array.elem, negated },
+        _ => Expr::value(Value::Boolean(negated)),
+    }
+}
+
+/// Spells out `(a, b) > (x, y)`, with the limit on the first column standing alone so that scans can use it.
+fn compare_rows(left: &[Expr], op: Op, right: &[Expr]) -> Result<Expr, QueryError> {
+    let binary = |left, op, right| Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
+    let first = |op| binary(left[0].clone(), op, right[0].clone());
+    if left.len() != right.len() || left.is_empty() || left.len() > MAX_DEPTH / 4 {
+        return invalid!("rows of {} and {} values cannot be compared", left.len(), right.len());
+    } else if left.len() == 1 {
+        return Ok(first(op));
+    }
+    let rest = compare_rows(&left[1..], op.clone(), &right[1..])?;
+    Ok(match op {
+        Op::Eq => binary(first(Op::Eq), Op::And, rest),
+        Op::NotEq => binary(first(Op::NotEq), Op::Or, rest),
+        Op::Gt | Op::GtEq => binary(first(Op::GtEq), Op::And, binary(first(Op::NotEq), Op::Or, rest)),
+        Op::Lt | Op::LtEq => binary(first(Op::LtEq), Op::And, binary(first(Op::NotEq), Op::Or, rest)),
+        _ => return invalid!("rows have no {op} operator"),
+    })
+}
+
+/// Makes a whole column of `VALUES` NUMERIC if one of its cells is.
+fn widen_values(values: &mut Values) {
+    fn is_numeric(cell: &Expr) -> bool {
+        match cell {
+            Expr::Cast { data_type, .. } => exact_number_info(data_type).is_some(),
+            Expr::BinaryOp { left, op, right } => {
+                matches!(op, Op::Plus | Op::Minus | Op::Multiply | Op::Divide)
+                    && (is_numeric(left) || is_numeric(right))
+            }
+            Expr::Function(call) => call.name.to_string() == super::functions::NEGATE,
+            _ => false,
+        }
+    }
+    for column in 0..values.rows.first().map_or(0, |row| row.len()) {
+        if values.rows.iter().any(|row| row.get(column).is_some_and(is_numeric)) {
+            for cell in values.rows.iter_mut().filter_map(|row| row.get_mut(column)) {
+                *cell = cast(cell.clone(), NUMERIC);
+            }
+        }
+    }
+}

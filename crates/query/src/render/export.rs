@@ -1,0 +1,114 @@
+//! Answers as files, streamed. Each names its bound, and one that fails midway ends with the error.
+
+use super::{Answer, text, type_name};
+use crate::threads::produce_on;
+use crate::{QueryError, Stamp};
+use bytes::Bytes;
+use datafusion::arrow::array::{Array, ArrayRef, RecordBatch};
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::error::DataFusionError;
+use datafusion::parquet::basic::{Compression, ZstdLevel};
+use datafusion::parquet::file::{metadata::KeyValue, properties::WriterProperties};
+use datafusion::parquet::{arrow::ArrowWriter, errors::ParquetError};
+use futures::{TryStreamExt, stream::BoxStream};
+use std::{borrow::Cow, collections::HashSet, sync::Arc};
+
+/// The key of the bound, as JSON, in a Parquet file's metadata.
+const BOUND_KEY: &str = "ledgerproof.bound";
+/// A row group is held in memory until it is full.
+const ROW_GROUP_ROWS: usize = 128 << 10;
+
+impl Answer {
+    /// The bound is the heading of a last, empty column: any reader takes that, and it is there with no rows too.
+    pub fn csv(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
+        produce_on(&self.threads.clone(), async move |sender| {
+            let bound = heading(self.bound);
+            let names = self.columns.fields().iter().map(|field| defused(field.name()));
+            let mut out = csv::Writer::from_writer(Vec::new());
+            write_record(&mut out, names.chain([bound.into()]));
+            while let Some(batch) = self.batches.try_next().await? {
+                let columns = batch.columns().iter().map(text).collect::<Result<Vec<_>, _>>()?;
+                for row in 0..batch.num_rows() {
+                    let cells =
+                        columns.iter().map(|texts| defused(if texts.is_valid(row) { texts.value(row) } else { "" }));
+                    write_record(&mut out, cells.chain(["".into()]));
+                }
+                sender.send(take(&mut out)).await.ok();
+            }
+            sender.send(take(&mut out)).await.ok();
+            Ok(())
+        })
+    }
+
+    /// Exact numbers, addresses and hashes are text: Parquet's readers have no decimal that holds 256 bits.
+    pub fn parquet(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
+        let failed = |error: ParquetError| QueryError::from(DataFusionError::from(error));
+        produce_on(&self.threads.clone(), async move |sender| {
+            let schema = Arc::new(parquet_schema(&self.columns));
+            let bound = KeyValue::new(BOUND_KEY.into(), serde_json::to_string(&self.bound).ok());
+            let properties = WriterProperties::builder()
+                .set_compression(Compression::ZSTD(ZstdLevel::default()))
+                .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
+                .set_key_value_metadata(Some(vec![bound]));
+            let mut out = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build())).map_err(failed)?;
+            while let Some(batch) = self.batches.try_next().await? {
+                let column = |column: &ArrayRef| {
+                    Ok(if is_kept(column.data_type()) { column.clone() } else { Arc::new(text(column)?) })
+                };
+                let columns = batch.columns().iter().map(column).collect::<Result<_, QueryError>>()?;
+                out.write(&RecordBatch::try_new(schema.clone(), columns)?).map_err(failed)?;
+                if !out.inner().is_empty() {
+                    sender.send(std::mem::take(out.inner_mut()).into()).await.ok();
+                }
+            }
+            sender.send(out.into_inner().map_err(failed)?.into()).await.ok();
+            Ok(())
+        })
+    }
+}
+
+fn heading(bound: Stamp) -> String {
+    let standing = if bound.certified { "certified" } else { "provisional" };
+    let block =
+        bound.block.zip(bound.block_hash).map_or("no block".into(), |(block, hash)| format!("block {block} {hash}"));
+    format!("{standing} at {block} (funds version {}; decoder version {})", bound.funds_version, bound.decoder_version)
+}
+
+fn write_record<'a>(out: &mut csv::Writer<Vec<u8>>, cells: impl Iterator<Item = Cow<'a, str>>) {
+    cells
+        .into_iter()
+        .try_for_each(|cell| out.write_field(&*cell))
+        .and_then(|()| out.write_record(None::<&[u8]>))
+        .expect("a vector takes any write");
+}
+
+fn take(out: &mut csv::Writer<Vec<u8>>) -> Bytes {
+    std::mem::replace(out, csv::Writer::from_writer(Vec::new())).into_inner().expect("a vector takes any write").into()
+}
+
+/// Puts an apostrophe before text that a spreadsheet would run as a formula. A negative number is left alone.
+pub fn defused(cell: &str) -> Cow<'_, str> {
+    let is_number = || {
+        cell.strip_prefix('-')
+            .is_some_and(|digits| digits.bytes().all(|c| b"0123456789.e-".contains(&c)) && cell.parse::<f64>().is_ok())
+    };
+    let is_formula = cell.starts_with(['\t', '\r']) || cell.trim_start().starts_with(['=', '+', '-', '@']);
+    if is_formula && !is_number() { format!("'{cell}").into() } else { cell.into() }
+}
+
+/// Whether Parquet has the type as it is.
+fn is_kept(data_type: &DataType) -> bool {
+    matches!(type_name(data_type), "bigint" | "double precision" | "boolean" | "timestamptz" | "timestamp" | "date")
+}
+
+/// Repeated names are numbered, since readers need them to differ.
+fn parquet_schema(columns: &Schema) -> Schema {
+    let mut taken = HashSet::new();
+    let field = |field: &Arc<Field>| {
+        let numbered = (2..).map(|nth| format!("{}_{nth}", field.name()));
+        let name = [field.name().clone()].into_iter().chain(numbered).find(|name| taken.insert(name.clone()));
+        let data_type = if is_kept(field.data_type()) { field.data_type().clone() } else { DataType::Utf8 };
+        Field::new(name.unwrap_or_default(), data_type, true)
+    };
+    Schema::new(columns.fields().iter().map(field).collect::<Vec<_>>())
+}

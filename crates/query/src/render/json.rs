@@ -1,0 +1,118 @@
+//! Answers as JSON. Exact numbers are strings, since most parsers would round them; integers are numbers.
+
+use super::{Answer, text, type_name};
+use crate::{QueryError, error::invalid, exact::convert::strict_cast, threads::run_on};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use datafusion::arrow::datatypes::DataType;
+use futures::TryStreamExt;
+use serde::Serialize;
+
+impl Answer {
+    /// The whole body of a reply to `POST /v1/sql`.
+    pub async fn json(mut self) -> Result<Vec<u8>, QueryError> {
+        #[derive(Serialize)]
+        struct Head<'a> {
+            #[serde(flatten)]
+            bound: crate::Stamp,
+            columns: Vec<&'a str>,
+            types: Vec<&'a str>,
+        }
+        run_on(&self.threads.clone(), async move {
+            let (columns, types) =
+                self.columns.fields().iter().map(|field| (&**field.name(), type_name(field.data_type()))).unzip();
+            let mut out = Vec::new();
+            write_value(&Head { bound: self.bound, columns, types }, &mut out);
+            out.pop();
+            out.extend(br#","rows":["#);
+            while let Some(batch) = self.batches.try_next().await? {
+                let columns = batch.columns().iter().map(Cells::new).collect::<Result<Vec<_>, _>>()?;
+                for row in 0..batch.num_rows() {
+                    out.push(b'[');
+                    columns.iter().for_each(|cells| cells.write(row, &mut out));
+                    close(b']', &mut out);
+                    out.push(b',');
+                }
+                if out.len() > self.json_bytes {
+                    let limit = self.json_bytes;
+                    return Err(QueryError::Limit(format!(
+                        "a JSON answer may have {limit} bytes: ask for CSV or Parquet"
+                    )));
+                }
+            }
+            close(b']', &mut out);
+            out.push(b'}');
+            Ok(out)
+        })
+        .await
+    }
+}
+
+fn write_value(value: &impl Serialize, out: &mut Vec<u8>) {
+    serde_json::to_writer(out, value).expect("a vector takes any write");
+}
+
+/// Ends a list whose items are each followed by a comma.
+fn close(bracket: u8, out: &mut Vec<u8>) {
+    out.pop_if(|last| *last == b',');
+    out.push(bracket);
+}
+
+struct Cells {
+    texts: StringArray,
+    type_name: &'static str,
+}
+
+impl Cells {
+    fn new(column: &ArrayRef) -> Result<Self, QueryError> {
+        Ok(Self { texts: text(column)?, type_name: type_name(column.data_type()) })
+    }
+
+    /// Appends a value and a comma.
+    fn write(&self, row: usize, out: &mut Vec<u8>) {
+        let text = self.texts.value(row);
+        match self.type_name {
+            _ if self.texts.is_null(row) => out.extend(b"null"),
+            "bigint" | "boolean" | "json" => out.extend(text.as_bytes()),
+            "double precision" if text.ends_with(|last: char| last.is_ascii_digit()) => out.extend(text.as_bytes()),
+            _ => write_value(&text, out),
+        }
+        out.push(b',');
+    }
+}
+
+/// Each list or struct as JSON text.
+pub(super) fn nested(column: &ArrayRef) -> Result<StringArray, QueryError> {
+    let each = |write: &dyn Fn(usize, &mut Vec<u8>)| {
+        let one = |row| {
+            let mut out = Vec::new();
+            write(row, &mut out);
+            String::from_utf8_lossy(&out).into_owned()
+        };
+        Ok((0..column.len()).map(|row| column.is_valid(row).then(|| one(row))).collect())
+    };
+    match column.data_type() {
+        DataType::Struct(fields) => {
+            let members = column.as_struct().columns().iter().map(Cells::new).collect::<Result<Vec<_>, _>>()?;
+            each(&|row, out| {
+                out.push(b'{');
+                for (field, cells) in fields.iter().zip(&members) {
+                    write_value(field.name(), out);
+                    out.push(b':');
+                    cells.write(row, out);
+                }
+                close(b'}', out);
+            })
+        }
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            let lists = strict_cast(column, &DataType::List(item.clone()))?;
+            let lists = lists.as_list::<i32>();
+            let (items, offsets) = (Cells::new(lists.values())?, lists.value_offsets());
+            each(&|row, out| {
+                out.push(b'[');
+                (offsets[row]..offsets[row + 1]).for_each(|item| items.write(item as usize, out));
+                close(b']', out);
+            })
+        }
+        other => invalid!("a column of {other} cannot be returned: select its parts"),
+    }
+}

@@ -1,0 +1,54 @@
+//! An answer, and the formats that it is sent in.
+
+mod export;
+mod json;
+
+pub use export::defused;
+
+use crate::exact::{convert::convert, is_ours};
+use crate::{QueryError, Stamp};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use futures::stream::BoxStream;
+
+/// Dropping it cancels the query. If the stream ends without an error, the answer is whole.
+pub struct Answer {
+    pub bound: Stamp,
+    /// Compare their types with [`crate::NUMERIC`], [`crate::ADDRESS`] and [`crate::HASH`], and read those with [`text`].
+    pub columns: SchemaRef,
+    pub batches: BoxStream<'static, Result<RecordBatch, QueryError>>,
+    pub(crate) threads: tokio::runtime::Handle,
+    pub(crate) json_bytes: usize,
+}
+
+/// Any column as text: numbers in plain decimal, bytes in `0x` hex, times in RFC 3339, and lists and structs in JSON.
+pub fn text(column: &ArrayRef) -> Result<StringArray, QueryError> {
+    let text = match column.data_type() {
+        ours if is_ours(ours) => convert(column, &DataType::Utf8)?,
+        DataType::Dictionary(_, values) => return text(&crate::exact::convert::strict_cast(column, values)?),
+        nested if nested.is_nested() => return json::nested(column),
+        _ => crate::exact::convert::strict_cast(column, &DataType::Utf8)?,
+    };
+    Ok(text.as_string::<i32>().clone())
+}
+
+/// The name of a column's type, as PostgreSQL would give it, or else `address` or `hash`.
+pub fn type_name(data_type: &DataType) -> &'static str {
+    match data_type {
+        &crate::ADDRESS => "address",
+        &crate::HASH => "hash",
+        number if *number == crate::NUMERIC || number.is_decimal() => "numeric",
+        bytes if is_ours(bytes) => "bytea",
+        integer if integer.is_integer() => "bigint",
+        float if float.is_floating() => "double precision",
+        DataType::Dictionary(_, values) => type_name(values),
+        nested if nested.is_nested() => "json",
+        DataType::Boolean => "boolean",
+        DataType::Timestamp(_, Some(_)) => "timestamptz",
+        DataType::Timestamp(_, None) => "timestamp",
+        DataType::Date32 | DataType::Date64 => "date",
+        DataType::Time32(_) | DataType::Time64(_) => "time",
+        DataType::Duration(_) | DataType::Interval(_) => "interval",
+        _ => "text",
+    }
+}

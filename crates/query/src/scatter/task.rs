@@ -1,0 +1,87 @@
+//! Running a fragment on some pieces, here or on another node.
+
+use super::{Cluster, codec::Codec};
+use crate::QueryError;
+use crate::tables::scan::{Piece, Source};
+use crate::threads::{forward, produce_on};
+use bytes::Bytes;
+use corvid::{B256, Span};
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::ipc::{reader::StreamReader, writer::StreamWriter};
+use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+/// How often a node that is working on a task shows that it is alive.
+const PULSE: Duration = Duration::from_millis(250);
+/// The silence after which a task goes to another copy.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RunFragment {
+    fragment: Bytes,
+    /// Each piece's blocks, and the hash of its segment's last block, which vouches for all before it.
+    pieces: Vec<(Span, B256)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Progress {
+    Working,
+    /// One batch, in Arrow's stream format.
+    Rows(Bytes),
+    Failed(QueryError),
+}
+
+impl net::Call for RunFragment {
+    /// A node that plans or encodes numbers differently must use another name. Its tasks then run where they are led.
+    const NAME: &'static str = "query.fragment.1";
+    type Reply = Progress;
+}
+
+impl Cluster {
+    /// Reads each file from whichever copy the store can reach.
+    pub(super) fn run_here(&self, fragment: &[u8], source: Source, pieces: Vec<Piece>) -> Result<Batches, QueryError> {
+        let plan = Codec { source, pieces: pieces.into() }.decode(fragment, &self.context)?;
+        Ok(plan.execute(0, self.context.clone())?.err_into().boxed())
+    }
+
+    pub(super) fn run_at(&self, address: &str, fragment: Bytes, pieces: &[Piece]) -> Batches {
+        let pieces = pieces.iter().map(|piece| (piece.span, piece.segment.summary.last_hash)).collect();
+        let replies = self.peers.stream(address, &RunFragment { fragment, pieces }, PATIENCE);
+        let replies = replies.map_err(|error| QueryError::Unavailable(error.to_string()));
+        let batch = async |progress| match progress {
+            Progress::Working => Ok(None),
+            Progress::Rows(bytes) => Ok(StreamReader::try_new(&bytes[..], None)?.next().transpose()?),
+            Progress::Failed(error) => Err(error),
+        };
+        produce_on(&self.home, |sender| forward(replies, sender)).try_filter_map(batch).boxed()
+    }
+
+    /// Any view will do that has the same blocks, so this one need not be confirmed.
+    pub(super) fn serve(self: Arc<Self>, call: RunFragment) -> impl Stream<Item = Progress> {
+        let rows = produce_on(&self.workers.clone(), async move |sender| {
+            let view = self.ledger.view();
+            let piece = |&(span, last_hash): &(Span, B256)| match view.log.segment_at(span.start) {
+                Some(segment) if segment.summary.last_hash == last_hash && segment.span().covers(span) => {
+                    Ok(Piece { segment: segment.clone(), span })
+                }
+                _ => Err(QueryError::Unavailable(format!("this node lists another segment for {span}"))),
+            };
+            let pieces = call.pieces.iter().map(piece).collect::<Result<_, _>>()?;
+            let batches = self.run_here(&call.fragment, Source { store: self.store.clone(), view }, pieces)?;
+            forward(batches.map(|batch| encode(&batch?)), sender).await
+        });
+        stream::unfold(rows, async |mut rows| match tokio::time::timeout(PULSE, rows.next()).await {
+            Ok(item) => Some((item?.map_or_else(Progress::Failed, Progress::Rows), rows)),
+            Err(_) => Some((Progress::Working, rows)),
+        })
+    }
+}
+
+fn encode(batch: &RecordBatch) -> Result<Bytes, QueryError> {
+    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
+    writer.write(batch)?;
+    Ok(writer.into_inner()?.into())
+}

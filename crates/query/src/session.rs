@@ -1,0 +1,222 @@
+//! Plans and runs one user's statements at one bound.
+
+use crate::plan::{exactness, limits::Checker, names, syntax};
+use crate::tables::{Tables, registries::HoldingsFunction, scan::ScanExec};
+use crate::threads::{forward, produce_on, run_on};
+use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, error::invalid};
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::catalog::{
+    CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList, SchemaProvider,
+};
+use datafusion::execution::{SessionState, context::SQLOptions};
+use datafusion::logical_expr::{LogicalPlan, simplify::SimplifyContext};
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion::sql::{parser, sqlparser::ast::Statement};
+use futures::StreamExt;
+use ledger::User;
+use std::sync::Arc;
+
+/// One statement, as text or already parsed.
+pub enum Sql {
+    Text(String),
+    Parsed(Box<Statement>),
+}
+
+impl From<&str> for Sql {
+    fn from(text: &str) -> Self {
+        Self::Text(text.into())
+    }
+}
+
+impl From<Statement> for Sql {
+    fn from(statement: Statement) -> Self {
+        Self::Parsed(Box::new(statement))
+    }
+}
+
+/// What a statement takes and gives.
+#[derive(Clone, Debug)]
+pub struct Description {
+    pub columns: SchemaRef,
+    /// The type of `$1` and so on, where the statement shows it.
+    pub parameters: Vec<Option<DataType>>,
+}
+
+/// Cheap to make, so make one for each statement or transaction.
+#[derive(Clone)]
+pub struct Session {
+    engine: Arc<Engine>,
+    tables: Arc<Tables>,
+    catalog: Arc<MemoryCatalogProvider>,
+    state: Arc<SessionState>,
+}
+
+impl Session {
+    pub(crate) fn new(engine: Arc<Engine>, snapshot: Snapshot, user: &User) -> Self {
+        let mut state = engine.state.clone();
+        state.mark_start_execution();
+        if let Some(source) = engine.config.holdings.clone() {
+            state.register_udtf(
+                "holdings",
+                Arc::new(HoldingsFunction { source, snapshot: snapshot.clone(), user: user.clone() }),
+            );
+        }
+        let (catalog, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
+        catalogs.register_catalog(CATALOG.into(), catalog.clone());
+        state.register_catalog_list(Arc::new(catalogs));
+        let tables = Arc::new(Tables { snapshot, user: user.clone(), extra: Default::default() });
+        let session = Self { engine, tables, catalog, state: Arc::new(state) };
+        session.add_schema(SCHEMA, session.tables.clone());
+        session
+    }
+
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.tables.snapshot
+    }
+
+    /// Each table in `public`, with its columns.
+    pub fn tables(&self) -> Vec<(String, SchemaRef)> {
+        let with_columns = |name: String| self.tables.get(&name).map(|table| (name, table.schema()));
+        self.tables.table_names().into_iter().filter_map(with_columns).collect()
+    }
+
+    pub fn add_table(&self, Extra { name, rows }: Extra) -> Result<(), QueryError> {
+        if self.tables.table_exist(&name) {
+            return invalid!("there is a table named {name} already");
+        }
+        self.tables.extra.lock().insert(name, Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]])?));
+        Ok(())
+    }
+
+    pub fn add_schema(&self, name: &str, schema: Arc<dyn SchemaProvider>) {
+        self.catalog.register_schema(name, schema).expect("a catalog in memory takes any schema");
+    }
+
+    /// For adding functions, and for the list of catalogs. Statements must still go through this session.
+    pub fn state_mut(&mut self) -> &mut SessionState {
+        Arc::make_mut(&mut self.state)
+    }
+
+    /// Plans a statement without reading any data.
+    pub async fn describe(&self, sql: impl Into<Sql>) -> Result<Description, QueryError> {
+        let (session, sql) = (self.clone(), sql.into());
+        run_on(&self.engine.quick.threads.handle, async move {
+            let plan = session.parse(sql, None).await?;
+            let types = plan.get_parameter_types()?;
+            let count = types.keys().filter_map(|name| name.strip_prefix('$')?.parse::<u16>().ok()).max().unwrap_or(0);
+            let parameters = (1..=count).map(|nth| types.get(&format!("${nth}")).cloned().flatten()).collect();
+            let plan = session.coerce(exactness::make_exact(plan)?)?;
+            Ok(Description { columns: shown(plan.schema().as_arrow()), parameters })
+        })
+        .await
+    }
+
+    pub async fn run(&self, sql: impl Into<Sql>, params: Vec<Param>) -> Result<Answer, QueryError> {
+        let (engine, session, sql) = (&self.engine, self.clone(), sql.into());
+        let time_limit = engine.config.time_limit;
+        let planning = within(time_limit, async move { session.plan(sql, params).await });
+        let (plan, columns, is_wide) = run_on(&engine.quick.threads.handle, planning).await?;
+        let lane = if is_wide { &engine.wide } else { &engine.quick };
+        let turn = lane.admit(engine.config.queue_limit).await?;
+        let (context, schema, held) = (self.state.task_ctx(), columns.clone(), (turn, engine.clone()));
+        let batches = produce_on(&lane.threads.handle, |sender| {
+            within(time_limit, async move {
+                let _held = held;
+                let rename = |batch: RecordBatch| {
+                    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+                    Ok(RecordBatch::try_new_with_options(schema.clone(), batch.columns().to_vec(), &options)?)
+                };
+                forward(execute_stream(plan, context)?.map(|batch| rename(batch?)), sender).await
+            })
+        });
+        let (threads, json_bytes) = (lane.threads.handle.clone(), engine.config.json_bytes);
+        Ok(Answer { bound: self.snapshot().stamp, columns, batches, threads, json_bytes })
+    }
+
+    async fn parse(&self, sql: Sql, params: Option<&[Param]>) -> Result<LogicalPlan, QueryError> {
+        let mut statement = match sql {
+            Sql::Parsed(statement) => *statement,
+            Sql::Text(text) => match <[Statement; 1]>::try_from(syntax::parse(&text)?) {
+                Ok([statement]) => statement,
+                Err(all) => return invalid!("one statement is needed, and {} were given", all.len()),
+            },
+        };
+        syntax::prepare(&mut statement, params)?;
+        let plan = self.state.statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
+        SQLOptions::new()
+            .with_allow_ddl(false)
+            .with_allow_dml(false)
+            .with_allow_statements(false)
+            .verify_plan(&plan)?;
+        Ok(plan)
+    }
+
+    fn coerce(&self, plan: LogicalPlan) -> Result<LogicalPlan, QueryError> {
+        let plan = self.state.analyzer().execute_and_check(plan, self.state.config_options(), |_, _| {})?;
+        exactness::check(&plan)?;
+        Ok(plan)
+    }
+
+    /// The plan, its columns, and whether it is wide.
+    async fn plan(
+        &self,
+        sql: Sql,
+        params: Vec<Param>,
+    ) -> Result<(Arc<dyn ExecutionPlan>, SchemaRef, bool), QueryError> {
+        let plan = exactness::make_exact(self.parse(sql, Some(&params)).await?)?;
+        if let Some(horizon) = self.snapshot().horizon {
+            let context = SimplifyContext::builder()
+                .with_config_options(self.state.config_options().clone())
+                .with_query_execution_start_time(self.state.execution_props().query_execution_start_time);
+            Checker::new(horizon, context.build()).check(&plan, &[])?;
+        }
+        let (plan, explained) = match self.coerce(plan)? {
+            LogicalPlan::Explain(explain) => (Arc::unwrap_or_clone(explain.plan), true),
+            other => (other, false),
+        };
+        let plan = self.state.optimizer().optimize(plan, &*self.state, |_, _| {})?;
+        // Splitting a plan costs more than a point query does, so that is done only once it has proved to be wide.
+        let mut physical = self.state.query_planner().create_physical_plan(&plan, &*self.state).await?;
+        let is_wide = work(&physical) >= self.engine.config.wide_rows;
+        if is_wide {
+            let mut state = SessionState::clone(&self.state);
+            state.config_mut().options_mut().execution.target_partitions = self.engine.config.threads.max(2);
+            physical = self.engine.cluster.scatter(state.query_planner().create_physical_plan(&plan, &state).await?)?;
+        }
+        if explained {
+            let text = explanation(&*physical)?;
+            return Ok((text.clone(), text.schema(), false));
+        }
+        Ok((physical, shown(plan.schema().as_arrow()), is_wide))
+    }
+}
+
+fn work(plan: &Arc<dyn ExecutionPlan>) -> u64 {
+    plan.downcast_ref::<ScanExec>().map_or_else(|| plan.children().into_iter().map(work).sum(), ScanExec::work)
+}
+
+fn explanation(plan: &dyn ExecutionPlan) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
+    use datafusion::arrow::array::StringArray;
+    let text = datafusion::physical_plan::displayable(plan).indent(false).to_string();
+    let schema = LogicalPlan::explain_schema();
+    let lines = || text.lines();
+    let columns =
+        [StringArray::from_iter_values(lines().map(|_| "physical_plan")), StringArray::from_iter_values(lines())];
+    let rows = RecordBatch::try_new(schema.clone(), columns.map(|column| Arc::new(column) as _).into())?;
+    Ok(datafusion::datasource::memory::MemorySourceConfig::try_new_exec(&[vec![rows]], schema, None)?)
+}
+
+/// The columns under the names that a client sees.
+fn shown(schema: &Schema) -> SchemaRef {
+    let field = |field: &Arc<Field>| Field::clone(field).with_name(names::shown(field.name())).with_nullable(true);
+    Arc::new(Schema::new(schema.fields().iter().map(field).collect::<Vec<_>>()))
+}
+
+async fn within<T>(
+    limit: std::time::Duration,
+    work: impl Future<Output = Result<T, QueryError>>,
+) -> Result<T, QueryError> {
+    let late = |_| QueryError::Limit(format!("the query ran for longer than its limit of {limit:?}"));
+    tokio::time::timeout(limit, work).await.map_err(late)?
+}

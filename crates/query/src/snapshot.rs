@@ -1,0 +1,48 @@
+//! Everything that stays fixed while a statement, or a transaction, runs.
+
+use crate::plan::limits::Horizon;
+use crate::{Ask, Bound, QueryError, Stamp, bound::time_of};
+use ledger::View;
+use segment::Decoder;
+use std::sync::Arc;
+use store::Store;
+
+/// One view of the ledger with its bound. It keeps the view's files on disk, so let go of it when idle.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub stamp: Stamp,
+    pub(crate) ask: Ask,
+    pub(crate) view: View,
+    pub(crate) store: Arc<dyn Store>,
+    pub(crate) decoder: Arc<Decoder>,
+    /// Limits past this are refused. A provisional query has none.
+    pub(crate) horizon: Option<Horizon>,
+    bound: Result<Bound, QueryError>,
+}
+
+impl Snapshot {
+    pub(crate) async fn new(view: View, store: Arc<dyn Store>, ask: Ask) -> Result<Self, QueryError> {
+        let (funds_version, decoder_version) = ask.versions(&view)?;
+        let decoder = Decoder::of(&view.decoders, decoder_version)?;
+        let bound = Bound::resolve(view.clone(), &*store, ask).await;
+        let stamp = match &bound {
+            Ok(bound) => bound.stamp(),
+            Err(error) if ask.at.is_some() => return Err(error.clone()),
+            // Gaps matter most when nothing is certified.
+            Err(_) => {
+                Stamp { certified: false, block: None, block_hash: None, time: None, funds_version, decoder_version }
+            }
+        };
+        let mut horizon = None;
+        if stamp.certified {
+            let block = view.log.certified_end() - 1;
+            horizon = Some(Horizon { block, time: time_of(&view, &*store, block).await? });
+        }
+        Ok(Self { stamp, ask, view, store, decoder, horizon, bound })
+    }
+
+    /// Fails while no block can be answered for.
+    pub fn bound(&self) -> Result<&Bound, QueryError> {
+        self.bound.as_ref().map_err(Clone::clone)
+    }
+}

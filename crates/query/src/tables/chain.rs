@@ -1,0 +1,122 @@
+//! A table whose rows come from segments, cut off at the bound.
+
+use super::scan::{Piece, Reading, ScanExec, Source, sql_schema};
+use super::selection::{self, Spans, overlap};
+use crate::{QueryError, Snapshot, bound::blocks_through};
+use async_trait::async_trait;
+use corvid::{Height, Span};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use segment::Table;
+use std::{fmt, sync::Arc};
+
+pub(crate) struct ChainTable {
+    snapshot: Snapshot,
+    table: Arc<Table>,
+    schema: SchemaRef,
+}
+
+impl ChainTable {
+    pub fn new(snapshot: Snapshot, table: Arc<Table>) -> Self {
+        Self { snapshot, schema: sql_schema(&table), table }
+    }
+
+    /// Provisional `blocks` lists every record, across holes too.
+    fn is_unbounded(&self) -> bool {
+        let ask = self.snapshot.ask;
+        self.table.name == "blocks" && ask.provisional && ask.at.is_none() && !self.snapshot.view.is_restoring()
+    }
+
+    /// Whether the scan itself leaves only the rows that pass.
+    fn applies(&self, filter: &Expr) -> bool {
+        selection::blocks(filter).is_exact
+            || (selection::times(filter).is_exact && !self.is_unbounded())
+            || selection::values(filter, &self.table).is_some_and(|values| values.is_exact)
+    }
+
+    /// The blocks within the bound that `filters` leave.
+    async fn spans(&self, filters: &[Expr]) -> Result<Spans, QueryError> {
+        let narrow = |select: fn(&Expr) -> selection::Passing<Spans>| {
+            filters.iter().fold(Spans::all(), |spans, filter| spans.intersect(&select(filter).values))
+        };
+        if self.is_unbounded() {
+            return Ok(narrow(selection::blocks));
+        }
+        let end = self.snapshot.bound()?.block + 1;
+        let mut timely = Vec::new();
+        for times in narrow(selection::times).0 {
+            timely.push(Span::new(
+                self.blocks_before(times.start, end).await?,
+                self.blocks_before(times.end, end).await?,
+            ));
+        }
+        Ok(narrow(selection::blocks).intersect(&Spans::union(timely)))
+    }
+
+    async fn blocks_before(&self, time: u64, end: Height) -> Result<Height, QueryError> {
+        let last_milli = i64::try_from(time).unwrap_or(i64::MAX) - 1;
+        blocks_through(&self.snapshot.view, &*self.snapshot.store, end, last_milli).await
+    }
+
+    fn pieces(&self, spans: Spans) -> Result<Vec<Piece>, QueryError> {
+        let mut pieces = Vec::new();
+        for span in spans.0 {
+            let first = pieces.len();
+            let piece = |segment: &Arc<ledger::Segment>| Piece {
+                span: overlap(span, segment.span()),
+                segment: segment.clone(),
+            };
+            pieces.extend(self.snapshot.view.log.segments_in(span).map(piece));
+            if !self.is_unbounded() && pieces[first..].iter().map(|piece| piece.span.len()).sum::<u64>() != span.len() {
+                return Err(QueryError::Unavailable(format!("some of the blocks {span} are not stored")));
+            }
+        }
+        Ok(pieces)
+    }
+}
+
+impl fmt::Debug for ChainTable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.table.name)
+    }
+}
+
+#[async_trait]
+impl TableProvider for ChainTable {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+        use TableProviderFilterPushDown::{Exact, Inexact};
+        Ok(filters.iter().map(|filter| if self.applies(filter) { Exact } else { Inexact }).collect())
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let any_of = filters.iter().filter_map(|filter| selection::values(filter, &self.table));
+        let reading = Reading {
+            decoder: self.snapshot.decoder.version(),
+            table: self.table.name.clone(),
+            columns: projection.cloned().unwrap_or_else(|| (0..self.schema.fields().len()).collect()),
+            any_of: any_of.map(|passing| (passing.values.columns, passing.values.values)).collect(),
+            order: None,
+        };
+        let source = Source { store: self.snapshot.store.clone(), view: self.snapshot.view.clone() };
+        let pieces = self.pieces(self.spans(filters).await?)?;
+        let scan = ScanExec::new(source, reading, pieces.into(), session.config().target_partitions())?;
+        Ok(Arc::new(scan.wanting(limit).counted().await?))
+    }
+}

@@ -1,0 +1,54 @@
+//! The tables that one user sees at one bound.
+
+pub(crate) mod chain;
+pub(crate) mod order;
+pub(crate) mod registries;
+pub(crate) mod scan;
+mod selection;
+
+use crate::Snapshot;
+use async_trait::async_trait;
+use chain::ChainTable;
+use datafusion::catalog::{SchemaProvider, TableProvider};
+use datafusion::common::Result;
+use ledger::User;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, fmt, sync::Arc};
+
+/// The schema `public`. A table is made when a query names it.
+pub(crate) struct Tables {
+    pub snapshot: Snapshot,
+    pub user: User,
+    pub extra: Mutex<BTreeMap<String, Arc<dyn TableProvider>>>,
+}
+
+impl Tables {
+    pub fn get(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
+        let chain =
+            || Some(Arc::new(ChainTable::new(self.snapshot.clone(), self.snapshot.decoder.table(name)?.clone())) as _);
+        let extra = self.extra.lock().get(name).cloned();
+        extra.or_else(|| registries::table(name, &self.snapshot, &self.user)).or_else(chain)
+    }
+}
+
+impl fmt::Debug for Tables {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Tables")
+    }
+}
+
+#[async_trait]
+impl SchemaProvider for Tables {
+    fn table_names(&self) -> Vec<String> {
+        let chain = self.snapshot.decoder.tables().iter().map(|table| table.name.clone());
+        chain.chain(registries::NAMES.map(String::from)).chain(self.extra.lock().keys().cloned()).collect()
+    }
+
+    async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        Ok(self.get(name))
+    }
+
+    fn table_exist(&self, name: &str) -> bool {
+        self.get(name).is_some()
+    }
+}

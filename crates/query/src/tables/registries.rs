@@ -1,0 +1,210 @@
+//! The small tables that come from the ledger's state, from the holdings index or with a request.
+
+use crate::exact::{ADDRESS, HASH, NUMERIC, convert::convert};
+use crate::{Bound, QueryError, Snapshot, error::invalid};
+use async_trait::async_trait;
+use corvid::{Address, Height};
+use datafusion::arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::catalog::{MemTable, Session, TableFunctionArgs, TableFunctionImpl, TableProvider};
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use futures::{FutureExt, future::BoxFuture};
+use ledger::User;
+use std::{fmt, sync::Arc};
+
+pub(crate) const NAMES: [&str; 3] = ["funds", "tokens", "gaps"];
+
+/// More rows than this are not held in memory at once. `GET /v1/gaps` pages through any number.
+const MAX_GAP_ROWS: usize = 5_000_000;
+
+type Columns = Result<Vec<ArrayRef>, QueryError>;
+
+/// A table whose rows are made only if a query reads it.
+struct Lazy {
+    schema: SchemaRef,
+    columns: Box<dyn Fn() -> BoxFuture<'static, Columns> + Send + Sync>,
+}
+
+fn lazy<F>(fields: &[(&str, DataType)], columns: impl Fn() -> F + Send + Sync + 'static) -> Arc<dyn TableProvider>
+where
+    F: Future<Output = Columns> + Send + 'static,
+{
+    Arc::new(Lazy { schema: schema(fields), columns: Box::new(move || columns().boxed()) })
+}
+
+fn schema(fields: &[(&str, DataType)]) -> SchemaRef {
+    let fields = fields.iter().map(|(name, data_type)| Field::new(*name, data_type.clone(), true));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// Converts each column to its type in `schema`.
+fn batch(schema: SchemaRef, columns: Vec<ArrayRef>) -> Result<RecordBatch, QueryError> {
+    let columns = columns.iter().zip(schema.fields()).map(|(column, field)| convert(column, field.data_type()));
+    Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
+}
+
+impl fmt::Debug for Lazy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.schema.fmt(f)
+    }
+}
+
+#[async_trait]
+impl TableProvider for Lazy {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let rows = batch(self.schema(), (self.columns)().await?)?;
+        MemTable::try_new(self.schema(), vec![vec![rows]])?.scan(session, projection, &[], limit).await
+    }
+}
+
+fn texts<T: AsRef<str>>(values: impl Iterator<Item = Option<T>>) -> ArrayRef {
+    Arc::new(values.collect::<StringArray>())
+}
+
+fn bytes<T: AsRef<[u8]>>(values: impl Iterator<Item = Option<T>>) -> ArrayRef {
+    Arc::new(values.collect::<BinaryArray>())
+}
+
+/// No block is ever that high, so capping keeps every comparison with one right.
+fn integers(values: impl Iterator<Item = Option<Height>>) -> ArrayRef {
+    Arc::new(values.map(|value| Some(i64::try_from(value?).unwrap_or(i64::MAX))).collect::<Int64Array>())
+}
+
+pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<dyn TableProvider>> {
+    use DataType::{Int64, Utf8};
+    let (fields, columns): (&[_], fn(&Snapshot, &User) -> Columns) = match name {
+        "funds" => (&[("fund", Utf8), ("wallet", ADDRESS), ("from_block", Int64), ("to_block", Int64)], funds),
+        "tokens" => (&[("token", ADDRESS), ("symbol", Utf8), ("decimals", Int64)], tokens),
+        "gaps" => (
+            &[
+                ("block", Int64),
+                ("tx_index", Int64),
+                ("event_index", Int64),
+                ("kind", Utf8),
+                ("last_block", Int64),
+                ("block_hash", HASH),
+                ("note", Utf8),
+            ],
+            gaps,
+        ),
+        _ => return None,
+    };
+    let (snapshot, user) = (snapshot.clone(), user.clone());
+    Some(lazy(fields, move || std::future::ready(columns(&snapshot, &user))))
+}
+
+fn funds(snapshot: &Snapshot, user: &User) -> Columns {
+    let funds = snapshot.view.funds.iter(snapshot.stamp.funds_version).filter(|(fund, _)| user.may_see(fund));
+    let rows: Vec<_> = funds.flat_map(|(fund, wallets)| wallets.iter().map(move |held| (fund, held))).collect();
+    Ok(vec![
+        texts(rows.iter().map(|(fund, _)| Some(fund))),
+        bytes(rows.iter().map(|(_, held)| Some(held.wallet))),
+        integers(rows.iter().map(|(_, held)| Some(held.from_block))),
+        integers(rows.iter().map(|(_, held)| held.to_block)),
+    ])
+}
+
+fn tokens(snapshot: &Snapshot, _: &User) -> Columns {
+    let tokens = &snapshot.view.tokens;
+    Ok(vec![
+        bytes(tokens.keys().map(Some)),
+        texts(tokens.values().map(|token| Some(&token.symbol))),
+        integers(tokens.values().map(|token| Some(token.decimals.into()))),
+    ])
+}
+
+fn gaps(snapshot: &Snapshot, _: &User) -> Columns {
+    let crate::GapPage { gaps, next: None } = crate::gaps(&snapshot.view, None, MAX_GAP_ROWS) else {
+        return Err(QueryError::Limit(format!("there are over {MAX_GAP_ROWS} gaps: page through them over HTTP")));
+    };
+    Ok(vec![
+        integers(gaps.iter().map(|gap| Some(gap.block))),
+        integers(gaps.iter().map(|gap| gap.tx_index.map(u64::from))),
+        integers(gaps.iter().map(|gap| gap.event_index.map(u64::from))),
+        texts(gaps.iter().map(|gap| Some(format!("{:?}", gap.kind).to_lowercase()))),
+        integers(gaps.iter().map(|gap| Some(gap.last_block))),
+        bytes(gaps.iter().map(|gap| gap.block_hash)),
+        texts(gaps.iter().map(|gap| gap.note.as_ref())),
+    ])
+}
+
+/// A table that one request brings along.
+pub struct Extra {
+    pub name: String,
+    pub rows: RecordBatch,
+}
+
+impl Extra {
+    /// The table `books`, from each line's fund, token and decimal amount.
+    pub fn books(lines: impl IntoIterator<Item = (String, Address, String)>) -> Result<Self, QueryError> {
+        let lines: Vec<_> = lines.into_iter().collect();
+        let columns = vec![
+            texts(lines.iter().map(|(fund, ..)| Some(fund))),
+            bytes(lines.iter().map(|(_, token, _)| Some(token))),
+            texts(lines.iter().map(|(.., amount)| Some(amount))),
+        ];
+        let schema = schema(&[("fund", DataType::Utf8), ("token", ADDRESS), ("amount", NUMERIC)]);
+        Ok(Self { name: "books".into(), rows: batch(schema, columns)? })
+    }
+}
+
+/// Whatever answers `holdings('fund')`.
+#[async_trait]
+pub trait HoldingsSource: Send + Sync {
+    /// Each token that the fund holds at the bound, with its amount in decimal.
+    async fn holdings(&self, bound: &Bound, fund: &str) -> Result<Vec<(Address, String)>, QueryError>;
+}
+
+pub(crate) struct HoldingsFunction {
+    pub source: Arc<dyn HoldingsSource>,
+    pub snapshot: Snapshot,
+    pub user: User,
+}
+
+impl fmt::Debug for HoldingsFunction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("holdings")
+    }
+}
+
+impl TableFunctionImpl for HoldingsFunction {
+    fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
+        let fund = match args.exprs() {
+            [Expr::Literal(fund, _)] if let Some(Some(fund)) = fund.try_as_str() => Some(fund.to_owned()),
+            // The statement is only being described.
+            [Expr::Placeholder(_)] => None,
+            _ => return invalid!("holdings takes the name of one fund"),
+        };
+        if let Some(fund) = fund.as_ref().filter(|fund| !self.user.may_see(fund)) {
+            return Err(QueryError::Forbidden(format!("{} may not see the fund {fund}", self.user.name)).into());
+        }
+        let (source, snapshot) = (self.source.clone(), self.snapshot.clone());
+        Ok(lazy(&[("token", ADDRESS), ("amount", NUMERIC)], move || {
+            let (source, snapshot, fund) = (source.clone(), snapshot.clone(), fund.clone());
+            async move {
+                let Some(fund) = fund else { return invalid!("no value is given for the fund") };
+                let held = source.holdings(snapshot.bound()?, &fund).await?;
+                Ok(vec![
+                    bytes(held.iter().map(|(token, _)| Some(token))),
+                    texts(held.iter().map(|(_, amount)| Some(amount))),
+                ])
+            }
+        }))
+    }
+}

@@ -1,0 +1,287 @@
+//! Reads pieces of segments as one table. Piece `n` goes to partition `n` modulo their number.
+
+use crate::exact::{NUMERIC, convert::from_words};
+use crate::{QueryError, error::invalid};
+use corvid::{B256, Span};
+use datafusion::arrow::array::{
+    ArrayRef, AsArray, RecordBatch, RecordBatchOptions, TimestampMillisecondArray, UInt32Array,
+};
+use datafusion::arrow::compute::{SortOptions, take_record_batch};
+use datafusion::arrow::datatypes::{Field, Int64Type, Schema, SchemaRef};
+use datafusion::common::stats::Precision;
+use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSortExpr, expressions::col};
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
+use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use ledger::{DecoderVersion, Segment, View};
+use segment::{AnyOf, Decoder, Kind, Reader, Table};
+use serde::{Deserialize, Serialize};
+use std::{fmt, sync::Arc};
+use store::Store;
+
+/// The last column of every table that has no time of its own. It is read from the records.
+pub(crate) const BLOCK_TIME: &str = "block_time";
+/// What opening a piece costs, in rows read.
+const PIECE_COST: u64 = 2000;
+/// A guess, for ordering joins, at how many rows there are for each that passes a filter on addresses.
+const ROWS_PER_MATCH: u64 = 1000;
+
+/// A table's columns as SQL sees them.
+pub(crate) fn sql_schema(table: &Table) -> SchemaRef {
+    let field = |column: &segment::Column| {
+        let is_number = matches!(column.kind, Kind::Uint(_) | Kind::Int(_));
+        Field::new(&column.name, if is_number { NUMERIC } else { column.kind.data_type() }, column.nullable)
+    };
+    let has_time = table.columns.iter().any(|column| column.kind == Kind::Time || column.name == BLOCK_TIME);
+    let time = (!has_time).then(|| Field::new(BLOCK_TIME, Kind::Time.data_type(), false));
+    Arc::new(Schema::new(table.columns.iter().map(field).chain(time).collect::<Vec<_>>()))
+}
+
+#[derive(Clone)]
+pub(crate) struct Source {
+    pub store: Arc<dyn Store>,
+    pub view: View,
+}
+
+/// Some of the blocks of a segment.
+#[derive(Clone)]
+pub(crate) struct Piece {
+    pub segment: Arc<Segment>,
+    pub span: Span,
+}
+
+impl Piece {
+    pub fn estimated_events(&self) -> u64 {
+        self.segment.summary.stored_events * self.span.len() / self.segment.span().len()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Chain,
+    Reversed,
+}
+
+/// What to read from each piece.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    pub decoder: DecoderVersion,
+    pub table: String,
+    /// Indexes into [`sql_schema`].
+    pub columns: Vec<usize>,
+    /// The fields of each [`AnyOf`].
+    pub any_of: Vec<(Vec<usize>, Vec<B256>)>,
+    /// The order that each partition promises, if the plan relies on one.
+    pub order: Option<Order>,
+}
+
+#[derive(Clone)]
+pub(crate) struct ScanExec {
+    pub source: Source,
+    pub reading: Arc<Reading>,
+    pub pieces: Arc<[Piece]>,
+    decoder: Arc<Decoder>,
+    table: Arc<Table>,
+    properties: Arc<PlanProperties>,
+    rows: Precision<usize>,
+    /// The most rows that the plan will take, if it takes every row that it is given.
+    wanted: Option<usize>,
+}
+
+impl ScanExec {
+    pub fn new(source: Source, reading: Reading, pieces: Arc<[Piece]>, partitions: usize) -> Result<Self> {
+        let decoder = Decoder::of(&source.view.decoders, reading.decoder).map_err(QueryError::from)?;
+        let Some(table) = decoder.table(&reading.table).cloned() else {
+            return invalid!("there is no table {}", reading.table);
+        };
+        let schema = Arc::new(sql_schema(&table).project(&reading.columns)?);
+        let ordering = reading.order.map(|order| {
+            let options = SortOptions::new(order == Order::Reversed, order == Order::Reversed);
+            let keys = ["block", "tx_index", "event_index"].into_iter().map_while(|name| col(name, &schema).ok());
+            keys.map(|key| PhysicalSortExpr::new(key, options)).collect::<Vec<_>>()
+        });
+        let properties = Arc::new(PlanProperties::new(
+            EquivalenceProperties::new_with_orderings(schema, ordering),
+            Partitioning::UnknownPartitioning(partitions.min(pieces.len()).max(1)),
+            EmissionType::Incremental,
+            Boundedness::Bounded,
+        ));
+        let reading = Arc::new(reading);
+        let mut scan =
+            Self { source, reading, pieces, decoder, table, properties, rows: Precision::Absent, wanted: None };
+        let per_match = if scan.reading.any_of.is_empty() { 1 } else { ROWS_PER_MATCH };
+        scan.rows = Precision::Inexact((scan.rows_read() / per_match) as usize + 1);
+        Ok(scan)
+    }
+
+    pub fn wanting(self, rows: Option<usize>) -> Self {
+        Self { wanted: rows.filter(|_| self.reading.any_of.is_empty()), ..self }
+    }
+
+    pub fn ordered(&self, order: Order) -> Result<Self> {
+        let reading = Reading { order: Some(order), ..Reading::clone(&self.reading) };
+        Self::new(self.source.clone(), reading, self.pieces.clone(), self.properties.partitioning.partition_count())
+    }
+
+    /// For `count(*)`: takes the rows of whole segments from the ledger, which checked them, and counts the rest.
+    pub async fn counted(mut self) -> Result<Self> {
+        /// The two ends of one span.
+        const MAX_PIECES_COUNTED: usize = 2;
+        let listed = |piece: &Piece| {
+            let summary = (piece.span == piece.segment.span()).then_some(&piece.segment.summary);
+            match self.table.name.as_str() {
+                "blocks" => Some(piece.span.len()),
+                "events" => Some(summary?.stored_events),
+                "undecoded" => {
+                    summary.and(piece.segment.decodings.get(&self.reading.decoder)).map(|d| d.no_abi + d.failed)
+                }
+                _ => None,
+            }
+        };
+        let unlisted = || self.pieces.iter().filter(|piece| listed(piece).is_none());
+        if self.reading.columns.is_empty() && self.reading.any_of.is_empty() && unlisted().count() <= MAX_PIECES_COUNTED
+        {
+            let rows = self.pieces.iter().filter_map(listed).sum::<u64>() as usize;
+            let batches = self.read_all(unlisted().cloned().collect());
+            self.rows =
+                Precision::Exact(batches.try_fold(rows, async |rows, batch| Ok(rows + batch.num_rows())).await?);
+        }
+        Ok(self)
+    }
+
+    fn rows_read(&self) -> u64 {
+        let rows =
+            |piece: &Piece| if self.table.name == "blocks" { piece.span.len() } else { piece.estimated_events() };
+        self.pieces.iter().map(rows).sum()
+    }
+
+    /// About how much it takes to run, in rows read.
+    pub fn work(&self) -> u64 {
+        let all = self.rows_read() + PIECE_COST * self.pieces.len() as u64;
+        self.wanted.map_or(all, |wanted| all.min(wanted as u64))
+    }
+
+    /// The pieces of one partition, in the order in which they are read.
+    pub fn pieces_of(&self, partition: usize) -> Vec<Piece> {
+        let mine = self.pieces.iter().skip(partition).step_by(self.properties.partitioning.partition_count()).cloned();
+        if self.reading.order == Some(Order::Reversed) { mine.rev().collect() } else { mine.collect() }
+    }
+
+    fn read_all(&self, pieces: Vec<Piece>) -> BoxStream<'static, Result<RecordBatch, QueryError>> {
+        let scan = Arc::new(self.clone());
+        stream::iter(pieces).then(move |piece| scan.clone().read(piece)).try_flatten().boxed()
+    }
+
+    async fn read(
+        self: Arc<Self>,
+        piece: Piece,
+    ) -> Result<BoxStream<'static, Result<RecordBatch, QueryError>>, QueryError> {
+        let Source { store, view } = self.source.clone();
+        let stored = self.table.columns.len();
+        // The block's time is looked up by the block's number, which is column 0.
+        let mut projection: Vec<usize> =
+            self.reading.columns.iter().map(|&nth| if nth < stored { nth } else { 0 }).collect();
+        projection.sort_unstable();
+        projection.dedup();
+        let mut times = Vec::new();
+        if self.reading.columns.contains(&stored) {
+            let records = Reader::new(&*store, &view, &piece.segment).records(piece.span).await?;
+            times.extend(records.iter().map(|record| record.header.time as i64));
+        }
+        let filters = self.reading.any_of.iter().cloned().map(|(columns, values)| AnyOf { columns, values }).collect();
+        let (decoder, table) = (self.decoder.clone(), self.table.clone());
+        let scan = Arc::new(segment::Scan { decoder, table, projection, span: piece.span, filters });
+        let is_reversed = self.reading.order == Some(Order::Reversed);
+        let batches = segment::scan(store, view, piece.segment, scan.clone())
+            .map(move |batch| self.to_sql(&batch?, &scan, &times));
+        if !is_reversed {
+            return Ok(batches.boxed());
+        }
+        let reverse = |batch: RecordBatch| {
+            Ok(take_record_batch(&batch, &UInt32Array::from_iter_values((0..batch.num_rows() as u32).rev()))?)
+        };
+        Ok(stream::iter(batches.try_collect::<Vec<_>>().await?.into_iter().rev().map(reverse)).boxed())
+    }
+
+    /// `times` has one entry for each block of the scan's span.
+    fn to_sql(&self, batch: &RecordBatch, scan: &segment::Scan, times: &[i64]) -> Result<RecordBatch, QueryError> {
+        let column = |&nth: &usize| -> Result<ArrayRef, QueryError> {
+            let Some(column) = self.table.columns.get(nth) else {
+                let blocks = batch.column(0).as_primitive::<Int64Type>();
+                let times: TimestampMillisecondArray =
+                    blocks.unary(|block| times[(block as u64 - scan.span.start) as usize]);
+                return Ok(Arc::new(times.with_timezone("UTC")));
+            };
+            let values = batch.column(scan.projection.partition_point(|&read| read < nth));
+            match column.kind {
+                Kind::Uint(_) => from_words(values.as_fixed_size_binary(), false),
+                Kind::Int(_) => from_words(values.as_fixed_size_binary(), true),
+                _ => Ok(values.clone()),
+            }
+        };
+        let columns = self.reading.columns.iter().map(column).collect::<Result<_, _>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        Ok(RecordBatch::try_new_with_options(self.schema(), columns, &options)?)
+    }
+}
+
+impl fmt::Debug for ScanExec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let blocks: u64 = self.pieces.iter().map(|piece| piece.span.len()).sum();
+        let Reading { table, any_of, order, .. } = &*self.reading;
+        write!(f, "ScanExec: {table}, segments={}, blocks={blocks}, filters={}", self.pieces.len(), any_of.len())?;
+        order.map_or(Ok(()), |order| write!(f, ", order={order:?}"))
+    }
+}
+
+/// The methods of [`ExecutionPlan`] that are the same for every leaf with `properties` and a `Debug` line.
+macro_rules! leaf_plan {
+    ($name:literal) => {
+        fn name(&self) -> &str {
+            $name
+        }
+
+        fn properties(&self) -> &Arc<PlanProperties> {
+            &self.properties
+        }
+
+        fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+            Vec::new()
+        }
+
+        fn with_new_children(self: Arc<Self>, _: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
+            Ok(self)
+        }
+
+        fn apply_expressions(
+            &self,
+            _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+        ) -> Result<TreeNodeRecursion> {
+            Ok(TreeNodeRecursion::Continue)
+        }
+    };
+}
+pub(crate) use leaf_plan;
+
+impl DisplayAs for ScanExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{self:?}")
+    }
+}
+
+impl ExecutionPlan for ScanExec {
+    leaf_plan!("ScanExec");
+
+    fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), self.read_all(self.pieces_of(partition)).err_into())))
+    }
+
+    fn partition_statistics(&self, partition: Option<usize>) -> Result<Arc<Statistics>> {
+        let share = |rows| Precision::Inexact(rows / self.properties.partitioning.partition_count());
+        let rows = if partition.is_none() { self.rows } else { self.rows.get_value().map_or(Precision::Absent, share) };
+        Ok(Arc::new(Statistics::new_unknown(&self.schema()).with_num_rows(rows)))
+    }
+}

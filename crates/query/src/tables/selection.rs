@@ -1,0 +1,159 @@
+//! What a query's filters say about the blocks and values to read.
+
+use corvid::{B256, Height, Span};
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::utils::{split_binary, split_conjunction};
+use datafusion::logical_expr::{Expr, Operator};
+use segment::{AnyOf, Kind, Table};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Sorted spans that do not touch: of blocks, or of milliseconds.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Spans(pub Vec<Span>);
+
+impl Spans {
+    pub fn all() -> Self {
+        Self(vec![Span::new(0, Height::MAX)])
+    }
+
+    pub fn union(mut spans: Vec<Span>) -> Self {
+        spans.retain(|span| !span.is_empty());
+        spans.sort_unstable();
+        spans.dedup_by(|next, kept| {
+            let touches = next.start <= kept.end;
+            kept.end = if touches { kept.end.max(next.end) } else { kept.end };
+            touches
+        });
+        Self(spans)
+    }
+
+    pub fn intersect(&self, other: &Self) -> Self {
+        let within = |a: &Span| {
+            let (a, first) = (*a, other.0.partition_point(|b| b.end <= a.start));
+            other.0[first..].iter().take_while(move |b| b.start < a.end).map(move |&b| overlap(a, b))
+        };
+        Self::union(self.0.iter().flat_map(within).collect())
+    }
+}
+
+pub(crate) fn overlap(a: Span, b: Span) -> Span {
+    Span::new(a.start.max(b.start), a.end.min(b.end))
+}
+
+/// The values of a column that can pass a filter.
+pub(crate) struct Passing<T> {
+    pub values: T,
+    /// Every row with one of them does pass.
+    pub is_exact: bool,
+}
+
+/// A constant that a column is compared with, as the whole numbers at or below it and at or above it.
+type Position = fn(&Expr, &ScalarValue) -> Option<(i128, i128)>;
+
+pub(crate) fn blocks(filter: &Expr) -> Passing<Spans> {
+    spans(filter, |column, value| match (column, value) {
+        (Expr::Column(column), &ScalarValue::Int64(Some(block))) if column.name == "block" => {
+            Some((block.into(), block.into()))
+        }
+        _ => None,
+    })
+}
+
+/// The only column of times in a table is its block's.
+pub(crate) fn times(filter: &Expr) -> Passing<Spans> {
+    spans(filter, |column, value| {
+        let column = match column {
+            Expr::Cast(cast) if keeps_time(cast.field.data_type()) => &cast.expr,
+            other => other,
+        };
+        let (ticks, per_milli) = match *value {
+            ScalarValue::TimestampSecond(Some(seconds), _) => (i128::from(seconds) * 1000, 1),
+            ScalarValue::TimestampMillisecond(Some(millis), _) => (millis.into(), 1),
+            ScalarValue::TimestampMicrosecond(Some(micros), _) => (micros.into(), 1000),
+            ScalarValue::TimestampNanosecond(Some(nanos), _) => (nanos.into(), 1_000_000),
+            _ => return None,
+        };
+        let is_time =
+            matches!(column, Expr::Column(column) if ["time", super::scan::BLOCK_TIME].contains(&&*column.name));
+        is_time.then(|| (ticks.div_euclid(per_milli), -(-ticks).div_euclid(per_milli)))
+    })
+}
+
+fn keeps_time(to: &DataType) -> bool {
+    matches!(to, DataType::Timestamp(unit, _) if *unit != TimeUnit::Second)
+}
+
+fn spans(filter: &Expr, position: Position) -> Passing<Spans> {
+    let unknown = || Passing { values: Spans::all(), is_exact: false };
+    let exactly = |spans: Option<Vec<Span>>| {
+        spans.map_or_else(unknown, |spans| Passing { values: Spans::union(spans), is_exact: true })
+    };
+    let compared = |column: &Expr, operator, value: &Expr| {
+        let (floor, ceiling) = position(column, value.as_literal()?)?;
+        let (start, end) = match operator {
+            Operator::Eq => (ceiling, floor + 1),
+            Operator::Lt => (0, ceiling),
+            Operator::LtEq => (0, floor + 1),
+            Operator::Gt => (floor + 1, i128::MAX),
+            Operator::GtEq => (ceiling, i128::MAX),
+            _ => return None,
+        };
+        let clamp = |at: i128| at.clamp(0, Height::MAX.into()) as Height;
+        Some(Span::new(clamp(start), clamp(end)))
+    };
+    match filter {
+        Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {
+            let (left, right) = (spans(&binary.left, position), spans(&binary.right, position));
+            let values = match binary.op {
+                Operator::And => left.values.intersect(&right.values),
+                _ => Spans::union([left.values.0, right.values.0].concat()),
+            };
+            Passing { values, is_exact: left.is_exact && right.is_exact }
+        }
+        Expr::BinaryExpr(binary) => {
+            let swapped = || compared(&binary.right, binary.op.swap()?, &binary.left);
+            exactly(compared(&binary.left, binary.op, &binary.right).or_else(swapped).map(|span| vec![span]))
+        }
+        Expr::InList(list) if !list.negated => {
+            exactly(list.list.iter().map(|value| compared(&list.expr, Operator::Eq, value)).collect())
+        }
+        _ => unknown(),
+    }
+}
+
+/// The addresses or hashes that a filter asks for, in one column or in any of several.
+pub(crate) fn values(filter: &Expr, table: &Table) -> Option<Passing<AnyOf>> {
+    let mut wanted = BTreeMap::<usize, BTreeSet<B256>>::new();
+    let mut is_exact = true;
+    for alternative in split_binary(filter, Operator::Or) {
+        let conditions = split_conjunction(alternative);
+        let (column, values) = conditions.iter().find_map(|condition| equality(condition, table))?;
+        wanted.entry(column).or_default().extend(values);
+        is_exact &= conditions.len() == 1;
+    }
+    let all: BTreeSet<B256> = wanted.values().flatten().copied().collect();
+    is_exact &= wanted.values().all(|values| values.len() == all.len());
+    Some(Passing {
+        values: AnyOf { columns: wanted.into_keys().collect(), values: all.into_iter().collect() },
+        is_exact,
+    })
+}
+
+fn equality(condition: &Expr, table: &Table) -> Option<(usize, Vec<B256>)> {
+    let (column, values) = match condition {
+        Expr::BinaryExpr(binary) if binary.op == Operator::Eq => match (&*binary.left, &*binary.right) {
+            (Expr::Column(column), value) | (value, Expr::Column(column)) => (column, std::slice::from_ref(value)),
+            _ => return None,
+        },
+        Expr::InList(list) if !list.negated => (list.expr.try_as_col()?, &list.list[..]),
+        _ => return None,
+    };
+    let column =
+        table.column(&column.name).filter(|&nth| matches!(table.columns[nth].kind, Kind::Address | Kind::Hash))?;
+    let word = |value: &Expr| match value.as_literal()? {
+        ScalarValue::FixedSizeBinary(_, Some(bytes)) => Some(B256::left_padding_from(bytes)),
+        _ => None,
+    };
+    Some((column, values.iter().map(word).collect::<Option<_>>()?))
+}

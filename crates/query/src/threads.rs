@@ -1,0 +1,107 @@
+//! The threads that queries run on, apart from those that carry heartbeats, Raft and the tip.
+
+use crate::QueryError;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream, stream::BoxStream};
+use ledger::{CopyName, File};
+use std::{io, ops::Range, sync::Arc};
+use store::{Priority, Store, StoreError};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::{sync::mpsc, task::JoinSet};
+
+/// Plans are walked recursively. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 64 << 20;
+
+/// A runtime whose threads have a lower priority than the rest of the node.
+pub(crate) struct Threads {
+    pub handle: Handle,
+    runtime: Option<Runtime>,
+}
+
+impl Threads {
+    /// It has no sockets: one that it polled might later carry a heartbeat.
+    pub fn start(name: &str, threads: usize, niceness: i32) -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .thread_name(name)
+            .worker_threads(threads)
+            .max_blocking_threads(2 * threads)
+            .thread_stack_size(STACK_BYTES)
+            .on_thread_start(move || {
+                // Elsewhere the call would slow the whole process.
+                if cfg!(target_os = "linux") {
+                    rustix::process::setpriority_process(None, niceness).ok();
+                }
+            })
+            .enable_time()
+            .build()?;
+        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Starts `work` on another runtime at once. Dropping the result stops it.
+pub(crate) fn run_on<T, F>(runtime: &Handle, work: F) -> impl Future<Output = Result<T, QueryError>> + use<T, F>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T, QueryError>> + Send + 'static,
+{
+    let mut task = JoinSet::new();
+    task.spawn_on(work, runtime);
+    async move {
+        let outcome = task.join_next().await.expect("a task was spawned");
+        outcome.map_err(|error| QueryError::Unavailable(format!("the query was cut short: {error}")))?
+    }
+}
+
+/// Yields what `work` sends from another runtime, and then its error, if any. Dropping the stream stops it.
+pub(crate) fn produce_on<T, F>(
+    runtime: &Handle,
+    work: impl FnOnce(mpsc::Sender<T>) -> F,
+) -> BoxStream<'static, Result<T, QueryError>>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<(), QueryError>> + Send + 'static,
+{
+    let (sender, mut receiver) = mpsc::channel(2);
+    let failure = stream::once(run_on(runtime, work(sender))).filter_map(async |outcome| outcome.err().map(Err));
+    stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(failure).boxed()
+}
+
+/// Sends each item, up to the first error.
+pub(crate) async fn forward<T>(
+    items: impl Stream<Item = Result<T, QueryError>>,
+    sender: mpsc::Sender<T>,
+) -> Result<(), QueryError> {
+    let mut items = std::pin::pin!(items);
+    while let Some(item) = items.next().await {
+        if sender.send(item?).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// A store that is read on the node's own runtime, whichever thread asks.
+pub(crate) struct HomeStore {
+    pub store: Arc<dyn Store>,
+    pub home: Handle,
+}
+
+#[async_trait]
+impl Store for HomeStore {
+    async fn put(&self, _: Vec<(CopyName, Bytes)>, _: Priority) -> Result<Vec<File>, StoreError> {
+        Err(StoreError::TooFewStores("queries never write".into()))
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let (store, wanted) = (self.store.clone(), file.clone());
+        let read = run_on(&self.home, async move { Ok(store.read(&wanted, range).await) });
+        read.await.map_err(|error| StoreError::Unreadable { file: file.id, cause: error.to_string() })?
+    }
+}
