@@ -73,6 +73,9 @@ Mistakes on the way:
 - **Rebalancing did nothing in a large cluster.** Each heavy node owes a light one its share of the excess, so that all
   of them acting at once cannot overshoot. In a model of 150 nodes each share was less than half a file and was rounded
   down: the new node got 0 files of 30. Shares are now rounded at random.
+- **Rebalancing left some nodes heavy.** A test with real sockets stalled in five runs of seven. From the code: the three holders
+  of a file all chose it at once, only one move counted, and once the new nodes were no longer light, nothing moved for
+  the sake of a heavy one. Each holder now starts with the files that its lot gives it, and being heavy is a reason too.
 - **A refused folder reported its copies as lost.** That looked honest. But with the wrong disks mounted on several nodes
   it would unlist every copy, and putting the right disks back would then have them collected. A refused folder now
   reports only the problem. The same reasoning put the node's name in the folder's identity.

@@ -19,9 +19,9 @@ const SHUNNING: Duration = Duration::from_secs(60);
 const ROUND_BYTES: u64 = 256 << 20;
 const ROUND_FILES: usize = 512;
 
-/// A store is given copies by the others while it has less than this share of the mean, and lacks at least this much.
-const LIGHT_SHARE: f64 = 0.8;
-const LIGHT_BYTES: f64 = (1 << 20) as f64;
+/// A store is out of balance when it differs from the mean by this share of it, and by at least this much.
+const IMBALANCE: f64 = 0.2;
+const IMBALANCE_BYTES: f64 = (1 << 20) as f64;
 
 /// The rest after finding nothing to hand to a light store, since looking takes a pass over this node's files.
 const BALANCE_REST: Duration = Duration::from_secs(30);
@@ -182,9 +182,16 @@ impl Planner {
         let rounding = draw as f64 / u64::MAX as f64;
         let files: Vec<&File> = self.own_files.iter().filter_map(|&id| state.files.get(id)).collect();
         let (mut steps, mut round) = (Vec::new(), Round::default());
-        let leases = files.chunk_by(|a, b| a.id.epoch == b.id.epoch);
         // The files of a live lease are the tip's, which are soon replaced.
-        for files in leases.filter(|files| state.leases.get(files[0].id.epoch).is_none()) {
+        let leases = files.chunk_by(|a, b| a.id.epoch == b.id.epoch);
+        let mut leases: Vec<&[&File]> = leases.filter(|files| state.leases.get(files[0].id.epoch).is_none()).collect();
+        // Holders that are all heavy would otherwise all move the same files.
+        leases.sort_by_cached_key(|files| !self.looks_after(files[0]));
+        let mut owed: f64 = debts.iter().map(|(_, debt)| debt).sum();
+        for files in leases {
+            if owed <= 0.0 {
+                break;
+            }
             let bytes = files.iter().map(|file| file.bytes as f64).sum::<f64>();
             let takes = |(store, debt): &&mut (&Node, f64)| {
                 let evens_out = bytes < self.load(&self.node) - self.load(&store.info.name);
@@ -196,6 +203,7 @@ impl Planner {
             let key = |(store, _): &&mut (&Node, f64)| lot(files[0].id.epoch, &store.info.name) ^ draw;
             let Some((store, debt)) = debts.iter_mut().filter(takes).min_by_key(key) else { continue };
             *debt -= bytes;
+            owed -= bytes;
             let (add, drop) = (Some(store.info.name.clone()), Some(self.node.clone()));
             let moves = files.iter().map(|&file| Step { file: file.clone(), add: add.clone(), drop: drop.clone() });
             steps.extend(moves.take_while(|step| round.takes(step)));
@@ -215,8 +223,10 @@ impl Planner {
         let mean = stores.iter().map(|store| self.load(&store.info.name)).sum::<f64>() / stores.len() as f64;
         let lack = |store: &Node| (mean - self.load(&store.info.name)).max(0.0);
         let (excess, all_lack) = (self.load(&self.node) - mean, stores.iter().map(|store| lack(store)).sum::<f64>());
-        let is_light = |store: &&Node| excess > 0.0 && lack(store) > LIGHT_BYTES.max(mean * (1.0 - LIGHT_SHARE));
-        stores.into_iter().filter(is_light).map(|store| (store, excess * lack(store) / all_lack)).collect()
+        let is_owed = |store: &&Node| {
+            excess.min(lack(store)) > 0.0 && excess.max(lack(store)) > IMBALANCE_BYTES.max(mean * IMBALANCE)
+        };
+        stores.into_iter().filter(is_owed).map(|store| (store, excess * lack(store) / all_lack)).collect()
     }
 
     /// Whether this node's copy may go to `store` without leaving the file in fewer zones.
