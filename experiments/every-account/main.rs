@@ -120,7 +120,7 @@ async fn ask(
     dictionary: &Dictionary,
 ) -> Result<()> {
     let funds: Vec<_> = view.funds.iter(view.funds.version).collect();
-    let (mut rng, mut samples) = (StdRng::seed_from_u64(1), [const { Vec::new() }; 4]);
+    let (mut rng, mut samples) = (StdRng::seed_from_u64(1), [const { Vec::new() }; 6]);
     for _ in 0..QUERIES {
         let rank =
             if rng.random() { [0, 3, 20, 100, 600][rng.random_range(0..5)] } else { rng.random_range(0..funds.len()) };
@@ -136,21 +136,36 @@ async fn ask(
         let clock = ProcessTime::now();
         let answer = node.holdings(&as_of, &Subject::Fund(name.into())).await?.holdings;
         let first = clock.elapsed();
+        let json = serde_json::to_vec(&answer)?.len();
+        let rendered = clock.elapsed();
         let wallets: Vec<Address> =
             stakes.iter().filter(|stake| stake.covers(block)).map(|stake| stake.wallet).collect();
         let (balances, pages) = by_account(levels, segment, &wallets, block);
-        let second = clock.elapsed() - first;
+        let second = clock.elapsed() - rendered;
         let numbers = dictionary.numbers(answer.iter().map(|holding| holding.token));
         let agrees = answer
             .iter()
             .zip(numbers)
             .all(|(row, token)| balances.get(&token).is_some_and(|sum| sum.to_string() == row.amount.to_string()));
         ensure!(agrees && answer.len() == balances.len(), "the designs disagree on {name} at {block}");
-        let sample = [answer.len() as f64, first.as_secs_f64() * 1e3, second.as_secs_f64() * 1e3, pages as f64];
+        let sample = [
+            answer.len() as f64,
+            first.as_secs_f64() * 1e3,
+            second.as_secs_f64() * 1e3,
+            pages as f64,
+            json as f64 / 1e3,
+            (rendered - first).as_secs_f64() * 1e3,
+        ];
         samples.iter_mut().zip(sample).for_each(|(all, value)| all.push(value));
     }
-    let names =
-        ["tokens in an answer", "by fund: CPU ms a look-up", "by account: CPU ms a look-up", "by account: pages read"];
+    let names = [
+        "tokens in an answer",
+        "by fund: CPU ms a look-up",
+        "by account: CPU ms a look-up",
+        "by account: pages read",
+        "JSON: kB",
+        "JSON: CPU ms",
+    ];
     names.into_iter().zip(samples).for_each(|(name, values)| report(name, values));
     Ok(())
 }

@@ -41,11 +41,6 @@ impl Amount {
         }
     }
 
-    /// `None` if the sum does not fit, which no sum of transfers can cause.
-    pub fn checked_add(self, other: Self) -> Option<Self> {
-        self.0.checked_add(other.0).map(Self)
-    }
-
     /// A hash for checksums. That of `-x` is the negative of that of `x`, and that of zero is zero.
     pub(crate) fn digest(&self) -> u64 {
         if self.is_zero() {
@@ -66,12 +61,29 @@ impl Amount {
         (magnitude.to_le_bytes(), magnitude.byte_len())
     }
 
-    /// The inverse of [`Amount::magnitude`]. `None` if it does not fit.
-    pub(crate) fn from_magnitude(bytes: &[u8], is_negative: bool) -> Option<Self> {
-        let mut padded = [0; 40];
-        padded.get_mut(..bytes.len())?.copy_from_slice(bytes);
-        let value = Wide::from_raw(Magnitude::from_le_bytes(padded));
+    /// The inverse of [`Amount::magnitude`], from the first `length` of `bytes`. `None` if it does not fit.
+    #[inline]
+    pub(crate) fn from_magnitude(bytes: &[u8], length: usize, is_negative: bool) -> Option<Self> {
+        // Most amounts take one masked load. Copying `length` bytes would cost a call and a stalled read.
+        let value = match bytes.first_chunk() {
+            Some(&word) if length < 16 => {
+                let low = u128::from_le_bytes(word) & ((1 << (8 * length)) - 1);
+                return Some(Self::from_small(if is_negative { -(low as i128) } else { low as i128 }));
+            }
+            _ => Wide::from_raw(Magnitude::try_from_le_slice(bytes.get(..length)?)?),
+        };
         (!value.is_negative()).then(|| Self(if is_negative { value.wrapping_neg() } else { value }))
+    }
+
+    #[inline]
+    fn from_small(value: i128) -> Self {
+        let sign = (value >> 127) as u64;
+        Self(Wide::from_limbs([value as u64, (value >> 64) as u64, sign, sign, sign]))
+    }
+
+    fn as_small(&self) -> Option<i128> {
+        let [low, high, ..] = self.0.into_limbs();
+        Some(i128::from(high) << 64 | i128::from(low)).filter(|&small| Self::from_small(small) == *self)
     }
 }
 
@@ -85,12 +97,17 @@ impl From<U256> for Amount {
 impl Add for Amount {
     type Output = Self;
 
+    #[inline]
     fn add(self, other: Self) -> Self {
-        self.checked_add(other).expect("a sum of fewer than 2^63 transfers fits in 320 bits")
+        let sum = self.0.into_raw().wrapping_add(other.0.into_raw());
+        let [a, b, c] = [self.0.into_raw(), other.0.into_raw(), sum].map(|value| value.as_limbs()[4] as i64);
+        assert!((a ^ c) & (b ^ c) >= 0, "a sum of fewer than 2^63 transfers fits in 320 bits");
+        Self(Wide::from_raw(sum))
     }
 }
 
 impl AddAssign for Amount {
+    #[inline]
     fn add_assign(&mut self, other: Self) {
         *self = *self + other;
     }
@@ -99,8 +116,9 @@ impl AddAssign for Amount {
 impl Neg for Amount {
     type Output = Self;
 
+    #[inline]
     fn neg(self) -> Self {
-        Self(-self.0)
+        Self(Wide::from_raw(self.0.into_raw().wrapping_neg()))
     }
 }
 
@@ -114,9 +132,9 @@ impl Sub for Amount {
 
 impl fmt::Display for Amount {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match i128::try_from(self.0) {
-            Ok(small) => small.fmt(f),
-            Err(_) => self.0.fmt(f),
+        match self.as_small() {
+            Some(small) => small.fmt(f),
+            None => self.0.fmt(f),
         }
     }
 }
@@ -134,7 +152,7 @@ impl FromStr for Amount {
             return Err(NotAnAmount);
         }
         match text.parse::<i128>() {
-            Ok(small) => Ok(Self(Wide::try_from(small).expect("128 bits fit in 320"))),
+            Ok(small) => Ok(Self::from_small(small)),
             Err(_) => Wide::from_dec_str(text).map(Self).map_err(|_| NotAnAmount),
         }
     }
@@ -142,7 +160,10 @@ impl FromStr for Amount {
 
 impl Serialize for Amount {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
+        match self.as_small() {
+            Some(small) => serializer.serialize_str(itoa::Buffer::new().format(small)),
+            None => serializer.collect_str(self),
+        }
     }
 }
 
@@ -163,7 +184,19 @@ mod tests {
         assert_eq!(twice.to_string(), text);
         assert_eq!(format!("-{text}").parse(), Ok(Amount::ZERO - twice));
         let (bytes, len) = (-twice).magnitude();
-        assert_eq!(Amount::from_magnitude(&bytes[..len], true), Some(-twice));
+        assert_eq!(Amount::from_magnitude(&bytes, len, true), Some(-twice));
+    }
+
+    #[test]
+    fn text_and_bytes_are_exact_around_every_power_of_two() {
+        let powers = (0..256).map(|bits| Amount::from(U256::ONE << bits));
+        for amount in powers.flat_map(|power| [power - Amount::ONE, power, -power, -power - Amount::ONE]) {
+            assert_eq!(serde_json::json!(amount), amount.0.to_string());
+            assert_eq!(amount.to_string().parse(), Ok(amount));
+            let (mut bytes, length) = amount.magnitude();
+            bytes[length..].fill(0xff);
+            assert_eq!(Amount::from_magnitude(&bytes, length, amount.is_negative()), Some(amount));
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ use crate::plan::Detail;
 use crate::{AsOf, HoldingsError, compute, section};
 use corvid::{Address, Height, Span};
 use foldhash::HashMap;
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use std::sync::Arc;
 
 /// For each contract, the first block with an undecoded event.
@@ -15,7 +15,7 @@ type Firsts = HashMap<Address, Height>;
 /// The first blocks below some certified block. They never change, so the map only grows.
 #[derive(Default)]
 pub struct Emitters {
-    known: Arc<RwLock<Known>>,
+    known: Mutex<Arc<Known>>,
     extending: tokio::sync::Mutex<()>,
 }
 
@@ -28,14 +28,14 @@ struct Known {
 /// The contracts that had emitted undecoded events by one block.
 #[derive(Clone)]
 pub struct Emitted {
-    known: Arc<RwLock<Known>>,
+    known: Arc<Known>,
     above_watermark: Arc<Firsts>,
     block: Height,
 }
 
 impl Emitted {
     pub fn by(&self, contract: &Address) -> bool {
-        self.known.read().firsts.get(contract).is_some_and(|&first| first <= self.block)
+        self.known.firsts.get(contract).is_some_and(|&first| first <= self.block)
             || self.above_watermark.contains_key(contract)
     }
 }
@@ -43,16 +43,34 @@ impl Emitted {
 impl Emitters {
     pub async fn at(&self, gatherer: &Arc<Gatherer>, as_of: &AsOf) -> Result<Emitted, HoldingsError> {
         let certified_end = as_of.view.log.watermark_end().min(as_of.block + 1);
-        if self.known.read().end < certified_end {
-            let _turn = self.extending.lock().await;
-            let span = Span::new(self.known.read().end, certified_end);
-            let firsts = firsts(gatherer, as_of, span).await?;
-            let mut known = self.known.write();
-            known.end = known.end.max(span.end);
-            firsts.into_iter().for_each(|(contract, first)| _ = known.firsts.entry(contract).or_insert(first));
-        }
+        let known = self.known_through(gatherer, as_of, certified_end).await?;
         let above_watermark = Arc::new(firsts(gatherer, as_of, Span::new(certified_end, as_of.block + 1)).await?);
-        Ok(Emitted { known: self.known.clone(), above_watermark, block: as_of.block })
+        Ok(Emitted { known, above_watermark, block: as_of.block })
+    }
+
+    async fn known_through(
+        &self,
+        gatherer: &Arc<Gatherer>,
+        as_of: &AsOf,
+        end: Height,
+    ) -> Result<Arc<Known>, HoldingsError> {
+        let enough = || Some(self.known.lock().clone()).filter(|known| known.end >= end);
+        if let Some(known) = enough() {
+            return Ok(known);
+        }
+        let _turn = self.extending.lock().await;
+        if let Some(known) = enough() {
+            return Ok(known);
+        }
+        let old = self.known.lock().clone();
+        let mut firsts = firsts(gatherer, as_of, Span::new(old.end, end)).await?;
+        let known = compute(move || {
+            firsts.extend(&old.firsts);
+            Arc::new(Known { end, firsts })
+        });
+        let known = known.await;
+        *self.known.lock() = known.clone();
+        Ok(known)
     }
 }
 

@@ -51,6 +51,7 @@ impl Posting {
     }
 
     /// What it adds to a balance.
+    #[inline]
     pub fn change(&self) -> Amount {
         match self.kind {
             Kind::In | Kind::Joined => self.amount,
@@ -125,11 +126,20 @@ pub struct Piece {
 }
 
 /// A token as integers, which compare in the same order and much faster.
-type Rank = (u128, u32);
+type Rank = (u64, u64, u32);
 
+#[inline]
 pub fn rank(token: &Address) -> Rank {
-    let (high, low) = (token.first_chunk().expect("16 of 20 bytes"), token.last_chunk().expect("4 of 20 bytes"));
-    (u128::from_be_bytes(*high), u32::from_be_bytes(*low))
+    let word = |at: usize| u64::from_be_bytes(*token[at..].first_chunk().expect("8 of 20 bytes"));
+    (word(0), word(8), word(12) as u32)
+}
+
+fn address((high, middle, low): Rank) -> Address {
+    let mut address = Address::ZERO;
+    address[..8].copy_from_slice(&high.to_be_bytes());
+    address[8..16].copy_from_slice(&middle.to_be_bytes());
+    address[16..].copy_from_slice(&low.to_be_bytes());
+    address
 }
 
 struct SectionReader<'a> {
@@ -139,12 +149,12 @@ struct SectionReader<'a> {
 }
 
 impl SectionReader<'_> {
-    #[inline]
+    #[inline(always)]
     fn byte(&mut self) -> Result<u8, Malformed> {
         self.rest.split_off_first().copied().ok_or(Malformed)
     }
 
-    #[inline]
+    #[inline(always)]
     fn varint(&mut self) -> Result<u64, Malformed> {
         let mut value = 0;
         for shift in (0..u64::BITS).step_by(7) {
@@ -157,14 +167,14 @@ impl SectionReader<'_> {
         Err(Malformed)
     }
 
-    #[inline]
+    #[inline(always)]
     fn token(&mut self) -> Result<Rank, Malformed> {
         let (token, rest) = self.rest.split_first_chunk().ok_or(Malformed)?;
         self.rest = rest;
         Ok(rank(&Address::new(*token)))
     }
 
-    #[inline]
+    #[inline(always)]
     fn postings(&mut self, into: &mut Vec<Posting>) -> Result<(), Malformed> {
         for _ in 0..self.varint()? {
             let head = self.varint()?;
@@ -173,9 +183,10 @@ impl SectionReader<'_> {
             let delay = if kind.is_transfer() { 0 } else { self.varint()? };
             let effective = source.checked_add(delay).ok_or(Malformed)?;
             let size = self.byte()?;
-            let magnitude = self.rest.split_off(..usize::from(size & !NEGATIVE)).ok_or(Malformed)?;
+            let length = usize::from(size & !NEGATIVE);
+            let amount = Amount::from_magnitude(self.rest, length, size & NEGATIVE != 0).ok_or(Malformed)?;
+            self.rest = &self.rest[length..];
             if self.sources.contains(source) {
-                let amount = Amount::from_magnitude(magnitude, size & NEGATIVE != 0).ok_or(Malformed)?;
                 into.push(Posting { kind, source, effective, amount });
             }
         }
@@ -189,13 +200,13 @@ pub fn merge(pieces: &[Piece], mut each: impl FnMut(Address, &mut Vec<Posting>))
     for piece in pieces.iter().filter(|piece| !piece.section.is_empty()) {
         let mut reader = SectionReader { rest: &piece.section, origin: 0, sources: piece.sources };
         reader.origin = reader.varint()?;
-        heads.push(Reverse((reader.token()?, readers.len())));
+        heads.push(Reverse((reader.token()?, readers.len() as u32)));
         readers.push(reader);
     }
     let mut postings = Vec::new();
     while let Some(&Reverse((token, _))) = heads.peek() {
         while let Some(mut head) = heads.peek_mut().filter(|head| head.0.0 == token) {
-            let reader = &mut readers[head.0.1];
+            let reader = &mut readers[head.0.1 as usize];
             reader.postings(&mut postings)?;
             if reader.rest.is_empty() {
                 PeekMut::pop(head);
@@ -204,10 +215,7 @@ pub fn merge(pieces: &[Piece], mut each: impl FnMut(Address, &mut Vec<Posting>))
             }
         }
         if !postings.is_empty() {
-            let mut address = Address::ZERO;
-            address[..16].copy_from_slice(&token.0.to_be_bytes());
-            address[16..].copy_from_slice(&token.1.to_be_bytes());
-            each(address, &mut postings);
+            each(address(token), &mut postings);
             postings.clear();
         }
     }
