@@ -25,8 +25,9 @@ impl Amount {
         self.0.is_zero()
     }
 
+    #[inline]
     pub fn is_negative(&self) -> bool {
-        self.0.is_negative()
+        self.0.into_raw().bit(Wide::BITS - 1)
     }
 
     /// In whole tokens, exactly: 1500 with 3 decimals is `1.5`.
@@ -42,11 +43,12 @@ impl Amount {
     }
 
     /// A hash for checksums. That of `-x` is the negative of that of `x`, and that of zero is zero.
+    #[inline]
     pub(crate) fn digest(&self) -> u64 {
         if self.is_zero() {
             return 0;
         }
-        let odd = foldhash::quality::FixedState::default().hash_one(self.0.unsigned_abs().into_limbs()) | 1;
+        let odd = foldhash::quality::FixedState::default().hash_one(self.absolute().into_limbs()) | 1;
         if self.is_negative() { odd.wrapping_neg() } else { odd }
     }
 
@@ -55,9 +57,15 @@ impl Amount {
         self.0.low_u64()
     }
 
+    #[inline]
+    fn absolute(&self) -> Magnitude {
+        if self.is_negative() { -*self } else { *self }.0.into_raw()
+    }
+
     /// The absolute value, least significant byte first.
+    #[inline]
     pub(crate) fn magnitude(&self) -> ([u8; 40], usize) {
-        let magnitude = self.0.unsigned_abs();
+        let magnitude = self.absolute();
         (magnitude.to_le_bytes(), magnitude.byte_len())
     }
 

@@ -8,6 +8,7 @@
 mod amount;
 mod answer;
 mod cache;
+mod claims;
 mod cursor;
 mod definition;
 mod emitters;

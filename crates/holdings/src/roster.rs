@@ -1,170 +1,120 @@
 //! Turns transfers into postings for some definitions, and checks written postings against the transfers.
 
 use crate::Amount;
-use crate::definition::{Definition, Name, end_of};
-use crate::section::{self, Kind, Malformed, Piece, Posting, SectionWriter};
+use crate::claims::{Claim, Claims};
+use crate::definition::{Definition, Name};
+use crate::section::{self, Kind, Malformed, Piece, Posting, SectionWriter, rank};
 use bytes::Bytes;
 use corvid::{Address, Height, Span};
-use foldhash::{HashMap, quality::FixedState};
+use foldhash::{HashSet, quality::FixedState};
 use itertools::Itertools;
-use segment::{Transfer, Transfers};
+use segment::Transfers;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-/// Definitions, with a way from a wallet to those that ever own it.
+/// The definitions that are indexed together.
 pub struct Roster {
     pub definitions: Vec<Arc<Definition>>,
-    /// For each wallet, its range of `claims`.
-    by_wallet: HashMap<Address, (u32, u32)>,
-    claims: Vec<Claim>,
-}
-
-/// The blocks over which one of the definitions owns a wallet.
-#[derive(Clone, Copy)]
-struct Claim {
-    definition: u32,
-    blocks: Span,
+    claims: Claims,
 }
 
 /// A transfer that touches a claimed wallet, with the claims on its two sides.
 pub struct Touch<'a> {
-    row: &'a Transfer,
+    token: u32,
+    block: Height,
+    amount: Amount,
     sender: &'a [Claim],
     recipient: &'a [Claim],
 }
 
-/// A posting that is yet to be sorted and written.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Draft {
-    /// The definition in the high half, the token in the low.
-    place: u64,
-    /// An index into the touches, or into the undecoded events.
-    event: u32,
-    kind: Kind,
-    is_negative: bool,
-    effective: Height,
-}
-
-impl Draft {
-    fn place(definition: u32, token: u32) -> u64 {
-        u64::from(definition) << 32 | u64::from(token)
-    }
-}
-
-/// The contracts of the transfers and of the undecoded events, numbered in one order.
-struct Tokens {
-    sorted: Vec<Address>,
-    of_contracts: Vec<u32>,
-    of_emitters: HashMap<Address, u32>,
-}
-
-impl Tokens {
-    fn of(transfers: &Transfers) -> Self {
-        let mut of_emitters: HashMap<Address, u32> =
-            transfers.undecoded.iter().map(|event| (event.contract, 0)).collect();
-        let emitters = of_emitters.keys().copied().sorted_unstable_by_key(section::rank);
-        let (mut sorted, mut of_contracts) = (Vec::new(), Vec::with_capacity(transfers.contracts.len()));
-        for (number, token) in (0..).zip(transfers.contracts.iter().copied().merge_join_by(emitters, Address::cmp)) {
-            of_contracts.extend(token.has_left().then_some(number));
-            of_emitters.extend(token.as_ref().right().map(|&emitter| (emitter, number)));
-            sorted.push(token.into_left());
-        }
-        Self { sorted, of_contracts, of_emitters }
-    }
-}
+/// A posting, with the number of the definition that it is for.
+type Draft = (u32, Posting);
 
 impl Roster {
     pub fn new(definitions: Vec<Arc<Definition>>) -> Self {
-        let mut all = Vec::new();
-        for (definition, owner) in (0..).zip(&definitions) {
-            let claim =
-                |stake: &ledger::Ownership| Claim { definition, blocks: Span::new(stake.from_block, end_of(stake)) };
-            all.extend(owner.stakes.iter().map(|stake| (stake.wallet, claim(stake))));
-        }
-        all.sort_by_key(|&(wallet, _)| wallet);
-        let mut by_wallet = HashMap::default();
-        for (nth, (wallet, _)) in (0..).zip(&all) {
-            by_wallet.entry(*wallet).or_insert((nth, nth)).1 = nth + 1;
-        }
-        Self { definitions, by_wallet, claims: all.into_iter().map(|(_, claim)| claim).collect() }
+        Self { claims: Claims::of(&definitions), definitions }
     }
 
     /// The wallets whose events it needs, or `None` if it needs every event.
     pub fn wallets(&self) -> Option<Vec<Address>> {
-        let mut wallets: Vec<Address> = self.by_wallet.keys().copied().collect();
-        wallets.sort_unstable();
-        self.emitters().is_none().then_some(wallets)
+        self.emitters().is_none().then(|| self.claims.wallets())
     }
 
     fn emitters(&self) -> Option<u32> {
         self.definitions.iter().position(|definition| definition.name == Name::Emitters).map(|nth| nth as u32)
     }
 
-    fn claims_on(&self, wallet: &Address) -> (u32, u32) {
-        self.by_wallet.get(wallet).copied().unwrap_or_default()
-    }
-
-    fn claims(&self, (start, end): (u32, u32)) -> &[Claim] {
-        &self.claims[start as usize..end as usize]
-    }
-
-    pub fn touches<'a>(&'a self, transfers: &'a Transfers) -> Vec<Touch<'a>> {
-        let accounts: Vec<(u32, u32)> = transfers.accounts.iter().map(|account| self.claims_on(account)).collect();
-        let claims = |account: u32| self.claims(accounts[account as usize]);
-        (transfers.rows.iter())
-            .map(|row| Touch { row, sender: claims(row.sender), recipient: claims(row.recipient) })
-            .filter(|touch| !touch.sender.is_empty() || !touch.recipient.is_empty())
-            .collect()
+    /// By token, and then in chain order.
+    pub fn touches(&self, transfers: &Transfers) -> Vec<Touch<'_>> {
+        // Few accounts are claimed, and small numbers for them fit the processor's cache where slices would not.
+        let mut claimed: Vec<&[Claim]> = vec![&[]];
+        let number = |account| match self.claims.on(account) {
+            [] => 0,
+            claims => {
+                claimed.push(claims);
+                claimed.len() as u32 - 1
+            }
+        };
+        let numbers: Vec<u32> = transfers.accounts.iter().map(number).collect();
+        let mut order: Vec<u64> = ((0..).zip(&transfers.rows))
+            .filter(|(_, row)| numbers[row.sender as usize] | numbers[row.recipient as usize] != 0)
+            .map(|(nth, row)| u64::from(row.token) << 32 | nth)
+            .collect();
+        order.sort_unstable();
+        let touch = |place: u64| {
+            let row = &transfers.rows[place as u32 as usize];
+            let [sender, recipient] = [row.sender, row.recipient].map(|id| claimed[numbers[id as usize] as usize]);
+            Touch { token: row.token, block: row.position.block, amount: row.amount.into(), sender, recipient }
+        };
+        order.into_iter().map(touch).collect()
     }
 
     /// A section for each definition, with a posting for every leg. `span` holds all of `transfers`.
     pub fn sections(&self, span: Span, transfers: &Transfers, touches: &[Touch<'_>]) -> Vec<Bytes> {
-        let mut drafts = Vec::with_capacity(touches.len() * 2);
-        let tokens = Tokens::of(transfers);
-        for (event, touch) in (0..).zip(touches) {
-            draft_transfer(event, tokens.of_contracts[touch.row.token as usize], touch, &mut drafts);
-        }
-        self.draft_undecoded(transfers, &tokens, &mut drafts);
-        drafts.sort_unstable();
-        let posting = |draft: &Draft| {
-            let (source, amount) = match draft.kind {
-                Kind::Undecoded => (transfers.undecoded[draft.event as usize].position.block, Amount::ONE),
-                _ => touches[draft.event as usize].block_and_amount(),
-            };
-            let amount = if draft.is_negative { -amount } else { amount };
-            Posting { kind: draft.kind, source, effective: draft.effective, amount }
-        };
-        let mut sections = vec![Bytes::new(); self.definitions.len()];
-        for of_definition in drafts.chunk_by(|a, b| a.place >> 32 == b.place >> 32) {
-            let mut writer = SectionWriter::new(span.start);
-            for of_token in of_definition.chunk_by(|a, b| a.place == b.place) {
-                writer.push(tokens.sorted[of_token[0].place as u32 as usize], of_token.iter().map(posting));
+        let undecoded = self.draft_undecoded(transfers);
+        let undecoded = undecoded.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, same));
+        let touches = touches.chunk_by(|a, b| a.token == b.token);
+        let touches = touches.map(|same| (transfers.contracts[same[0].token as usize], same));
+        let mut writers: Vec<_> = self.definitions.iter().map(|_| SectionWriter::new(span.start)).collect();
+        let (mut drafts, mut order) = (Vec::<Draft>::new(), Vec::<u64>::new());
+        for either in touches.merge_join_by(undecoded, |a, b| rank(&a.0).cmp(&rank(&b.0))) {
+            let token = either.as_ref().map_any(|left| left.0, |right| right.0).into_left();
+            let (touches, undecoded) = either.map_any(|left| left.1, |right| right.1).or_default();
+            drafts.clear();
+            touches.iter().for_each(|touch| touch.draft(&mut drafts));
+            drafts.extend(undecoded.iter().map(|(_, draft)| *draft));
+            order.clear();
+            order.extend((0..).zip(&drafts).map(|(nth, draft)| u64::from(draft.0) << 32 | nth));
+            order.sort_unstable();
+            for same in order.chunk_by(|a, b| a >> 32 == b >> 32) {
+                let postings = same.iter().map(|&place| drafts[place as u32 as usize].1);
+                writers[(same[0] >> 32) as usize].push(token, postings);
             }
-            sections[(of_definition[0].place >> 32) as usize] = writer.finish();
         }
-        sections
+        writers.into_iter().map(SectionWriter::finish).collect()
     }
 
-    /// Counts an event once for each definition that has owned one of its parties by then, or comes to own one.
-    fn draft_undecoded(&self, transfers: &Transfers, tokens: &Tokens, drafts: &mut Vec<Draft>) {
-        let mut has_emitted = vec![false; tokens.sorted.len()];
-        let (emitters, mut owners) = (self.emitters(), Vec::new());
-        for (event, undecoded) in (0..).zip(&transfers.undecoded) {
-            let block = undecoded.position.block;
-            let token = tokens.of_emitters[&undecoded.contract];
-            let claims = undecoded.parties.iter().flatten().flat_map(|party| self.claims(self.claims_on(party)));
-            let claims = claims.filter(|claim| block < claim.blocks.end);
-            owners.extend(claims.map(|claim| (claim.definition, block.max(claim.blocks.start))));
+    /// Counts an event once for each definition that has one of its parties then or later. The result is by contract.
+    fn draft_undecoded(&self, transfers: &Transfers) -> Vec<(Address, Draft)> {
+        let (emitters, mut seen) = (self.emitters(), HashSet::default());
+        let (mut drafts, mut owners) = (Vec::new(), Vec::new());
+        for event in &transfers.undecoded {
+            let source = event.position.block;
+            let claims = event.parties.iter().flatten().flat_map(|party| self.claims.on(party));
+            let claims = claims.filter(|claim| source < claim.blocks.end);
+            owners.extend(claims.map(|claim| (claim.definition, source.max(claim.blocks.start))));
             owners.sort_unstable();
             owners.dedup_by_key(|&mut (definition, _)| definition);
-            if !std::mem::replace(&mut has_emitted[token as usize], true) {
-                owners.extend(emitters.map(|definition| (definition, block)));
-            }
+            owners.extend(emitters.filter(|_| seen.insert(event.contract)).map(|definition| (definition, source)));
             drafts.extend(owners.drain(..).map(|(definition, effective)| {
-                let place = Draft::place(definition, token);
-                Draft { place, event, kind: Kind::Undecoded, is_negative: false, effective }
+                (
+                    event.contract,
+                    (definition, Posting { kind: Kind::Undecoded, source, effective, amount: Amount::ONE }),
+                )
             }));
         }
+        drafts.sort_by_cached_key(|(contract, _)| rank(contract));
+        drafts
     }
 
     /// Whether written sections change every balance, at every block, just as the transfers do.
@@ -177,10 +127,9 @@ impl Roster {
         };
         let mut difference = 0u64;
         for touch in touches {
-            let (block, amount) = touch.block_and_amount();
-            let token = hasher.hash_one(transfers.contracts[touch.row.token as usize]);
-            for (claims, amount) in [(touch.recipient, amount.digest()), (touch.sender, amount.digest().wrapping_neg())]
-            {
+            let (block, amount) = (touch.block, touch.amount.digest());
+            let token = hasher.hash_one(transfers.contracts[touch.token as usize]);
+            for (claims, amount) in [(touch.recipient, amount), (touch.sender, amount.wrapping_neg())] {
                 for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
                     difference =
                         difference.wrapping_add(hash(definition, token, block, block.max(blocks.start), amount));
@@ -204,31 +153,27 @@ impl Roster {
 }
 
 impl Touch<'_> {
-    fn block_and_amount(&self) -> (Height, Amount) {
-        (self.row.position.block, self.row.amount.into())
-    }
-}
-
-/// A leg counts from when its wallet is owned, and is taken back out when the wallet leaves.
-fn draft_transfer(event: u32, token: u32, touch: &Touch<'_>, drafts: &mut Vec<Draft>) {
-    let block = touch.row.position.block;
-    for (is_sender, claims, opposite) in [(true, touch.sender, touch.recipient), (false, touch.recipient, touch.sender)]
-    {
-        for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
-            let place = Draft::place(definition, token);
-            let mut draft =
-                |kind, is_negative, effective| drafts.push(Draft { place, event, kind, is_negative, effective });
-            let is_internal =
-                opposite.iter().any(|other| other.definition == definition && other.blocks.contains(block));
-            match (block < blocks.start, is_internal, is_sender) {
-                (true, ..) => draft(Kind::Joined, is_sender, blocks.start),
-                (false, true, true) => draft(Kind::Internal, false, block),
-                (false, true, false) => {}
-                (false, false, true) => draft(Kind::Out, false, block),
-                (false, false, false) => draft(Kind::In, false, block),
-            }
-            if blocks.end != Height::MAX {
-                draft(Kind::Left, is_sender, blocks.end);
+    /// A leg counts from when its wallet is owned, and is taken back out when the wallet leaves.
+    fn draft(&self, drafts: &mut Vec<Draft>) {
+        let Touch { block, amount, sender, recipient, .. } = *self;
+        for (is_sender, claims, opposite) in [(true, sender, recipient), (false, recipient, sender)] {
+            for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
+                let mut draft = |kind, effective, amount| {
+                    drafts.push((definition, Posting { kind, source: block, effective, amount }))
+                };
+                let change = || if is_sender { -amount } else { amount };
+                let is_internal =
+                    opposite.iter().any(|other| other.definition == definition && other.blocks.contains(block));
+                match (block < blocks.start, is_internal, is_sender) {
+                    (true, ..) => draft(Kind::Joined, blocks.start, change()),
+                    (false, true, true) => draft(Kind::Internal, block, amount),
+                    (false, true, false) => {}
+                    (false, false, true) => draft(Kind::Out, block, amount),
+                    (false, false, false) => draft(Kind::In, block, amount),
+                }
+                if blocks.end != Height::MAX {
+                    draft(Kind::Left, blocks.end, change());
+                }
             }
         }
     }

@@ -106,7 +106,7 @@ impl SectionWriter {
     }
 
     pub fn finish(self) -> Bytes {
-        self.bytes.into_boxed_slice().into()
+        self.bytes.into()
     }
 }
 
