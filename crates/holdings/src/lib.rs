@@ -18,6 +18,7 @@ mod gather;
 pub mod import;
 mod indexing;
 mod movements;
+mod openings;
 mod plan;
 mod question;
 mod reconcile;

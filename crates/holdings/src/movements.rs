@@ -97,7 +97,7 @@ impl Holdings {
         let mut movements = rows.split_off(skip.min(rows.len()));
         movements.iter_mut().for_each(|row| row.label = label(&as_of.view, &row.token));
 
-        let pieces = self.pieces(as_of, &definition, Span::new(0, as_of.block + 1)).await?;
+        let pieces = self.pieces_below(as_of, &definition, as_of.block + 1).await?;
         let block = as_of.block;
         let wallet_events = compute(move || Totals::at(&pieces, block)).await?.undecoded_events;
         let emitted = self.emitters.at(&self.gatherer, as_of).await?;
@@ -117,7 +117,7 @@ impl Holdings {
     ) -> Result<Outline, HoldingsError> {
         let (start, end) = (cursor.from_block, as_of.block + 1);
         let outline = Outline { span: Span::new(start, start), token: cursor.token, ..Outline::default() };
-        let before = self.pieces(as_of, definition, Span::new(0, start)).await?;
+        let before = self.pieces_below(as_of, definition, start).await?;
         let mut outline = compute(move || outline.add(&before, start)).await?;
         let mut width = 1;
         while outline.span.end < end

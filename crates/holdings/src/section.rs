@@ -233,6 +233,18 @@ pub fn join(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
 ///
 /// Each token keeps one posting of each kind, and one more for each later block at which some take effect.
 pub fn sum(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
+    sum_as(pieces, span, |posting| *posting)
+}
+
+/// Like [`sum`], but all that has changed a balance within the span becomes one signed [`Kind::In`].
+pub fn net(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
+    sum_as(pieces, span, |posting| match posting.kind {
+        Kind::Undecoded => *posting,
+        _ => Posting { kind: Kind::In, amount: posting.change(), ..*posting },
+    })
+}
+
+fn sum_as(pieces: &[Piece], span: Span, counted_as: impl Fn(&Posting) -> Posting) -> Result<Bytes, Malformed> {
     let mut writer = SectionWriter::new(span.start);
     let (mut sums, mut later) = (Vec::<Posting>::new(), Vec::new());
     let add = |sum: &mut Posting, posting: &Posting| {
@@ -243,10 +255,12 @@ pub fn sum(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
         for posting in postings.iter() {
             if posting.effective >= span.end {
                 later.push(*posting);
-            } else if let Some(sum) = sums.iter_mut().find(|sum| sum.kind == posting.kind) {
-                add(sum, posting);
-            } else {
-                sums.push(*posting);
+                continue;
+            }
+            let posting = counted_as(posting);
+            match sums.iter_mut().find(|sum| sum.kind == posting.kind) {
+                Some(sum) => add(sum, &posting),
+                None => sums.push(posting),
             }
         }
         sums.iter_mut().for_each(|sum| sum.effective = sum.source);

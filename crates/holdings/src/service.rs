@@ -4,6 +4,7 @@ use crate::definition::{Definition, Name};
 use crate::emitters::Emitters;
 use crate::folder::Folder;
 use crate::gather::Gatherer;
+use crate::openings::Openings;
 use crate::plan::Detail;
 use crate::scan::{Scan, Scanner};
 use crate::section::Piece;
@@ -36,6 +37,7 @@ pub struct Holdings {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) gatherer: Arc<Gatherer>,
     pub(crate) emitters: Emitters,
+    openings: Openings,
 }
 
 impl Holdings {
@@ -47,7 +49,7 @@ impl Holdings {
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let scanner = Scanner::new(ledger.clone(), store.clone(), peers);
-        let gatherer = Arc::new(Gatherer::new(store.clone(), scanner, config.cache_bytes));
+        let gatherer = Arc::new(Gatherer::new(store.clone(), scanner, config.cache_bytes / 4 * 3));
         let served = gatherer.clone();
         routes.handle(move |scan: Scan| {
             let gatherer = served.clone();
@@ -56,12 +58,17 @@ impl Holdings {
         if config.folds {
             tokio::spawn(Folder { ledger, store: store.clone(), gatherer: gatherer.clone() }.run());
         }
-        Arc::new(Self { store, gatherer, emitters: Emitters::default() })
+        Arc::new(Self {
+            store,
+            gatherer,
+            emitters: Emitters::default(),
+            openings: Openings::new(config.cache_bytes / 4),
+        })
     }
 
     pub async fn holdings(&self, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {
         let definition = self.definition(as_of, subject).await?;
-        let pieces = self.pieces(as_of, &definition, Span::new(0, as_of.block + 1));
+        let pieces = self.pieces_below(as_of, &definition, as_of.block + 1);
         let (pieces, emitted) = futures::try_join!(pieces, self.emitters.at(&self.gatherer, as_of))?;
         let is_small = pieces.iter().map(|piece| piece.section.len()).sum::<usize>() < INLINE_BYTES;
         let (view, block) = (as_of.view.clone(), as_of.block);
@@ -86,7 +93,7 @@ impl Holdings {
         as_of.check_start(from_block)?;
         let definition = self.definition(as_of, subject).await?;
         let (mut pieces, period, emitted) = futures::try_join!(
-            self.pieces(as_of, &definition, Span::new(0, from_block)),
+            self.pieces_below(as_of, &definition, from_block),
             self.pieces(as_of, &definition, Span::new(from_block, as_of.block + 1)),
             self.emitters.at(&self.gatherer, as_of),
         )?;
@@ -106,6 +113,16 @@ impl Holdings {
     pub(crate) async fn definition(&self, as_of: &AsOf, subject: &Subject) -> Result<Arc<Definition>, HoldingsError> {
         let name = Name::of(subject, &as_of.view.funds, as_of.funds)?;
         Ok(self.gatherer.define(&as_of.view, vec![name]).await.remove(0))
+    }
+
+    /// Pieces that give a definition's balances before block `end`, and what is yet to take effect then.
+    pub(crate) async fn pieces_below(
+        &self,
+        as_of: &AsOf,
+        definition: &Arc<Definition>,
+        end: Height,
+    ) -> Result<Vec<Piece>, HoldingsError> {
+        self.openings.pieces(&self.gatherer, &as_of.view, definition, end).await
     }
 
     /// The fewest pieces that sum to a definition's postings from the blocks of `span`.

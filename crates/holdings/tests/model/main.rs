@@ -236,6 +236,44 @@ async fn answers_do_not_wait_for_folding() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_long_scan_is_not_ready_until_it_is_whole() {
+    let mut trial = Trial::new(102, false).await;
+    trial.world.backfill(40).await;
+    let (world, as_of) = (&trial.world, trial.world.as_of(40 * 64 - 1, FundsVersion(0)));
+    let transfers = naive::transfers(&world.blocks);
+    let wallet = transfers[0].recipient;
+    holdings_of(&world.nodes[0], &as_of, &Subject::Wallet(Address::ZERO)).await;
+
+    let stalled = world.store.gate.write().await;
+    let early = world.nodes[0].holdings(&as_of, &Subject::Wallet(wallet)).await;
+    assert_eq!(early, Err(HoldingsError::NotReady(format!("wallet {wallet:#x}"))));
+    drop(stalled);
+    let expected = Naive::new(&[Ownership { wallet, from_block: 0, to_block: None }], &transfers).holdings(as_of.block);
+    assert_eq!(holdings_of(&world.nodes[0], &as_of, &Subject::Wallet(wallet)).await, expected);
+}
+
+/// Only a large fund's balances are remembered from one question to the next.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_giant_fund_equals_the_model_when_asked_again_and_again() {
+    let mut trial = Trial::new(103, true).await;
+    let stake = |(nth, &wallet): (u64, &Address)| {
+        let (from_block, to_block) = [(0, None), (nth * 17, None), (0, Some(nth * 19 + 1))][nth as usize % 3];
+        Ownership { wallet, from_block, to_block }
+    };
+    let wallets: std::collections::BTreeSet<Address> = trial.wallets.iter().copied().collect();
+    let stakes: Vec<Ownership> = (0..).zip(&wallets).map(stake).collect();
+    trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
+    trial.world.backfill(HISTORY / 64).await;
+    trial.world.until_folded().await;
+    trial.world.nodes.truncate(1);
+    let transfers = naive::transfers(&trial.world.blocks);
+    for block in [9215, 9216, 9300, 9215, 8703, 9000, HISTORY - 1] {
+        let as_of = trial.world.as_of(block, FundsVersion(1));
+        trial.check_subject(&as_of, &Subject::Fund("giant".into()), &Naive::new(&stakes, &transfers)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late() {
     let mut trial = Trial::new(101, true).await;
     trial.import(&FUNDS[..2]);

@@ -22,6 +22,8 @@ pub const HISTORY: Height = 64 * 150;
 pub struct CountingStore {
     store: Arc<MemoryStore>,
     pub reads: AtomicUsize,
+    /// Reads wait while a test holds this for writing.
+    pub gate: tokio::sync::RwLock<()>,
 }
 
 #[async_trait]
@@ -31,6 +33,7 @@ impl Store for CountingStore {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        drop(self.gate.read().await);
         self.reads.fetch_add(1, Ordering::Relaxed);
         self.store.read(file, range).await
     }
@@ -49,13 +52,14 @@ pub struct World {
 }
 
 impl World {
-    /// `extra_events` is the text of the profile's file of that name.
+    /// `extra_events` is the text of the profile's file of that name. Odd seeds have thousands of tokens.
     pub async fn new(seed: u64, extra_events: &str, folds: bool) -> Self {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join("extra.jsonl"), extra_events).unwrap();
+        let contracts = if seed.is_multiple_of(2) { 20 } else { 5000 };
         let profile = format!(
             "seed = {seed}\nhistory_blocks = {HISTORY}\nhistory_events = 40000\ntip_events = [5, 30]\nfunds = 3\n\
-             largest_fund = 5\naccounts = 300\ncontracts = 20\ndensity = [[0, 1], [1, 3]]\nempty_spans = [[700, 1900]]\n\
+             largest_fund = 5\naccounts = 300\ncontracts = {contracts}\ndensity = [[0, 1], [1, 3]]\nempty_spans = [[700, 1900]]\n\
              extra_events = \"extra.jsonl\""
         );
         std::fs::write(dir.path().join("profile.toml"), profile).unwrap();
@@ -71,7 +75,11 @@ impl World {
         }
         let ledger = ledgers[0].clone();
         ledger.apply(Command::Found(Box::new(Genesis { chain: sim.chain(), ..Genesis::default() }))).unwrap();
-        let store = Arc::new(CountingStore { store: MemoryStore::new(ledger.clone()), reads: AtomicUsize::new(0) });
+        let store = Arc::new(CountingStore {
+            store: MemoryStore::new(ledger.clone()),
+            reads: AtomicUsize::new(0),
+            gate: Default::default(),
+        });
         let credentials = net::testing::credentials();
         let start = |(ledger, listener): (Arc<LocalLedger>, _)| {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
