@@ -1,40 +1,41 @@
 //! Builds Arrow batches from events and records.
 
 use crate::decode::text;
-use crate::decode::types::{Scalar, Type, WORD, Word, size_at};
+use crate::decode::types::{Scalar, Type, WORD, size_at};
 use crate::error::bad;
+use crate::read::Wanted;
 use crate::table::{Fact, Rows, Source};
-use crate::{AnyOf, Column, Damage, Kind, Outcome, Record, Scan};
+use crate::{Column, Damage, Kind, Outcome, Record, Scan};
 use arrow::array::*;
 use arrow::buffer::NullBuffer;
-use corvid::{Height, body::Event};
+use corvid::{B256, Height, body::Event};
 use std::sync::Arc;
 
 /// An event with what the tables need to know beside it.
 #[derive(Clone, Copy)]
 pub struct EventRow<'a> {
     pub block: Height,
-    pub event: Event<'a>,
+    pub event: &'a Event<'a>,
     pub outcome: Outcome,
 }
 
 /// A block, or one of its transactions.
 type RecordRow<'a> = (&'a Record, usize);
 
-/// The scan's columns of those of `rows` that pass its filters. All of them must belong to its table.
-pub fn of_events(scan: &Scan, mut rows: Vec<EventRow<'_>>) -> Result<RecordBatch, Damage> {
-    for filter in &scan.filters {
-        rows.retain(|row| passes(scan, filter, |source| value(source, row)));
+/// The scan's columns of those of `rows` that pass `filters`. All of them must belong to its table.
+pub fn of_events(scan: &Scan, filters: &[Wanted], mut rows: Vec<EventRow<'_>>) -> Result<RecordBatch, Damage> {
+    for filter in filters {
+        rows.retain(|row| passes(filter, |source| value(source, row)));
     }
     batch(scan, rows.len(), |column| event_column(column, &rows))
 }
 
-pub fn of_records(scan: &Scan, records: &[Record]) -> Result<RecordBatch, Damage> {
+pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result<RecordBatch, Damage> {
     let count = |record: &Record| if scan.table.rows == Rows::Blocks { 1 } else { record.counts.len() };
     let mut rows: Vec<RecordRow<'_>> =
         records.iter().flat_map(|record| (0..count(record)).map(move |tx| (record, tx))).collect();
-    for filter in &scan.filters {
-        rows.retain(|(record, _)| passes(scan, filter, |source| record_hash(source, record)));
+    for filter in filters {
+        rows.retain(|(record, _)| passes(filter, |source| record_hash(source, record)));
     }
     batch(scan, rows.len(), |column| record_column(column, &rows))
 }
@@ -48,19 +49,18 @@ fn batch(scan: &Scan, rows: usize, build: impl Fn(&Column) -> Option<ArrayRef>) 
         .ok_or_else(|| bad(&format!("rows of {}", scan.table.name)))
 }
 
-/// The filter's values must be sorted.
-fn passes<'a>(scan: &Scan, filter: &AnyOf, value: impl Fn(&Source) -> Option<&'a [u8]>) -> bool {
-    filter.columns.iter().filter_map(|&nth| value(&scan.table.columns[nth].source)).any(|value| {
-        let mut word: Word = [0; WORD];
-        word[WORD - value.len()..].copy_from_slice(value);
-        filter.values.binary_search(&word.into()).is_ok()
-    })
+fn passes<'a>(filter: &Wanted, value: impl Fn(&Source) -> Option<&'a [u8]>) -> bool {
+    filter
+        .sources
+        .iter()
+        .filter_map(value)
+        .any(|value| filter.values.binary_search(&B256::left_padding_from(value)).is_ok())
 }
 
 /// A column's bytes in one event: a scalar's whole word, or a dynamic value's encoding and all that follows it.
 #[inline]
 fn value<'a>(source: &Source, row: &EventRow<'a>) -> Option<&'a [u8]> {
-    let event = &row.event;
+    let event = row.event;
     match source {
         Source::TxHash => Some(event.tx_hash),
         Source::Contract => Some(event.contract),

@@ -4,18 +4,23 @@
 //! read them from a store. A [`Decoder`] says which tables there are.
 
 mod antijoin;
+mod audit;
 mod batch;
 mod decode;
 mod error;
-mod files;
-mod reader;
+mod events;
+mod outcomes;
+mod pages;
+mod read;
+mod records;
 mod seal;
 mod table;
 mod transfers;
 
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
-pub use reader::{AnyOf, Reader, Record, Scan, scan};
+pub use read::{AnyOf, Reader, Scan, scan};
+pub use records::Record;
 pub use seal::{Outcomes, Sealed, checkpoints, redecode, seal, unseal, verify};
 pub use table::{Column, Kind, Table};
 pub use transfers::{Transfer, Transfers, Undecoded};

@@ -1,14 +1,19 @@
-//! From verified blocks to files that are proven complete.
+//! From blocks to files that are proven complete, and back. Everything here is pure CPU, on the caller's thread.
 
-use crate::decode::types::address;
+use crate::audit::{audit, each_block, summarise};
 use crate::error::bad;
-use crate::{
-    Damage, Decode, Decoder, Outcome, Record, Row, SealError, Transfer, Transfers, Undecoded, antijoin, files,
-};
+use crate::events::EventsWriter;
+use crate::outcomes::OutcomesWriter;
+use crate::pages::{Content, File};
+use crate::{Decode, Decoder, Record, SealError, Transfers, records};
 use bytes::Bytes;
-use corvid::{Address, Checkpoint, Header, Span, U256, VerifiedBlock, body::Event};
+use corvid::{Block, Checkpoint, VerifiedBlock, body::Event};
 use ledger::{DecoderVersion, Decoding, FileId, Segment, Summary};
+use std::ops::Deref;
 use std::sync::Arc;
+
+/// The largest body that can be stored. A Parquet page must stay under 2 GiB.
+const MAX_BODY_BYTES: usize = 1 << 30;
 
 /// A segment's files, read back and found complete.
 #[derive(Clone, Debug)]
@@ -38,181 +43,124 @@ impl Outcomes {
     }
 }
 
-/// Encodes linked blocks, reads them back, and decodes and anti-joins what it read. Pure CPU.
+/// Encodes and decodes linked blocks, and then reads the files back: it hashes each block's stored events, and
+/// anti-joins them with the stored outcomes.
 ///
-/// It keeps those of `checkpoints` that name one of the blocks by height and hash.
+/// It keeps those of `checkpoints` that name one of the blocks by height and hash. The blocks need not be verified:
+/// one that differs from its header is [`SealError::Malformed`] or [`SealError::ReadBack`].
 pub fn seal<D: Decode + ?Sized>(
-    blocks: &[VerifiedBlock],
+    blocks: &[impl Deref<Target = Block>],
     checkpoints: &[Checkpoint],
     decoders: &[Arc<D>],
 ) -> Result<Sealed, SealError> {
-    let claimed = Summary::of(blocks.iter().map(|block| (&block.header, 0, block.header.content_hash)));
-    let span = claimed.ok_or(SealError::Unlinked)?.span();
-    if let Some(forged) = blocks.iter().find(|block| !is_well_formed(block)) {
-        return Err(SealError::Malformed(forged.header.height));
+    let blocks: Vec<&Block> = blocks.iter().map(Deref::deref).collect();
+    let claims = blocks.iter().map(|block| (&block.header, block.header.event_count, block.header.content_hash));
+    let claimed = Summary::of(claims).ok_or(SealError::Unlinked)?;
+    // A forged header can claim any count, but an event takes at least 29 bytes.
+    let size = blocks.iter().map(|block| (block.header.event_count as usize).min(block.body.len() / 29)).sum();
+    let mut writer = EventsWriter::new(size);
+    let mut writers: Vec<_> = decoders.iter().map(|decoder| OutcomesWriter::new(&**decoder, size)).collect();
+    let mut parsed = Vec::new();
+    for block in &blocks {
+        let height = block.header.height;
+        parse(block, &mut parsed).ok_or(SealError::Malformed(height))?;
+        writer.push(height, &parsed, block.body.len());
+        writers.iter_mut().try_for_each(|writer| writer.push(height, &parsed))?;
     }
-    let events = files::write_events(blocks).map_err(SealError::Malformed)?;
-    let bodies = files::read_bodies(&events, span)?;
-    let parsed = parse(&bodies)?;
-    let record = |(block, events): (&VerifiedBlock, &Vec<Event<'_>>)| Record {
-        header: block.header,
-        hash: block.hash(),
-        counts: block.counts.clone(),
-        stored_events: events.len() as u32,
-        checkpoint: checkpoints.iter().find(|it| (it.height, it.hash) == (block.header.height, block.hash())).copied(),
-    };
-    let records = files::write_records(&blocks.iter().zip(&parsed).map(record).collect::<Vec<_>>());
-    let summary = measure(&records, &bodies, &parsed)?;
-    let (mut outcomes, mut transfers) = (Vec::new(), Transfers::default());
-    for decoder in decoders {
-        let (checked, rows) = join(decoder.rules(), span, &parsed, write_outcomes(&**decoder, span, &parsed))?;
-        if outcomes.is_empty() {
-            transfers = gather(rows.into_iter().zip(parsed.iter().flatten().copied()))?;
-        }
-        outcomes.push(checked);
-    }
-    Ok(Sealed { summary, records, events, outcomes, transfers })
+    let (events, cuts) = writer.finish(claimed.last_hash);
+    let files: Vec<_> = writers.into_iter().map(|writer| writer.finish(claimed.last_hash, &cuts)).collect();
+
+    let joined: Vec<_> = decoders.iter().map(|decoder| decoder.rules()).zip(&files).collect();
+    let found = audit(&claimed, &events, &joined)?;
+    let stored_events: Vec<_> = found.measured.iter().map(|&(events, _)| events).collect();
+    let records = records::write(&blocks, &stored_events, checkpoints);
+    let (summary, _) = summarise(&claimed, &records, &found.measured)?;
+    Ok(Sealed { summary, records, events, outcomes: found.outcomes, transfers: found.transfers })
 }
 
-/// Makes another decoder version's outcomes from a segment's events file. Pure CPU.
+/// Replaces `parsed` with a block's events, if they stand exactly where its counts say.
+fn parse<'a>(block: &'a Block, parsed: &mut Vec<Event<'a>>) -> Option<()> {
+    let sum: u64 = block.counts.iter().map(|&count| u64::from(count)).sum();
+    if block.body.len() > MAX_BODY_BYTES
+        || (block.counts.len(), sum) != (block.header.tx_count as usize, block.header.event_count.into())
+    {
+        return None;
+    }
+    parsed.clear();
+    // Positions that rise strictly, stay within the counts and are as many, are exactly those of the counts.
+    let (mut last, mut is_placed) = (None, true);
+    for event in block.events() {
+        let event = event.ok()?;
+        let position = Some(u64::from(event.tx_index) << 32 | u64::from(event.event_index));
+        is_placed &= (last < position) & (event.event_index < *block.counts.get(event.tx_index as usize)?);
+        last = position;
+        parsed.push(event);
+    }
+    (is_placed && parsed.len() as u64 == sum).then_some(())
+}
+
+/// Makes another decoder version's outcomes from a segment's events file.
 pub fn redecode(summary: &Summary, events: &Bytes, decoder: &(impl Decode + ?Sized)) -> Result<Outcomes, SealError> {
-    let bodies = files::read_bodies(events, summary.span())?;
-    let parsed = parse(&bodies)?;
-    Ok(join(decoder.rules(), summary.span(), &parsed, write_outcomes(decoder, summary.span(), &parsed))?.0)
+    let file = File::whole(events, Content::Events, summary)?;
+    let mut writer = OutcomesWriter::new(decoder, 0);
+    each_block(&file, |read| writer.push(read.block, read.events))?;
+    let outcomes = writer.finish(summary.last_hash, &file.directory.cuts().collect::<Vec<_>>());
+    let mut found = audit(summary, events, &[(decoder.rules(), &outcomes)])?;
+    Ok(found.outcomes.remove(0))
 }
 
-/// Recomputes a stored segment's summary and anti-joins, and compares them with the ledger's. Pure CPU.
+/// Recomputes a stored segment's summary and anti-joins, compares them with the ledger's, and gives its transfers.
 ///
-/// `outcomes` has the file of each decoder version to check.
+/// `outcomes` has the file of each decoder version to check. The transfers are the first one's.
 pub fn verify(
     segment: &Segment,
     records: &Bytes,
     events: &Bytes,
     outcomes: &[(Arc<Decoder>, Bytes)],
-) -> Result<(), SealError> {
-    let bodies = files::read_bodies(events, segment.span())?;
-    let parsed = parse(&bodies)?;
-    if measure(records, &bodies, &parsed)? != segment.summary {
+) -> Result<Transfers, SealError> {
+    let joined: Vec<_> = outcomes.iter().map(|(decoder, file)| (&**decoder, file)).collect();
+    let found = audit(&segment.summary, events, &joined)?;
+    if summarise(&segment.summary, records, &found.measured)?.0 != segment.summary {
         return Err(bad("summary").into());
     }
-    for (decoder, file) in outcomes {
-        let (checked, _) = join(decoder, segment.span(), &parsed, file.clone())?;
-        if segment.decodings.get(&checked.version).is_none_or(|listed| *listed != checked.decoding(listed.outcomes)) {
-            return Err(bad("outcome counts").into());
-        }
+    let is_listed =
+        |found: &Outcomes| segment.decodings.get(&found.version).is_some_and(|it| *it == found.decoding(it.outcomes));
+    if !found.outcomes.iter().all(is_listed) {
+        return Err(bad("outcome counts").into());
     }
-    Ok(())
+    Ok(found.transfers)
 }
 
-/// What a stored segment was sealed from. Pure CPU.
+/// What a stored segment was sealed from.
 pub fn unseal(
     summary: &Summary,
     records: &Bytes,
     events: &Bytes,
 ) -> Result<(Vec<VerifiedBlock>, Vec<Checkpoint>), SealError> {
-    let bodies = files::read_bodies(events, summary.span())?;
-    if measure(records, &bodies, &parse(&bodies)?)? != *summary {
-        return Err(bad("summary").into());
-    }
-    let block = |(Record { header, counts, .. }, body): (Record, Vec<u8>)| {
-        corvid::Block { header, counts, body: body.into() }.verify().map_err(|_| bad("events"))
-    };
-    let blocks = files::read_records(records)?.into_iter().zip(bodies).map(block).collect::<Result<_, _>>()?;
-    Ok((blocks, checkpoints(summary, records)?))
+    let records = linked_records(summary, records)?;
+    let checkpoints = records.iter().filter_map(|record| record.checkpoint).collect();
+    let (mut records, mut blocks) = (records.into_iter(), Vec::new());
+    each_block(&File::whole(events, Content::Events, summary)?, |read| {
+        let (record, mut body) = (records.next().ok_or_else(|| bad("records"))?, Vec::new());
+        read.encode(&mut body);
+        let block = Block { header: record.header, counts: record.counts, body: body.into() };
+        blocks.push(block.verify().map_err(|_| SealError::ReadBack(read.block))?);
+        Ok(())
+    })?;
+    Ok((blocks, checkpoints))
 }
 
-/// The checkpoints in a records file. Pure CPU.
+/// The checkpoints in a records file.
 pub fn checkpoints(summary: &Summary, records: &Bytes) -> Result<Vec<Checkpoint>, SealError> {
-    let records = files::read_records(records)?;
-    if records.last().map(|record| record.hash) != Some(summary.last_hash) {
-        return Err(bad("records").into());
-    }
-    Ok(records.iter().filter_map(|record| record.checkpoint).collect())
+    Ok(linked_records(summary, records)?.iter().filter_map(|record| record.checkpoint).collect())
 }
 
-fn is_well_formed(block: &VerifiedBlock) -> bool {
-    let expected = (0..).zip(&block.counts).flat_map(|(tx, &count)| (0..count).map(move |nth| Ok((tx, nth))));
-    block.events().map(|event| event.map(|event| (event.tx_index, event.event_index))).eq(expected)
-}
-
-fn parse(bodies: &[Vec<u8>]) -> Result<Vec<Vec<Event<'_>>>, Damage> {
-    bodies.iter().map(|body| files::events(body)).collect()
-}
-
-fn measure(records: &Bytes, bodies: &[Vec<u8>], parsed: &[Vec<Event<'_>>]) -> Result<Summary, SealError> {
-    let records = files::read_records(records)?;
-    let mut measured = Vec::new();
-    for ((record, body), events) in records.iter().zip(bodies).zip(parsed) {
-        let (header, count, hash) = (&record.header, events.len() as u32, Header::hash_content(body));
-        let counts = (count, record.stored_events, Header::hash_counts(&record.counts));
-        if hash != header.content_hash || counts != (header.event_count, count, header.counts_hash) {
-            return Err(SealError::ReadBack(header.height));
-        }
-        measured.push((header, count, hash));
-    }
-    Summary::of(measured).ok_or(SealError::Unlinked)
-}
-
-fn write_outcomes(decoder: &(impl Decode + ?Sized), span: Span, parsed: &[Vec<Event<'_>>]) -> Bytes {
-    let mut rows = Vec::new();
-    span.heights().zip(parsed).for_each(|(block, events)| decoder.decode(block, events, &mut rows));
-    files::write_outcomes(&rows)
-}
-
-fn join(
-    decoder: &Decoder,
-    span: Span,
-    parsed: &[Vec<Event<'_>>],
-    file: Bytes,
-) -> Result<(Outcomes, Vec<Row>), SealError> {
-    let rows = files::read_outcomes(&file)?;
-    let mut rest = &rows[..];
-    for (block, events) in span.heights().zip(parsed) {
-        let own;
-        (own, rest) =
-            rest.split_at(rest.iter().take_while(|row| row.position.block <= block || block == span.last()).count());
-        antijoin::check(decoder, block, events, own)?;
-    }
-    let count = |is: fn(Outcome) -> bool| rows.iter().filter(|row| is(row.outcome)).count() as u64;
-    let (decoded, no_abi) = (count(|it| it.reason().is_none()), count(|it| it == Outcome::NoAbi));
-    Ok((
-        Outcomes { version: decoder.version(), file, decoded, no_abi, failed: rows.len() as u64 - decoded - no_abi },
-        rows,
-    ))
-}
-
-/// The transfers and undecoded events among `rows`.
-pub(crate) fn gather<'a>(rows: impl Iterator<Item = (Row, Event<'a>)>) -> Result<Transfers, Damage> {
-    let (mut found, mut undecoded) = (Vec::new(), Vec::new());
-    for (Row { position, outcome }, event) in rows {
-        let parties = [1, 2, 3].map(|nth| event.topics.get(nth).and_then(address).map(Address::from));
-        let contract = Address::from(event.contract);
-        match (outcome, parties, U256::try_from_be_slice(event.data)) {
-            (Outcome::TRANSFER, [Some(from), Some(to), None], Some(amount)) => {
-                found.push((position, contract, from, to, amount))
-            }
-            (Outcome::TRANSFER, ..) => return Err(bad("transfers")),
-            (Outcome::Decoded(_), ..) => {}
-            _ => undecoded.push(Undecoded { position, contract, parties }),
-        }
-    }
-    let distinct = |mut all: Vec<Address>| {
-        all.sort_unstable();
-        all.dedup();
-        all
-    };
-    let contracts = distinct(found.iter().map(|it| it.1).collect());
-    let accounts = distinct(found.iter().flat_map(|it| [it.2, it.3]).collect());
-    let id = |all: &[Address], address| all.partition_point(|known| *known < address) as u32;
-    let rows = found
-        .into_iter()
-        .map(|(position, token, from, to, amount)| Transfer {
-            position,
-            token: id(&contracts, token),
-            sender: id(&accounts, from),
-            recipient: id(&accounts, to),
-            amount,
-        })
-        .collect();
-    Ok(Transfers { contracts, accounts, rows, undecoded })
+/// A file's records, if they link up to the summary's last hash.
+fn linked_records(summary: &Summary, file: &Bytes) -> Result<Vec<Record>, SealError> {
+    let records = records::read_all(file, summary)?;
+    let first = records
+        .iter()
+        .rev()
+        .try_fold(summary.last_hash, |hash, record| (record.hash == hash).then_some(record.header.parent));
+    if first == Some(summary.parent) { Ok(records) } else { Err(bad("links").into()) }
 }

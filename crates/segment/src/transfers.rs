@@ -1,13 +1,18 @@
 //! A segment's ERC-20 transfers in the form that the holdings index wants.
 
-use corvid::{Address, Position, U256};
+use crate::decode::types::{Word, address};
+use crate::error::bad;
+use crate::events::{ADDRESS, CONTRACT, Index};
+use crate::pages::{Entries, File};
+use crate::{Damage, Outcome};
+use corvid::{Address, Position, U256, body::Event};
 
 /// Transfers whose addresses are dense IDs, so that each distinct address is looked up once.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transfers {
-    /// Sorted and distinct. It may hold contracts that no row uses.
+    /// The rows' tokens, sorted and distinct.
     pub contracts: Vec<Address>,
-    /// Sorted and distinct. It may hold addresses that no row uses.
+    /// The rows' senders and recipients, sorted and distinct.
     pub accounts: Vec<Address>,
     /// In chain order.
     pub rows: Vec<Transfer>,
@@ -33,4 +38,69 @@ pub struct Undecoded {
     pub contract: Address,
     /// Those of `topic1` to `topic3` that are a well-padded address.
     pub parties: [Option<Address>; 3],
+}
+
+/// Gathers [`Transfers`] under the IDs of the segment's dictionaries, so no address is hashed again.
+pub(crate) struct Collector(Transfers);
+
+impl Collector {
+    pub fn new(rows: usize) -> Self {
+        Self(Transfers { rows: Vec::with_capacity(rows), ..Transfers::default() })
+    }
+
+    /// Takes the event with this number in its page, unless it is a row of another table.
+    #[inline]
+    pub fn push(&mut self, index: &Index, number: u32, event: &Event<'_>, outcome: Outcome) -> Result<(), Damage> {
+        if outcome == Outcome::TRANSFER {
+            let (&[sender, recipient, ..], Ok(amount)) = (index.addresses(number), Word::try_from(event.data)) else {
+                return Err(bad("transfers"));
+            };
+            let (position, token) = (index.position(number), index.contracts[number as usize]);
+            self.0.rows.push(Transfer { position, token, sender, recipient, amount: U256::from_be_bytes(amount) });
+        } else if !matches!(outcome, Outcome::Decoded(_)) {
+            let parties = [1, 2, 3].map(|nth| event.topics.get(nth).and_then(address).map(Address::from));
+            self.0.undecoded.push(Undecoded {
+                position: index.position(number),
+                contract: event.contract.into(),
+                parties,
+            });
+        }
+        Ok(())
+    }
+
+    /// `dictionaries` must have every address that the rows use at hand.
+    pub fn finish(self, dictionaries: &File) -> Result<Transfers, Damage> {
+        let Transfers { mut rows, undecoded, .. } = self.0;
+        if rows.is_empty() {
+            return Ok(Transfers { undecoded, ..Transfers::default() });
+        }
+        let (contracts, tokens) = renumber(&dictionaries.entries(CONTRACT)?, rows.iter().map(|row| row.token))?;
+        let (accounts, parties) =
+            renumber(&dictionaries.entries(ADDRESS)?, rows.iter().flat_map(|row| [row.sender, row.recipient]))?;
+        for row in &mut rows {
+            row.token = tokens[row.token as usize];
+            (row.sender, row.recipient) = (parties[row.sender as usize], parties[row.recipient as usize]);
+        }
+        Ok(Transfers { contracts, accounts, rows, undecoded })
+    }
+}
+
+/// The entries that are used, and for each old ID its place among them.
+fn renumber(
+    entries: &Entries<'_, 20>,
+    mut used: impl Iterator<Item = u32>,
+) -> Result<(Vec<Address>, Vec<u32>), Damage> {
+    let mut places = vec![0; entries.len];
+    used.try_for_each(|id| places.get_mut(id as usize).map(|place| *place = 1)).ok_or_else(|| bad("addresses"))?;
+    // Half of the entries are used, at random, so the loop that picks them has no branch.
+    let (mut ids, mut kept) = (vec![0; entries.len], 0);
+    for (id, place) in (0..).zip(&mut places) {
+        ids[kept as usize] = id;
+        kept += std::mem::replace(place, kept);
+    }
+    let mut addresses = Vec::with_capacity(kept as usize);
+    for &id in &ids[..kept as usize] {
+        addresses.push(entries.get(id).ok_or_else(|| bad("addresses"))?.into());
+    }
+    Ok((addresses, places))
 }

@@ -60,6 +60,11 @@ impl Outcome {
     }
 
     #[inline]
+    pub(crate) fn is_code(code: u32) -> bool {
+        !(FAILURES.len() as u32 + 1..FIRST_TABLE_CODE).contains(&code)
+    }
+
+    #[inline]
     pub(crate) fn from_code(code: u32) -> Option<Self> {
         match code {
             FIRST_TABLE_CODE.. => Some(Self::Decoded(code - FIRST_TABLE_CODE)),

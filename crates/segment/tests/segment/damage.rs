@@ -1,1 +1,105 @@
 //! Files that are not what the ledger says give errors: never a panic, and never a short answer.
+
+use crate::chain::{Log, SIMULATED, TRANSFER, account, blocks, decoder, log, word};
+use crate::stored::{Stored, whole};
+use bytes::Bytes;
+use corvid::{Address, Position};
+use segment::{Decoder, ReadError, SealError, Sealed, seal, unseal, verify};
+use std::sync::Arc;
+
+fn small(amount: u64) -> Vec<corvid::VerifiedBlock> {
+    let transfer = |from| log(TRANSFER, &[account(from), account(9)], &[word(amount)]);
+    let odd = Log { data: [&account(4)[..], &[0xff; 32], b"text"].concat(), ..Log::default() };
+    blocks(&[vec![vec![transfer(1), odd], vec![]], vec![], vec![vec![], vec![transfer(2), transfer(3)]]])
+}
+
+fn files(sealed: &mut Sealed) -> [&mut Bytes; 3] {
+    [&mut sealed.records, &mut sealed.events, &mut sealed.outcomes[0].file]
+}
+
+/// Reads a segment in every way, and says whether a scrub passes it.
+async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
+    let (stored, summary) = (Stored::new(sealed).await, &sealed.summary);
+    for (table, rows) in [("blocks", summary.span().len()), ("events", summary.stored_events)] {
+        let count = stored.count(whole(decoder, table)).await;
+        assert!(count.is_err() || count == Ok(rows as usize), "{table} came back short");
+    }
+    let mut results = Vec::new();
+    for table in ["tx_counts", "transfers", "undecoded"] {
+        results.push(stored.count(whole(decoder, table)).await.map(drop));
+    }
+    let reader = stored.reader();
+    results.push(reader.transfers(decoder, summary.span(), None).await.map(drop));
+    results.push(reader.transfers(decoder, summary.span(), Some(&[Address::repeat_byte(9)])).await.map(drop));
+    results.push(reader.record_at(summary.last_time).await.map(drop));
+    results.push(
+        reader.tx_hashes(&[Position { block: summary.span().start, tx_index: 0, event_index: 0 }]).await.map(drop),
+    );
+    // A panic on a blocking thread comes back as this error.
+    assert!(!results.iter().any(|it| matches!(it, Err(ReadError::Invalid(cause)) if cause.contains("stopped"))));
+    let outcomes = [(decoder.clone(), sealed.outcomes[0].file.clone())];
+    verify(&stored.segment, &sealed.records, &sealed.events, &outcomes).is_ok()
+}
+
+/// The store's hashes stop such damage long before, so this is about bugs and about files from elsewhere.
+#[tokio::test]
+async fn any_changed_byte_is_caught_or_harmless() {
+    let (blocks, decoder) = (small(5), decoder(&[]).unwrap());
+    let sound = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
+    assert!(exercise(&sound, &decoder).await);
+    let mut caught = 0;
+    for file in 0..3 {
+        let bytes = files(&mut sound.clone())[file].to_vec();
+        for (at, change) in (0..bytes.len()).flat_map(|at| [(at, 0x01), (at, 0xf0)]) {
+            let (mut damaged, mut bytes) = (sound.clone(), bytes.clone());
+            bytes[at] ^= change;
+            *files(&mut damaged)[file] = bytes.into();
+            if exercise(&damaged, &decoder).await {
+                assert_eq!(unseal(&sound.summary, &damaged.records, &damaged.events).unwrap().0, blocks);
+            } else {
+                caught += 1;
+            }
+        }
+    }
+    assert!(caught > 1000, "{caught}");
+}
+
+#[tokio::test]
+async fn short_and_misplaced_files_are_errors() {
+    let decoder = decoder(&[]).unwrap();
+    let [sound, mut other] = [5, 6].map(|amount| seal(&small(amount), &[], std::slice::from_ref(&decoder)).unwrap());
+    for (file, table) in ["blocks", "events", "transfers"].into_iter().enumerate() {
+        let own = files(&mut sound.clone()).map(|it| it.clone());
+        let len = own[file].len();
+        let wrong = [
+            own[file].slice(..0),
+            own[file].slice(..len - 1),
+            own[file].slice(len / 2..),
+            own[(file + 1) % 3].clone(),
+            files(&mut other)[file].clone(),
+        ];
+        for bytes in wrong {
+            let mut damaged = sound.clone();
+            *files(&mut damaged)[file] = bytes;
+            assert!(!exercise(&damaged, &decoder).await);
+            let count = Stored::new(&damaged).await.count(whole(&decoder, table)).await;
+            assert!(matches!(count, Err(ReadError::Damaged(_))), "{table}: {count:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_summary_of_more_events_than_are_stored_is_an_error() {
+    let mut sealed = seal(&SIMULATED.blocks, &[], std::slice::from_ref(&SIMULATED.decoder)).unwrap();
+    let scan = segment::Scan { projection: vec![], ..whole(&SIMULATED.decoder, "events") };
+    assert_eq!(Stored::new(&sealed).await.count(scan.clone()).await, Ok(sealed.summary.stored_events as usize));
+    sealed.summary.stored_events += 1;
+    assert!(matches!(Stored::new(&sealed).await.count(scan).await, Err(ReadError::Damaged(_))));
+}
+
+#[test]
+fn stored_events_are_hashed_not_trusted() {
+    let mut blocks: Vec<_> = small(5).iter().map(|block| Box::new((**block).clone())).collect();
+    blocks[2].body = small(6)[2].body.clone();
+    assert_eq!(seal(&blocks, &[], &[decoder(&[]).unwrap()]).unwrap_err(), SealError::ReadBack(blocks[2].header.height));
+}

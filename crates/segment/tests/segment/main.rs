@@ -4,6 +4,7 @@ mod antijoin;
 mod chain;
 mod damage;
 mod decoding;
+mod outside;
 mod reading;
 mod round_trip;
 mod stored;

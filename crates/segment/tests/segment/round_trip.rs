@@ -86,7 +86,7 @@ async fn simulated_blocks_and_checkpoints() {
 fn blocks_that_make_no_segment_are_refused() {
     let decoders = [decoder(&[]).unwrap()];
     let linked = blocks(&[vec![], vec![], vec![]]);
-    assert_eq!(seal(&[], &[], &decoders).unwrap_err(), SealError::Unlinked);
+    assert_eq!(seal(&linked[..0], &[], &decoders).unwrap_err(), SealError::Unlinked);
     assert_eq!(seal(&[linked[0].clone(), linked[2].clone()], &[], &decoders).unwrap_err(), SealError::Unlinked);
     let body = |positions: &[(u32, u32)]| {
         let event = |&(tx_index, event_index)| body::Event {

@@ -1,0 +1,131 @@
+//! Reads a segment's files back: the only source of stored counts, content hashes and outcome counts.
+
+use crate::error::bad;
+use crate::events::{Index, Needs, Shapes, Unpacked, Unpacker};
+use crate::pages::{Content, File};
+use crate::transfers::Collector;
+use crate::{Damage, Decoder, Outcome, Outcomes, Record, Row, SealError, Transfers, antijoin, outcomes, records};
+use bytes::Bytes;
+use corvid::body::{self, Event};
+use corvid::{B256, Header, Height, Span};
+use ledger::Summary;
+
+/// One block, as its segment's events file gives it.
+pub struct ReadBack<'a> {
+    pub block: Height,
+    pub events: &'a [Event<'a>],
+    index: &'a Index,
+}
+
+impl ReadBack<'_> {
+    /// Replaces `body` with the block's, in the chain's form.
+    pub fn encode(&self, body: &mut Vec<u8>) {
+        body.clear();
+        for tx in self.events.chunk_by(|_, next| next.event_index > 0) {
+            body::put_transaction(body, tx[0].tx_index, tx.len() as u32, tx[0].tx_hash);
+            tx.iter()
+                .for_each(|event| body::put_event(body, event.event_index, event.contract, event.topics, event.data));
+        }
+    }
+}
+
+/// Gives `visit` each block of an events file that is all at hand, one at a time so that it is in the cache.
+pub fn each_block(file: &File, mut visit: impl FnMut(&ReadBack<'_>) -> Result<(), SealError>) -> Result<(), SealError> {
+    let (shapes, mut room) = (Shapes::read(file)?, Unpacked::default());
+    for (page, cut) in file.directory.cuts().enumerate() {
+        let index = Index::read(file, &shapes, page, Needs::ALL)?;
+        let unpacker = Unpacker::new(file, file, &shapes, &index)?;
+        for block in cut.span.heights() {
+            let events = unpacker.events(index.events_in(Span::single(block)), &mut room)?;
+            visit(&ReadBack { block, events: &events, index: &index })?;
+        }
+    }
+    Ok(())
+}
+
+/// What the events and outcomes files were found to hold.
+pub struct Audit {
+    /// Each block's event count and content hash.
+    pub measured: Vec<(u32, B256)>,
+    pub outcomes: Vec<Outcomes>,
+    /// By the first decoder.
+    pub transfers: Transfers,
+}
+
+/// Hashes every block of an events file, and anti-joins it with each outcomes file.
+///
+/// `claimed` is only what the files must agree with to be read at all: nothing in the result comes from it.
+pub fn audit(claimed: &Summary, events: &Bytes, outcomes: &[(&Decoder, &Bytes)]) -> Result<Audit, SealError> {
+    let file = File::whole(events, Content::Events, claimed)?;
+    let mut joins = outcomes
+        .iter()
+        .map(|&(decoder, bytes)| Join::new(decoder, bytes, claimed, &file))
+        .collect::<Result<Vec<_>, _>>()?;
+    let (mut measured, mut body, mut collector) = (Vec::new(), Vec::new(), Collector::new(events.len() / 64));
+    each_block(&file, |read| {
+        read.encode(&mut body);
+        measured.push((read.events.len() as u32, Header::hash_content(&body)));
+        joins.iter_mut().try_for_each(|join| join.check(read))?;
+        if let Some(join) = joins.first() {
+            let numbers = read.index.events_in(Span::single(read.block));
+            for ((number, event), row) in numbers.zip(read.events).zip(&join.rows) {
+                collector.push(read.index, number, event, row.outcome)?;
+            }
+        }
+        Ok(())
+    })?;
+    let outcomes = joins.into_iter().map(|join| join.found).collect();
+    Ok(Audit { measured, outcomes, transfers: collector.finish(&file)? })
+}
+
+/// The anti-join with one outcomes file, block by block.
+struct Join<'a> {
+    decoder: &'a Decoder,
+    file: File,
+    page: Option<outcomes::Page>,
+    /// The last block's.
+    rows: Vec<Row>,
+    found: Outcomes,
+}
+
+impl<'a> Join<'a> {
+    fn new(decoder: &'a Decoder, bytes: &Bytes, claimed: &Summary, events: &File) -> Result<Self, Damage> {
+        let file = File::whole(bytes, Content::Outcomes, claimed)?;
+        outcomes::check_cuts(&file, events)?;
+        let found = Outcomes { version: decoder.version(), file: bytes.clone(), decoded: 0, no_abi: 0, failed: 0 };
+        Ok(Self { decoder, file, page: None, rows: Vec::new(), found })
+    }
+
+    fn check(&mut self, read: &ReadBack<'_>) -> Result<(), SealError> {
+        let page = match self.page.take() {
+            Some(page) if page.span.contains(read.block) => page,
+            _ => outcomes::Page::read(&self.file, read.index.page)?,
+        };
+        self.page.insert(page).rows(read.block, &mut self.rows)?;
+        antijoin::check(self.decoder, read.block, read.events, &self.rows)?;
+        for row in &self.rows {
+            self.found.decoded += u64::from(matches!(row.outcome, Outcome::Decoded(_)));
+            self.found.no_abi += u64::from(matches!(row.outcome, Outcome::NoAbi));
+            self.found.failed += u64::from(matches!(row.outcome, Outcome::Failed(_)));
+        }
+        Ok(())
+    }
+}
+
+/// Reads a records file, checks it against what was measured from the events, and summarises both.
+pub fn summarise(
+    claimed: &Summary,
+    file: &Bytes,
+    measured: &[(u32, B256)],
+) -> Result<(Summary, Vec<Record>), SealError> {
+    let records = records::read_all(file, claimed)?;
+    for (Record { header, counts, stored_events, .. }, &(events, content_hash)) in records.iter().zip(measured) {
+        let committed = (header.event_count, header.event_count, header.content_hash, header.counts_hash);
+        if (events, *stored_events, content_hash, Header::hash_counts(counts)) != committed {
+            return Err(SealError::ReadBack(header.height));
+        }
+    }
+    let summary =
+        Summary::of(records.iter().zip(measured).map(|(record, &(events, hash))| (&record.header, events, hash)));
+    Ok((summary.ok_or_else(|| bad("links"))?, records))
+}

@@ -1,0 +1,351 @@
+//! Puts events together again. Sealing, scrubbing and queries all use this one path, so what sealing hashes is what
+//! a query sees.
+
+use super::{ADDRESS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_EVENTS, TX_HASH, TX_INDEX, words};
+use crate::Damage;
+use crate::decode::types::{WORD, Word};
+use crate::error::bad;
+use crate::pages::{Entries, File, List, PIECE_ENTRIES};
+use corvid::{Height, Position, Span, body::Event};
+use std::ops::Range;
+
+/// The parts of events that are wanted beside their positions. The others are not read, and come out as zeros.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Needs {
+    pub tx_hash: bool,
+    pub contract: bool,
+    /// `topic0`, and the number of topics and of data bytes.
+    pub shape: bool,
+    /// The words that are stored as addresses: those in topics, and those in data.
+    pub topic_addresses: bool,
+    pub data_addresses: bool,
+    /// The other words.
+    pub numbers: bool,
+}
+
+impl Needs {
+    pub const ALL: Self =
+        Self { tx_hash: true, contract: true, shape: true, topic_addresses: true, data_addresses: true, numbers: true };
+
+    fn has_addresses(self) -> bool {
+        self.topic_addresses || self.data_addresses
+    }
+
+    fn has_shapes(self) -> bool {
+        self.shape || self.numbers || self.has_addresses()
+    }
+
+    /// The columns that an [`Index`] is made from.
+    pub fn index_columns(self) -> Vec<usize> {
+        let wanted = [(CONTRACT, self.contract), (SHAPE, self.has_shapes()), (ADDRESS, self.has_addresses())];
+        [TX_INDEX, TX_EVENTS].into_iter().chain(wanted.into_iter().filter(|it| it.1).map(|it| it.0)).collect()
+    }
+
+    /// The further columns that an [`Unpacker`] reads.
+    pub fn value_columns(self) -> Vec<usize> {
+        [(TX_HASH, self.tx_hash), (FORM, self.numbers), (BYTES, self.numbers)]
+            .into_iter()
+            .filter(|it| it.1)
+            .map(|it| it.0)
+            .collect()
+    }
+}
+
+/// A shape, with how many of each kind of word it has.
+#[derive(Clone, Copy)]
+struct Layout {
+    shape: Shape,
+    addresses: u32,
+    topic_addresses: u32,
+    forms: u32,
+}
+
+/// The shapes of one file.
+#[derive(Default)]
+pub struct Shapes(Vec<Layout>);
+
+impl Shapes {
+    /// The file's whole dictionary of shapes must be at hand.
+    pub fn read(file: &File) -> Result<Self, Damage> {
+        let entries = file.entries(SHAPE)?;
+        let layout = |id| {
+            let shape = Shape::from_bytes(entries.get(id)?)?;
+            let addresses = shape.addresses.count_ones();
+            let topic_addresses = (shape.addresses % (1 << shape.topic_words())).count_ones();
+            Some(Layout { shape, addresses, topic_addresses, forms: shape.words() as u32 - addresses })
+        };
+        (0..entries.len as u32).map(layout).collect::<Option<_>>().map(Self).ok_or_else(|| bad("shapes"))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Shape> {
+        self.0.iter().map(|layout| &layout.shape)
+    }
+}
+
+/// An emitting transaction.
+#[derive(Clone, Copy)]
+struct Transaction {
+    block: Height,
+    index: u32,
+    first_event: u32,
+}
+
+/// The narrow columns of one page, from which any of its events can be found by its number in the page.
+pub struct Index {
+    pub page: usize,
+    span: Span,
+    needs: Needs,
+    /// Where each block's events start, and then where the last one's end.
+    borders: Vec<u32>,
+    transactions: Vec<Transaction>,
+    /// For each event, its place in `transactions`.
+    tx_of: Vec<u32>,
+    pub contracts: Vec<u32>,
+    pub shapes: Vec<u32>,
+    addresses: Vec<u32>,
+    /// For each event and then the end, the number of addresses and of forms before it.
+    starts: Vec<(u32, u32)>,
+}
+
+impl Index {
+    pub fn read(file: &File, shapes: &Shapes, page: usize, needs: Needs) -> Result<Self, Damage> {
+        let cut = file.directory.pages[page].cut;
+        let (tx_index, tx_events) = (file.number_list(page, TX_INDEX)?, file.number_list(page, TX_EVENTS)?);
+        let events: u64 = tx_events.values.iter().map(|&count| u64::from(count)).sum();
+        // Every event has at least a bit in the shape column, which bounds what a damaged count can allocate.
+        let room = file.directory.ranges(page, &[SHAPE]).map(|range| 8 * (range.end - range.start)).sum();
+        if tx_index.borders != tx_events.borders
+            || events != u64::from(cut.events)
+            || events > room
+            || tx_events.values.contains(&0)
+        {
+            return Err(bad("positions"));
+        }
+        let (mut borders, mut transactions) = (vec![0], Vec::with_capacity(tx_index.values.len()));
+        let (mut tx_of, mut first_event) = (vec![0; events as usize], 0);
+        for (nth, block) in cut.span.heights().enumerate() {
+            for tx in tx_index.row(nth) {
+                transactions.push(Transaction { block, index: tx_index.values[tx], first_event });
+                tx_of[first_event as usize] = tx as u32;
+                first_event += tx_events.values[tx];
+            }
+            borders.push(first_event);
+        }
+        tx_of.iter_mut().fold(0, |before, tx| {
+            *tx = before.max(*tx);
+            *tx
+        });
+        let ids = |column, is_needed| {
+            if is_needed { file.number_list(page, column).map(|list| list.values) } else { Ok(Vec::new()) }
+        };
+        let (contracts, shape_ids) = (ids(CONTRACT, needs.contract)?, ids(SHAPE, needs.has_shapes())?);
+        let (addresses, starts) =
+            (ids(ADDRESS, needs.has_addresses())?, starts(shapes, &shape_ids).ok_or_else(|| bad("shapes"))?);
+        if (needs.contract && contracts.len() != tx_of.len())
+            || (needs.has_shapes() && shape_ids.len() != tx_of.len())
+            || (needs.has_addresses() && addresses.len() != starts[shape_ids.len()].0 as usize)
+        {
+            return Err(bad("events"));
+        }
+        Ok(Self {
+            page,
+            span: cut.span,
+            needs,
+            borders,
+            transactions,
+            tx_of,
+            contracts,
+            shapes: shape_ids,
+            addresses,
+            starts,
+        })
+    }
+
+    /// The numbers of the page's events in `span`.
+    pub fn events_in(&self, span: Span) -> Range<u32> {
+        let border =
+            |block: Height| self.borders[(block.clamp(self.span.start, self.span.end) - self.span.start) as usize];
+        border(span.start)..border(span.end.max(span.start))
+    }
+
+    #[inline]
+    pub fn position(&self, event: u32) -> Position {
+        let tx = self.transactions[self.tx_of[event as usize] as usize];
+        Position { block: tx.block, tx_index: tx.index, event_index: event - tx.first_event }
+    }
+
+    pub fn find(&self, position: Position) -> Option<u32> {
+        let tx = self
+            .transactions
+            .binary_search_by_key(&(position.block, position.tx_index), |tx| (tx.block, tx.index))
+            .ok()?;
+        let event = self.transactions[tx].first_event.checked_add(position.event_index)?;
+        (self.tx_of.get(event as usize) == Some(&(tx as u32))).then_some(event)
+    }
+
+    /// The IDs of an event's addresses, in the order of its words.
+    #[inline]
+    pub fn addresses(&self, event: u32) -> &[u32] {
+        &self.addresses[self.starts[event as usize].0 as usize..self.starts[event as usize + 1].0 as usize]
+    }
+
+    /// The numbers of the events with an address whose ID is wanted, once for each.
+    pub fn events_with(&self, is_wanted: impl Fn(u32) -> bool) -> impl Iterator<Item = usize> {
+        let places = (0..).zip(&self.addresses).filter(move |(_, id)| is_wanted(**id));
+        places.map(|(place, _)| self.starts.partition_point(|start| start.0 <= place) - 1)
+    }
+
+    /// Marks the pieces of the two large dictionaries that unpacking `events` reads.
+    pub fn mark_pieces(&self, shapes: &Shapes, events: &[u32], contracts: &mut [bool], addresses: &mut [bool]) {
+        let mark =
+            |pieces: &mut [bool], id: u32| pieces.get_mut(id as usize / PIECE_ENTRIES).map(|piece| *piece = true);
+        if self.needs.contract && contracts.contains(&false) {
+            events.iter().for_each(|&event| _ = mark(contracts, self.contracts[event as usize]));
+        }
+        if self.needs.has_addresses() && addresses.contains(&false) {
+            for &event in events {
+                let in_topics = shapes.0[self.shapes[event as usize] as usize].topic_addresses as usize;
+                let (topics, data) = self.addresses(event).split_at(in_topics);
+                let wanted = [(topics, self.needs.topic_addresses), (data, self.needs.data_addresses)];
+                wanted.iter().filter(|it| it.1).flat_map(|it| it.0).for_each(|&id| _ = mark(addresses, id));
+            }
+        }
+    }
+}
+
+fn starts(shapes: &Shapes, ids: &[u32]) -> Option<Vec<(u32, u32)>> {
+    let mut starts = vec![(0u32, 0u32); ids.len() + 1];
+    let (mut addresses, mut forms) = (0u64, 0u64);
+    for (&id, end) in ids.iter().zip(&mut starts[1..]) {
+        let layout = shapes.0.get(id as usize)?;
+        (addresses, forms) = (addresses + u64::from(layout.addresses), forms + u64::from(layout.forms));
+        *end = (addresses as u32, forms as u32);
+    }
+    u32::try_from(addresses + forms).ok().map(|_| starts)
+}
+
+/// One page, ready to give any of its events.
+pub struct Unpacker<'a> {
+    index: &'a Index,
+    shapes: &'a Shapes,
+    tx_hashes: &'a [Word],
+    contracts: Entries<'a, 20>,
+    addresses: Entries<'a, 20>,
+    /// For each word that is no address, its form and where its bytes start.
+    forms: Vec<(u32, u32)>,
+    bytes: &'a [u8],
+}
+
+/// Room for unpacked events, to be used again and again.
+#[derive(Default)]
+pub struct Unpacked {
+    words: Vec<Word>,
+    contracts: Vec<[u8; 20]>,
+    /// The places in `words` that wait for an address, with its ID.
+    pending: Vec<(u32, u32)>,
+}
+
+impl<'a> Unpacker<'a> {
+    /// `file` has the page's value columns at hand, and `dictionaries` the pieces that its events need.
+    pub fn new(file: &'a File, dictionaries: &'a File, shapes: &'a Shapes, index: &'a Index) -> Result<Self, Damage> {
+        let (page, needs) = (index.page, index.needs);
+        let tx_hashes = if needs.tx_hash { file.fixed_list(page, TX_HASH)?.values } else { &[] };
+        let (mut forms, mut bytes) = (Vec::new(), &[][..]);
+        if needs.numbers {
+            bytes = file.blobs(page, BYTES)?;
+            forms = locate(&file.number_list(page, FORM)?, bytes).ok_or_else(|| bad("words"))?;
+        }
+        let words = index.starts[index.shapes.len()].1 as usize;
+        if (needs.tx_hash && tx_hashes.len() != index.transactions.len()) || (needs.numbers && forms.len() != words) {
+            return Err(bad("events"));
+        }
+        // Without the forms to vouch for them, shapes could claim any amount of data.
+        if words as u64 > file.directory.ranges(page, &[FORM]).map(|range| 8 * (range.end - range.start)).sum() {
+            return Err(bad("shapes"));
+        }
+        let (contracts, addresses) = (dictionaries.entries(CONTRACT)?, dictionaries.entries(ADDRESS)?);
+        Ok(Self { index, shapes, tx_hashes, contracts, addresses, forms, bytes })
+    }
+
+    /// The events with these numbers.
+    pub fn events<'b>(
+        &'b self,
+        events: impl ExactSizeIterator<Item = u32> + Clone,
+        room: &'b mut Unpacked,
+    ) -> Result<Vec<Event<'b>>, Damage> {
+        let (index, needs) = (self.index, self.index.needs);
+        room.words.clear();
+        room.pending.clear();
+        room.contracts.clear();
+        if needs.has_shapes() {
+            events.clone().for_each(|event| self.put_words(event as usize, room));
+        }
+        // The dictionaries are read in loops of their own, in which the cache misses overlap.
+        for &(at, id) in &room.pending {
+            room.words[at as usize][12..].copy_from_slice(self.addresses.get(id).ok_or_else(|| bad("addresses"))?);
+        }
+        for event in events.clone().filter(|_| needs.contract) {
+            room.contracts.push(*self.contracts.get(index.contracts[event as usize]).ok_or_else(|| bad("contracts"))?);
+        }
+        let (mut words, contracts) = (&room.words[..], &room.contracts);
+        let event = |(nth, event): (usize, u32)| {
+            let (mut topics, mut data) = (&[][..], &[][..]);
+            if let Some(&id) = index.shapes.get(event as usize) {
+                let shape = &self.shapes.0[id as usize].shape;
+                let own;
+                (own, words) = words.split_at(1 + shape.words());
+                (topics, data) = (
+                    &own[..shape.topics.into()],
+                    &own[1 + shape.topic_words()..].as_flattened()[..shape.data_len as usize],
+                );
+            }
+            let Position { tx_index, event_index, .. } = index.position(event);
+            let tx_hash = self.tx_hashes.get(index.tx_of[event as usize] as usize).unwrap_or(&[0; WORD]);
+            Event { tx_index, event_index, tx_hash, contract: contracts.get(nth).unwrap_or(&[0; 20]), topics, data }
+        };
+        Ok(events.enumerate().map(event).collect())
+    }
+
+    /// Appends `topic0` and the event's words.
+    #[inline]
+    fn put_words(&self, event: usize, room: &mut Unpacked) {
+        let (index, needs) = (self.index, self.index.needs);
+        let shape = &self.shapes.0[index.shapes[event] as usize].shape;
+        let (mut address, mut form) = index.starts[event];
+        let mut is_address = shape.addresses;
+        room.words.push(shape.topic0);
+        for slot in 0..shape.words() {
+            if is_address & 1 == 1 {
+                if if slot < shape.topic_words() { needs.topic_addresses } else { needs.data_addresses } {
+                    room.pending.push((room.words.len() as u32, index.addresses[address as usize]));
+                }
+                room.words.push([0; WORD]);
+                address += 1;
+            } else {
+                let stored = self.forms.get(form as usize);
+                room.words.push(stored.map_or([0; WORD], |&(form, at)| words::get(form, &self.bytes[at as usize..])));
+                form += 1;
+            }
+            is_address >>= 1;
+        }
+    }
+}
+
+/// Each form with the start of its bytes in a page of blobs, if the forms account for exactly those blobs.
+fn locate(forms: &List<Vec<u32>>, blobs: &[u8]) -> Option<Vec<(u32, u32)>> {
+    let (mut located, mut at) = (Vec::with_capacity(forms.values.len()), 0);
+    for &[first, end] in forms.borders.array_windows() {
+        let len = u32::from_le_bytes(*blobs.get(at..)?.first_chunk()?) as usize;
+        at += size_of::<u32>();
+        let blob_end = at + len;
+        located.extend(forms.values[first..end].iter().map(|&form| {
+            let start = at;
+            at = start.wrapping_add(words::length(form));
+            (form, start as u32)
+        }));
+        if at != blob_end {
+            return None;
+        }
+    }
+    (at == blobs.len()).then_some(located)
+}

@@ -1,0 +1,64 @@
+//! Parquet's varints and bit-packing.
+
+pub fn put_varint(mut value: usize, out: &mut Vec<u8>) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Takes a varint of up to 35 bits.
+pub fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
+    let len = bytes.iter().take(5).position(|byte| byte & 0x80 == 0)? + 1;
+    Some(bytes.split_off(..len)?.iter().rev().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))
+}
+
+/// Appends the values of a dictionary-encoded page: their width in bits, and then one bit-packed run.
+pub fn pack<T: Copy + Into<u32>>(values: &[T], out: &mut Vec<u8>) {
+    let width = values.iter().fold(1, |all, &value| all | value.into()).ilog2() as usize + 1;
+    out.push(width as u8);
+    if values.is_empty() {
+        return;
+    }
+    let groups = values.len().div_ceil(8);
+    put_varint(groups << 1 | 1, out);
+    let (start, end) = (out.len(), out.len() + groups * width);
+    out.resize(end + size_of::<u64>(), 0);
+    let packed = &mut out[start..];
+    let (mut pending, mut bits, mut at) = (0u64, 0, 0);
+    for &value in values {
+        pending |= u64::from(value.into()) << bits;
+        packed[at..at + 8].copy_from_slice(&pending.to_le_bytes());
+        bits += width;
+        at += bits / 8;
+        pending >>= bits & !7;
+        bits &= 7;
+    }
+    out.truncate(end);
+}
+
+/// Reads `count` values as [`pack`] wrote them.
+pub fn unpack(mut bytes: &[u8], count: usize) -> Option<Vec<u32>> {
+    let width = usize::from(*bytes.split_off_first().filter(|width| (1..=32).contains(*width))?);
+    let groups = count.div_ceil(8);
+    if (count > 0 && take_varint(&mut bytes)? != groups << 1 | 1) || bytes.len() != groups * width {
+        return None;
+    }
+    let mask = (1u64 << width) - 1;
+    let value = |nth: usize| {
+        let bit = nth.wrapping_mul(width);
+        let rest = &bytes[bit / 8..];
+        let window = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
+        (u64::from_le_bytes(window) >> (bit % 8) & mask) as u32
+    };
+    Some((0..count).map(value).collect())
+}
+
+/// At most `N` bytes, with zeros after them.
+#[cold]
+pub fn padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    let mut all = [0; N];
+    all[..bytes.len()].copy_from_slice(bytes);
+    all
+}

@@ -1,0 +1,169 @@
+//! Reads stored segments.
+
+mod fetch;
+mod scan;
+mod search;
+mod sieve;
+
+pub use scan::{AnyOf, Scan, scan};
+pub(crate) use sieve::Wanted;
+
+use crate::decode::types::{Scalar, address};
+use crate::events::{Index, Needs, Shapes, Unpacked, Unpacker};
+use crate::pages::Content;
+use crate::table::Source;
+use crate::transfers::Collector;
+use crate::{Damage, Decoder, ReadError, Record, Transfers, records, unseal};
+use corvid::{Address, B256, Checkpoint, Height, Millis, Position, Span, VerifiedBlock, body::Event};
+use fetch::{BySize, Remote, blocking};
+use ledger::{FileId, Segment, State};
+use quick_cache::sync::Cache;
+use search::{Keep, Query, Search};
+use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
+use store::Store;
+
+/// The memory for pages of records, which every answer needs one of: about 100,000 blocks.
+const RECORD_CACHE_BYTES: u64 = 64 << 20;
+
+/// By the file's hash and the page's number.
+type RecordCache = Cache<(B256, usize), (Arc<[Record]>, usize), BySize>;
+static RECORDS: LazyLock<RecordCache> = LazyLock::new(|| Cache::with_weighter(1000, RECORD_CACHE_BYTES, BySize));
+
+/// Reads one segment. A span is cut to the segment's own. Heavy work runs on the runtime's blocking threads.
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    store: &'a dyn Store,
+    view: &'a State,
+    segment: &'a Segment,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(store: &'a dyn Store, view: &'a State, segment: &'a Segment) -> Self {
+        Self { store, view, segment }
+    }
+
+    fn listed(self, id: FileId) -> Result<&'a ledger::File, ReadError> {
+        self.view.files.get(id).ok_or_else(|| ReadError::Invalid(format!("file {id} is not listed")))
+    }
+
+    fn no_block(self, block: Height) -> ReadError {
+        ReadError::Invalid(format!("block {block} is not in {}", self.segment.span()))
+    }
+
+    /// The record of one of the segment's blocks.
+    pub async fn record(self, block: Height) -> Result<Record, ReadError> {
+        let file = Remote::open(self, self.segment.records, Content::Records).await?;
+        let records =
+            cached_records(&file, file.directory().page_of(block).ok_or_else(|| self.no_block(block))?).await?;
+        Ok(records[(block - records[0].header.height) as usize].clone())
+    }
+
+    /// The segment's last block whose time is at most `time`.
+    pub async fn record_at(self, time: Millis) -> Result<Option<Record>, ReadError> {
+        let file = Remote::open(self, self.segment.records, Content::Records).await?;
+        let page = file.directory().pages.partition_point(|page| page.cut.time <= time).saturating_sub(1);
+        Ok(cached_records(&file, page).await?.iter().rfind(|record| record.header.time <= time).cloned())
+    }
+
+    pub async fn records(self, span: Span) -> Result<Vec<Record>, ReadError> {
+        let remote = Remote::open(self, self.segment.records, Content::Records).await?;
+        let pages = remote.directory().pages_in(span);
+        let file = remote.pages(pages.clone(), &records::COLUMNS).await?;
+        let mut records = blocking(move || records::read(&file, pages)).await?;
+        records.retain(|record| span.contains(record.header.height));
+        Ok(records)
+    }
+
+    /// What the segment was sealed from.
+    pub async fn blocks(self) -> Result<(Vec<VerifiedBlock>, Vec<Checkpoint>), ReadError> {
+        let records = self.store.read_all(self.listed(self.segment.records)?).await?;
+        let events = self.store.read_all(self.listed(self.segment.events)?).await?;
+        let summary = self.segment.summary.clone();
+        blocking(move || unseal(&summary, &records, &events).map_err(|error| Damage(error.to_string()))).await
+    }
+
+    /// The transfers and undecoded events in `span`: all of them, or those with one of `wallets` as a party.
+    pub async fn transfers(
+        self,
+        decoder: &Arc<Decoder>,
+        span: Span,
+        wallets: Option<&[Address]>,
+    ) -> Result<Transfers, ReadError> {
+        let wallets = wallets.map(|wallets| sorted(wallets.iter().map(Address::into_word)));
+        // Only an undecoded event has a party in its third topic.
+        let sources = (1..=3).map(|nth| Source::Topic(nth, Scalar::Address)).collect();
+        let wanted = wallets.clone().map(|values| Wanted { sources, values }).into_iter().collect();
+        let needs = Needs { tx_hash: false, ..Needs::ALL };
+        let query = Query { decoder: decoder.clone(), span, keep: Keep::TransfersAndSkipped, needs, wanted };
+        let (mut search, mut collector) = (Search::start(self, query).await?, Collector::new(0));
+        while let Some(found) = search.next().await? {
+            let wallets = wallets.clone();
+            let is_wanted = move |event: &Event<'_>| {
+                let mut parties = event.topics.iter().skip(1).filter(|topic| address(topic).is_some());
+                wallets.as_ref().is_none_or(|wallets| parties.any(|party| wallets.binary_search(party.into()).is_ok()))
+            };
+            collector = blocking(move || {
+                found.each(|piece| {
+                    let mut rows = piece
+                        .numbers
+                        .iter()
+                        .zip(&piece.events)
+                        .zip(piece.outcomes)
+                        .filter(|((_, event), _)| is_wanted(event));
+                    rows.try_for_each(|((&number, event), outcome)| collector.push(piece.index, number, event, outcome))
+                })?;
+                Ok(collector)
+            })
+            .await?;
+        }
+        let dictionaries = search.dictionaries;
+        blocking(move || collector.finish(&dictionaries)).await
+    }
+
+    /// The transaction hash of the event at each of `positions`.
+    pub async fn tx_hashes(self, positions: &[Position]) -> Result<Vec<B256>, ReadError> {
+        let remote = Remote::open(self, self.segment.events, Content::Events).await?;
+        let page_of = |at: &Position| remote.directory().page_of(at.block).ok_or_else(|| self.no_block(at.block));
+        let pages: BTreeSet<_> = positions.iter().map(page_of).collect::<Result<_, _>>()?;
+        let needs = Needs { tx_hash: true, ..Needs::default() };
+        let file =
+            remote.pages(pages.iter().copied(), &[needs.index_columns(), needs.value_columns()].concat()).await?;
+        let positions = positions.to_vec();
+        let found = blocking(move || {
+            let (mut hashes, shapes) = (vec![None; positions.len()], Shapes::default());
+            for page in pages {
+                let index = Index::read(&file, &shapes, page, needs)?;
+                let span = file.directory.pages[page].cut.span;
+                let own = positions.iter().enumerate().filter(|(_, at)| span.contains(at.block));
+                let (places, numbers): (Vec<_>, Vec<_>) =
+                    own.filter_map(|(place, &at)| Some((place, index.find(at)?))).unzip();
+                let (unpacker, mut room) = (Unpacker::new(&file, &file, &shapes, &index)?, Unpacked::default());
+                for (place, event) in places.into_iter().zip(unpacker.events(numbers.into_iter(), &mut room)?) {
+                    hashes[place] = Some(B256::from(event.tx_hash));
+                }
+            }
+            Ok(hashes.into_iter().collect::<Option<_>>())
+        });
+        found.await?.ok_or_else(|| ReadError::Invalid("a position has no event".into()))
+    }
+}
+
+/// A page is small enough to decode where it is asked for.
+async fn cached_records(remote: &Remote<'_>, page: usize) -> Result<Arc<[Record]>, ReadError> {
+    let key = (remote.listed.hash, page);
+    if let Some((records, _)) = RECORDS.get(&key) {
+        return Ok(records);
+    }
+    let file = remote.pages(page..page + 1, &records::COLUMNS).await?;
+    let records: Arc<[Record]> = records::read(&file, page..page + 1)?.into();
+    let size = records.iter().map(|record| size_of_val(record) + size_of_val(&record.counts[..])).sum();
+    RECORDS.insert(key, (records.clone(), size));
+    Ok(records)
+}
+
+fn sorted(values: impl Iterator<Item = B256>) -> Arc<[B256]> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.into()
+}

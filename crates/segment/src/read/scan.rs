@@ -1,0 +1,126 @@
+//! A segment's part of any table, as Arrow batches.
+
+use super::fetch::blocking;
+use super::search::{Found, Keep, Query, Search};
+use super::sieve::Wanted;
+use super::{Reader, sorted};
+use crate::batch::{self, EventRow};
+use crate::decode::types::Scalar;
+use crate::events::Needs;
+use crate::table::{Rows, Source};
+use crate::{Damage, Decoder, Kind, ReadError, Table};
+use arrow::array::RecordBatch;
+use async_stream::try_stream;
+use corvid::{B256, Span};
+use futures::stream::BoxStream;
+use ledger::{Segment, View};
+use std::sync::Arc;
+use store::Store;
+
+/// Blocks in one batch of `blocks` or `tx_counts`.
+const BATCH_BLOCKS: u64 = 2048;
+
+/// Which rows and columns of a table to read. Its filters are exact.
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub decoder: Arc<Decoder>,
+    /// One of `decoder`'s.
+    pub table: Arc<Table>,
+    /// Indexes into the table's columns. If it is empty, batches have only a row count.
+    pub projection: Vec<usize>,
+    pub span: Span,
+    /// A row must pass all of them.
+    pub filters: Vec<AnyOf>,
+}
+
+/// Passes a row in which one of `columns` has one of `values`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AnyOf {
+    /// Indexes of the table's [`Kind::Address`] or [`Kind::Hash`] columns, projected or not.
+    pub columns: Vec<usize>,
+    /// An address is given as [`Address::into_word`] makes it.
+    pub values: Vec<B256>,
+}
+
+impl Scan {
+    /// The filters, once the scan is found valid.
+    fn wanted(&self) -> Result<Vec<Wanted>, ReadError> {
+        let columns = &self.table.columns;
+        let is_key =
+            |&nth: &usize| columns.get(nth).is_some_and(|column| matches!(column.kind, Kind::Address | Kind::Hash));
+        if self.decoder.table(&self.table.name).is_none_or(|own| own.rows != self.table.rows)
+            || self.projection.iter().any(|&nth| nth >= columns.len())
+            || !self.filters.iter().flat_map(|filter| &filter.columns).all(is_key)
+        {
+            return Err(ReadError::Invalid(format!("{} has no such columns to read or filter by", self.table.name)));
+        }
+        let wanted = |filter: &AnyOf| Wanted {
+            sources: filter.columns.iter().map(|&nth| columns[nth].source.clone()).collect(),
+            values: sorted(filter.values.iter().copied()),
+        };
+        Ok(self.filters.iter().map(wanted).collect())
+    }
+
+    fn needs(&self) -> Needs {
+        let mut needs = Needs::default();
+        for &nth in self.projection.iter().chain(self.filters.iter().flat_map(|filter| &filter.columns)) {
+            match &self.table.columns[nth].source {
+                Source::TxHash => needs.tx_hash = true,
+                Source::Contract => needs.contract = true,
+                Source::Topic(0, _) => needs.shape = true,
+                Source::Topic(1 | 2, Scalar::Address) => needs.topic_addresses = true,
+                Source::Topic(..) => (needs.topic_addresses, needs.numbers) = (true, true),
+                Source::Data | Source::Field { .. } => (needs.data_addresses, needs.numbers) = (true, true),
+                Source::Block | Source::TxIndex | Source::EventIndex | Source::Reason | Source::Record(_) => {}
+            }
+        }
+        needs
+    }
+}
+
+/// Reads a segment's part of a table, in chain order. Decoding runs on the runtime's blocking threads.
+pub fn scan(
+    store: Arc<dyn Store>,
+    view: View,
+    segment: Arc<Segment>,
+    scan: Arc<Scan>,
+) -> BoxStream<'static, Result<RecordBatch, ReadError>> {
+    Box::pin(try_stream! {
+        let reader = Reader::new(&*store, &view, &segment);
+        let wanted: Arc<[Wanted]> = scan.wanted()?.into();
+        let span = Span::new(scan.span.start.max(segment.span().start), scan.span.end.min(segment.span().end));
+        let keep = match scan.table.rows {
+            Rows::Blocks | Rows::Transactions => {
+                for start in span.heights().step_by(BATCH_BLOCKS as usize) {
+                    let records = reader.records(Span::new(start, span.end.min(start + BATCH_BLOCKS))).await?;
+                    let (scan, wanted) = (scan.clone(), wanted.clone());
+                    yield blocking(move || batch::of_records(&scan, &wanted, &records)).await?;
+                }
+                return;
+            }
+            Rows::Events => Keep::All,
+            Rows::Undecoded => Keep::Skipped,
+            Rows::Decoded(table) => Keep::Table(table),
+        };
+        let query = Query { decoder: scan.decoder.clone(), span, keep, needs: scan.needs(), wanted: wanted.to_vec() };
+        let mut search = Search::start(reader, query).await?;
+        while let Some(found) = search.next().await? {
+            let (scan, wanted) = (scan.clone(), wanted.clone());
+            for batch in blocking(move || batches(&scan, &wanted, &found)).await? {
+                yield batch;
+            }
+        }
+    })
+}
+
+fn batches(scan: &Scan, wanted: &[Wanted], found: &Found) -> Result<Vec<RecordBatch>, Damage> {
+    let mut batches = Vec::new();
+    found.each(|piece| {
+        let rows = piece.numbers.iter().zip(&piece.events).zip(piece.outcomes);
+        let row = |((&number, event), outcome)| EventRow { block: piece.index.position(number).block, event, outcome };
+        batches.push(batch::of_events(scan, wanted, rows.map(row).collect())?);
+        Ok(())
+    })?;
+    batches.retain(|batch| batch.num_rows() > 0);
+    Ok(batches)
+}

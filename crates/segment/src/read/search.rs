@@ -1,0 +1,209 @@
+//! Finds a segment's events by span, outcome and value, reading as little as it can.
+//!
+//! It narrows in steps: the dictionaries rule out the segment, the ID columns rule out pages, the outcomes and IDs
+//! pick events, and only then are values read, for the pages and dictionary pieces that the picked events use.
+
+use super::fetch::{Remote, blocking};
+use super::sieve::{Sieve, Wanted};
+use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, Unpacked, Unpacker};
+use crate::pages::{Content, File};
+use crate::{Damage, Decoder, Outcome, ReadError, Reader, outcomes};
+use corvid::{Span, body::Event};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Pages read in one step: about 5 MB, which bounds a search's memory and is worth a round trip.
+const STEP_PAGES: usize = 16;
+/// Events unpacked at once, so that they stay in the cache.
+const PIECE_EVENTS: usize = 4096;
+
+/// Which outcomes a search wants.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keep {
+    All,
+    Table(u32),
+    Skipped,
+    TransfersAndSkipped,
+}
+
+impl Keep {
+    #[inline]
+    fn takes(self, outcome: Outcome) -> bool {
+        let is_skipped = !matches!(outcome, Outcome::Decoded(_));
+        match self {
+            Keep::All => true,
+            Keep::Table(table) => outcome == Outcome::Decoded(table),
+            Keep::Skipped => is_skipped,
+            Keep::TransfersAndSkipped => is_skipped | (outcome == Outcome::TRANSFER),
+        }
+    }
+}
+
+pub struct Query {
+    pub decoder: Arc<Decoder>,
+    pub span: Span,
+    pub keep: Keep,
+    pub needs: Needs,
+    /// A hint only: events that are not wanted may still be found.
+    pub wanted: Vec<Wanted>,
+}
+
+/// What each step of a search shares.
+struct Plan {
+    query: Query,
+    shapes: Shapes,
+    sieves: Vec<Arc<Sieve>>,
+    /// Whether outcomes are wanted, and the segment has none to give them.
+    must_decode: bool,
+}
+
+pub struct Search<'a> {
+    events: Remote<'a>,
+    outcomes: Option<Remote<'a>>,
+    /// The pieces read so far.
+    pub dictionaries: File,
+    plan: Arc<Plan>,
+    pages: VecDeque<usize>,
+}
+
+/// The events picked in one page.
+struct Picked {
+    index: Index,
+    numbers: Vec<u32>,
+    /// Of all the page's events, if they were read.
+    outcomes: Vec<Outcome>,
+}
+
+/// One step's events, with all that it takes to unpack them.
+pub struct Found {
+    plan: Arc<Plan>,
+    values: File,
+    dictionaries: File,
+    pages: Vec<Picked>,
+}
+
+/// Some events of one page.
+pub struct Piece<'a> {
+    pub index: &'a Index,
+    pub numbers: Vec<u32>,
+    pub events: Vec<Event<'a>>,
+    /// Meaningless if the search keeps all.
+    pub outcomes: Vec<Outcome>,
+}
+
+impl<'a> Search<'a> {
+    pub async fn start(reader: Reader<'a>, mut query: Query) -> Result<Self, ReadError> {
+        let events = Remote::open(reader, reader.segment.events, Content::Events).await?;
+        let mut pages: Vec<_> = events.directory().pages_in(query.span).collect();
+        let mut dictionaries = events.head.clone();
+        events.pieces(&mut dictionaries, SHAPE, 0..events.head.dictionary(SHAPE)?.pieces()).await?;
+        let shapes = Shapes::read(&dictionaries)?;
+        let mut sieves = Vec::new();
+        for wanted in &query.wanted {
+            let Some(sieve) = wanted.sieve(&events, &mut dictionaries, &shapes).await? else { continue };
+            sieve.add_to(&mut query.needs);
+            let file = events.pages(pages.iter().copied(), &sieve.columns()).await?;
+            let sieve = Arc::new(sieve);
+            sieves.push(sieve.clone());
+            let keep = move |page| sieve.passes_page(&file, page).map(|passes| passes.then_some(page)).transpose();
+            pages = blocking(move || pages.into_iter().filter_map(keep).collect()).await?;
+        }
+        // A table's rows are the same in every later version, so any of their outcomes will do for it.
+        let version = query.decoder.version();
+        let mut stored = reader.segment.decodings.range(version..).filter(|_| query.keep != Keep::All);
+        let stored = stored.find(|(it, _)| **it == version || matches!(query.keep, Keep::Table(_)));
+        let must_decode = stored.is_none() && query.keep != Keep::All;
+        let mut outcomes = None;
+        if let Some((_, decoding)) = stored.filter(|_| !pages.is_empty()) {
+            let file = Remote::open(reader, decoding.outcomes, Content::Outcomes).await?;
+            outcomes::check_cuts(&outcomes.insert(file).head, &events.head)?;
+        }
+        if must_decode {
+            query.needs = Needs::ALL;
+        }
+        let plan = Arc::new(Plan { query, shapes, sieves, must_decode });
+        Ok(Self { events, outcomes, dictionaries, plan, pages: pages.into() })
+    }
+
+    /// The next few pages' events, in chain order.
+    pub async fn next(&mut self) -> Result<Option<Found>, ReadError> {
+        let step: Vec<_> = self.pages.drain(..self.pages.len().min(STEP_PAGES)).collect();
+        if step.is_empty() {
+            return Ok(None);
+        }
+        let (plan, needs) = (self.plan.clone(), self.plan.query.needs);
+        let narrow = self.events.pages(step.iter().copied(), &needs.index_columns()).await?;
+        let outcomes = match &self.outcomes {
+            Some(file) => Some(file.pages(step.iter().copied(), &[outcomes::OUTCOME]).await?),
+            None => None,
+        };
+        let (pages, pieces) = blocking(move || plan.pick_all(&narrow, outcomes.as_ref(), step)).await?;
+        for (column, marks) in [CONTRACT, ADDRESS].into_iter().zip(pieces) {
+            self.events.pieces(&mut self.dictionaries, column, (0..marks.len()).filter(|&piece| marks[piece])).await?;
+        }
+        let numbers: Vec<_> = pages.iter().map(|picked| picked.index.page).collect();
+        let values = self.events.pages(numbers.into_iter(), &needs.value_columns()).await?;
+        Ok(Some(Found { plan: self.plan.clone(), values, dictionaries: self.dictionaries.clone(), pages }))
+    }
+}
+
+impl Plan {
+    /// The pages in which any event is picked, and the pieces of the contract and address dictionaries that they use.
+    fn pick_all(
+        &self,
+        narrow: &File,
+        outcomes: Option<&File>,
+        step: Vec<usize>,
+    ) -> Result<(Vec<Picked>, [Vec<bool>; 2]), Damage> {
+        let marks = |column| narrow.dictionary(column).map(|dictionary| vec![false; dictionary.pieces()]);
+        let (mut pages, mut contracts, mut addresses) = (Vec::new(), marks(CONTRACT)?, marks(ADDRESS)?);
+        for page in step {
+            let picked = self.pick(narrow, outcomes, page)?;
+            picked.index.mark_pieces(&self.shapes, &picked.numbers, &mut contracts, &mut addresses);
+            pages.extend((!picked.numbers.is_empty()).then_some(picked));
+        }
+        Ok((pages, [contracts, addresses]))
+    }
+
+    fn pick(&self, narrow: &File, outcomes: Option<&File>, page: usize) -> Result<Picked, Damage> {
+        let index = Index::read(narrow, &self.shapes, page, self.query.needs)?;
+        let outcomes = outcomes.map(|file| outcomes::read(file, page)).transpose()?.unwrap_or_default();
+        let mut flags = vec![true; narrow.directory.pages[page].cut.events as usize];
+        flags.iter_mut().zip(&outcomes).for_each(|(flag, &outcome)| *flag = self.query.keep.takes(outcome));
+        self.sieves.iter().for_each(|sieve| sieve.sift(&index, &mut flags));
+        // Events of all kinds are mixed at random, so this loop has no branch.
+        let (mut numbers, mut len) = (vec![0; flags.len()], 0);
+        for number in index.events_in(self.query.span) {
+            numbers[len] = number;
+            len += usize::from(flags[number as usize]);
+        }
+        numbers.truncate(len);
+        Ok(Picked { index, numbers, outcomes })
+    }
+}
+
+impl Found {
+    /// Unpacks the events and gives them to `visit`, a few thousand at a time. Pure CPU.
+    pub fn each(&self, mut visit: impl FnMut(Piece<'_>) -> Result<(), Damage>) -> Result<(), Damage> {
+        let (Plan { query, shapes, must_decode, .. }, mut room) = (&*self.plan, Unpacked::default());
+        for Picked { index, numbers, outcomes } in &self.pages {
+            let unpacker = Unpacker::new(&self.values, &self.dictionaries, shapes, index)?;
+            for numbers in numbers.chunks(PIECE_EVENTS) {
+                let events = unpacker.events(numbers.iter().copied(), &mut room)?;
+                let stored = |&number: &u32| outcomes.get(number as usize).copied().unwrap_or(Outcome::NoAbi);
+                let mut piece =
+                    Piece { index, numbers: numbers.to_vec(), events, outcomes: numbers.iter().map(stored).collect() };
+                if *must_decode {
+                    let decoded = numbers
+                        .iter()
+                        .zip(piece.events)
+                        .map(|(&number, event)| (number, event, query.decoder.outcome(&event)));
+                    (piece.numbers, piece.events, piece.outcomes) =
+                        decoded.filter(|it| query.keep.takes(it.2)).collect();
+                }
+                visit(piece)?;
+            }
+        }
+        Ok(())
+    }
+}

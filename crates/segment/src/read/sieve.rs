@@ -1,0 +1,132 @@
+//! Filters as sets of dictionary IDs, which rule out a segment, a page or an event before any value is read.
+
+use super::fetch::Remote;
+use crate::decode::types::{WORD, Word, address};
+use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, is_address};
+use crate::pages::File;
+use crate::table::Source;
+use crate::{Damage, ReadError};
+use corvid::B256;
+use std::sync::Arc;
+
+/// Wants the events that have one of `values` in one of `sources`.
+#[derive(Clone)]
+pub(crate) struct Wanted {
+    pub sources: Vec<Source>,
+    /// Sorted.
+    pub values: Arc<[B256]>,
+}
+
+/// Passes every event that a [`Wanted`] does, and those that have one of its addresses in some other word.
+pub struct Sieve {
+    /// Each column with a bit for each ID that passes. A column in which none does is left out.
+    sets: Vec<(usize, Vec<u64>)>,
+}
+
+impl Wanted {
+    /// The column that holds `source` as an ID whenever it has one of the values.
+    fn column(&self, source: &Source) -> Option<usize> {
+        let slot = match source {
+            Source::Contract => return Some(CONTRACT),
+            Source::Topic(0, _) => return Some(SHAPE),
+            Source::Topic(nth, _) => nth - 1,
+            // Counted as after three topics. With fewer, the word is an address all the more.
+            Source::Field { hops, at, .. } if hops.is_empty() => 3 + at / WORD,
+            _ => return None,
+        };
+        self.values.iter().all(|value| is_address(slot, value)).then_some(ADDRESS)
+    }
+
+    /// Looks the values up, adding what it reads to `dictionaries`. Gives `None` if IDs cannot tell.
+    pub async fn sieve(
+        &self,
+        events: &Remote<'_>,
+        dictionaries: &mut File,
+        shapes: &Shapes,
+    ) -> Result<Option<Sieve>, ReadError> {
+        let columns: Option<std::collections::BTreeSet<_>> = self.sources.iter().map(|it| self.column(it)).collect();
+        let Some(columns) = columns else { return Ok(None) };
+        let mut sets = Vec::new();
+        for column in columns {
+            let ids: Vec<u32> = if column == SHAPE {
+                let is_wanted = |topic0: &Word| self.values.binary_search(topic0.into()).is_ok();
+                (0..).zip(shapes.iter()).filter(|(_, shape)| is_wanted(&shape.topic0)).map(|(id, _)| id).collect()
+            } else {
+                let dictionary = events.head.dictionary(column)?;
+                let mut pieces: Vec<_> = match self.values.len() < 4 * dictionary.pieces() {
+                    true => self
+                        .values
+                        .iter()
+                        .filter_map(|value| address(value))
+                        .map(|it| dictionary.piece_of(it))
+                        .collect(),
+                    false => (0..dictionary.pieces()).collect(),
+                };
+                pieces.dedup();
+                events.pieces(dictionaries, column, pieces.into_iter()).await?;
+                let (file, values) = (dictionaries.clone(), self.values.clone());
+                super::fetch::blocking(move || look_up(&file, column, &values)).await?
+            };
+            if let Some(&last) = ids.iter().max() {
+                let mut bits = vec![0; last as usize / 64 + 1];
+                ids.iter().for_each(|&id| bits[id as usize / 64] |= 1 << (id % 64));
+                sets.push((column, bits));
+            }
+        }
+        Ok(Some(Sieve { sets }))
+    }
+}
+
+fn look_up(file: &File, column: usize, values: &[B256]) -> Result<Vec<u32>, Damage> {
+    let (dictionary, entries) = (file.dictionary(column)?, file.entries(column)?);
+    Ok(values
+        .iter()
+        .filter_map(|value| address(value))
+        .filter_map(|it| entries.find(dictionary.piece_of(it), it))
+        .collect())
+}
+
+#[inline]
+fn has(bits: &[u64], id: u32) -> bool {
+    bits.get(id as usize / 64).is_some_and(|word| word >> (id % 64) & 1 == 1)
+}
+
+impl Sieve {
+    /// The columns that it looks at. With none, no event of the segment passes.
+    pub fn columns(&self) -> Vec<usize> {
+        self.sets.iter().map(|&(column, _)| column).collect()
+    }
+
+    pub fn add_to(&self, needs: &mut Needs) {
+        for column in self.columns() {
+            needs.contract |= column == CONTRACT;
+            needs.shape |= column == SHAPE;
+            needs.topic_addresses |= column == ADDRESS;
+        }
+    }
+
+    /// Whether any event of a page passes.
+    pub fn passes_page(&self, file: &File, page: usize) -> Result<bool, Damage> {
+        for (column, bits) in &self.sets {
+            if file.number_list(page, *column)?.values.iter().any(|&id| has(bits, id)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Clears the flag of each of a page's events that does not pass.
+    pub fn sift(&self, index: &Index, flags: &mut [bool]) {
+        let mut passes = vec![false; flags.len()];
+        for (column, bits) in &self.sets {
+            match *column {
+                ADDRESS => index.events_with(|id| has(bits, id)).for_each(|event| passes[event] = true),
+                _ => {
+                    let ids = if *column == CONTRACT { &index.contracts } else { &index.shapes };
+                    passes.iter_mut().zip(ids).for_each(|(passes, &id)| *passes |= has(bits, id));
+                }
+            }
+        }
+        flags.iter_mut().zip(passes).for_each(|(flag, passes)| *flag &= passes);
+    }
+}
