@@ -5,18 +5,23 @@ use crate::client::{Client, Status, any_status};
 use crate::load::Target;
 use crate::process::{Process, free_ports, run};
 use crate::wait::until;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+
+/// How soon a node that ends by itself is noticed.
+const EXIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// `cluster.json`, as `init` and `demo` write it.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Manifest {
-    pub corvid: String,
+    /// Only the demo has this and `funds_csv`.
+    pub corvid: Option<String>,
     pub token: String,
     pub ca: Option<PathBuf>,
-    pub funds_csv: PathBuf,
+    pub funds_csv: Option<PathBuf>,
     pub nodes: Vec<ManifestNode>,
 }
 
@@ -134,9 +139,28 @@ impl Cluster {
 
     /// Waits until W is at least `block`, and returns it.
     pub async fn certified(&self, block: u64) -> Result<u64> {
-        match certified(&self.clients[0], block).await {
-            Err(error) => Err(error.context(self.diagnosis().await)),
-            certified => certified,
+        self.watching(certified(&self.clients[0], block)).await
+    }
+
+    /// Runs `work`, and fails early if a node ends by itself. A failure comes with the status and the logs.
+    pub async fn watching<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let error = tokio::select! {
+            outcome = work => match outcome {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            },
+            (node, status) = self.next_exit() => anyhow!("{} ended: {status}\n{}", node.name, node.process.last_words(8)),
+        };
+        Err(error.context(self.diagnosis().await))
+    }
+
+    /// Waits until a node ends by itself.
+    pub async fn next_exit(&self) -> (&Node, ExitStatus) {
+        loop {
+            tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+            if let Some(exit) = self.nodes.iter().find_map(|node| Some((node, node.process.take_exit()?))) {
+                return exit;
+            }
         }
     }
 
@@ -146,8 +170,7 @@ impl Cluster {
         Ok(Target { clients: self.clients.clone(), sources, funds: chain.funds()?.names(), grid: None })
     }
 
-    /// The status and the end of each log, for a failure's message.
-    pub async fn diagnosis(&self) -> String {
+    async fn diagnosis(&self) -> String {
         let logs = self.nodes.iter().take(8).map(|node| format!("--- {}\n{}\n", node.name, node.process.last_words(8)));
         format!("{:?}\n{}", self.status().await, logs.collect::<String>())
     }

@@ -15,6 +15,7 @@ use harness::rpc::Rpc;
 use harness::scenario::{self, RECORD_FILE, Scenario};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Faults, checks and benchmarks for LedgerProof, on real processes.
 #[derive(Parser)]
@@ -151,7 +152,9 @@ struct OracleCommand {
 #[tokio::main]
 async fn main() -> Result<()> {
     // An interrupt drops the running command, which deletes its scratch folders.
+    let mut terminated = signal(SignalKind::terminate())?;
     tokio::select! {
+        _ = terminated.recv() => anyhow::bail!("terminated"),
         outcome = execute(Command::parse()) => outcome,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
     }

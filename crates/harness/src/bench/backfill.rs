@@ -44,10 +44,7 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let started = Instant::now();
     cluster.start()?;
     let timed = async {
-        let marks = match finish(&cluster.clients, &oracle, started).await {
-            Err(error) => return Err(error.context(cluster.diagnosis().await)),
-            Ok(marks) => marks,
-        };
+        let marks = cluster.watching(finish(&cluster.clients, &oracle, started)).await?;
         let folded = || async {
             let status = cluster.status().await?;
             ensure!(status.index_backlog == 0, "the backlog is {}", status.index_backlog);

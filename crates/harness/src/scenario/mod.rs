@@ -9,7 +9,7 @@ pub use file::Scenario;
 
 use crate::chain::{Chain, Site};
 use crate::check::{Report, check_against_chain};
-use crate::cluster::{Cluster, NodeSpec};
+use crate::cluster::{Cluster, NodeSpec, certified};
 use crate::load::Load;
 use crate::question::{Outcome, Question};
 use crate::record::{Entry, Recorder, now};
@@ -25,9 +25,6 @@ use tokio::time::sleep;
 
 /// The record's name in a scenario's folder.
 pub const RECORD_FILE: &str = "record.jsonl";
-
-/// How often nodes that ended by themselves are noticed and started again, as a service manager would.
-const SUPERVISE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How many funds each node is asked about at the end.
 const FUNDS_AUDITED: usize = 20;
@@ -87,7 +84,7 @@ async fn inflict(scenario: &Scenario, chain: &Chain, cluster: &Cluster, recorder
     let history_events = corvid_sim::Profile::load(&chain.profile)?.history_events as f64;
     let nemesis = Nemesis::new(chain, cluster, recorder);
     let calm = || async {
-        cluster.certified(chain.history_end()).await?;
+        certified(&cluster.clients[0], chain.history_end()).await?;
         sleep(Duration::from_secs_f64(scenario.calm)).await;
         anyhow::Ok(())
     };
@@ -108,16 +105,13 @@ async fn inflict(scenario: &Scenario, chain: &Chain, cluster: &Cluster, recorder
     tokio::try_join!(lanes, calm()).map(drop)
 }
 
+/// Starts nodes again that end by themselves, as a service manager would.
 async fn supervise(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
     loop {
-        sleep(SUPERVISE_INTERVAL).await;
-        for node in &cluster.nodes {
-            if let Some(status) = node.process.take_exit() {
-                let last_words = format!("{status}\n{}", node.process.last_words(3));
-                recorder.push(Entry::Exited { node: node.name.clone(), at: now(), last_words });
-                node.process.start()?;
-            }
-        }
+        let (node, status) = cluster.next_exit().await;
+        let last_words = format!("{status}\n{}", node.process.last_words(3));
+        recorder.push(Entry::Exited { node: node.name.clone(), at: now(), last_words });
+        node.process.start()?;
     }
 }
 

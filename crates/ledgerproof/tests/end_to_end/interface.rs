@@ -1,0 +1,120 @@
+//! What HTTP and the command line refuse, and how.
+
+use crate::world::{THREE_NODES, World};
+use anyhow::Result;
+use harness::Oracle;
+use harness::bench::queries::reconcile;
+use harness::oracle::Grid;
+use harness::wait::{require, until};
+use serde_json::json;
+
+/// The next checkpoint is minutes away, so W stays where the test expects it.
+const STILL_CHAIN: &str = "
+    history_blocks = 640
+    history_events = 30_000
+    block_time_ms = 60_000
+    tip_events = [10, 50]
+    funds = 40
+    fork_rate = 0
+";
+
+const W: u64 = 639;
+
+async fn certified_world() -> Result<World> {
+    let world = World::new(STILL_CHAIN, THREE_NODES).await?;
+    world.cluster.start()?;
+    assert_eq!(world.cluster.certified(W).await?, W);
+    Ok(world)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn questions_past_w_are_refused_or_marked_provisional() -> Result<()> {
+    let world = certified_world().await?;
+    let (client, fund) = (world.client(), world.chain.funds()?.names().remove(0));
+    let count = |filter: &str| format!("SELECT count(*) FROM events WHERE {filter}");
+    for request in [
+        json!({"sql": count("true"), "at": W + 1}),
+        json!({"sql": count("true"), "at": "2999-01-01T00:00:00Z"}),
+        json!({"sql": count("block <= 640")}),
+        json!({"sql": count("block > 639")}),
+        json!({"sql": count("block = 640")}),
+        json!({"sql": count("640 >= block")}),
+        json!({"sql": count("block <= 639 + 1")}),
+        json!({"sql": count("block BETWEEN 1 AND 700")}),
+        json!({"sql": count("block IN (5, 700)")}),
+        json!({"sql": "WITH t AS (SELECT * FROM transfers) SELECT count(*) FROM t WHERE block < 1000"}),
+        json!({"sql": "SELECT count(*) FROM blocks WHERE time < '2999-01-01T00:00:00Z'"}),
+    ] {
+        let reply = client.post("/v1/sql", &request).await?;
+        assert_eq!((reply.status, reply.error_code()), (409, "past_watermark"), "{request}: {}", reply.body);
+    }
+    let reply = client.get("/v1/holdings", &[("fund", fund), ("at", (W + 1).to_string())]).await?;
+    assert_eq!((reply.status, reply.error_code()), (409, "past_watermark"));
+
+    for filter in ["block <= 639", "block < 640", "block >= 639"] {
+        let answer = client.post("/v1/sql", &json!({"sql": count(filter)})).await?.ok()?;
+        assert_eq!((&answer["certified"], &answer["block"]), (&json!(true), &json!(W)), "{filter}");
+    }
+    let request = json!({"sql": count("block > 639"), "at": W + 1, "provisional": true});
+    let answer = until("a provisional answer", || async { client.post("/v1/sql", &request).await?.ok() }).await?;
+    let rpc = world.chain.rpc();
+    assert_eq!(answer["certified"], false);
+    assert_eq!(answer["block_hash"], rpc.blocks(W + 1..=W + 1).await?[0].hash);
+    assert_eq!(answer["rows"], json!([[rpc.logs(W + 1..=W + 1).await?.len()]]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn strangers_writes_and_bad_requests_are_refused() -> Result<()> {
+    let world = certified_world().await?;
+    let client = world.client();
+    let stranger = client.with_token("not-the-token");
+    for path in ["/v1/watermark", "/v1/status", "/v1/gaps", "/v1/holdings"] {
+        assert_eq!(stranger.get(path, &[]).await?.status, 401, "{path}");
+    }
+    assert_eq!(stranger.post("/v1/sql", &json!({"sql": "SELECT 1"})).await?.status, 401);
+    assert_eq!(stranger.get("/healthz", &[]).await?.status, 200);
+
+    let (readable, written) = (world.chain.description.funds_csv.display(), world.turn.site.dir.join("out.csv"));
+    for sql in [
+        "SELEC 1".to_owned(),
+        "SELECT * FROM nowhere".to_owned(),
+        "DELETE FROM events".to_owned(),
+        "DROP TABLE events".to_owned(),
+        "CREATE TABLE copy AS SELECT 1".to_owned(),
+        format!("SELECT * FROM '{readable}'"),
+        format!("CREATE EXTERNAL TABLE leak STORED AS CSV LOCATION '{readable}'"),
+        format!("COPY (SELECT 1) TO '{}'", written.display()),
+    ] {
+        let reply = client.post("/v1/sql", &json!({"sql": sql})).await?;
+        assert!(matches!(reply.status, 400 | 403) && !reply.error_code().is_empty(), "{sql}: {reply:?}");
+    }
+    assert!(!written.exists());
+    for query in [vec![], vec![("fund", "no such fund".to_owned())], vec![("wallet", "0x12".to_owned())]] {
+        let reply = client.get("/v1/holdings", &query).await?;
+        assert!(matches!(reply.status, 400 | 404) && !reply.error_code().is_empty(), "{query:?}: {reply:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_a_quorum_says_so_and_does_not_answer_from_the_past() -> Result<()> {
+    let world = certified_world().await?;
+    let leader =
+        until("a leader", || async { world.cluster.node(&world.cluster.status().await?.leader.unwrap_or_default()) });
+    let leader = leader.await?;
+    world.cluster.nodes.iter().filter(|node| node.name != leader.name).for_each(|node| node.process.kill());
+    let client = leader.client.as_ref().expect("every node has every role");
+    assert_eq!(client.get("/v1/watermark", &[]).await?.status, 503);
+    assert_eq!(client.post("/v1/sql", &json!({"sql": "SELECT count(*) FROM events"})).await?.status, 503);
+    assert_eq!(client.get("/readyz", &[]).await?.status, 503);
+    world.cluster.start()?;
+    until("the node to answer again", || async { require(client.watermark().await? == Some(W), "W differs") }).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reconciliation_finds_exactly_the_planted_breaks() -> Result<()> {
+    let world = certified_world().await?;
+    let oracle = Oracle::from_rpc(world.chain.rpc(), world.chain.funds()?, Grid::every_block(W - 10)).await?;
+    reconcile(world.client(), &oracle).await
+}

@@ -1,0 +1,8 @@
+//! Real node processes against a simulated chain, judged by the harness's oracle.
+
+mod decoding;
+mod demo;
+mod interface;
+mod promises;
+mod sources;
+mod world;
