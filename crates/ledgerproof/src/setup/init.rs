@@ -34,7 +34,7 @@ pub struct Registries {
     #[arg(long, value_name = "CSV")]
     pub tokens: Option<PathBuf>,
     /// A JSON ABI, named after its file. Give any number
-    #[arg(long = "abi", value_name = "JSON")]
+    #[arg(long = "abi", value_name = "JSON", num_args = 1..)]
     pub abis: Vec<PathBuf>,
 }
 

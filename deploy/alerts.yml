@@ -1,0 +1,40 @@
+# Example Prometheus alerts. Scrape every node's /metrics with a bearer token.
+groups:
+  - name: ledgerproof
+    rules:
+      - alert: ConflictingCheckpoints
+        expr: max(ledgerproof_conflict) == 1
+        labels: { severity: page }
+        annotations: { summary: "The chain has signed two histories, and W is frozen." }
+      - alert: NoQuorum
+        expr: max(ledgerproof_has_quorum) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "No node reaches a quorum of the ledger, so nothing is answered." }
+      - alert: WatermarkStalled
+        expr: min(ledgerproof_stalled) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "W cannot advance. `ledgerproof status` says why." }
+      - alert: WatermarkStill
+        expr: max(delta(ledgerproof_watermark_block[10m])) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "W has not moved for ten minutes, though a checkpoint is due every 128 s." }
+      - alert: UnderReplicated
+        expr: min(ledgerproof_under_replicated_files) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Some files have had fewer than three copies for 15 minutes." }
+      - alert: NodeInTrouble
+        expr: min(ledgerproof_nodes_down + ledgerproof_node_problems) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "A node is down or reports a problem. `ledgerproof status` names it." }
+      - alert: SlowHoldings
+        expr: >
+          histogram_quantile(0.99,
+            sum by (le) (rate(ledgerproof_http_request_seconds_bucket{path="/v1/holdings"}[5m]))) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The slowest 1% of holdings look-ups take more than 100 ms." }
