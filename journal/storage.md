@@ -22,7 +22,8 @@ race goes last for 3 s, so that a paused partner costs one tip block 160 ms and 
 
 There are no temporary names. A torn file under its final name was never acknowledged, so no commit can list it. That
 saves a rename, and lets the files and their folder be synced at the same time. A tip segment of four files on three
-nodes takes 2.6 to 2.8 ms at the median.
+nodes takes 2.6 to 2.8 ms at the median. Past a paused partner, the worst of 100 took 170 ms and the median did not move.
+Beside bulk writes that ran flat out on the same disk, the median was 21 ms and the worst 185 ms.
 
 ## The page cache was half of the cost
 
@@ -73,7 +74,7 @@ Mistakes on the way:
 - **Rebalancing did nothing in a large cluster.** Each heavy node owes a light one its share of the excess, so that all
   of them acting at once cannot overshoot. In a model of 150 nodes each share was less than half a file and was rounded
   down: the new node got 0 files of 30. Shares are now rounded at random.
-- **Rebalancing left some nodes heavy.** A test with real sockets stalled in five runs of seven. From the code: the three holders
+- **Rebalancing left some nodes heavy.** A test with real sockets stalled in three runs of four. From the code: the three holders
   of a file all chose it at once, only one move counted, and once the new nodes were no longer light, nothing moved for
   the sake of a heavy one. Each holder now starts with the files that its lot gives it, and being heavy is a reason too.
 - **A refused folder reported its copies as lost.** That looked honest. But with the wrong disks mounted on several nodes
