@@ -21,16 +21,20 @@ pub use upkeep::audit::{AuditFinding, AuditReport, audit};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use ledger::{DecoderVersion, Decoders, Incarnation, Ledger, NodeName, State, View};
+use ledger::{DecoderVersion, Decoders, Grant, Incarnation, Ledger, LedgerError, NodeName, Refusal, State, Task, View};
 use segment::{AbiError, Decode, Decoder};
 use source::Source;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use store::Store;
+use tokio::task::JoinSet;
 
 /// How often a starting node looks whether it has been registered, which no view announces.
 const START_POLL: Duration = Duration::from_millis(5);
+
+/// How long a node that failed to get or commit a lease leaves the work to others.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -112,7 +116,13 @@ pub struct Ingest {
 /// Starts this node's share of ingest on the current runtime. Dropping the result stops nothing.
 pub fn start(config: Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> io::Result<Arc<Ingest>> {
     let ingest = Ingest::new(Parts::new(config, ledger, store)?);
-    ingest.tasks().into_iter().for_each(|task| drop(tokio::spawn(task)));
+    let (mut tasks, ledger) = (JoinSet::from_iter(ingest.tasks()), ingest.ledger.clone());
+    tokio::spawn(async move {
+        while let Some(ended) = tasks.join_next().await {
+            let problem = ended.err().map(|error| format!("ingest has failed, and the node needs a restart: {error}"));
+            ledger.vitals().set_problem("ingest", problem);
+        }
+    });
     Ok(ingest)
 }
 
@@ -151,6 +161,15 @@ impl Ingest {
 
     fn name(&self) -> &NodeName {
         self.ledger.vitals().node()
+    }
+
+    /// Asks for a lease. Unless someone else was merely quicker, a refusal is followed by a pause.
+    async fn acquire(&self, task: Option<Task>) -> Option<Grant> {
+        let result = Grant::acquire(&self.ledger, task).await;
+        if result.as_ref().is_err_and(|error| *error != LedgerError::Refused(Refusal::Taken)) {
+            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+        }
+        result.ok()
     }
 
     /// Waits for a view of which `holds` is true.

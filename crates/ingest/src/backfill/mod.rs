@@ -8,7 +8,7 @@ mod retry;
 
 use crate::fetch::window_of;
 use crate::pack::{Packed, Run, Unpublished};
-use crate::{Class, Ingest, turns};
+use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Span, ends_on_checkpoint};
 use futures::FutureExt;
 use futures::future::{BoxFuture, select};
@@ -27,9 +27,6 @@ const LANES_PER_WORKER: usize = 3;
 
 /// Lanes for each worker that may hold raw blocks: one being sealed and one being fetched. This bounds memory.
 const HAULS_PER_WORKER: usize = 2;
-
-/// A lane's pause after it failed to commit, so that a node that cannot write leaves the ranges to others.
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
 struct Backfill {
     ingest: Arc<Ingest>,
@@ -72,10 +69,10 @@ impl Backfill {
     async fn lane(self: Arc<Self>) {
         loop {
             let (task, permit) = self.next_task().await;
-            let grant = Grant::acquire(&self.ingest.ledger, task).await;
+            let grant = self.ingest.acquire(task).await;
             self.asking.fetch_sub(1, Ordering::Relaxed);
             self.news.notify_one();
-            let Ok(grant) = grant else { continue };
+            let Some(grant) = grant else { continue };
             if let Err(error) = self.store_range(&grant, permit).await {
                 tracing::warn!(lease = ?grant.lease(), %error, "a range was not committed");
                 grant.release().await;

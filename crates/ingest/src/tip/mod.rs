@@ -10,7 +10,7 @@ use crate::fetch::{BLOCKS_AT_ONCE, obtain, weight};
 use crate::pack::{Run, Unpublished};
 use crate::reports::{self, Named};
 use crate::source::SourceError;
-use crate::{Class, Ingest, turns};
+use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
 use branch::Branch;
 use corvid::wire::{Frame, Request};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
@@ -30,7 +30,7 @@ const REACH: u64 = 3 * CHECKPOINT_INTERVAL;
 /// How often faulty blocks are asked for again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 
-/// How long an owner with no endpoint to follow keeps the tip, and how long it then leaves it to the others.
+/// How long an owner with no endpoint to follow keeps the tip.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 type Branches = Vec<Option<Branch>>;
@@ -46,11 +46,11 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         if !is_free(&ingest.ledger.view()) {
             continue;
         }
-        let Ok(grant) = Grant::acquire(&ingest.ledger, Some(Task::Tip)).await else { continue };
+        let Some(grant) = ingest.acquire(Some(Task::Tip)).await else { continue };
         tracing::info!(epoch = %grant.lease().epoch, "this node owns the tip");
         let owner = Owner { ingest: ingest.clone(), grant };
         if ingest.cpu.driven(Class::Tip, owner.run()).await {
-            sleep(PATIENCE / 4).await;
+            sleep(PAUSE_AFTER_FAILURE).await;
         }
     }
 }

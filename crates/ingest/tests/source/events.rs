@@ -108,15 +108,18 @@ async fn events_of_another_branch_or_of_none_are_never_stored() {
 
 #[tokio::test]
 async fn a_wholly_broken_source_makes_a_bounded_report() {
-    let rig = Rig::new(1, "block_time_ms = 3_600_000\nhistory_events = 200_000").await;
+    let rig = Rig::new(1, "block_time_ms = 3_600_000\nhistory_blocks = 3200\nhistory_events = 250_000").await;
     rig.control_all("other_branch", json!({})).await;
     rig.start();
     let view = rig.until_stalled().await;
-    assert_eq!(holes(&view), [Span::new(0, HISTORY)]);
+    assert_eq!(holes(&view), [Span::new(0, 3200)]);
     assert_eq!(reported(&view)[0].0, 0, "the lowest fault is exact");
-    assert!(view.log.gaps.values().flatten().count() < 25_000);
+    // The limit of 20,000, and one commit of each lane that passed it at the same time.
+    assert!(view.log.gaps.values().flatten().count() < 30_000);
+    let last = &view.log.gaps.get_prev(&3199).unwrap().1[0];
+    assert!(last.blocks.end == 3200 && last.note.as_ref().unwrap().contains("examined once fewer"), "{last:?}");
     rig.release().await;
-    rig.certifies(HISTORY).await;
+    rig.certifies(3200).await;
 }
 
 #[tokio::test]
