@@ -60,15 +60,14 @@ impl Outline {
         Ok(self)
     }
 
-    /// Ends the outline with the block that completes `rows` transfers, and says whether there is one.
-    fn cut_after(&mut self, rows: usize) -> bool {
-        let mut running = self.transfers.iter().scan(0, |sum, (&block, count)| {
-            Some((block, {
-                *sum += count;
-                *sum
-            }))
-        });
-        let Some((last, _)) = running.find(|&(_, sum)| sum >= rows) else { return false };
+    /// Ends the outline with the block that gives it more than `limit` transfers beyond its first block's, if any does.
+    fn cut_after(&mut self, limit: usize) -> bool {
+        let mut sum = 0;
+        let is_enough = |(_, count): &(&Height, &usize)| {
+            sum += *count;
+            sum > limit
+        };
+        let Some((&last, _)) = self.transfers.range(self.span.start + 1..).find(is_enough) else { return false };
         self.span.end = last + 1;
         self.transfers.split_off(&self.span.end);
         true
@@ -86,7 +85,7 @@ impl Holdings {
         let skip = usize::try_from(cursor.skip).unwrap_or(usize::MAX);
         // One row more than the page shows whether there is another page.
         let wanted = skip.saturating_add(limit + 1);
-        let outline = self.outline(as_of, &definition, cursor, wanted).await?;
+        let outline = self.outline(as_of, &definition, cursor, limit).await?;
         let end = outline.span.end;
         let mut rows = self.rows(as_of, &definition, outline, wanted).await?;
         let next = match rows.get(wanted - 1).map(|row| row.block) {
@@ -113,7 +112,7 @@ impl Holdings {
         as_of: &AsOf,
         definition: &Arc<Definition>,
         cursor: &Cursor,
-        rows: usize,
+        limit: usize,
     ) -> Result<Outline, HoldingsError> {
         let (start, end) = (cursor.from_block, as_of.block + 1);
         let outline = Outline { span: Span::new(start, start), token: cursor.token, ..Outline::default() };
@@ -121,7 +120,7 @@ impl Holdings {
         let mut outline = compute(move || outline.add(&before, start)).await?;
         let mut width = 1;
         while outline.span.end < end
-            && !outline.cut_after(rows)
+            && !outline.cut_after(limit)
             && active_segments(as_of, &outline).len() < MAX_PAGE_SEGMENTS
         {
             // Sums keep their first block, so a quiet stretch of any length is crossed in one step.
@@ -135,7 +134,7 @@ impl Holdings {
             outline = compute(move || outline.add(&legs, window.end)).await?;
             width = MAX_WINDOW_SEGMENTS.min(width * 2);
         }
-        outline.cut_after(rows);
+        outline.cut_after(limit);
         Ok(outline)
     }
 

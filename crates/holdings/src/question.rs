@@ -16,10 +16,10 @@ pub struct AsOf {
 }
 
 impl AsOf {
-    /// Refuses a period that starts after the bound.
+    /// Refuses a period whose opening balances stand after the bound. One without any blocks is fine.
     pub(crate) fn check_start(&self, from_block: Height) -> Result<(), HoldingsError> {
         let complaint = || format!("the period starts at block {from_block}, after its end at block {}", self.block);
-        if from_block <= self.block { Ok(()) } else { Err(HoldingsError::Invalid(complaint())) }
+        if from_block <= self.block + 1 { Ok(()) } else { Err(HoldingsError::Invalid(complaint())) }
     }
 }
 

@@ -63,6 +63,13 @@ fn digits(text: &str) -> Parsed<Cow<'_, str>> {
     if is_digits(text) {
         return Ok(text.into());
     }
+    // A column with blanks in it often comes back as floating point, which is exact up to 15 digits.
+    if let Some((whole, "0" | "00")) = text.split_once(['.', ','])
+        && is_digits(whole)
+        && whole.len() <= f64::DIGITS as usize
+    {
+        return Ok(whole.into());
+    }
     if text.contains(['e', 'E']) && text.replace(',', ".").parse::<f64>().is_ok() {
         return Err("was rounded by a spreadsheet: format the column as text and enter the exact value again");
     }

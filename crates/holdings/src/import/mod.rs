@@ -34,7 +34,16 @@ pub fn funds(bytes: &[u8]) -> Result<BTreeMap<String, Vec<Ownership>>, ImportErr
         Column::Optional("to_block"),
     ];
     let mut funds = BTreeMap::<String, Vec<Ownership>>::new();
+    let mut spellings = BTreeMap::new();
     read_rows(bytes, columns, |_, [fund, wallet, from, to]| {
+        let fund = fund.parse(cell::name)?;
+        if !funds.contains_key(fund) {
+            // Taken as two funds, each would silently lack the other's wallets.
+            let plain = fund.split_whitespace().collect::<String>().to_lowercase();
+            if let Some(other) = spellings.insert(plain, fund.to_owned()) {
+                return Err(format!("fund {fund:?} is spelled {other:?} on an earlier line: use one spelling"));
+            }
+        }
         let (from_block, to_block) = (from.parse(cell::block)?.unwrap_or(0), to.parse(cell::block)?);
         if let Some(to) = to_block.filter(|&to| to <= from_block) {
             return Err(format!(
@@ -42,7 +51,7 @@ pub fn funds(bytes: &[u8]) -> Result<BTreeMap<String, Vec<Ownership>>, ImportErr
             ));
         }
         let ownership = Ownership { wallet: wallet.parse(cell::address)?, from_block, to_block };
-        rows_of(&mut funds, fund.parse(cell::name)?).push(ownership);
+        rows_of(&mut funds, fund).push(ownership);
         Ok(())
     })?;
     Ok(funds)

@@ -136,7 +136,7 @@ async fn bad_questions_are_refused() {
     let refusals = [
         node.movements(&at(&world, 46), &cursor, 10).await.unwrap_err(),
         node.movements(&as_of, &cursor, 0).await.unwrap_err(),
-        node.statement(&as_of, &fund("oak"), 46).await.unwrap_err(),
+        node.statement(&as_of, &fund("oak"), 47).await.unwrap_err(),
         node.holdings(&world.as_of(45, FundsVersion(2)), &fund("oak")).await.unwrap_err(),
         cursor.to_string().replacen("01", "02", 2).parse::<Cursor>().unwrap_err(),
     ];
