@@ -7,7 +7,7 @@ use crate::cluster::certified;
 use crate::question::{Answer, Outcome, Question, Subject};
 use crate::rpc::{Position, Rpc};
 use crate::wait::until;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -130,15 +130,18 @@ impl Recorder {
         outcome
     }
 
-    /// Asks until the query is answered.
+    /// Asks until the query is answered, or is refused for a reason that will not pass.
     pub async fn insist(&self, client: &Client, question: Question) -> Result<Answer> {
         let attempt = || async {
             match self.ask(client, question.clone()).await {
-                Outcome::Answer(answer) => Ok(answer),
-                outcome => bail!("{outcome:?}"),
+                Outcome::Answer(answer) => Ok(Ok(answer)),
+                outcome @ (Outcome::Unanswered(_) | Outcome::Refused { status: 409 | 429 | 503, .. }) => {
+                    bail!("{outcome:?}")
+                }
+                outcome => Ok(Err(anyhow!("{question:?} got {outcome:?}"))),
             }
         };
-        until(&format!("{} to answer {question:?}", client.url()), attempt).await
+        until(&format!("{} to answer {question:?}", client.url()), attempt).await?
     }
 
     /// Waits for a node to certify the settled tip as it is now, then asks for everything through it: all rows'

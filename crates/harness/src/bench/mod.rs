@@ -1,6 +1,7 @@
 //! Benchmarks on real node processes. Each checks every answer that it counts.
 
 pub mod backfill;
+mod features;
 pub mod queries;
 
 use crate::chain::{Chain, Site};

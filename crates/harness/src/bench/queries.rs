@@ -56,6 +56,7 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let folded = || async { require(cluster.status().await?.index_backlog == 0, "there is a backlog") };
     until("folding to end", folded).await?;
     run_against(options, &cluster.clients, &oracle).await?;
+    super::features::run(&site.binary, &cluster, &oracle).await?;
 
     cluster.kill()?;
     for node in &cluster.nodes {

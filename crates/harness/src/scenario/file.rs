@@ -91,6 +91,13 @@ pub enum Action {
 }
 
 impl Action {
+    pub fn name(&self) -> String {
+        match self {
+            Self::Source(misbehaviour) => format!("Source {}", toml::Value::from(misbehaviour.clone())),
+            _ => format!("{self:?}"),
+        }
+    }
+
     pub fn hits_a_node(&self) -> bool {
         !matches!(self, Self::Fork(_) | Self::Withhold | Self::KillSource | Self::Source(_))
     }

@@ -218,7 +218,7 @@ impl<'a> Nemesis<'a> {
                 Reach::Wide
             }
         };
-        self.recorder.push(Entry::Fault(Fault { what: format!("{action:?}"), reach, from, to: now() }));
+        self.recorder.push(Entry::Fault(Fault { what: action.name(), reach, from, to: now() }));
         Ok(())
     }
 
