@@ -1,6 +1,8 @@
 //! Prints what one segment of simulated events costs to seal, store and read, in CPU time.
 //!
 //! `cargo run --release -p segment --example costs -- [EVENTS] [EVENTS_PER_BLOCK] [PROFILE_KEYS]`
+//!
+//! `ONLY=NAME` times only the stage of that name, for a profiler. `KEEP=DIR` writes the segment's files there.
 
 #[path = "../tests/segment/stored.rs"]
 mod stored;
@@ -18,11 +20,14 @@ use stored::{Stored, columns, whole};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each figure is the median of this many runs.
-const RUNS: usize = 9;
+const RUNS: usize = 21;
 /// The full chain's numbers of accounts and contracts, where a segment shares the fewest addresses.
 const FULL_POPULATION: &str = "accounts = 200_000_000\ncontracts = 1_000_000";
 
 async fn time<T>(name: &str, events: u64, mut work: impl AsyncFnMut() -> T) -> T {
+    if std::env::var("ONLY").is_ok_and(|only| only != name) {
+        return work().await;
+    }
     let mut runs = Vec::new();
     loop {
         let start = ProcessTime::now();
@@ -30,8 +35,13 @@ async fn time<T>(name: &str, events: u64, mut work: impl AsyncFnMut() -> T) -> T
         runs.push(start.elapsed().as_nanos() as f64);
         if runs.len() == RUNS {
             runs.sort_by(f64::total_cmp);
-            let median = runs[RUNS / 2];
-            println!("{name:<44}{:>9.1} ns/event{:>10.3} ms", median / events as f64, median / 1e6);
+            let (median, best, events) = (runs[RUNS / 2], runs[0], events as f64);
+            println!(
+                "{name:<36}{:>9.1} ns/event{:>10.3} ms   best{:>7.1} ns/event",
+                median / events,
+                median / 1e6,
+                best / events
+            );
             return result;
         }
     }
@@ -60,16 +70,24 @@ async fn main() -> Result<()> {
 async fn write(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) -> Result<Sealed> {
     let events = blocks.iter().map(|block| u64::from(block.header.event_count)).sum();
     println!("{events} events in {} blocks", blocks.len());
+    time("one hash of the bodies, for scale", events, async || {
+        blocks.iter().for_each(|block| _ = std::hint::black_box(corvid::Header::hash_content(&block.body)))
+    })
+    .await;
     time("seal: encode and read back only", events, async || seal::<Decoder>(blocks, &[], &[])).await?;
     let sealed = time("seal: all", events, async || seal(blocks, &[], std::slice::from_ref(decoder))).await?;
     time("redecode", events, async || segment::redecode(&sealed.summary, &sealed.events, &**decoder)).await?;
-    let files = [sealed.records.len(), sealed.events.len(), sealed.outcomes[0].file.len()];
+    let files = [("records", &sealed.records), ("events", &sealed.events), ("outcomes", &sealed.outcomes[0].file)];
+    if let Ok(dir) = std::env::var("KEEP") {
+        files.iter().try_for_each(|(name, bytes)| std::fs::write(format!("{dir}/{name}.parquet"), bytes))?;
+    }
+    let files = files.map(|(_, bytes)| bytes.len());
     let wire = blocks.iter().map(|block| block.body.len()).sum();
     let sizes = files.into_iter().chain([files.iter().sum(), wire]);
     for (name, bytes) in ["records", "events", "outcomes", "all files", "on the wire"].into_iter().zip(sizes) {
-        println!("{name:<44}{:>9.2} B/event", bytes as f64 / events as f64);
+        println!("{name:<36}{:>9.2} B/event", bytes as f64 / events as f64);
     }
-    println!("{:<44}{:>9.2} per event", "accounts", sealed.transfers.accounts.len() as f64 / events as f64);
+    println!("{:<36}{:>9.2} per event", "accounts", sealed.transfers.accounts.len() as f64 / events as f64);
     Ok(sealed)
 }
 

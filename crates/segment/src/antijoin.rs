@@ -37,7 +37,7 @@ pub fn check(decoder: &Decoder, block: Height, events: &[Event<'_>], rows: &[Row
 #[inline]
 fn belongs(decoder: &Decoder, event: &Event<'_>, table: u32) -> bool {
     decoder.all_rules().get(table as usize).is_some_and(|rule| {
-        event.topics.first() == Some(&rule.topic0)
+        rule.is_signature_of(event)
             && rule.check(event).is_ok()
             && (!rule.is_shadowed || search(decoder, event) == Outcome::Decoded(table))
     })
@@ -46,5 +46,5 @@ fn belongs(decoder: &Decoder, event: &Event<'_>, table: u32) -> bool {
 /// An event's outcome, found by trying every rule instead of through the index that decoding uses.
 fn search(decoder: &Decoder, event: &Event<'_>) -> Outcome {
     let rules = (0..).zip(decoder.all_rules());
-    first_fit(rules.filter(|(_, rule)| event.topics.first() == Some(&rule.topic0)), event)
+    first_fit(rules.filter(|(_, rule)| rule.is_signature_of(event)), event)
 }

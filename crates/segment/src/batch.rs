@@ -40,6 +40,11 @@ pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result
     batch(scan, rows.len(), |column| record_column(column, &rows))
 }
 
+/// A batch with no columns.
+pub fn of_count(scan: &Scan, rows: usize) -> Result<RecordBatch, Damage> {
+    batch(scan, rows, |_| None)
+}
+
 fn batch(scan: &Scan, rows: usize, build: impl Fn(&Column) -> Option<ArrayRef>) -> Result<RecordBatch, Damage> {
     let built = scan.projection.iter().map(|&nth| build(&scan.table.columns[nth])).collect::<Option<_>>();
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
@@ -50,11 +55,7 @@ fn batch(scan: &Scan, rows: usize, build: impl Fn(&Column) -> Option<ArrayRef>) 
 }
 
 fn passes<'a>(filter: &Wanted, value: impl Fn(&Source) -> Option<&'a [u8]>) -> bool {
-    filter
-        .sources
-        .iter()
-        .filter_map(value)
-        .any(|value| filter.values.binary_search(&B256::left_padding_from(value)).is_ok())
+    filter.sources.iter().filter_map(value).any(|value| filter.values.contains(&B256::left_padding_from(value).0))
 }
 
 /// A column's bytes in one event: a scalar's whole word, or a dynamic value's encoding and all that follows it.
@@ -78,7 +79,7 @@ fn value<'a>(source: &Source, row: &EventRow<'a>) -> Option<&'a [u8]> {
 fn event_column(column: &Column, rows: &[EventRow<'_>]) -> Option<ArrayRef> {
     let values = rows.iter().map(|row| value(&column.source, row));
     let low_bytes = |word: Option<&[u8]>| Some(i64::from_be_bytes(*word?.last_chunk()?));
-    let scalar_bytes = |scalar: Scalar| binary(values.clone().map(move |word| word?.get(scalar.bytes())), false);
+    let scalar_bytes = |scalar: Scalar| binary(values.clone().map(move |word| word?.get(scalar.bytes())));
     match (&column.source, column.kind) {
         (Source::Block, _) => integers(rows.iter().map(|row| i64::try_from(row.block).ok())),
         (Source::TxIndex, _) => integers(rows.iter().map(|row| Some(row.event.tx_index.into()))),
@@ -88,16 +89,30 @@ fn event_column(column: &Column, rows: &[EventRow<'_>]) -> Option<ArrayRef> {
             let flags: Option<Vec<bool>> = values.map(|word| Some(low_bytes(word)? == 1)).collect();
             Some(Arc::new(BooleanArray::from(flags?)))
         }
-        (_, Kind::Address) => fixed::<20>(values),
-        (_, Kind::Hash | Kind::Uint(_) | Kind::Int(_)) => fixed::<WORD>(values),
+        (_, Kind::Address) => fixed_column::<20>(&column.source, rows),
+        (_, Kind::Hash | Kind::Uint(_) | Kind::Int(_)) => fixed_column::<WORD>(&column.source, rows),
         (Source::Topic(_, scalar) | Source::Field { kind: Type::Scalar(scalar), .. }, _) => scalar_bytes(*scalar),
-        (Source::Field { .. }, Kind::Bytes) => binary(values.map(|data| text::content(data?)), false),
-        (_, Kind::Bytes) => binary(values, false),
+        (Source::Field { .. }, Kind::Bytes) => binary(values.map(|data| text::content(data?))),
+        (_, Kind::Bytes) => binary(values),
         (Source::Field { kind: Type::String, .. }, _) => {
             texts(values, |data, out| text::content(data).map(|bytes| text::escape(bytes, out)))
         }
         (Source::Field { kind, .. }, _) => texts(values, |data, out| text::json(kind, data, out)),
         (_, Kind::Text) => texts(values, |reason, out| str::from_utf8(reason).ok().map(|reason| out.push_str(reason))),
+    }
+}
+
+/// The commonest sources get loops of their own, without the dispatch in [`value`].
+fn fixed_column<const N: usize>(source: &Source, rows: &[EventRow<'_>]) -> Option<ArrayRef> {
+    let events = rows.iter().map(|row| row.event);
+    match source {
+        Source::TxHash => fixed::<N>(events.map(|event| Some(&event.tx_hash[..]))),
+        Source::Contract => fixed::<N>(events.map(|event| Some(&event.contract[..]))),
+        &Source::Topic(nth, _) => fixed::<N>(events.map(move |event| Some(&event.topics.get(nth)?[..]))),
+        Source::Field { hops, at, .. } if hops.is_empty() => {
+            fixed::<N>(events.map(|event| event.data.get(*at..at + WORD)))
+        }
+        _ => fixed::<N>(rows.iter().map(|row| value(source, row))),
     }
 }
 
@@ -128,7 +143,7 @@ fn record_column(column: &Column, rows: &[RecordRow<'_>]) -> Option<ArrayRef> {
             arrow::compute::cast(&numbers(|record, _| record.header.time)?, &Kind::Time.data_type()).ok()
         }
         Source::Record(Fact::Signature) => {
-            binary(rows.iter().map(|(record, _)| Some(record.checkpoint.as_ref()?.signature.as_slice())), true)
+            binary(rows.iter().map(|(record, _)| Some(record.checkpoint.as_ref()?.signature.as_slice())))
         }
         source => fixed::<WORD>(rows.iter().map(|(record, _)| record_hash(source, record))),
     }
@@ -145,21 +160,21 @@ fn integers(values: impl ExactSizeIterator<Item = Option<i64>>) -> Option<ArrayR
 /// The last `N` bytes of each value. A NULL in a column that allows none is refused when the batch is made.
 fn fixed<'a, const N: usize>(values: impl ExactSizeIterator<Item = Option<&'a [u8]>> + Clone) -> Option<ArrayRef> {
     let mut has_nulls = false;
-    let cell = |value: Option<&[u8]>| {
-        value.and_then(<[u8]>::last_chunk).copied().unwrap_or_else(|| {
-            has_nulls = true;
-            [0; N]
-        })
+    let cell = |value: Option<&'a [u8]>| {
+        has_nulls |= value.is_none();
+        *value.and_then(<[u8]>::last_chunk).unwrap_or(&[0; N])
     };
     let cells: Vec<[u8; N]> = values.clone().map(cell).collect();
     let nulls = has_nulls.then(|| values.map(|value| value.is_some()).collect::<NullBuffer>());
     Some(Arc::new(FixedSizeBinaryArray::try_new(N as i32, cells.into_flattened().into(), nulls).ok()?))
 }
 
-fn binary<'a>(values: impl Iterator<Item = Option<&'a [u8]>> + Clone, nullable: bool) -> Option<ArrayRef> {
+/// A NULL in a column that allows none is refused when the batch is made.
+fn binary<'a>(values: impl ExactSizeIterator<Item = Option<&'a [u8]>> + Clone) -> Option<ArrayRef> {
     let bytes: usize = values.clone().flatten().map(<[u8]>::len).sum();
-    let is_whole = nullable || values.clone().all(|value| value.is_some());
-    (is_whole && i32::try_from(bytes).is_ok()).then(|| Arc::new(values.collect::<BinaryArray>()) as ArrayRef)
+    let mut builder = BinaryBuilder::with_capacity(values.len(), i32::try_from(bytes).ok()? as usize);
+    builder.extend(values);
+    Some(Arc::new(builder.finish()))
 }
 
 fn texts<'a>(

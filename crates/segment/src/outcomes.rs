@@ -1,8 +1,9 @@
 //! The outcomes file: one decoder version's rows. Its pages are cut as the events file's are.
 
+use crate::decode::Code;
 use crate::error::bad;
 use crate::pages::{Column, Content, Cut, File, List, Values, Writer};
-use crate::{Damage, Decode, Discrepancy, Outcome, Row, SealError};
+use crate::{Damage, Decode, Discrepancy, Row, SealError};
 use bytes::Bytes;
 use corvid::{B256, Height, Position, Span, body::Event};
 
@@ -59,7 +60,7 @@ impl<'a, D: Decode + ?Sized> OutcomesWriter<'a, D> {
                 }
             }
             next = Some((position.tx_index, u64::from(position.event_index) + 1));
-            self.codes.push(outcome.code());
+            self.codes.push(outcome.code().0);
         }
         self.blocks.push(block);
         self.run_borders.push(self.run_rows.len());
@@ -121,7 +122,7 @@ impl Page {
                 position = Position { block, tx_index: self.tx_index[run], event_index: self.first_event_index[run] };
                 left = self.run_rows.values[run];
             }
-            rows.push(Row { position, outcome: Outcome::from_code(code).ok_or_else(|| bad("outcomes"))? });
+            rows.push(Row { position, outcome: Code(code).outcome().ok_or_else(|| bad("outcomes"))? });
             (position.event_index, left) = (position.event_index.wrapping_add(1), left - 1);
         }
         (left == 0 && runs.is_empty()).then_some(()).ok_or_else(|| bad("outcomes"))
@@ -129,11 +130,11 @@ impl Page {
 }
 
 /// The outcome of each of a page's events, in a file that has passed the anti-join.
-pub fn read(file: &File, page: usize) -> Result<Vec<Outcome>, Damage> {
+pub fn read(file: &File, page: usize) -> Result<Vec<Code>, Damage> {
     let codes = file.number_list(page, OUTCOME)?.values;
-    let is_sound = codes.iter().fold(true, |all, &code| all & Outcome::is_code(code));
+    let is_sound = codes.iter().fold(true, |all, &code| all & Code(code).is_valid());
     if !is_sound || codes.len() != file.directory.pages[page].cut.events as usize {
         return Err(bad("outcomes"));
     }
-    Ok(codes.into_iter().map(|code| Outcome::from_code(code).unwrap_or(Outcome::NoAbi)).collect())
+    Ok(codes.into_iter().map(Code).collect())
 }

@@ -87,6 +87,8 @@ fn parse<'a>(block: &'a Block, parsed: &mut Vec<Event<'a>>) -> Option<()> {
         return None;
     }
     parsed.clear();
+    // Each event's place depends on the one before, so parsing from memory would wait for every cache line in turn.
+    std::hint::black_box(block.body.iter().step_by(64).fold(0, |all, byte| all ^ byte));
     // Positions that rise strictly, stay within the counts and are as many, are exactly those of the counts.
     let (mut last, mut is_placed) = (None, true);
     for event in block.events() {

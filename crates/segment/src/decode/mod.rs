@@ -6,6 +6,7 @@ mod rule;
 pub(crate) mod text;
 pub(crate) mod types;
 
+pub(crate) use outcome::Code;
 pub use outcome::{Failure, Outcome, Row};
 pub(crate) use rule::{Field, Rule};
 

@@ -51,25 +51,36 @@ impl Outcome {
     }
 
     #[inline]
-    pub(crate) fn code(self) -> u32 {
-        match self {
+    pub(crate) fn code(self) -> Code {
+        Code(match self {
             Self::NoAbi => 0,
             Self::Failed(failure) => 1 + failure as u32,
             Self::Decoded(table) => FIRST_TABLE_CODE.saturating_add(table),
-        }
+        })
+    }
+}
+
+/// An outcome as it is stored.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Code(pub u32);
+
+impl Code {
+    #[inline]
+    pub fn is_valid(self) -> bool {
+        !(FAILURES.len() as u32 + 1..FIRST_TABLE_CODE).contains(&self.0)
     }
 
     #[inline]
-    pub(crate) fn is_code(code: u32) -> bool {
-        !(FAILURES.len() as u32 + 1..FIRST_TABLE_CODE).contains(&code)
+    pub fn is_skip(self) -> bool {
+        self.0 < FIRST_TABLE_CODE
     }
 
     #[inline]
-    pub(crate) fn from_code(code: u32) -> Option<Self> {
-        match code {
-            FIRST_TABLE_CODE.. => Some(Self::Decoded(code - FIRST_TABLE_CODE)),
-            0 => Some(Self::NoAbi),
-            _ => FAILURES.get(code as usize - 1).map(|&(failure, _)| Self::Failed(failure)),
+    pub fn outcome(self) -> Option<Outcome> {
+        match self.0 {
+            FIRST_TABLE_CODE.. => Some(Outcome::Decoded(self.0 - FIRST_TABLE_CODE)),
+            0 => Some(Outcome::NoAbi),
+            code => FAILURES.get(code as usize - 1).map(|&(failure, _)| Outcome::Failed(failure)),
         }
     }
 }

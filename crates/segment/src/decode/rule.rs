@@ -1,7 +1,7 @@
 //! One event of an ABI: which raw events it takes, and where its columns are in them.
 
 use super::Failure;
-use super::types::{Scalar, Type, WORD, Word, check_sequence};
+use super::types::{Scalar, Type, Word, address, check_sequence};
 use crate::table::{Kind, Source};
 use alloy_primitives::keccak256;
 use corvid::body::{Event, MAX_TOPICS};
@@ -21,6 +21,10 @@ pub(crate) struct Rule {
     topics: Vec<Scalar>,
     data: Vec<Type>,
     head_bytes: usize,
+    /// Bit n is set if the nth topic must be an address.
+    address_topics: u8,
+    /// Whether addresses in topics and the data's length are all there is to check, as in most events.
+    is_plain: bool,
 }
 
 /// A column to be, under its name in the ABI.
@@ -62,6 +66,9 @@ impl Rule {
             declaration: format!("{}({})", event.name, declared.join(", ")),
             indexed: event.inputs.iter().map(|input| input.indexed).collect(),
             is_shadowed: false,
+            address_topics: (1..).zip(&topics).map(|(nth, scalar)| u8::from(*scalar == Scalar::Address) << nth).sum(),
+            is_plain: topics.iter().all(|scalar| scalar.fills_word() || *scalar == Scalar::Address)
+                && data.iter().all(|kind| matches!(kind, Type::Scalar(scalar) if scalar.fills_word())),
             fields,
             topics,
             data,
@@ -74,6 +81,11 @@ impl Rule {
         self.topic0 == other.topic0 && self.indexed == other.indexed
     }
 
+    #[inline]
+    pub fn is_signature_of(&self, event: &Event<'_>) -> bool {
+        event.topics.first().is_some_and(|topic0| *topic0 == self.topic0)
+    }
+
     pub fn topic_count(&self) -> usize {
         self.topics.len() + 1
     }
@@ -84,12 +96,19 @@ impl Rule {
         if event.topics.len() != self.topic_count() {
             return Err(Failure::TopicCount);
         }
+        let is_dirty = |nth: usize| u8::from(address(&event.topics[nth.min(self.topics.len())]).is_none()) << nth;
+        if self.is_plain
+            && event.data.len() == self.head_bytes
+            && (is_dirty(1) | is_dirty(2) | is_dirty(3)) & self.address_topics == 0
+        {
+            return Ok(());
+        }
+        self.walk(event)
+    }
+
+    fn walk(&self, event: &Event<'_>) -> Result<(), Failure> {
         self.topics.iter().zip(&event.topics[1..]).try_for_each(|(scalar, topic)| scalar.check(topic))?;
-        let len = match (self.data.as_slice(), event.data.first_chunk()) {
-            // Most events are transfers and approvals, which need no walk.
-            ([Type::Scalar(scalar)], Some(word)) => scalar.check(word).map(|()| WORD)?,
-            (types, _) => check_sequence(types.iter(), self.head_bytes, event.data)?,
-        };
+        let len = check_sequence(self.data.iter(), self.head_bytes, event.data)?;
         if len == event.data.len() { Ok(()) } else { Err(Failure::DataLong) }
     }
 }

@@ -67,10 +67,14 @@ impl Scalar {
         }
     }
 
+    /// Whether any word is a value of it.
+    pub fn fills_word(self) -> bool {
+        self.bytes().len() == WORD
+    }
+
     #[inline]
     pub fn check(self, word: &Word) -> Result<(), Failure> {
         match self {
-            Self::Uint(32) => Ok(()),
             Self::Address => address(word).map(drop).ok_or(Failure::AddressPadding),
             _ => self.is_padded(word).then_some(()).ok_or(Failure::ValuePadding),
         }
@@ -78,17 +82,21 @@ impl Scalar {
 
     fn is_padded(self, word: &Word) -> bool {
         let value = self.bytes();
-        let fill = if matches!(self, Self::Int(_)) && word[value.start] >= 0x80 { 0xff } else { 0 };
-        word[..value.start] == [fill; WORD][..value.start]
-            && word[value.end..] == [0; WORD][value.end..]
-            && (self != Self::Bool || word[WORD - 1] <= 1)
+        let is_negative = matches!(self, Self::Int(_)) && word[value.start] >= 0x80;
+        let [high, low] =
+            [0, 1].map(|half| u128::from_be_bytes(word.as_chunks().0[half]) ^ u128::from(is_negative).wrapping_neg());
+        let leading = if high == 0 { 128 + low.leading_zeros() } else { high.leading_zeros() };
+        let trailing = if low == 0 { 128 + high.trailing_zeros() } else { low.trailing_zeros() };
+        leading as usize >= 8 * value.start
+            && trailing as usize >= 8 * (WORD - value.end)
+            && (self != Self::Bool || low <= 1)
     }
 }
 
 /// The address in a word whose padding is zero.
 #[inline]
 pub fn address(word: &Word) -> Option<&[u8; 20]> {
-    word.last_chunk().filter(|_| word[..12] == [0; 12])
+    word.last_chunk().filter(|_| word.first_chunk() == Some(&[0; 12]))
 }
 
 /// The word at byte `at` as an offset or a length. One too large for any event is `usize::MAX`.
@@ -184,7 +192,10 @@ pub fn check_sequence<'a>(types: impl Iterator<Item = &'a Type>, heads: usize, d
     }
     let (mut head, mut tail) = (0, heads);
     for member in types {
-        if !member.is_dynamic() {
+        if let Type::Scalar(scalar) = member {
+            scalar.check(data[head..].first_chunk().ok_or(Failure::DataShort)?)?;
+            head += WORD;
+        } else if !member.is_dynamic() {
             head += member.check(&data[head..])?;
         } else if size_at(data, head)? == tail {
             head += WORD;

@@ -2,11 +2,14 @@
 
 use foldhash::fast::RandomState;
 use std::hash::{BuildHasher, Hasher};
+use std::hint::{black_box, select_unpredictable};
 
 /// Keys looked up together, so that their cache misses overlap.
 const BATCH_KEYS: usize = 256;
+/// Up to this many distinct keys stay in the cache by themselves.
+const CACHED_KEYS: usize = 4096;
 /// Bits of a key that one pass of the radix sort orders by.
-const RADIX_BITS: usize = 11;
+const RADIX_BITS: usize = 12;
 
 pub struct Interner<const N: usize> {
     /// Seeded, so that no chain can make keys collide. The result does not depend on it.
@@ -47,7 +50,7 @@ impl<const N: usize> Interner<N> {
     #[inline]
     fn hash(&self, key: &[u8; N]) -> u32 {
         let mut hasher = self.hasher.build_hasher();
-        hasher.write(key);
+        lanes(key).for_each(|lane| hasher.write_u128(lane));
         hasher.finish() as u32
     }
 
@@ -59,14 +62,9 @@ impl<const N: usize> Interner<N> {
         let mut hashes = [0; BATCH_KEYS];
         self.pending.iter().zip(&mut hashes).for_each(|(key, hash)| *hash = self.hash(key));
         let hashes = &hashes[..self.pending.len()];
-        // These loads depend on no branch, so they bring the slots and then the keys into the cache all at once.
-        let touch = |hash: &u32| {
-            let slot = self.slots[(hash & mask) as usize];
-            let id = if (slot ^ hash) & !mask == 0 { slot & mask } else { 0 };
-            self.keys.get(id.saturating_sub(1) as usize).map_or(0, |key| key[0])
-        };
-        std::hint::black_box(hashes.iter().fold(0, |all, hash| all ^ self.slots[(hash & mask) as usize]));
-        std::hint::black_box(hashes.iter().fold(0, |all, hash| all ^ touch(hash)));
+        if self.keys.len() > CACHED_KEYS {
+            self.prefetch(hashes);
+        }
         for (key, &hash) in self.pending.iter().zip(hashes) {
             let mut at = hash & mask;
             let number = loop {
@@ -76,7 +74,7 @@ impl<const N: usize> Interner<N> {
                     *slot = hash & !mask | self.keys.len() as u32;
                     break *slot & mask;
                 }
-                if (*slot ^ hash) & !mask == 0 && self.keys[(*slot & mask) as usize - 1] == *key {
+                if (*slot ^ hash) & !mask == 0 && is_same(&self.keys[(*slot & mask) as usize - 1], key) {
                     break *slot & mask;
                 }
                 at = (at + 1) & mask;
@@ -84,6 +82,18 @@ impl<const N: usize> Interner<N> {
             self.ids.push(number - 1);
         }
         self.pending.clear();
+    }
+
+    /// These loads depend on no branch, so they bring the slots and then the keys into the cache all at once.
+    fn prefetch(&self, hashes: &[u32]) {
+        let mask = self.slots.len() as u32 - 1;
+        let slot = |hash: u32| self.slots[(hash & mask) as usize];
+        let key = |hash: u32| {
+            let number = select_unpredictable((slot(hash) ^ hash) & !mask == 0, slot(hash) & mask, 0);
+            self.keys.get(number.saturating_sub(1) as usize).map_or(0, |key| key[0] ^ key[N - 1])
+        };
+        black_box(hashes.iter().fold(0, |all, &hash| all ^ slot(hash)));
+        black_box(hashes.iter().fold(0, |all, &hash| all ^ key(hash)));
     }
 
     fn grow(&mut self) {
@@ -109,6 +119,18 @@ impl<const N: usize> Interner<N> {
         ids.iter_mut().for_each(|id| *id = ranks[*id as usize]);
         (order.iter().map(|&entry| keys[entry as u32 as usize]).collect(), ids)
     }
+}
+
+/// All of a key of at least 16 bytes, in lanes that may overlap. Unlike a slice, they need no call to hash.
+#[inline]
+fn lanes<const N: usize>(key: &[u8; N]) -> impl Iterator<Item = u128> {
+    key.as_chunks().0.iter().chain(key.last_chunk()).map(|lane| u128::from_le_bytes(*lane))
+}
+
+#[inline]
+fn is_same<const N: usize>(a: &[u8; N], b: &[u8; N]) -> bool {
+    let difference: [u8; N] = std::array::from_fn(|nth| a[nth] ^ b[nth]);
+    difference.iter().fold(0, |all, byte| all | byte) == 0
 }
 
 /// Each key's first four bytes above its index, in the order of the keys.

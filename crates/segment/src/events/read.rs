@@ -1,13 +1,16 @@
 //! Puts events together again. Sealing, scrubbing and queries all use this one path, so what sealing hashes is what
 //! a query sees.
 
-use super::{ADDRESS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_EVENTS, TX_HASH, TX_INDEX, words};
+use super::{ADDRESS, ADDRESS_SLOTS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_EVENTS, TX_HASH, TX_INDEX, words};
 use crate::Damage;
 use crate::decode::types::{WORD, Word};
 use crate::error::bad;
 use crate::pages::{Entries, File, List, PIECE_ENTRIES};
 use corvid::{Height, Position, Span, body::Event};
 use std::ops::Range;
+
+/// Words placed at once. Few events have more of one kind, so the loop that places them is predictable.
+const LANES: usize = 4;
 
 /// The parts of events that are wanted beside their positions. The others are not read, and come out as zeros.
 #[derive(Clone, Copy, Debug, Default)]
@@ -58,6 +61,8 @@ struct Layout {
     addresses: u32,
     topic_addresses: u32,
     forms: u32,
+    /// The slots of the addresses, and then those of the other words below [`ADDRESS_SLOTS`].
+    slots: [u8; ADDRESS_SLOTS + LANES],
 }
 
 /// The shapes of one file.
@@ -72,7 +77,14 @@ impl Shapes {
             let shape = Shape::from_bytes(entries.get(id)?)?;
             let addresses = shape.addresses.count_ones();
             let topic_addresses = (shape.addresses % (1 << shape.topic_words())).count_ones();
-            Some(Layout { shape, addresses, topic_addresses, forms: shape.words() as u32 - addresses })
+            let mut slots = [0; ADDRESS_SLOTS + LANES];
+            let (mut address, mut form) = (0, addresses as usize);
+            for slot in 0..shape.words().min(ADDRESS_SLOTS) {
+                let next = if shape.addresses >> slot & 1 == 1 { &mut address } else { &mut form };
+                slots[*next] = slot as u8;
+                *next += 1;
+            }
+            Some(Layout { shape, addresses, topic_addresses, forms: shape.words() as u32 - addresses, slots })
         };
         (0..entries.len as u32).map(layout).collect::<Option<_>>().map(Self).ok_or_else(|| bad("shapes"))
     }
@@ -189,10 +201,15 @@ impl Index {
         &self.addresses[self.starts[event as usize].0 as usize..self.starts[event as usize + 1].0 as usize]
     }
 
-    /// The numbers of the events with an address whose ID is wanted, once for each.
-    pub fn events_with(&self, is_wanted: impl Fn(u32) -> bool) -> impl Iterator<Item = usize> {
-        let places = (0..).zip(&self.addresses).filter(move |(_, id)| is_wanted(**id));
-        places.map(|(place, _)| self.starts.partition_point(|start| start.0 <= place) - 1)
+    /// For each event, whether it has an address whose ID is wanted.
+    pub fn have_address(&self, is_wanted: impl Fn(u32) -> bool) -> impl Iterator<Item = bool> {
+        let mut count = 0u32;
+        let counted = self.addresses.iter().map(|&id| {
+            count = count.wrapping_add(is_wanted(id).into());
+            count
+        });
+        let before: Vec<_> = std::iter::once(0).chain(counted).collect();
+        self.starts.array_windows().map(move |[start, end]| before[start.0 as usize] != before[end.0 as usize])
     }
 
     /// Marks the pieces of the two large dictionaries that unpacking `events` reads.
@@ -221,7 +238,7 @@ fn starts(shapes: &Shapes, ids: &[u32]) -> Option<Vec<(u32, u32)>> {
         (addresses, forms) = (addresses + u64::from(layout.addresses), forms + u64::from(layout.forms));
         *end = (addresses as u32, forms as u32);
     }
-    u32::try_from(addresses + forms).ok().map(|_| starts)
+    u32::try_from(addresses + forms + ids.len() as u64).ok().map(|_| starts)
 }
 
 /// One page, ready to give any of its events.
@@ -241,8 +258,9 @@ pub struct Unpacker<'a> {
 pub struct Unpacked {
     words: Vec<Word>,
     contracts: Vec<[u8; 20]>,
-    /// The places in `words` that wait for an address, with its ID.
-    pending: Vec<(u32, u32)>,
+    /// The places in `words` to fill, each with its word's place among the page's addresses or forms.
+    addresses: Vec<(u32, u32)>,
+    forms: Vec<(u32, u32)>,
 }
 
 impl<'a> Unpacker<'a> {
@@ -275,17 +293,14 @@ impl<'a> Unpacker<'a> {
     ) -> Result<Vec<Event<'b>>, Damage> {
         let (index, needs) = (self.index, self.index.needs);
         room.words.clear();
-        room.pending.clear();
-        room.contracts.clear();
         if needs.has_shapes() {
-            events.clone().for_each(|event| self.put_words(event as usize, room));
+            self.lay_out(events.clone(), room);
+            self.fill(room).ok_or_else(|| bad("addresses"))?;
         }
-        // The dictionaries are read in loops of their own, in which the cache misses overlap.
-        for &(at, id) in &room.pending {
-            room.words[at as usize][12..].copy_from_slice(self.addresses.get(id).ok_or_else(|| bad("addresses"))?);
-        }
-        for event in events.clone().filter(|_| needs.contract) {
-            room.contracts.push(*self.contracts.get(index.contracts[event as usize]).ok_or_else(|| bad("contracts"))?);
+        room.contracts.resize(if needs.contract { events.len() } else { 0 }, [0; 20]);
+        for (contract, event) in room.contracts.iter_mut().zip(events.clone()) {
+            let Some(entry) = self.contracts.get(index.contracts[event as usize]) else { return Err(bad("contracts")) };
+            *contract = *entry;
         }
         let (mut words, contracts) = (&room.words[..], &room.contracts);
         let event = |(nth, event): (usize, u32)| {
@@ -306,27 +321,60 @@ impl<'a> Unpacker<'a> {
         Ok(events.enumerate().map(event).collect())
     }
 
-    /// Appends `topic0` and the event's words.
-    #[inline]
-    fn put_words(&self, event: usize, room: &mut Unpacked) {
+    /// Gives each event room for `topic0` and its words, and lists where each word goes.
+    ///
+    /// Events of all shapes are mixed at random, so a loop over one event's words would mispredict once or twice for
+    /// each. The lists turn that into one long loop for each kind of word, in which cache misses overlap as well.
+    fn lay_out(&self, events: impl Iterator<Item = u32> + Clone, room: &mut Unpacked) {
         let (index, needs) = (self.index, self.index.needs);
-        let shape = &self.shapes.0[index.shapes[event] as usize].shape;
-        let (mut address, mut form) = index.starts[event];
-        let mut is_address = shape.addresses;
-        room.words.push(shape.topic0);
-        for slot in 0..shape.words() {
-            if is_address & 1 == 1 {
-                if if slot < shape.topic_words() { needs.topic_addresses } else { needs.data_addresses } {
-                    room.pending.push((room.words.len() as u32, index.addresses[address as usize]));
+        let layout = |event: u32| &self.shapes.0[index.shapes[event as usize] as usize];
+        room.words.resize(events.clone().map(|event| 1 + layout(event).shape.words()).sum(), [0; WORD]);
+        room.addresses.clear();
+        room.forms.clear();
+        let mut at = 0;
+        for event in events {
+            let (Layout { shape, addresses, topic_addresses, forms, slots }, (address, form)) =
+                (layout(event), index.starts[event as usize]);
+            room.words[at as usize] = shape.topic0;
+            at += 1;
+            let first = if needs.topic_addresses { 0 } else { *topic_addresses };
+            let end = if needs.data_addresses { *addresses } else { *topic_addresses };
+            place(&mut room.addresses, at, &slots[first as usize..], address + first, end - first);
+            if needs.numbers {
+                let listed = *forms.min(&(ADDRESS_SLOTS as u32 - addresses));
+                place(&mut room.forms, at, &slots[*addresses as usize..], form, listed);
+                if listed < *forms {
+                    room.forms.extend((at + ADDRESS_SLOTS as u32..).zip(form + listed..form + forms));
                 }
-                room.words.push([0; WORD]);
-                address += 1;
-            } else {
-                let stored = self.forms.get(form as usize);
-                room.words.push(stored.map_or([0; WORD], |&(form, at)| words::get(form, &self.bytes[at as usize..])));
-                form += 1;
             }
-            is_address >>= 1;
+            at += addresses + forms;
+        }
+    }
+
+    fn fill(&self, room: &mut Unpacked) -> Option<()> {
+        let (words, ids) = (&mut room.words[..], &self.index.addresses[..]);
+        for &(at, nth) in &room.addresses {
+            *words[at as usize].last_chunk_mut()? = *self.addresses.get(ids[nth as usize])?;
+        }
+        for &(at, nth) in &room.forms {
+            let (form, start) = self.forms[nth as usize];
+            words::get(form, &self.bytes[start as usize..], &mut words[at as usize]);
+        }
+        Some(())
+    }
+}
+
+/// Lists `count` words from `first` on, each with its slot's place after `at`.
+#[inline(always)]
+fn place(list: &mut Vec<(u32, u32)>, at: u32, slots: &[u8], first: u32, count: u32) {
+    let (end, mut done) = (list.len() + count as usize, 0);
+    loop {
+        let slots: &[u8; LANES] = slots[done..].first_chunk().expect("the slots are padded");
+        let entry = |lane: usize| (at.wrapping_add(slots[lane].into()), first.wrapping_add((done + lane) as u32));
+        list.extend_from_slice(&std::array::from_fn::<_, LANES, _>(entry));
+        done += LANES;
+        if done >= count as usize {
+            return list.truncate(end);
         }
     }
 }

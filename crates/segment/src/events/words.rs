@@ -31,11 +31,12 @@ const LENGTHS: [u8; 256] = {
     lengths
 };
 
-/// For each length, the bits of a word's low and high half that are stored.
-const MASKS: [[u128; 2]; WORD + 1] = {
-    let (mut masks, mut len) = ([[0; 2]; WORD + 1], 1);
+/// For each length, the bits of each eight stored bytes that belong to the word.
+const MASKS: [[u64; 4]; WORD + 1] = {
+    let (mut masks, mut len) = ([[0; 4]; WORD + 1], 1);
     while len <= WORD {
-        masks[len] = if len <= 16 { [!0 >> (128 - 8 * len), 0] } else { [!0, !0 >> (256 - 8 * len)] };
+        masks[len] = masks[len - 1];
+        masks[len][(len - 1) / 8] |= 0xff << ((len - 1) % 8 * 8);
         len += 1;
     }
     masks
@@ -46,19 +47,13 @@ pub fn length(form: u32) -> usize {
     LENGTHS[usize::from(form as u8)].into()
 }
 
-#[inline]
-fn halves(word: &Word) -> [[u8; 16]; 2] {
-    let (halves, _) = word.as_chunks();
-    [halves[0], halves[1]]
-}
-
 /// Appends a word's bytes and gives its form.
-#[inline]
+#[inline(always)]
 pub fn put(word: &Word, out: &mut Vec<u8>) -> u8 {
-    let [high, low] = halves(word).map(u128::from_be_bytes);
+    let [high, low] = [0, 1].map(|half| u128::from_be_bytes(word.as_chunks().0[half]));
     let has_ones = high >> 112 == 0xffff;
-    let fill = if has_ones { u128::MAX } else { 0 };
-    let padding_bits = if high == fill { 128 + (low ^ fill).leading_zeros() } else { (high ^ fill).leading_zeros() };
+    let fill = u128::from(has_ones).wrapping_neg();
+    let padding_bits = (high ^ fill).leading_zeros() + u32::from(high == fill) * (low ^ fill).leading_zeros();
     let len = WORD - padding_bits as usize / 8;
     if len >= LONG && MAP_BYTES + usize::from(word.iter().map(|&byte| u8::from(byte != 0)).sum::<u8>()) < len {
         return put_sparse(word, out);
@@ -67,9 +62,10 @@ pub fn put(word: &Word, out: &mut Vec<u8>) -> u8 {
     let end = out.len() + len;
     out.extend_from_slice([low.to_le_bytes(), high.to_le_bytes()].as_flattened());
     out.truncate(end);
-    len as u8 + if has_ones { ONES } else { 0 }
+    len as u8 + u8::from(has_ones) * ONES
 }
 
+#[inline(never)]
 fn put_sparse(word: &Word, out: &mut Vec<u8>) -> u8 {
     let map = word.iter().rev().fold(0u32, |map, &byte| map << 1 | u32::from(byte != 0));
     out.extend_from_slice(&map.to_le_bytes());
@@ -78,20 +74,28 @@ fn put_sparse(word: &Word, out: &mut Vec<u8>) -> u8 {
 }
 
 /// Reads the word of a form from the start of `bytes`.
-#[inline]
-pub fn get(form: u32, bytes: &[u8]) -> Word {
-    let window: Word = bytes.first_chunk().copied().unwrap_or_else(|| padded(bytes));
+#[inline(always)]
+pub fn get(form: u32, bytes: &[u8], word: &mut Word) {
+    let last;
+    let window: &Word = match bytes.first_chunk() {
+        Some(window) => window,
+        None => {
+            last = padded(bytes);
+            &last
+        }
+    };
     if form >= SPARSE.into() {
-        return get_sparse(&window);
+        *word = get_sparse(window);
+        return;
     }
-    let fill = if form >= ONES.into() { u128::MAX } else { 0 };
-    let ([low, high], [low_mask, high_mask]) = (halves(&window).map(u128::from_le_bytes), MASKS[length(form)]);
-    let mut word = [0; WORD];
-    word[..16].copy_from_slice(&((high ^ fill) & high_mask ^ fill).to_be_bytes());
-    word[16..].copy_from_slice(&((low ^ fill) & low_mask ^ fill).to_be_bytes());
-    word
+    let fill = u64::from(form >= ONES.into()).wrapping_neg();
+    let stored = window.as_chunks().0.iter().zip(&MASKS[length(form)]);
+    for (lane, (bytes, mask)) in word.as_chunks_mut().0.iter_mut().rev().zip(stored) {
+        *lane = ((u64::from_le_bytes(*bytes) ^ fill) & mask ^ fill).to_be_bytes();
+    }
 }
 
+#[inline(never)]
 fn get_sparse(window: &Word) -> Word {
     let (mut word, mut map) = ([0; WORD], u32::from_le_bytes([window[0], window[1], window[2], window[3]]));
     for &byte in &window[MAP_BYTES..] {

@@ -46,7 +46,7 @@ impl EventsWriter {
             tx_hashes: Vec::with_capacity(events / 2),
             contracts: Interner::new(events, events / 5),
             shapes: Interner::new(events, events / 256),
-            addresses: Interner::new(2 * events, events * 3 / 4),
+            addresses: Interner::new(2 * events, events),
             forms: Vec::with_capacity(3 * events),
             bytes: Vec::with_capacity(24 * events),
             borders: Borders {
@@ -96,18 +96,16 @@ impl EventsWriter {
     fn push_event(&mut self, event: &Event<'_>) {
         let (topic0, topics) = event.topics.split_first().unwrap_or((&[0; WORD], &[]));
         let (data, tail) = event.data.as_chunks();
-        let (mut slot, mut addresses) = (0, 0);
-        let mut push = |word: &Word| {
+        let last = (!tail.is_empty()).then(|| padded(tail));
+        let mut addresses = 0;
+        for (slot, word) in topics.iter().chain(data).chain(&last).enumerate() {
             if is_address(slot, word) {
                 addresses |= 1 << slot;
                 self.addresses.push(word.last_chunk().expect("an address fits a word"));
             } else {
                 self.forms.push(words::put(word, &mut self.bytes));
             }
-            slot += 1;
-        };
-        let last = (!tail.is_empty()).then(|| padded(tail));
-        topics.iter().chain(data).chain(&last).for_each(&mut push);
+        }
         let shape =
             Shape { topic0: *topic0, topics: event.topics.len() as u8, data_len: event.data.len() as u32, addresses };
         self.shapes.push(&shape.to_bytes());

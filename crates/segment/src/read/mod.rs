@@ -8,7 +8,7 @@ mod sieve;
 pub use scan::{AnyOf, Scan, scan};
 pub(crate) use sieve::Wanted;
 
-use crate::decode::types::{Scalar, address};
+use crate::decode::types::Scalar;
 use crate::events::{Index, Needs, Shapes, Unpacked, Unpacker};
 use crate::pages::Content;
 use crate::table::Source;
@@ -16,6 +16,7 @@ use crate::transfers::Collector;
 use crate::{Damage, Decoder, ReadError, Record, Transfers, records, unseal};
 use corvid::{Address, B256, Checkpoint, Height, Millis, Position, Span, VerifiedBlock, body::Event};
 use fetch::{BySize, Remote, blocking};
+use foldhash::HashSet;
 use ledger::{FileId, Segment, State};
 use quick_cache::sync::Cache;
 use search::{Keep, Query, Search};
@@ -90,7 +91,8 @@ impl<'a> Reader<'a> {
         span: Span,
         wallets: Option<&[Address]>,
     ) -> Result<Transfers, ReadError> {
-        let wallets = wallets.map(|wallets| sorted(wallets.iter().map(Address::into_word)));
+        let wallets =
+            wallets.map(|wallets| Arc::new(wallets.iter().map(|it| it.into_word().0).collect::<HashSet<_>>()));
         // Only an undecoded event has a party in its third topic.
         let sources = (1..=3).map(|nth| Source::Topic(nth, Scalar::Address)).collect();
         let wanted = wallets.clone().map(|values| Wanted { sources, values }).into_iter().collect();
@@ -100,8 +102,8 @@ impl<'a> Reader<'a> {
         while let Some(found) = search.next().await? {
             let wallets = wallets.clone();
             let is_wanted = move |event: &Event<'_>| {
-                let mut parties = event.topics.iter().skip(1).filter(|topic| address(topic).is_some());
-                wallets.as_ref().is_none_or(|wallets| parties.any(|party| wallets.binary_search(party.into()).is_ok()))
+                let mut parties = event.topics.iter().skip(1);
+                wallets.as_ref().is_none_or(|wallets| parties.any(|party| wallets.contains(party)))
             };
             collector = blocking(move || {
                 found.each(|piece| {
@@ -160,10 +162,4 @@ async fn cached_records(remote: &Remote<'_>, page: usize) -> Result<Arc<[Record]
     let size = records.iter().map(|record| size_of_val(record) + size_of_val(&record.counts[..])).sum();
     RECORDS.insert(key, (records.clone(), size));
     Ok(records)
-}
-
-fn sorted(values: impl Iterator<Item = B256>) -> Arc<[B256]> {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    values.into()
 }

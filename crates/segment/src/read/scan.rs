@@ -1,9 +1,9 @@
 //! A segment's part of any table, as Arrow batches.
 
+use super::Reader;
 use super::fetch::blocking;
 use super::search::{Found, Keep, Query, Search};
 use super::sieve::Wanted;
-use super::{Reader, sorted};
 use crate::batch::{self, EventRow};
 use crate::decode::types::Scalar;
 use crate::events::Needs;
@@ -56,7 +56,7 @@ impl Scan {
         }
         let wanted = |filter: &AnyOf| Wanted {
             sources: filter.columns.iter().map(|&nth| columns[nth].source.clone()).collect(),
-            values: sorted(filter.values.iter().copied()),
+            values: Arc::new(filter.values.iter().map(|value| value.0).collect()),
         };
         Ok(self.filters.iter().map(wanted).collect())
     }
@@ -114,6 +114,9 @@ pub fn scan(
 }
 
 fn batches(scan: &Scan, wanted: &[Wanted], found: &Found) -> Result<Vec<RecordBatch>, Damage> {
+    if let Some(rows) = found.count().filter(|_| scan.projection.is_empty() && wanted.is_empty()) {
+        return Ok(vec![batch::of_count(scan, rows)?]);
+    }
     let mut batches = Vec::new();
     found.each(|piece| {
         let rows = piece.numbers.iter().zip(&piece.events).zip(piece.outcomes);

@@ -5,6 +5,7 @@
 
 use super::fetch::{Remote, blocking};
 use super::sieve::{Sieve, Wanted};
+use crate::decode::Code;
 use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, Unpacked, Unpacker};
 use crate::pages::{Content, File};
 use crate::{Damage, Decoder, Outcome, ReadError, Reader, outcomes};
@@ -12,8 +13,8 @@ use corvid::{Span, body::Event};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// Pages read in one step: about 5 MB, which bounds a search's memory and is worth a round trip.
-const STEP_PAGES: usize = 16;
+/// Pages read in one step: about 3 MB, which bounds a search's memory and is worth a round trip.
+const STEP_PAGES: usize = 8;
 /// Events unpacked at once, so that they stay in the cache.
 const PIECE_EVENTS: usize = 4096;
 
@@ -28,13 +29,12 @@ pub enum Keep {
 
 impl Keep {
     #[inline]
-    fn takes(self, outcome: Outcome) -> bool {
-        let is_skipped = !matches!(outcome, Outcome::Decoded(_));
+    fn takes(self, code: Code) -> bool {
         match self {
             Keep::All => true,
-            Keep::Table(table) => outcome == Outcome::Decoded(table),
-            Keep::Skipped => is_skipped,
-            Keep::TransfersAndSkipped => is_skipped | (outcome == Outcome::TRANSFER),
+            Keep::Table(table) => code == Outcome::Decoded(table).code(),
+            Keep::Skipped => code.is_skip(),
+            Keep::TransfersAndSkipped => code.is_skip() | (code == Outcome::TRANSFER.code()),
         }
     }
 }
@@ -71,7 +71,7 @@ struct Picked {
     index: Index,
     numbers: Vec<u32>,
     /// Of all the page's events, if they were read.
-    outcomes: Vec<Outcome>,
+    outcomes: Vec<Code>,
 }
 
 /// One step's events, with all that it takes to unpack them.
@@ -183,6 +183,11 @@ impl Plan {
 }
 
 impl Found {
+    /// The number of events, if that is known without unpacking them.
+    pub fn count(&self) -> Option<usize> {
+        (!self.plan.must_decode).then(|| self.pages.iter().map(|picked| picked.numbers.len()).sum())
+    }
+
     /// Unpacks the events and gives them to `visit`, a few thousand at a time. Pure CPU.
     pub fn each(&self, mut visit: impl FnMut(Piece<'_>) -> Result<(), Damage>) -> Result<(), Damage> {
         let (Plan { query, shapes, must_decode, .. }, mut room) = (&*self.plan, Unpacked::default());
@@ -190,7 +195,9 @@ impl Found {
             let unpacker = Unpacker::new(&self.values, &self.dictionaries, shapes, index)?;
             for numbers in numbers.chunks(PIECE_EVENTS) {
                 let events = unpacker.events(numbers.iter().copied(), &mut room)?;
-                let stored = |&number: &u32| outcomes.get(number as usize).copied().unwrap_or(Outcome::NoAbi);
+                let stored = |&number: &u32| {
+                    outcomes.get(number as usize).and_then(|code| code.outcome()).unwrap_or(Outcome::NoAbi)
+                };
                 let mut piece =
                     Piece { index, numbers: numbers.to_vec(), events, outcomes: numbers.iter().map(stored).collect() };
                 if *must_decode {
@@ -199,7 +206,7 @@ impl Found {
                         .zip(piece.events)
                         .map(|(&number, event)| (number, event, query.decoder.outcome(&event)));
                     (piece.numbers, piece.events, piece.outcomes) =
-                        decoded.filter(|it| query.keep.takes(it.2)).collect();
+                        decoded.filter(|it| query.keep.takes(it.2.code())).collect();
                 }
                 visit(piece)?;
             }

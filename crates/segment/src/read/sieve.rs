@@ -6,15 +6,14 @@ use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, is_address};
 use crate::pages::File;
 use crate::table::Source;
 use crate::{Damage, ReadError};
-use corvid::B256;
+use foldhash::HashSet;
 use std::sync::Arc;
 
 /// Wants the events that have one of `values` in one of `sources`.
 #[derive(Clone)]
 pub(crate) struct Wanted {
     pub sources: Vec<Source>,
-    /// Sorted.
-    pub values: Arc<[B256]>,
+    pub values: Arc<HashSet<Word>>,
 }
 
 /// Passes every event that a [`Wanted`] does, and those that have one of its addresses in some other word.
@@ -49,26 +48,23 @@ impl Wanted {
         let mut sets = Vec::new();
         for column in columns {
             let ids: Vec<u32> = if column == SHAPE {
-                let is_wanted = |topic0: &Word| self.values.binary_search(topic0.into()).is_ok();
-                (0..).zip(shapes.iter()).filter(|(_, shape)| is_wanted(&shape.topic0)).map(|(id, _)| id).collect()
+                (0..)
+                    .zip(shapes.iter())
+                    .filter(|(_, shape)| self.values.contains(&shape.topic0))
+                    .map(|(id, _)| id)
+                    .collect()
             } else {
                 let dictionary = events.head.dictionary(column)?;
-                let mut pieces: Vec<_> = match self.values.len() < 4 * dictionary.pieces() {
-                    true => self
-                        .values
-                        .iter()
-                        .filter_map(|value| address(value))
-                        .map(|it| dictionary.piece_of(it))
-                        .collect(),
+                let pieces: Vec<_> = match self.values.len() < 4 * dictionary.pieces() {
+                    true => self.values.iter().filter_map(address).map(|it| dictionary.piece_of(it)).collect(),
                     false => (0..dictionary.pieces()).collect(),
                 };
-                pieces.dedup();
                 events.pieces(dictionaries, column, pieces.into_iter()).await?;
                 let (file, values) = (dictionaries.clone(), self.values.clone());
                 super::fetch::blocking(move || look_up(&file, column, &values)).await?
             };
             if let Some(&last) = ids.iter().max() {
-                let mut bits = vec![0; last as usize / 64 + 1];
+                let mut bits = vec![0; last as usize / 64 + 2];
                 ids.iter().for_each(|&id| bits[id as usize / 64] |= 1 << (id % 64));
                 sets.push((column, bits));
             }
@@ -77,18 +73,15 @@ impl Wanted {
     }
 }
 
-fn look_up(file: &File, column: usize, values: &[B256]) -> Result<Vec<u32>, Damage> {
+fn look_up(file: &File, column: usize, values: &HashSet<Word>) -> Result<Vec<u32>, Damage> {
     let (dictionary, entries) = (file.dictionary(column)?, file.entries(column)?);
-    Ok(values
-        .iter()
-        .filter_map(|value| address(value))
-        .filter_map(|it| entries.find(dictionary.piece_of(it), it))
-        .collect())
+    Ok(values.iter().filter_map(address).filter_map(|it| entries.find(dictionary.piece_of(it), it)).collect())
 }
 
+/// The last word is zero, and stands for all higher IDs.
 #[inline]
 fn has(bits: &[u64], id: u32) -> bool {
-    bits.get(id as usize / 64).is_some_and(|word| word >> (id % 64) & 1 == 1)
+    bits[(id as usize / 64).min(bits.len() - 1)] >> (id % 64) & 1 == 1
 }
 
 impl Sieve {
@@ -120,7 +113,10 @@ impl Sieve {
         let mut passes = vec![false; flags.len()];
         for (column, bits) in &self.sets {
             match *column {
-                ADDRESS => index.events_with(|id| has(bits, id)).for_each(|event| passes[event] = true),
+                ADDRESS => passes
+                    .iter_mut()
+                    .zip(index.have_address(|id| has(bits, id)))
+                    .for_each(|(passes, has)| *passes |= has),
                 _ => {
                     let ids = if *column == CONTRACT { &index.contracts } else { &index.shapes };
                     passes.iter_mut().zip(ids).for_each(|(passes, &id)| *passes |= has(bits, id));
