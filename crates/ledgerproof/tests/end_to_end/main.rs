@@ -3,6 +3,7 @@
 mod decoding;
 mod demo;
 mod interface;
+mod operations;
 mod promises;
 mod sources;
 mod world;

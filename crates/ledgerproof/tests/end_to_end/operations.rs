@@ -1,0 +1,201 @@
+//! What an admin does to a running cluster, through the command line.
+
+use crate::world::{SMALL_CHAIN, THREE_NODES, World};
+use anyhow::{Context, Result, ensure};
+use harness::cluster::{Manifest, certified};
+use harness::process::{Process, free_ports};
+use harness::wait::{require, until};
+use serde_json::{Value, json};
+use std::path::Path;
+
+const HISTORY_END: u64 = 1279;
+
+/// Runs the product as a user of the cluster in `manifest`. A failure is an error with what it printed.
+async fn cli_as(manifest: &Manifest, token: &str, arguments: &[&str]) -> Result<Value> {
+    let urls: Vec<_> = manifest.nodes.iter().map(|node| node.http.as_str()).collect();
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_ledgerproof"));
+    let output = command.args(arguments).args(["--url", &urls.join(","), "--token", token, "--format=json"]).output();
+    let output = output.await?;
+    ensure!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(serde_json::from_slice(&output.stdout).unwrap_or_default())
+}
+
+async fn cli(manifest: &Manifest, arguments: &[&str]) -> Result<Value> {
+    cli_as(manifest, &manifest.token, arguments).await
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().expect("scratch paths are UTF-8")
+}
+
+fn assert_refused(result: Result<Value>, code: &str) {
+    let error = result.expect_err("it should be refused").to_string();
+    assert!(error.contains(code), "{error}");
+}
+
+async fn certified_world() -> Result<World> {
+    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
+    world.cluster.start()?;
+    world.cluster.certified(HISTORY_END).await?;
+    Ok(world)
+}
+
+fn start_nodes(world: &World, manifest: &Manifest, from: usize) -> Result<Vec<Process>> {
+    let start = |node: &harness::cluster::ManifestNode| {
+        let process = Process::new(&world.turn.site.family, node.command.clone(), world.turn.site.log(&node.name));
+        process.start().map(|()| process)
+    };
+    manifest.nodes[from..].iter().map(start).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_analyst_sees_only_their_funds_until_revoked_and_is_logged() -> Result<()> {
+    let world = certified_world().await?;
+    let (admin, funds) = (&world.cluster.manifest, world.chain.funds()?.names());
+    let added = cli(admin, &["users", "add", "auditor", "--fund", &funds[0]]).await?;
+    let token = added["token"].as_str().context("a token")?;
+    let auditor = async |arguments: &[&str]| cli_as(admin, token, arguments).await;
+
+    let own = ["holdings", &funds[0], "--at", "1000"];
+    assert_eq!(auditor(&own).await?, cli(admin, &own).await?);
+    assert_eq!(auditor(&["sql", "select distinct fund from funds"]).await?["rows"], json!([[funds[0]]]));
+    assert_eq!(auditor(&["funds", "list"]).await?["funds"].as_array().map(Vec::len), Some(1));
+    let books = world.turn.site.write("books.csv", &format!("fund,token,amount\n{},0x{:040x},1\n", funds[1], 1))?;
+    for forbidden in [
+        &["holdings", &funds[1]][..],
+        &["statement", &funds[1]],
+        &["statement", &funds[1], "--movements"],
+        &["reconcile", text(&books)],
+        &["funds", "import", text(&world.chain.description.funds_csv)],
+        &["users", "add", "another"],
+        &["log"],
+    ] {
+        assert_refused(auditor(forbidden).await, "[forbidden]");
+    }
+
+    cli(admin, &["users", "remove", "auditor"]).await?;
+    assert_refused(auditor(&own).await, "[unauthorized]");
+    assert_refused(cli(admin, &["users", "remove", "admin"]).await, "must keep an admin");
+    let log = cli(admin, &["log", "--user", "auditor"]).await?;
+    let first = &log["entries"][0];
+    assert_eq!(first["request"], format!("/v1/holdings?fund={}&at=1000", funds[0]));
+    assert_eq!((&first["block"], &first["certified"]), (&json!(1000), &json!(true)));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrected_fund_and_a_new_abi_leave_earlier_answers_reproducible() -> Result<()> {
+    let world = certified_world().await?;
+    let (admin, site) = (&world.cluster.manifest, &world.turn.site);
+    let fund = world.chain.funds()?.names().remove(0);
+    let before = cli(admin, &["holdings", &fund, "--at", "1200"]).await?;
+    let busy = "select recipient from transfers where recipient not in (select wallet from funds) \
+        and recipient <> '0x0000000000000000000000000000000000000000' group by 1 order by count(*) desc limit 1";
+    let wallet = cli(admin, &["sql", busy]).await?["rows"][0][0].as_str().context("a wallet")?.to_owned();
+
+    let correction = site.write("fix.csv", &format!("\u{feff}Fund;Wallet\r\n\r\n{fund};{wallet}\r\n"))?;
+    assert_eq!(cli(admin, &["funds", "import", text(&correction)]).await?["funds_version"], 2);
+    let after = cli(admin, &["holdings", &fund, "--at", "1200"]).await?;
+    assert_eq!(after["holdings"], cli(admin, &["holdings", "--wallet", &wallet, "--at", "1200"]).await?["holdings"]);
+    assert_ne!(after["holdings"], before["holdings"]);
+    let broken = site.write("broken.csv", &format!("fund,wallet\nnew,{wallet}\nnew,0x12\n"))?;
+    assert_refused(cli(admin, &["funds", "import", text(&broken)]).await, "line 3");
+    assert_refused(cli(admin, &["holdings", "new"]).await, "[unknown_fund]");
+
+    let abi = r#"[{"type": "event", "name": "Ping", "inputs": [{"name": "n", "type": "uint256", "indexed": false}]}]"#;
+    let added = cli(admin, &["abi", "add", text(&site.write("pinger.json", abi)?)]).await?;
+    let count = format!("select count(*) from {}", added["tables"][0].as_str().context("a table")?);
+    let answer = until("the new decoder to take over", || async { cli(admin, &["sql", &count]).await }).await?;
+    assert_eq!((&answer["decoder_version"], &answer["rows"]), (&added["decoder_version"], &json!([[0]])));
+    assert_refused(cli(admin, &["abi", "add", text(&broken)]).await, "[invalid]");
+
+    let decoder = before["decoder_version"].to_string();
+    let again = ["holdings", &fund, "--at", "1200", "--funds-version", "1", "--decoder-version", &decoder];
+    assert_eq!(cli(admin, &again).await?, before);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_outlives_the_whole_cluster() -> Result<()> {
+    let world = certified_world().await?;
+    let (old, site) = (&world.cluster.manifest, &world.turn.site);
+    let token = cli(old, &["users", "add", "auditor"]).await?["token"].as_str().context("a token")?.to_owned();
+    let keys = cli(old, &["keys", "rotate"]).await?;
+    assert_eq!(keys["cluster_keys"].as_array().map(Vec::len), Some(2));
+    let question = ["holdings", &world.chain.funds()?.names()[0], "--at", "1100"];
+    let answer = cli_as(old, &token, &question).await?;
+    let issued = world.client().watermark().await?;
+    let (backup, dir) = (site.dir.join("backup.json"), site.dir.join("restored"));
+    cli(old, &["backup", "--out", text(&backup)]).await?;
+    world.cluster.kill()?;
+    std::fs::remove_dir_all(site.dir.join("cluster"))?;
+
+    let nodes = ["r1", "r2", "r3"].map(|name| format!("--node={name}=127.0.0.1:{},workers=1", free_ports(3)));
+    let source = world.chain.rpc().url();
+    cli(old, &["restore", text(&backup), "--dir", text(&dir), "--source", source, &nodes[0], &nodes[1], &nodes[2]])
+        .await?;
+    let new = Manifest::read(&dir)?;
+    let _running = start_nodes(&world, &new, 0)?;
+    let client = &new.clients()?[0];
+    assert!(until("the first W shown", || client.watermark()).await? >= issued);
+    assert_eq!(cli_as(&new, &token, &question).await?, answer);
+    assert_eq!(cli(&new, &["keys", "list"]).await?, keys);
+    assert_eq!(cli(&new, &["log", "--user", "auditor"]).await?["entries"].as_array().map(Vec::len), Some(2));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_is_replaced_and_credentials_are_rotated_under_load() -> Result<()> {
+    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
+    let load = world.start_under_load()?;
+    world.cluster.certified(HISTORY_END).await?;
+    let (admin, dir) = (&world.cluster.manifest, world.turn.site.dir.join("cluster"));
+    let old_authority = std::fs::read_to_string(dir.join("ca.pem"))?;
+    for _step in 1..=3 {
+        cli(admin, &["rotate-credentials", "--dir", text(&dir)]).await?;
+        for node in &world.cluster.nodes {
+            node.process.kill();
+            node.process.start()?;
+            let client = node.client.as_ref().context("every node answers")?;
+            until("the node to be ready", || async { client.get("/readyz", &[]).await?.ok() }).await?;
+        }
+    }
+    assert!(!std::fs::read_to_string(dir.join("n1.keys/ca.pem"))?.contains(&old_authority));
+
+    let spec = format!("n4=127.0.0.1:{},roles=ledger+worker+store+query,workers=1", free_ports(3));
+    cli(admin, &["add-node", "--dir", text(&dir), &spec]).await?;
+    let grown = Manifest::read(&dir)?;
+    let _added = start_nodes(&world, &grown, 3)?;
+    certified(&grown.clients()?[3], HISTORY_END).await?;
+    let node = async |name: &str| {
+        let nodes = cli(admin, &["status"]).await?["nodes"].take();
+        nodes.as_array().into_iter().flatten().find(|node| node["name"] == name).cloned().context("it is not listed")
+    };
+    cli(admin, &["nodes", "drain", "n3"]).await?;
+    until("n3 to be empty", || async { require(node("n3").await?["files"] == 0, "it has files") }).await?;
+    cli(admin, &["nodes", "remove", "n3"]).await?;
+    until("n4 to vote", || async { require(node("n4").await?["voter"] == true, "it has no vote") }).await?;
+    world.cluster.nodes[2].process.kill();
+    assert!(node("n3").await.is_err());
+    assert_eq!(cli(admin, &["check"]).await?["clean"], true);
+    world.judge(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_and_the_api_description_are_served() -> Result<()> {
+    let world = certified_world().await?;
+    let url = format!("{}/metrics", world.client().url());
+    let request = reqwest::Client::builder().no_proxy().build()?.get(url).bearer_auth(&world.cluster.manifest.token);
+    let metrics = request.send().await?.error_for_status()?.text().await?;
+    let alerts = include_str!("../../../../deploy/alerts.yml");
+    let names =
+        alerts.split(|c: char| !c.is_ascii_lowercase() && c != '_').filter(|word| word.starts_with("ledgerproof_"));
+    for name in names {
+        assert!(metrics.lines().any(|line| line.starts_with(name)), "an alert uses {name}, which is not in\n{metrics}");
+    }
+    let description = world.client().get("/openapi.json", &[]).await?.ok()?;
+    for path in ["/v1/watermark", "/v1/status", "/v1/gaps", "/v1/sql", "/v1/holdings", "/v1/reconcile"] {
+        assert!(description["paths"][path].is_object(), "{path} is not described");
+    }
+    Ok(())
+}
