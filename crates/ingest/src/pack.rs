@@ -3,9 +3,10 @@
 use crate::reports::{self, Named};
 use crate::{Class, Ingest};
 use bytes::Bytes;
-use corvid::{Checkpoint, Span, VerifiedBlock};
+use corvid::{Block, Checkpoint, Span, VerifiedBlock};
 use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Refusal, Segment, State, Summary, Work};
 use segment::{Decode, Outcomes, SealError};
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 use store::{Priority, StoreError};
@@ -16,10 +17,27 @@ const ATTEMPTS: u32 = 6;
 /// The pause after the first failed attempt. It doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
+/// A block on its way to be sealed. Sealing holds either kind against its header, by hashing what it reads back.
+pub(crate) enum Fetched {
+    Verified(VerifiedBlock),
+    Unchecked(Block),
+}
+
+impl Deref for Fetched {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        match self {
+            Fetched::Verified(block) => block,
+            Fetched::Unchecked(block) => block,
+        }
+    }
+}
+
 /// Blocks that follow one another, linked by hash, with the checkpoints among them.
 #[derive(Default)]
 pub(crate) struct Run {
-    pub blocks: Vec<VerifiedBlock>,
+    pub blocks: Vec<Fetched>,
     pub checkpoints: Vec<Checkpoint>,
 }
 
@@ -29,12 +47,12 @@ impl Run {
         span_of(&self.blocks)
     }
 
-    pub fn is_parent_of(&self, next: &VerifiedBlock) -> bool {
-        self.blocks.last().is_some_and(|last| last.hash() == next.header.parent)
+    pub fn is_parent_of(&self, next: &Block) -> bool {
+        self.blocks.last().is_some_and(|last| last.header.hash() == next.header.parent)
     }
 }
 
-fn span_of(blocks: &[VerifiedBlock]) -> Span {
+fn span_of(blocks: &[Fetched]) -> Span {
     Span::new(blocks[0].header.height, blocks[0].header.height + blocks.len() as u64)
 }
 
@@ -91,7 +109,7 @@ impl Ingest {
     /// Seals and indexes blocks as one segment. Pure CPU.
     pub(crate) fn pack(
         &self,
-        blocks: &[VerifiedBlock],
+        blocks: &[Fetched],
         checkpoints: &[Checkpoint],
         older_decoders: &[DecoderVersion],
     ) -> Result<Packed, SealError> {
@@ -214,12 +232,12 @@ async fn pause(attempt: &mut u32) -> bool {
 }
 
 /// The block that an error is about, or else the first.
-fn culprit(blocks: &[VerifiedBlock], error: &SealError) -> Named {
+fn culprit(blocks: &[Fetched], error: &SealError) -> Named {
     let height = match error {
         SealError::Malformed(height) | SealError::ReadBack(height) => Some(*height),
         SealError::AntiJoin { position, .. } => Some(position.block),
         _ => None,
     };
     let block = blocks.iter().find(|block| Some(block.header.height) == height).unwrap_or(&blocks[0]);
-    Named { height: block.header.height, hash: block.hash() }
+    Named { height: block.header.height, hash: block.header.hash() }
 }

@@ -6,13 +6,13 @@
 pub(crate) mod cuts;
 mod retry;
 
-use crate::fetch::window_of;
+use crate::fetch::{Care, Haul, window_of};
 use crate::pack::{Packed, Run, Unpublished};
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
-use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Span, ends_on_checkpoint};
+use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::FutureExt;
 use futures::future::{BoxFuture, select};
-use ledger::{File, Grant, Pending, Segment, State, Task, Work};
+use ledger::{File, Gap, Grant, Pending, Segment, State, Task, Work};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -21,12 +21,16 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use store::Priority;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const LANES_PER_WORKER: usize = 3;
 
 /// Lanes for each worker that may hold raw blocks: one being sealed and one being fetched. This bounds memory.
 const HAULS_PER_WORKER: usize = 2;
+
+/// How long a node is thorough after a fault. A source that lies all the time then costs it one wasted round of hauls
+/// in this time, which is about what haste saves.
+const WARY_TIME: Duration = Duration::from_secs(30);
 
 struct Backfill {
     ingest: Arc<Ingest>,
@@ -39,6 +43,8 @@ struct Backfill {
     ripe: Mutex<BTreeSet<Span>>,
     /// Wakes the lookout when `asking` or `ripe` changes.
     news: Notify,
+    /// When a hasty haul last had to be done again.
+    last_fault: Mutex<Option<Instant>>,
 }
 
 pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
@@ -49,6 +55,7 @@ pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
         asking: AtomicUsize::new(0),
         ripe: Mutex::default(),
         news: Notify::new(),
+        last_fault: Mutex::default(),
     });
     let lanes = (0..LANES_PER_WORKER * ingest.workers).map(|_| backfill.clone().lane().boxed());
     lanes.chain([backfill.clone().retry_faulty().boxed()]).collect()
@@ -124,6 +131,29 @@ impl Backfill {
         place.checked_div(spare).map(turns::wait)
     }
 
+    /// Fetches and seals the first part of `span`: hastily while the source has been faultless, and else thoroughly.
+    async fn haul(&self, span: Span) -> SealedHaul {
+        let ingest = &self.ingest;
+        let is_wary = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < WARY_TIME);
+        if !is_wary && ingest.ledger.view().log.gaps.is_empty() {
+            let Haul { through, runs, gaps, .. } = ingest.fetch(span, Care::Hasty).await;
+            if gaps.is_empty() {
+                let (signers, sealer) = (signers(&runs), ingest.clone());
+                let sealing = move || runs.iter().map(|run| sealer.pack(&run.blocks, &run.checkpoints, &[])).collect();
+                let sealed: Result<Vec<Packed>, _> = ingest.cpu.computed(Class::Backfill, sealing).await;
+                if let Ok(packed) = sealed {
+                    return SealedHaul { through, packed, signers, gaps };
+                }
+            }
+            *self.last_fault.lock() = Some(Instant::now());
+        }
+        let Haul { through, runs, mut gaps, .. } = ingest.fetch(span, Care::Thorough).await;
+        let signers = signers(&runs);
+        let (packed, unsealed) = ingest.pack_runs(Class::Backfill, runs, CHECKPOINT_INTERVAL).await;
+        gaps.extend(unsealed);
+        SealedHaul { through, packed, signers, gaps }
+    }
+
     /// Commits the leased blocks haul by haul.
     async fn store_range(&self, grant: &Grant, permit: SemaphorePermit<'_>) -> Result<(), Unpublished> {
         let Task::Range(mut rest) = grant.lease().task else { unreachable!("a range was asked for") };
@@ -134,11 +164,9 @@ impl Backfill {
                 Some(permit) => permit,
                 None => self.permit().await,
             };
-            let haul = ingest.fetch(rest).await;
-            let signers: Vec<Checkpoint> = haul.runs.iter().flat_map(|run: &Run| run.checkpoints.clone()).collect();
-            let (packed, mut gaps) = ingest.pack_runs(Class::Backfill, haul.runs, CHECKPOINT_INTERVAL).await;
+            let haul = self.haul(rest).await;
             drop(permit);
-            gaps.extend(haul.gaps);
+            let (packed, gaps) = (haul.packed, haul.gaps);
             if !ends_on_checkpoint(haul.through) && gaps.is_empty() {
                 pieces.add(ingest, grant, &packed).await?;
                 rest.start = haul.through;
@@ -147,7 +175,7 @@ impl Backfill {
             // The pieces of a window stand or fall together.
             let pieces = Some(std::mem::take(&mut pieces)).filter(|_| gaps.is_empty()).unwrap_or_default();
             rest.start = window_of(haul.through - 1).end;
-            let checkpoints = needed_checkpoints(&ingest.ledger.view(), signers, &packed);
+            let checkpoints = needed_checkpoints(&ingest.ledger.view(), haul.signers, &packed);
             let publishing = ingest.publish(grant, Priority::Bulk, &pieces.files, |files| Work::Range {
                 through: rest.start,
                 segments: pieces.segments.iter().cloned().chain(packed.iter().map(|it| it.name(files))).collect(),
@@ -158,6 +186,18 @@ impl Backfill {
         }
         Ok(())
     }
+}
+
+/// A [`Haul`] whose runs have been sealed.
+struct SealedHaul {
+    through: Height,
+    packed: Vec<Packed>,
+    signers: Vec<Checkpoint>,
+    gaps: Vec<Gap>,
+}
+
+fn signers(runs: &[Run]) -> Vec<Checkpoint> {
+    runs.iter().flat_map(|run| run.checkpoints.iter().copied()).collect()
 }
 
 /// The stored first parts of a window that is too large to hold in memory. They are committed with its last.

@@ -1,10 +1,12 @@
 //! The 64 blocks under one checkpoint, which prove themselves.
 
+use super::Care;
 use super::block::TRIES;
+use crate::pack::Fetched;
 use crate::reports::Named;
 use crate::source::{Source, SourceError};
 use corvid::wire::{Frame, Request};
-use corvid::{B256, CHECKPOINT_INTERVAL, Checkpoint, Header, Height, Span, VerifiedBlock};
+use corvid::{B256, CHECKPOINT_INTERVAL, Checkpoint, Header, Height, Span};
 use std::collections::BTreeMap;
 use store::Priority;
 
@@ -21,28 +23,30 @@ pub(crate) struct Window {
     pub checkpoints: Vec<Checkpoint>,
     /// Each block's parent, by the block's height and hash.
     parents: BTreeMap<(Height, B256), B256>,
-    blocks: BTreeMap<Height, VerifiedBlock>,
+    blocks: BTreeMap<Height, Fetched>,
+    care: Care,
 }
 
 impl Window {
     /// `known` is the ledger's checkpoint for it, if it has one.
-    pub fn new(span: Span, known: Option<Checkpoint>) -> Self {
-        Self { span, checkpoints: known.into_iter().collect(), parents: BTreeMap::new(), blocks: BTreeMap::new() }
+    pub fn new(span: Span, known: Option<Checkpoint>, care: Care) -> Self {
+        Self { span, checkpoints: known.into_iter().collect(), parents: BTreeMap::new(), blocks: BTreeMap::new(), care }
     }
 
     /// Takes in a frame, unless it does not belong to this window.
     pub fn add(&mut self, source: &Source, endpoint: usize, frame: Frame) -> bool {
         match frame {
-            Frame::Block(block) if self.span.contains(block.header.height) => match block.verify() {
-                Ok(block) => {
-                    self.parents.insert((block.header.height, block.hash()), block.header.parent);
-                    self.blocks.insert(block.header.height, block);
+            Frame::Block(block) if self.span.contains(block.header.height) => {
+                self.add_header(&block.header);
+                let block = match self.care {
+                    Care::Hasty => Ok(Fetched::Unchecked(block)),
+                    Care::Thorough => block.verify().map(Fetched::Verified),
+                };
+                match block {
+                    Ok(block) => drop(self.blocks.insert(block.header.height, block)),
+                    Err(_) => source.complain(endpoint, SourceError::BadEvents),
                 }
-                Err((_, block)) => {
-                    source.complain(endpoint, SourceError::BadEvents);
-                    self.add_header(&block.header);
-                }
-            },
+            }
             Frame::Header(header) if self.span.contains(header.height) => self.add_header(&header),
             Frame::Checkpoint(checkpoint) if checkpoint.height == self.span.last() => {
                 let is_known = self.checkpoints.contains(&checkpoint);
@@ -106,7 +110,7 @@ impl Window {
     }
 
     /// Hands over a block, if it has been served whole.
-    pub fn take(&mut self, wanted: Named) -> Option<VerifiedBlock> {
-        self.blocks.remove(&wanted.height).filter(|block| block.hash() == wanted.hash)
+    pub fn take(&mut self, wanted: Named) -> Option<Fetched> {
+        self.blocks.remove(&wanted.height).filter(|block| block.header.hash() == wanted.hash)
     }
 }

@@ -5,11 +5,11 @@ use super::plan::{Chore, keeper};
 use crate::backfill::is_busy;
 use crate::{Class, Ingest, turns};
 use corvid::Span;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, stream};
 use ledger::{Ledger, LedgerError, NodeName, Segment, State, View};
 use net::{Call, Peers, Routes};
-use segment::Decoder;
+use segment::{Damage, Decoder, SealError};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -170,7 +170,15 @@ impl Ingest {
             let rules = Decoder::of(&view.decoders, version).expect("an ABI is validated before it is registered");
             outcomes.push((rules, self.read(&view, decoding.outcomes).await?));
         }
-        let checking = move || segment::verify(&segment, &records, &events, &outcomes).map(drop);
+        // A lost index is made again by whoever keeps the index.
+        let index =
+            segment.index.as_ref().and_then(|index| view.files.get(index.file)).filter(|it| !it.copies.is_empty());
+        let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
+        let checking = move || {
+            let transfers = segment::verify(&segment, &records, &events, &outcomes)?;
+            let agrees = index.map_or(Ok(()), |index| holdings::audit_segment(&view, &segment, &index, &transfers));
+            agrees.map_err(|mismatch| SealError::from(Damage(mismatch.to_string())))
+        };
         Ok(self.cpu.computed(Class::Upkeep, checking).await?)
     }
 }

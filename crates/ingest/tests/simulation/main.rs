@@ -126,7 +126,7 @@ impl Cluster {
             8..=11 => {
                 let block = if dice.percent(50) { amount } else { canon.end() + dice.roll(0..20) };
                 let lie = Lie::ALL[dice.index(Lie::ALL.len())];
-                change(&|mood| mood.lies.extend([(block, lie)]));
+                change(&|mood| _ = mood.lies.entry(block).or_insert(lie));
             }
             12 if dice.percent(50) => change(&|mood| mood.behind = amount % 200),
             12 => change(&|mood| mood.pruned = amount),

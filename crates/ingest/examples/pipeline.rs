@@ -1,0 +1,130 @@
+//! Times one node's backfill from a simulated chain in the same process, with the ledger and the store in memory.
+//!
+//! It parts the CPU of fetching from that of sealing, and shows how busy the workers were. Linux only.
+
+use clap::Parser;
+use corvid_sim::{Profile, Simulator};
+use futures::future::BoxFuture;
+use ingest::{Class, Config, Cpu, Ingest, Parts, Sizes};
+use ledger::{Command, Genesis, Ledger, LocalLedger, NodeInfo, Roles};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Options {
+    /// Where the chain keeps its checkpoints from one run to the next.
+    dir: PathBuf,
+    #[arg(long, default_value_t = 20_000_000)]
+    events: u64,
+    #[arg(long, default_value_t = 4)]
+    workers: usize,
+    #[arg(long)]
+    compress: bool,
+    #[arg(long, default_value_t = Sizes::default().range_events)]
+    range_events: u64,
+    #[arg(long, default_value_t = Sizes::default().least_range_events)]
+    least_range_events: u64,
+    #[arg(long, default_value_t = Sizes::default().range_blocks)]
+    range_blocks: u64,
+}
+
+#[derive(Default)]
+struct Spent {
+    fetching: Duration,
+    sealing: Duration,
+    /// By the clock, summed over the workers.
+    busy: Duration,
+    first_seal: Option<Instant>,
+}
+
+struct Metered(Arc<dyn Cpu>, Arc<Mutex<Spent>>);
+
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+impl Cpu for Metered {
+    fn drive(&self, class: Class, mut job: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        let spent = self.1.clone();
+        let metered = std::future::poll_fn(move |context| {
+            let (before, poll) = (thread_cpu(), job.as_mut().poll(context));
+            spent.lock().fetching += thread_cpu() - before;
+            poll
+        });
+        self.0.drive(class, Box::pin(metered))
+    }
+
+    fn compute(&self, class: Class, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        if class != Class::Backfill {
+            return self.0.compute(class, job);
+        }
+        let spent = self.1.clone();
+        let metered = move || {
+            let (before, started) = (thread_cpu(), Instant::now());
+            spent.lock().first_seal.get_or_insert(started);
+            job();
+            let mut spent = spent.lock();
+            spent.sealing += thread_cpu() - before;
+            spent.busy += started.elapsed();
+        };
+        self.0.compute(class, Box::new(metered))
+    }
+}
+
+/// The CPU of the backfill threads, their socket reads included.
+fn backfill_cpu() -> anyhow::Result<Duration> {
+    let mut nanos = 0;
+    for task in std::fs::read_dir("/proc/self/task")? {
+        let read = |name| std::fs::read_to_string(task.as_ref().ok()?.path().join(name)).ok();
+        if read("comm").is_some_and(|name| name.trim() == "backfill") {
+            nanos += read("schedstat").and_then(|stat| stat.split(' ').next()?.parse().ok()).unwrap_or(0);
+        }
+    }
+    Ok(Duration::from_nanos(nanos))
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let Options { dir, events, workers, compress, range_events, least_range_events, range_blocks } = Options::parse();
+    let blocks = (events / 244).next_multiple_of(64);
+    let sim = Simulator::open(Profile::parse(&format!("history_blocks = {blocks}\nhistory_events = {events}"))?, dir)?;
+    let (listener, address) = net::testing::listener().await;
+    tokio::spawn(sim.serve(listener));
+
+    let node = |name: &str| NodeInfo { name: name.into(), address: String::new(), zone: None, roles: Roles::ALL };
+    let ledger = LocalLedger::new(node("worker"));
+    ledger.join(NodeInfo { roles: Roles { worker: false, ..Roles::ALL }, ..node("store") });
+    ledger.apply(Command::Found(Box::new(Genesis { chain: sim.chain(), ..Genesis::default() })))?;
+    let sources = vec![format!("http://{address}").parse()?];
+    let config = Config { sources, workers, watch_checkpoints: true, compress: Some(compress) };
+    let parts = Parts::new(config, ledger.clone(), store::MemoryStore::new(ledger.clone()))?;
+    let spent = Arc::<Mutex<Spent>>::default();
+    let sizes = Sizes { range_events, least_range_events, range_blocks, ..parts.sizes };
+    let ingest = Ingest::new(Parts { cpu: Arc::new(Metered(parts.cpu, spent.clone())), sizes, ..parts });
+
+    let started = Instant::now();
+    ingest.tasks().into_iter().for_each(|task| drop(tokio::spawn(task)));
+    let mut view = ledger.view();
+    while view.log.watermark_end() < blocks {
+        view = ledger.view_after(view.revision).await;
+    }
+    let (seconds, all, spent) = (started.elapsed().as_secs_f64(), backfill_cpu()?, spent.lock());
+    let each = |cpu: Duration| cpu.as_nanos() / u128::from(view.log.stored_events);
+    println!(
+        "{seconds:.2} s, first seal at {:.0?}, workers {:.0}% busy, {} segments, {:.1} B/event; ns/event: sealing {}, fetching {}, sockets {}",
+        spent.first_seal.map(|first| first - started).unwrap_or_default(),
+        100.0 * spent.busy.as_secs_f64() / seconds / workers as f64,
+        view.log.segments.range(..blocks).count(),
+        view.files.bytes as f64 / view.log.stored_events as f64,
+        each(spent.sealing),
+        each(spent.fetching),
+        each(all.saturating_sub(spent.sealing + spent.fetching)),
+    );
+    std::process::exit(0)
+}
