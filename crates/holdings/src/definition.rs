@@ -45,6 +45,11 @@ impl Name {
         current.chain([Name::Emitters]).filter(|name| name.is_in(cohort, funds))
     }
 
+    /// Whether the index keeps it up to date.
+    pub fn is_current(&self, funds: &Funds) -> bool {
+        self.is_in(&whole_registry(funds.version), funds)
+    }
+
     pub fn is_in(&self, cohort: &Cohort, funds: &Funds) -> bool {
         match self {
             Name::Fund { name, since } => {

@@ -1,7 +1,7 @@
 //! Does this node's share of the index's background work.
 
 use crate::definition::{Definition, Key, Name};
-use crate::gather::{Caller, Gatherer};
+use crate::gather::{Gatherer, Order};
 use crate::plan::Detail;
 use crate::schedule::{self, Job};
 use crate::section::{self, Piece};
@@ -11,14 +11,19 @@ use corvid::Span;
 use futures::{StreamExt, stream};
 use ledger::index::{Cohort, IndexWork, Part};
 use ledger::{File, Grant, Ledger, LedgerError, Refusal, Task, View, Work};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 use store::{Priority, Store};
 
 /// Jobs that one node runs at once, so that one computes while another waits for disks and the ledger.
 const JOBS_AT_ONCE: usize = 2;
 
 /// How often an idle node looks for a change that could bring work.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Looking for work takes longer as history grows, so a node rests this many times as long before it looks again.
+const REST_FACTOR: u32 = 200;
+const MAX_REST: Duration = Duration::from_secs(2);
 
 /// How long a node waits before it looks again regardless, which is how lost files and failed jobs are taken up.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,23 +53,32 @@ impl Folder {
     pub async fn run(self) {
         loop {
             let view = self.ledger.view();
-            let seen = outline(&view);
-            let here = self.ledger.vitals().node().clone();
-            let is_registered = self.ledger.vitals().incarnation().0 > 0;
-            let jobs = compute(move || {
-                let mine = |job: &Job| job.owner(&view) == Some(&here) && view.leases.is_free(&Task::Index(job.task()));
-                schedule::jobs(&view).into_iter().filter(|job| is_registered && mine(job)).collect::<Vec<_>>()
-            });
-            let attempts = stream::iter(jobs.await).map(|job| self.attempt(job));
-            attempts.buffer_unordered(JOBS_AT_ONCE).count().await;
-            let changed = async {
-                while outline(&self.ledger.view()) == seen {
-                    tokio::time::sleep(POLL_INTERVAL).await;
-                }
-                tokio::time::sleep(POLL_INTERVAL).await;
-            };
-            tokio::time::timeout(RETRY_INTERVAL, changed).await.ok();
+            let (funds, seen) = (view.funds.version, outline(&view));
+            let vitals = self.ledger.vitals();
+            let here = Some(vitals.node().clone()).filter(|_| vitals.incarnation().0 > 0);
+            let (jobs, took) = compute(move || {
+                let started = Instant::now();
+                let mut jobs = schedule::jobs(&view);
+                jobs.retain(|job| here.is_some() && job.owner(&view) == here.as_ref());
+                jobs.retain(|job| view.leases.is_free(&Task::Index(job.task())));
+                (jobs, started.elapsed())
+            })
+            .await;
+            stream::iter(jobs).map(|job| self.attempt(job)).buffer_unordered(JOBS_AT_ONCE).count().await;
+            // An import is taken up at once, because someone is waiting for it.
+            let rest = (took * REST_FACTOR).min(MAX_REST);
+            self.poll(rest, |view| view.funds.version != funds).await;
+            self.poll(RETRY_INTERVAL, |view| outline(view) != seen).await;
         }
+    }
+
+    async fn poll(&self, limit: Duration, is_met: impl Fn(&View) -> bool) {
+        let until_met = async {
+            while !is_met(&self.ledger.view()) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::time::timeout(limit, until_met).await.ok();
     }
 
     async fn attempt(&self, job: Job) {
@@ -146,7 +160,8 @@ impl Folder {
         span: Span,
         detail: Detail,
     ) -> Result<Vec<(Key, Bytes)>, HoldingsError> {
-        let pieces = self.gatherer.gather(view, batch, span, detail, Caller::Fold).await?;
+        let pieces =
+            self.gatherer.for_fold(Order { view: view.clone(), definitions: batch.to_vec(), span, detail }).await?;
         let combine: fn(&[Piece], Span) -> _ = if detail == Detail::Legs { section::join } else { section::sum };
         let sections =
             compute(move || pieces.iter().map(|pieces| combine(pieces, span)).collect::<Result<Vec<_>, _>>());

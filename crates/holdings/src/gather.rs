@@ -4,18 +4,18 @@ use crate::cache::{Sections, weight};
 use crate::definition::{Definition, Key, Name};
 use crate::plan::{Detail, Source, plan};
 use crate::scan::{Scanner, Target};
-use crate::section::Piece;
+use crate::section::{self, Piece};
 use crate::{HoldingsError, compute};
 use bytes::Bytes;
 use corvid::Span;
+use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use ledger::{File, FileId, State, View};
-use moka::sync::Cache;
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::Duration;
+use itertools::Itertools;
+use ledger::{File, FileId, Ledger, State, View};
+use moka::{policy::EvictionPolicy, sync::Cache};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use store::Store;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::timeout};
 
 /// Files that one question reads at once.
 const READS_AT_ONCE: usize = 32;
@@ -26,37 +26,85 @@ const SHORT_SCAN_SEGMENTS: usize = 16;
 /// Long scans that one node runs at once. Each keeps the whole cluster busy.
 const LONG_SCANS_AT_ONCE: usize = 2;
 
-/// How long a question waits for a long scan before it is told that the answer is not ready.
+/// With more segments than this to scan, counted for each fund, a question waits for the patches that are on their way.
+const WORTH_WAITING_FOR: usize = 512;
+
+/// If no fold has changed for this long, no patch is on its way.
+const FOLDING_STALL: Duration = Duration::from_secs(2);
+
+/// How long a question waits for patches, or for a long scan, before it is told that the answer is not ready.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A place in the result that is still to be filled: a definition's number, and the blocks wanted.
 type Slot = (usize, Span);
 
 pub struct Gatherer {
+    ledger: Arc<dyn Ledger>,
     sections: Sections,
     pub scanner: Scanner,
     definitions: Cache<Name, Arc<Definition>>,
+    /// What scans found, for single segments and for whole questions.
     scanned: Cache<(Key, Target), Bytes>,
     long_scans: Arc<Semaphore>,
+    /// What a scan collects before it sums what it has. Without that, a busy wallet's history would fill a node.
+    unsummed_bytes: usize,
 }
 
-/// Who waits for the pieces.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Caller {
-    /// Scans are remembered, and a long one may give [`HoldingsError::NotReady`].
-    Question,
-    Fold,
+/// The postings of some definitions from the blocks of a span.
+#[derive(Clone)]
+pub struct Order {
+    pub view: View,
+    pub definitions: Vec<Arc<Definition>>,
+    pub span: Span,
+    pub detail: Detail,
+}
+
+impl Order {
+    /// Names the sum of everything ordered. The last segment tells one branch of the tip from another.
+    fn whole(&self) -> Option<Target> {
+        let last = self.view.log.segments_in(self.span).next_back().filter(|_| self.detail != Detail::Legs)?;
+        Some(Target { span: self.span, events: last.events, summed: true })
+    }
+
+    /// Moves to a newer view, if that has the same blocks.
+    fn move_to(&mut self, newer: View) {
+        let last = self.view.log.segments_in(self.span).next_back();
+        let is_same = last.is_some_and(|last| newer.log.hash_before(last.span().end) == Some(last.summary.last_hash));
+        if is_same || self.span.end <= self.view.log.frontier {
+            self.view = newer;
+        }
+    }
+}
+
+/// How an order is to be filled.
+struct Steps {
+    /// What is in hand, for each definition.
+    pieces: Vec<Vec<Piece>>,
+    reads: BTreeMap<FileId, Vec<Slot>>,
+    scans: HashMap<Target, Vec<Slot>>,
+}
+
+impl Steps {
+    fn fill(&mut self, (nth, sources): Slot, section: Bytes) {
+        if !section.is_empty() {
+            self.pieces[nth].push(Piece { section, sources });
+        }
+    }
 }
 
 impl Gatherer {
-    pub fn new(store: Arc<dyn Store>, scanner: Scanner, cache_bytes: u64) -> Self {
+    pub fn new(ledger: Arc<dyn Ledger>, store: Arc<dyn Store>, peers: net::Peers, cache_bytes: u64) -> Self {
         let size = |_: &Name, each: &Arc<Definition>| (256 + size_of_val(&*each.stakes)).try_into().unwrap_or(u32::MAX);
+        // The default policy may refuse a new entry, and then the question that was told to come back would scan again.
+        let scanned = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes / 8 * 3);
         Self {
-            sections: Sections::new(store, cache_bytes / 8 * 5),
-            scanner,
+            sections: Sections::new(store.clone(), cache_bytes / 2),
+            scanner: Scanner::new(ledger.clone(), store, peers),
+            ledger,
             definitions: Cache::builder().max_capacity(cache_bytes / 8).weigher(size).build(),
-            scanned: Cache::builder().max_capacity(cache_bytes / 4).weigher(|_, bytes| weight(bytes)).build(),
+            scanned: scanned.weigher(|_, bytes| weight(bytes)).build(),
             long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
+            unsummed_bytes: (cache_bytes / 16) as usize,
         }
     }
 
@@ -70,7 +118,7 @@ impl Gatherer {
         compute(move || names.iter().map(|name| cache.get_with_by_ref(name, || make(name))).collect()).await
     }
 
-    /// The pieces that hold one definition's postings from the blocks of `span`.
+    /// [`Gatherer::for_question`] for one definition.
     pub async fn pieces(
         self: &Arc<Self>,
         view: &View,
@@ -78,112 +126,150 @@ impl Gatherer {
         span: Span,
         detail: Detail,
     ) -> Result<Vec<Piece>, HoldingsError> {
-        Ok(self.gather(view, std::slice::from_ref(definition), span, detail, Caller::Question).await?.remove(0))
+        let order = Order { view: view.clone(), definitions: vec![definition.clone()], span, detail };
+        Ok(self.for_question(order).await?.remove(0))
     }
 
-    /// The same for many definitions, reading each file and scanning each segment once.
-    pub async fn gather(
-        self: &Arc<Self>,
-        view: &View,
-        definitions: &[Arc<Definition>],
-        span: Span,
-        detail: Detail,
-        caller: Caller,
-    ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
-        let mut reads = BTreeMap::<FileId, (&File, Vec<Slot>)>::new();
-        let mut scans = Vec::<(Slot, Target)>::new();
+    /// Each definition's pieces, however long it takes. Every file is read, and every segment scanned, once for all.
+    pub async fn for_fold(&self, order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+        let steps = self.steps(&order, false)?.expect("it was not allowed to wait");
+        self.fetch(&order, steps, false).await
+    }
+
+    /// The same in a bounded time, or else [`HoldingsError::NotReady`]. Scans are remembered.
+    pub async fn for_question(self: &Arc<Self>, mut order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+        let definitions = order.definitions.clone();
+        let not_ready = |_| match &definitions[..] {
+            [only] => HoldingsError::NotReady(only.name.to_string()),
+            _ => HoldingsError::NotReady("one of the funds".into()),
+        };
+        let steps = timeout(PATIENCE, self.steps_once_patched(&mut order)).await.map_err(not_ready)??;
+        if steps.scans.len() <= SHORT_SCAN_SEGMENTS {
+            return self.fetch(&order, steps, true).await;
+        }
+        let long = async {
+            let (turn, this) = (self.long_scans.clone().acquire_owned().await, self.clone());
+            let task = tokio::spawn(async move { (this.scan_and_remember(order).await, turn).0 });
+            task.await.map_err(|error| HoldingsError::Unavailable(error.to_string()))?
+        };
+        timeout(PATIENCE, long).await.map_err(not_ready)?
+    }
+
+    async fn steps_once_patched(&self, order: &mut Order) -> Result<Steps, HoldingsError> {
+        let mut may_wait = true;
+        loop {
+            if let Some(steps) = self.steps(order, may_wait)? {
+                return Ok(steps);
+            }
+            let mut view = self.ledger.view();
+            let index = view.index.clone();
+            let folded = async {
+                while view.index == index {
+                    view = self.ledger.view_after(view.revision).await;
+                }
+            };
+            may_wait = timeout(FOLDING_STALL, folded).await.is_ok();
+            order.move_to(view);
+        }
+    }
+
+    /// `None` if it `may_wait`, and there is much to scan for funds that will be patched in.
+    fn steps(&self, order: &Order, may_wait: bool) -> Result<Option<Steps>, HoldingsError> {
+        let Order { view, definitions, span, detail } = order;
+        let pieces = vec![Vec::new(); definitions.len()];
+        let mut steps = Steps { pieces, reads: BTreeMap::new(), scans: HashMap::default() };
+        let (whole, mut awaited) = (order.whole(), 0);
         for (nth, definition) in definitions.iter().enumerate() {
-            for (sources, source) in plan(view, definition, span, detail)? {
-                match source {
-                    Source::File(file) => reads.entry(file.id).or_insert((file, Vec::new())).1.push((nth, sources)),
-                    Source::Events(segment) => {
-                        let summed = detail != Detail::Legs && sources == segment.span();
-                        scans.push(((nth, sources), Target { span: segment.span(), events: segment.events, summed }));
+            let recall = |target| self.scanned.get(&(definition.key, target));
+            if let Some(section) = whole.and_then(recall) {
+                steps.fill((nth, *span), section);
+                continue;
+            }
+            let will_be_patched = may_wait && definition.name.is_current(&view.funds);
+            for step in plan(view, definition, *span, *detail) {
+                match step? {
+                    (sources, Source::File(file)) => steps.reads.entry(file).or_default().push((nth, sources)),
+                    (sources, Source::Events(segment)) => {
+                        let summed = *detail != Detail::Legs && sources == segment.span();
+                        let target = Target { span: segment.span(), events: segment.events, summed };
+                        match recall(target) {
+                            Some(section) => steps.fill((nth, sources), section),
+                            None => {
+                                steps.scans.entry(target).or_default().push((nth, sources));
+                                awaited += usize::from(will_be_patched && sources.end <= view.log.watermark_end());
+                            }
+                        }
                     }
+                }
+                if awaited > WORTH_WAITING_FOR {
+                    return Ok(None);
                 }
             }
         }
-        let reads: Vec<_> =
-            reads.into_values().map(|(file, slots)| self.read(definitions, file, slots).boxed()).collect();
-        let reads = stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed();
-        let (read, scanned) = futures::try_join!(reads, self.scan(view, definitions, scans, caller))?;
-        let mut pieces = vec![Vec::new(); definitions.len()];
-        for ((nth, sources), section) in read.into_iter().chain(scanned).filter(|(_, section)| !section.is_empty()) {
-            pieces[nth].push(Piece { section, sources });
+        Ok(Some(steps))
+    }
+
+    async fn scan_and_remember(&self, order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+        // The scan that this one waited for may have been the same.
+        let steps = self.steps(&order, false)?.expect("it was not allowed to wait");
+        let lacking = lacking(&steps);
+        let pieces = self.fetch(&order, steps, true).await?;
+        if let Some(whole) = order.whole() {
+            for nth in lacking {
+                let all = pieces[nth].clone();
+                let sum = compute(move || section::sum(&all, whole.span)).await?;
+                self.scanned.insert((order.definitions[nth].key, whole), sum);
+            }
         }
         Ok(pieces)
     }
 
-    async fn read(
-        &self,
-        definitions: &[Arc<Definition>],
-        file: &File,
-        slots: Vec<Slot>,
-    ) -> Result<Vec<(Slot, Bytes)>, HoldingsError> {
-        let keys: Vec<Key> = slots.iter().map(|&(nth, _)| definitions[nth].key).collect();
+    async fn fetch(&self, order: &Order, mut steps: Steps, remembers: bool) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+        let read = |(file, slots)| self.read(order, order.view.files.get(file).expect("it was planned"), slots).boxed();
+        let reads: Vec<_> = std::mem::take(&mut steps.reads).into_iter().map(read).collect();
+        let reads = stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed();
+        let (sections, ()) = futures::try_join!(reads, self.scan(order, &mut steps, remembers))?;
+        sections.into_iter().for_each(|(slot, section)| steps.fill(slot, section));
+        Ok(steps.pieces)
+    }
+
+    async fn read(&self, order: &Order, file: &File, slots: Vec<Slot>) -> Result<Vec<(Slot, Bytes)>, HoldingsError> {
+        let keys: Vec<Key> = slots.iter().map(|&(nth, _)| order.definitions[nth].key).collect();
         Ok(slots.into_iter().zip(self.sections.read(file, &keys).await?).collect())
     }
 
-    async fn scan(
-        self: &Arc<Self>,
-        view: &View,
-        definitions: &[Arc<Definition>],
-        wanted: Vec<(Slot, Target)>,
-        caller: Caller,
-    ) -> Result<Vec<(Slot, Bytes)>, HoldingsError> {
-        let mut scan = Unfinished { definitions: definitions.to_vec(), wanted, found: Vec::new(), caller };
-        if caller == Caller::Fold || scan.recall(self) <= SHORT_SCAN_SEGMENTS {
-            return scan.finish(self, view).await;
-        }
-        let not_ready = HoldingsError::NotReady(definitions[scan.wanted[0].0.0].name.to_string());
-        let long = async {
-            let turn = self.long_scans.clone().acquire_owned().await;
-            // The scan that it waited for may have been the same one.
-            scan.recall(self);
-            let (this, view) = (self.clone(), view.clone());
-            let task = tokio::spawn(async move { (scan.finish(&this, &view).await, turn).0 });
-            task.await.map_err(|error| HoldingsError::Unavailable(error.to_string()))?
-        };
-        tokio::time::timeout(PATIENCE, long).await.unwrap_or(Err(not_ready))
-    }
-}
-
-struct Unfinished {
-    definitions: Vec<Arc<Definition>>,
-    wanted: Vec<(Slot, Target)>,
-    found: Vec<(Slot, Bytes)>,
-    caller: Caller,
-}
-
-impl Unfinished {
-    /// Takes what earlier scans found, and gives the number of segments that remain.
-    fn recall(&mut self, gatherer: &Gatherer) -> usize {
-        self.wanted.retain(|&(slot, target)| {
-            let section = gatherer.scanned.get(&(self.definitions[slot.0].key, target));
-            section.map(|section| self.found.push((slot, section))).is_none()
-        });
-        self.wanted.iter().map(|(_, target)| target.events).collect::<BTreeSet<_>>().len()
-    }
-
-    async fn finish(mut self, gatherer: &Gatherer, view: &View) -> Result<Vec<(Slot, Bytes)>, HoldingsError> {
-        if self.wanted.is_empty() {
-            return Ok(self.found);
-        }
-        let lacking: Vec<usize> =
-            self.wanted.iter().map(|((nth, _), _)| *nth).collect::<BTreeSet<_>>().into_iter().collect();
-        let definitions: Vec<_> = lacking.iter().map(|&nth| self.definitions[nth].clone()).collect();
-        let mut slots = foldhash::HashMap::<Target, Vec<Slot>>::default();
-        self.wanted.iter().for_each(|&(slot, target)| slots.entry(target).or_default().push(slot));
-        let targets: Vec<Target> = slots.keys().copied().collect();
-        for (target, sections) in gatherer.scanner.scan(view, &definitions, &targets).await? {
-            for &slot in &slots[&target] {
-                let section = &sections[lacking.partition_point(|&nth| nth < slot.0)];
-                if self.caller == Caller::Question {
-                    gatherer.scanned.insert((self.definitions[slot.0].key, target), section.clone());
+    async fn scan(&self, order: &Order, steps: &mut Steps, mut remembers: bool) -> Result<(), HoldingsError> {
+        let (lacking, scans) = (lacking(steps), std::mem::take(&mut steps.scans));
+        let definitions: Vec<_> = lacking.iter().map(|&nth| order.definitions[nth].clone()).collect();
+        let mut replies = self.scanner.scan(&order.view, &definitions, scans.keys().copied().collect());
+        let (mut unsummed, mut summed) = (0, 0);
+        while let Some(reply) = replies.try_next().await? {
+            for (target, sections) in reply {
+                for &slot in &scans[&target] {
+                    let section = &sections[lacking.partition_point(|&nth| nth < slot.0)];
+                    if remembers {
+                        self.scanned.insert((order.definitions[slot.0].key, target), Bytes::copy_from_slice(section));
+                    }
+                    unsummed += section.len();
+                    steps.fill(slot, section.clone());
                 }
-                self.found.push((slot, section.clone()));
+            }
+            // Waiting for as much again as the sums hold keeps the work linear.
+            if unsummed > self.unsummed_bytes.max(summed) && order.detail != Detail::Legs {
+                let (pieces, sources) = (std::mem::take(&mut steps.pieces), order.span);
+                let sum =
+                    move |pieces: Vec<Piece>| Ok(vec![Piece { section: section::sum(&pieces, sources)?, sources }]);
+                steps.pieces =
+                    compute(move || pieces.into_iter().map(sum).collect::<Result<_, HoldingsError>>()).await?;
+                summed = steps.pieces.iter().map(|sum| sum[0].section.len()).sum();
+                (unsummed, remembers) = (0, false);
             }
         }
-        Ok(self.found)
+        Ok(())
     }
+}
+
+/// The numbers of the definitions that need a scan, in order.
+fn lacking(steps: &Steps) -> Vec<usize> {
+    steps.scans.values().flatten().map(|&(nth, _)| nth).sorted_unstable().dedup().collect()
 }

@@ -33,22 +33,28 @@ impl Openings {
     ) -> Result<Vec<Piece>, HoldingsError> {
         let fold = view.index.levels[0].get_prev(&end).map_or(Span::default(), |(_, fold)| fold.span);
         let early = Span::new(0, if fold.end <= end { fold.end } else { fold.start });
-        if let Some(section) = self.0.get(&(definition.key, early.end)) {
-            let mut pieces = gatherer.pieces(view, definition, Span::new(early.end, end), Detail::SUMS).await?;
-            pieces.push(Piece { section, sources: early });
+        let late = gatherer.pieces(view, definition, Span::new(early.end, end), Detail::SUMS);
+        let (mut pieces, late) = futures::try_join!(self.opening(gatherer, view, definition, early), late)?;
+        pieces.extend(late);
+        Ok(pieces)
+    }
+
+    async fn opening(
+        &self,
+        gatherer: &Arc<Gatherer>,
+        view: &View,
+        definition: &Arc<Definition>,
+        sources: Span,
+    ) -> Result<Vec<Piece>, HoldingsError> {
+        if let Some(section) = self.0.get(&(definition.key, sources.end)) {
+            return Ok(vec![Piece { section, sources }]);
+        }
+        let pieces = gatherer.pieces(view, definition, sources, Detail::SUMS).await?;
+        if pieces.iter().map(|piece| u64::from(weight(&piece.section))).sum::<u64>() < WORTH_KEEPING_BYTES {
             return Ok(pieces);
         }
-        let pieces = gatherer.pieces(view, definition, Span::new(0, end), Detail::SUMS).await?;
-        let (before, mut pieces): (Vec<_>, Vec<_>) = pieces.into_iter().partition(|piece| early.covers(piece.sources));
-        let is_whole = pieces.iter().all(|piece| !early.overlaps(piece.sources));
-        if is_whole && before.iter().map(|piece| u64::from(weight(&piece.section))).sum::<u64>() >= WORTH_KEEPING_BYTES
-        {
-            let section = compute(move || section::net(&before, early)).await?;
-            self.0.insert((definition.key, early.end), Bytes::copy_from_slice(&section));
-            pieces.push(Piece { section, sources: early });
-        } else {
-            pieces.extend(before);
-        }
-        Ok(pieces)
+        let section = compute(move || section::net(&pieces, sources).map(|net| Bytes::copy_from_slice(&net))).await?;
+        self.0.insert((definition.key, sources.end), section.clone());
+        Ok(vec![Piece { section, sources }])
     }
 }

@@ -21,7 +21,7 @@ impl Detail {
 }
 
 pub enum Source<'a> {
-    File(&'a File),
+    File(FileId),
     /// No file of the index has the definition here, so the segment's events must be read.
     Events(&'a Arc<Segment>),
 }
@@ -29,20 +29,18 @@ pub enum Source<'a> {
 /// Covers `span` in order.
 pub fn plan<'a>(
     view: &'a State,
-    definition: &Definition,
+    definition: &'a Definition,
     span: Span,
     detail: Detail,
-) -> Result<Vec<(Span, Source<'a>)>, HoldingsError> {
-    let planner = Planner { view, definition };
-    let (mut steps, mut rest) = (Vec::new(), span);
-    while !rest.is_empty() {
-        let step = planner.sums(rest, detail).or_else(|| planner.legs(rest.start));
-        let (end, source) =
-            step.ok_or_else(|| HoldingsError::Unavailable(format!("block {} is not stored", rest.start)))?;
-        steps.push((Span::new(rest.start, end.min(rest.end)), source));
-        rest.start = end;
-    }
-    Ok(steps)
+) -> impl Iterator<Item = Result<(Span, Source<'a>), HoldingsError>> {
+    let (planner, mut rest) = (Planner { view, definition }, span);
+    std::iter::from_fn(move || {
+        let start = Some(rest.start).filter(|_| !rest.is_empty())?;
+        let step = planner.sums(rest, detail).or_else(|| planner.legs(start));
+        rest.start = step.as_ref().map_or(rest.end, |&(end, _)| end.min(rest.end));
+        let hole = || HoldingsError::Unavailable(format!("block {start} is not stored"));
+        Some(step.map(|(_, source)| (Span::new(start, rest.start), source)).ok_or_else(hole))
+    })
 }
 
 /// The file, unless every copy of it is known to be lost.
@@ -50,12 +48,12 @@ pub fn surviving(view: &State, id: FileId) -> Option<&File> {
     view.files.get(id).filter(|file| !file.copies.is_empty())
 }
 
-struct Planner<'a, 'b> {
+struct Planner<'a> {
     view: &'a State,
-    definition: &'b Definition,
+    definition: &'a Definition,
 }
 
-impl<'a> Planner<'a, '_> {
+impl<'a> Planner<'a> {
     /// The widest fold that starts where `span` does and stays within it.
     fn sums(&self, span: Span, detail: Detail) -> Option<(Height, Source<'a>)> {
         let Detail::SumsBelow(level) = detail else { return None };
@@ -81,18 +79,18 @@ impl<'a> Planner<'a, '_> {
         Some((end.min(border), source))
     }
 
-    fn patch_of(&self, fold: &Fold) -> Option<&'a File> {
+    fn patch_of(&self, fold: &Fold) -> Option<FileId> {
         self.file_of(fold.patch.as_ref()?)
     }
 
-    fn file_of(&self, part: &Part) -> Option<&'a File> {
+    fn file_of(&self, part: &Part) -> Option<FileId> {
         let &(_, file) = part.files.iter().rfind(|&&(lowest, _)| lowest <= self.definition.key)?;
         self.usable(&part.cohort, file)
     }
 
     /// A file whose holders are all down is passed over, since what it was made from may still be within reach.
-    fn usable(&self, cohort: &Cohort, id: FileId) -> Option<&'a File> {
-        let file = self.view.files.get(id).filter(|file| file.copies_up(&self.view.nodes) > 0)?;
-        self.definition.name.is_in(cohort, &self.view.funds).then_some(file)
+    fn usable(&self, cohort: &Cohort, id: FileId) -> Option<FileId> {
+        let State { funds, files, nodes, .. } = self.view;
+        (self.definition.name.is_in(cohort, funds) && files.get(id)?.copies_up(nodes) > 0).then_some(id)
     }
 }

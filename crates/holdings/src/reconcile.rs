@@ -2,8 +2,9 @@
 
 use crate::definition::Name;
 use crate::emitters::Emitted;
-use crate::gather::Caller;
+use crate::gather::Order;
 use crate::plan::Detail;
+use crate::section::rank;
 use crate::service::label;
 use crate::totals::Totals;
 use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Reconciliation, Subject, compute, import::Books};
@@ -52,8 +53,9 @@ impl Holdings {
         let compare_batch = |(definitions, books): (Vec<_>, Vec<(String, Vec<_>)>)| {
             let (view, block, emitted) = (as_of.view.clone(), as_of.block, emitted.clone());
             async move {
-                let span = Span::new(0, block + 1);
-                let pieces = self.gatherer.gather(&view, &definitions, span, Detail::SUMS, Caller::Question).await?;
+                let order =
+                    Order { view: view.clone(), definitions, span: Span::new(0, block + 1), detail: Detail::SUMS };
+                let pieces = self.gatherer.for_question(order).await?;
                 let compare = move |(pieces, (fund, books)): (Vec<_>, (String, Vec<_>))| {
                     let compared = compare(&view, &emitted, &fund, &books, Totals::at(&pieces, block)?);
                     Ok::<_, HoldingsError>((fund, compared))
@@ -70,7 +72,8 @@ impl Holdings {
 
 fn compare(view: &State, emitted: &Emitted, fund: &str, books: &[(Address, Amount)], chain: Totals) -> Compared {
     let mut compared = Compared { undecoded_events: chain.undecoded_events, ..Compared::default() };
-    for pair in books.iter().copied().merge_join_by(chain.balances, |books, chain| books.0.cmp(&chain.0)) {
+    for pair in books.iter().copied().merge_join_by(chain.balances, |books, chain| rank(&books.0).cmp(&rank(&chain.0)))
+    {
         let (token, kind, books, chain) = match pair {
             EitherOrBoth::Both((token, books), (_, chain)) => (token, BreakKind::Differs, books, chain),
             EitherOrBoth::Left((token, books)) => (token, BreakKind::OnlyInBooks, books, Amount::ZERO),

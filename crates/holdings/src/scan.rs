@@ -6,7 +6,7 @@ use crate::section::{self, Piece};
 use crate::{HoldingsError, compute};
 use bytes::Bytes;
 use corvid::Span;
-use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use ledger::{FileId, Ledger, Node, NodeName, Segment, State, View};
 use segment::{Decoder, Reader, Transfers};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,9 @@ use tokio::sync::Semaphore;
 
 /// The most segments in one call. It bounds a reply's size, and the work lost with a node.
 const SEGMENTS_PER_CALL: usize = 32;
+
+/// The most calls that one scan has under way. It bounds the replies that wait in memory.
+const CALLS_AT_ONCE: usize = 64;
 
 /// How long a holder may take over one call before its segments are read from here, from any copy.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -50,6 +53,8 @@ impl net::Call for Scan {
     type Reply = Result<Vec<Vec<Bytes>>, HoldingsError>;
 }
 
+type Scanned = Vec<(Target, Vec<Bytes>)>;
+
 pub struct Scanner {
     ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
@@ -65,30 +70,35 @@ impl Scanner {
         Self { ledger, store, peers, slots: Semaphore::new(width), width }
     }
 
-    /// For each target, a section for each definition.
-    pub async fn scan(
-        &self,
-        view: &View,
-        definitions: &[Arc<Definition>],
-        targets: &[Target],
-    ) -> Result<Vec<(Target, Vec<Bytes>)>, HoldingsError> {
+    /// For each target, a section for each definition. They come a call's worth at a time, in no order.
+    pub fn scan<'a>(
+        &'a self,
+        view: &'a View,
+        definitions: &'a [Arc<Definition>],
+        targets: Vec<Target>,
+    ) -> BoxStream<'a, Result<Scanned, HoldingsError>> {
         let mut shares = BTreeMap::<&NodeName, Vec<Target>>::new();
         let here = self.ledger.vitals().node();
         for target in targets {
             let copies = view.files.get(target.events).into_iter().flat_map(|file| &file.copies);
             let holders = copies.map(|copy| &copy.node).filter(|node| view.nodes.is_up(node));
             let least_busy = holders.min_by_key(|node| (shares.get(node).map_or(0, Vec::len), *node != here));
-            shares.entry(least_busy.unwrap_or(here)).or_default().push(*target);
+            shares.entry(least_busy.unwrap_or(here)).or_default().push(target);
         }
-        let shares = shares.iter().map(|(&holder, targets)| async move {
+        let mut calls = Vec::new();
+        for (&holder, targets) in &shares {
             let holder = view.nodes.get(holder).filter(|_| holder != here);
-            let mut found = Vec::new();
-            for targets in targets.chunks(SEGMENTS_PER_CALL) {
-                found.extend(targets.iter().copied().zip(self.scan_on(holder, view, definitions, targets).await?));
+            for (round, targets) in targets.chunks(SEGMENTS_PER_CALL).map(<[Target]>::to_vec).enumerate() {
+                let call = async move {
+                    let sections = self.scan_on(holder, view, definitions, &targets).await?;
+                    Ok(targets.into_iter().zip(sections).collect())
+                };
+                calls.push((round, call.boxed()));
             }
-            Ok::<_, HoldingsError>(found)
-        });
-        Ok(try_join_all(shares).await?.into_iter().flatten().collect())
+        }
+        calls.sort_by_key(|&(round, _)| round);
+        let calls: Vec<_> = calls.into_iter().map(|(_, call)| call).collect();
+        stream::iter(calls).buffer_unordered(shares.len().clamp(1, CALLS_AT_ONCE)).boxed()
     }
 
     async fn scan_on(

@@ -6,7 +6,7 @@ use crate::folder::Folder;
 use crate::gather::Gatherer;
 use crate::openings::Openings;
 use crate::plan::Detail;
-use crate::scan::{Scan, Scanner};
+use crate::scan::Scan;
 use crate::section::Piece;
 use crate::totals::{self, Totals};
 use crate::{AsOf, Balances, Holding, HoldingsError, Label, Statement, Subject, Undecoded, compute};
@@ -48,8 +48,7 @@ impl Holdings {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let scanner = Scanner::new(ledger.clone(), store.clone(), peers);
-        let gatherer = Arc::new(Gatherer::new(store.clone(), scanner, config.cache_bytes / 4 * 3));
+        let gatherer = Arc::new(Gatherer::new(ledger.clone(), store.clone(), peers, config.cache_bytes / 4 * 3));
         let served = gatherer.clone();
         routes.handle(move |scan: Scan| {
             let gatherer = served.clone();

@@ -3,8 +3,9 @@
 mod cell;
 mod sheet;
 
-use crate::Amount;
+use crate::{Amount, section::rank};
 use corvid::Address;
+use foldhash::HashMap;
 use ledger::{Ownership, Token};
 use sheet::{Column, read_rows};
 use std::collections::BTreeMap;
@@ -33,7 +34,7 @@ pub fn funds(bytes: &[u8]) -> Result<BTreeMap<String, Vec<Ownership>>, ImportErr
         Column::Optional("from_block"),
         Column::Optional("to_block"),
     ];
-    let mut funds = BTreeMap::<String, Vec<Ownership>>::new();
+    let mut funds = HashMap::default();
     let mut spellings = BTreeMap::new();
     read_rows(bytes, columns, |_, [fund, wallet, from, to]| {
         let fund = fund.parse(cell::name)?;
@@ -54,21 +55,21 @@ pub fn funds(bytes: &[u8]) -> Result<BTreeMap<String, Vec<Ownership>>, ImportErr
         rows_of(&mut funds, fund).push(ownership);
         Ok(())
     })?;
-    Ok(funds)
+    Ok(funds.into_iter().collect())
 }
 
 /// Reads `fund`, `token` and `amount`, the last in the token's smallest unit.
 pub fn books(bytes: &[u8]) -> Result<Books, ImportError> {
     let columns = ["fund", "token", "amount"].map(Column::Required);
-    let mut rows = BTreeMap::<String, Vec<(Address, u64, Amount)>>::new();
+    let mut rows = HashMap::<String, Vec<(Address, u64, Amount)>>::default();
     read_rows(bytes, columns, |line, [fund, token, amount]| {
         let row = (token.parse(cell::address)?, line, amount.parse(cell::amount)?);
         rows_of(&mut rows, fund.parse(cell::name)?).push(row);
         Ok(())
     })?;
     let mut books = Books::default();
-    for (fund, mut rows) in rows {
-        rows.sort_unstable_by_key(|&(token, line, _)| (token, line));
+    for (fund, mut rows) in BTreeMap::from_iter(rows) {
+        rows.sort_unstable_by_key(|(token, line, _)| (rank(token), *line));
         if let Some([(token, first, _), (_, line, _)]) = rows.array_windows().find(|[a, b]| a.0 == b.0) {
             let cause = format!("{fund} has token {token:#x} on line {first} too: give one total for each token");
             return Err(ImportError { line: *line, cause });
@@ -93,7 +94,7 @@ pub fn tokens(bytes: &[u8]) -> Result<Vec<(Address, Token)>, ImportError> {
 }
 
 /// Like `entry`, without copying the name for every row.
-fn rows_of<'a, T>(funds: &'a mut BTreeMap<String, Vec<T>>, fund: &str) -> &'a mut Vec<T> {
+fn rows_of<'a, T>(funds: &'a mut HashMap<String, Vec<T>>, fund: &str) -> &'a mut Vec<T> {
     if !funds.contains_key(fund) {
         funds.insert(fund.to_owned(), Vec::new());
     }

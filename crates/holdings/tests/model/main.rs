@@ -252,6 +252,19 @@ async fn a_long_scan_is_not_ready_until_it_is_whole() {
     assert_eq!(holdings_of(&world.nodes[0], &as_of, &Subject::Wallet(wallet)).await, expected);
 }
 
+/// So many funds at once are not scanned by the question, which waits for the patches while they keep coming.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_registry_imported_late_reconciles_whether_or_not_folding_runs() {
+    for folds in [true, false] {
+        let mut trial = Trial::new(104, folds).await;
+        trial.world.backfill(40).await;
+        let names: Vec<String> = (0..70).map(|nth| format!("fund {nth}")).collect();
+        trial.import(&names.iter().map(String::as_str).collect::<Vec<_>>());
+        let as_of = trial.world.as_of(40 * 64 - 2, FundsVersion(1));
+        trial.check_reconciliation(&as_of, &naive::transfers(&trial.world.blocks)).await;
+    }
+}
+
 /// Only a large fund's balances are remembered from one question to the next.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_giant_fund_equals_the_model_when_asked_again_and_again() {
@@ -291,8 +304,8 @@ async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late
         trial.world.store.reads.store(0, Ordering::Relaxed);
         let holdings = holdings_of(node, &as_of, &Subject::Fund(name.into())).await;
         assert_eq!(holdings, Naive::new(stakes, &transfers).holdings(as_of.block));
-        // 150 segments are two folds of 64, two of 8 and six segments: ten files, and the patches of four of them.
-        // Each takes a read for its directory, one for the fund and one for the undecoded events, at most.
-        assert!(trial.world.store.reads.load(Ordering::Relaxed) <= 3 * 14, "{name}");
+        // 150 segments are two folds of 64, two of 8 and six segments: ten files for the fund.
+        // The undecoded events need ten again. Each takes two reads at most, where a scan would take 150 at least.
+        assert!(trial.world.store.reads.load(Ordering::Relaxed) <= 2 * 20, "{name}");
     }
 }

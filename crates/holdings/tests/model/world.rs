@@ -83,8 +83,9 @@ impl World {
         let credentials = net::testing::credentials();
         let start = |(ledger, listener): (Arc<LocalLedger>, _)| {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
-            let node =
-                Holdings::start(Config { folds, ..Config::default() }, ledger, store.clone(), peers, &mut routes);
+            // One node has next to no memory, so it forgets everything and sums its scans as they come.
+            let cache_bytes = if ledger.vitals().node().as_str() == "c" { 4096 } else { Config::default().cache_bytes };
+            let node = Holdings::start(Config { folds, cache_bytes }, ledger, store.clone(), peers, &mut routes);
             (node, routes.serve(listener, &credentials).unwrap())
         };
         let (nodes, _servers) = ledgers.into_iter().zip(listeners).map(start).unzip();
