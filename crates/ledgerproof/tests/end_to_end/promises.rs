@@ -71,6 +71,7 @@ async fn a_30_block_fork_while_ranges_complete_leaves_no_orphan() -> Result<()> 
     let holes: Vec<_> = rpc.logs(0..=chain.history_end()).await?.iter().step_by(20_000).map(Log::position).collect();
     chain.withhold(&holes).await?;
     let load = world.start_under_load()?;
+    until("the holes to be listed", || lists_gaps(&world, &holes)).await?;
     let at_the_head = || async { require(!world.log_from(rpc.head().await?.number - 2).await?.is_empty(), "not yet") };
     until("the tip owner to reach the head", at_the_head).await?;
 
@@ -82,7 +83,7 @@ async fn a_30_block_fork_while_ranges_complete_leaves_no_orphan() -> Result<()> 
         stored.extend(world.log_from(root).await.unwrap_or_default());
         if !released && rpc.head().await?.number >= root + 15 {
             assert!(world.client().watermark().await.unwrap_or(None) < Some(chain.history_end()));
-            chain.control("release", &json!({})).await?;
+            release(&world, &holes).await?;
             released = true;
         }
         sleep(Duration::from_millis(200)).await;
@@ -110,11 +111,7 @@ async fn withheld_events_are_listed_by_position_and_clear_after_release() -> Res
     world.chain.withhold(&withheld).await?;
     let load = world.start_under_load()?;
 
-    let lists = async |expected: &[Position]| {
-        let gaps = world.recorder.ask(world.client(), Question::Gaps).await;
-        require(gaps == Outcome::Gaps(expected.to_vec()), format!("{gaps:?}, not {expected:?}"))
-    };
-    until("exactly the withheld events to be listed", || lists(&withheld)).await?;
+    until("exactly the withheld events to be listed", || lists_gaps(&world, &withheld)).await?;
     let below = first.block / 64 * 64 - 1;
     assert_eq!(world.cluster.certified(below).await?, below);
     let in_sql = world.client().rows("SELECT block, tx_index, event_index, kind FROM gaps ORDER BY 1, 2, 3").await?;
@@ -129,11 +126,10 @@ async fn withheld_events_are_listed_by_position_and_clear_after_release() -> Res
 
     world.cluster.kill()?;
     world.cluster.start()?;
-    until("the gaps to be listed after a restart", || lists(&withheld)).await?;
+    until("the gaps to be listed after a restart", || lists_gaps(&world, &withheld)).await?;
 
-    world.recorder.push(Entry::Withheld { events: withheld, absent: Vec::new(), released: now() });
-    world.chain.control("release", &json!({})).await?;
-    until("the gaps to clear", || lists(&[])).await?;
+    release(&world, &withheld).await?;
+    until("the gaps to clear", || lists_gaps(&world, &[])).await?;
     world.judge(load).await.map(drop)
 }
 
@@ -156,4 +152,14 @@ async fn killing_every_node_loses_no_record() -> Result<()> {
     assert!(until("the ingest log", || world.log_from(0)).await?.starts_with(&log));
     world.chain.start().await?;
     world.judge(load).await.map(drop)
+}
+
+async fn lists_gaps(world: &World, expected: &[Position]) -> Result<()> {
+    let gaps = world.recorder.ask(world.client(), Question::Gaps).await;
+    require(gaps == Outcome::Gaps(expected.to_vec()), format!("{gaps:?}, not {expected:?}"))
+}
+
+async fn release(world: &World, withheld: &[Position]) -> Result<()> {
+    world.recorder.push(Entry::Withheld { events: withheld.to_vec(), absent: Vec::new(), released: now() });
+    world.chain.control("release", &json!({})).await
 }
