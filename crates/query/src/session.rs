@@ -1,17 +1,19 @@
 //! Plans and runs one user's statements at one bound.
 
-use crate::plan::{exactness, limits::Checker, names, syntax};
-use crate::tables::{Tables, registries::HoldingsFunction, scan::ScanExec};
+use crate::plan::{exactness, limits::Checker, names, narrowing::narrow, syntax};
+use crate::scatter::Scattering;
+use crate::tables::{Tables, registries::HoldingsFunction, scan::work};
 use crate::threads::{forward, produce_on, run_on};
 use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, error::invalid};
-use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList, SchemaProvider,
 };
+use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::{SessionState, context::SQLOptions};
 use datafusion::logical_expr::{LogicalPlan, simplify::SimplifyContext};
-use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::sql::{parser, sqlparser::ast::Statement};
 use futures::StreamExt;
 use ledger::User;
@@ -41,6 +43,13 @@ pub struct Description {
     pub columns: SchemaRef,
     /// The type of `$1` and so on, where the statement shows it.
     pub parameters: Vec<Option<DataType>>,
+}
+
+struct Planned {
+    logical: LogicalPlan,
+    /// With one partition: splitting a plan costs more than a point query does.
+    physical: Arc<dyn ExecutionPlan>,
+    is_explained: bool,
 }
 
 /// Cheap to make, so make one for each statement or transaction.
@@ -116,9 +125,18 @@ impl Session {
         let (engine, session, sql) = (&self.engine, self.clone(), sql.into());
         let time_limit = engine.config.time_limit;
         let planning = within(time_limit, async move { session.plan(sql, params).await });
-        let (plan, columns, is_wide) = run_on(&engine.quick.threads.handle, planning).await?;
+        let Planned { logical, mut physical, is_explained } = run_on(&engine.quick.threads.handle, planning).await?;
+        let is_wide = work(&physical) >= engine.config.wide_rows;
         let lane = if is_wide { &engine.wide } else { &engine.quick };
         let turn = lane.admit(engine.config.queue_limit).await?;
+        let mut columns = shown(logical.schema().as_arrow());
+        if is_wide {
+            physical = run_on(&lane.threads.handle, within(time_limit, self.clone().spread(logical))).await?;
+        }
+        if is_explained {
+            physical = explanation(&*physical)?;
+            columns = physical.schema();
+        }
         let (context, schema, held) = (self.state.task_ctx(), columns.clone(), (turn, engine.clone()));
         let batches = produce_on(&lane.threads.handle, |sender| {
             within(time_limit, async move {
@@ -127,7 +145,7 @@ impl Session {
                     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
                     Ok(RecordBatch::try_new_with_options(schema.clone(), batch.columns().to_vec(), &options)?)
                 };
-                forward(execute_stream(plan, context)?.map(|batch| rename(batch?)), sender).await
+                forward(execute_stream(physical, context)?.map(|batch| rename(batch?)), sender).await
             })
         });
         let (threads, json_bytes) = (lane.threads.handle.clone(), engine.config.json_bytes);
@@ -158,12 +176,7 @@ impl Session {
         Ok(plan)
     }
 
-    /// The plan, its columns, and whether it is wide.
-    async fn plan(
-        &self,
-        sql: Sql,
-        params: Vec<Param>,
-    ) -> Result<(Arc<dyn ExecutionPlan>, SchemaRef, bool), QueryError> {
+    async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
         let plan = exactness::make_exact(self.parse(sql, Some(&params)).await?)?;
         if let Some(horizon) = self.snapshot().horizon {
             let context = SimplifyContext::builder()
@@ -171,40 +184,31 @@ impl Session {
                 .with_query_execution_start_time(self.state.execution_props().query_execution_start_time);
             Checker::new(horizon, context.build()).check(&plan, &[])?;
         }
-        let (plan, explained) = match self.coerce(plan)? {
+        let (plan, is_explained) = match self.coerce(plan)? {
             LogicalPlan::Explain(explain) => (Arc::unwrap_or_clone(explain.plan), true),
             other => (other, false),
         };
-        let plan = self.state.optimizer().optimize(plan, &*self.state, |_, _| {})?;
-        // Splitting a plan costs more than a point query does, so that is done only once it has proved to be wide.
-        let mut physical = self.state.query_planner().create_physical_plan(&plan, &*self.state).await?;
-        let is_wide = work(&physical) >= self.engine.config.wide_rows;
-        if is_wide {
-            let mut state = SessionState::clone(&self.state);
-            state.config_mut().options_mut().execution.target_partitions = self.engine.config.threads.max(2);
-            physical = self.engine.cluster.scatter(state.query_planner().create_physical_plan(&plan, &state).await?)?;
-        }
-        if explained {
-            let text = explanation(&*physical)?;
-            return Ok((text.clone(), text.schema(), false));
-        }
-        Ok((physical, shown(plan.schema().as_arrow()), is_wide))
+        let logical = self.state.optimizer().optimize(plan, &*self.state, |_, _| {})?;
+        let physical = self.state.query_planner().create_physical_plan(&logical, &*self.state).await?;
+        Ok(Planned { logical, physical, is_explained })
+    }
+
+    /// Plans a wide query again, for all threads and all nodes.
+    async fn spread(self, plan: LogicalPlan) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
+        let mut state = Arc::unwrap_or_clone(self.state);
+        state.config_mut().options_mut().execution.target_partitions = self.engine.config.threads.max(2);
+        let planner = Scattering { state, cluster: self.engine.cluster.clone() };
+        Ok(planner.plan(narrow(plan, &planner).await?).await?)
     }
 }
 
-fn work(plan: &Arc<dyn ExecutionPlan>) -> u64 {
-    plan.downcast_ref::<ScanExec>().map_or_else(|| plan.children().into_iter().map(work).sum(), ScanExec::work)
-}
-
+/// A row for each line of the plan.
 fn explanation(plan: &dyn ExecutionPlan) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
-    use datafusion::arrow::array::StringArray;
-    let text = datafusion::physical_plan::displayable(plan).indent(false).to_string();
-    let schema = LogicalPlan::explain_schema();
-    let lines = || text.lines();
-    let columns =
-        [StringArray::from_iter_values(lines().map(|_| "physical_plan")), StringArray::from_iter_values(lines())];
-    let rows = RecordBatch::try_new(schema.clone(), columns.map(|column| Arc::new(column) as _).into())?;
-    Ok(datafusion::datasource::memory::MemorySourceConfig::try_new_exec(&[vec![rows]], schema, None)?)
+    let text = displayable(plan).indent(false).to_string();
+    let lines: Vec<&str> = text.lines().collect();
+    let columns = [vec!["physical_plan"; lines.len()], lines].map(|column| Arc::new(StringArray::from(column)) as _);
+    let rows = RecordBatch::try_new(LogicalPlan::explain_schema(), columns.into())?;
+    Ok(MemorySourceConfig::try_new_exec(&[vec![rows]], LogicalPlan::explain_schema(), None)?)
 }
 
 /// The columns under the names that a client sees.

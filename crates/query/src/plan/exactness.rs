@@ -268,7 +268,12 @@ fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -
     let [field] = &subquery.subquery.schema().fields()[..] else { return Ok(()) };
     let Some(common) = common_type(&[expr.get_type(schema)?, field.data_type().clone()]) else { return Ok(()) };
     coerce(expr, &common, schema)?;
-    subquery.subquery = with_types(&subquery.subquery, &[Some(common)])?;
+    if *field.data_type() != common {
+        let mut operand = Expr::from(subquery.subquery.schema().qualified_field(0));
+        coerce(&mut operand, &common, subquery.subquery.schema().as_ref())?;
+        let converted = Projection::try_new(vec![operand.alias("operand")], subquery.subquery.clone())?;
+        subquery.subquery = Arc::new(LogicalPlan::Projection(converted));
+    }
     Ok(())
 }
 

@@ -9,9 +9,10 @@ use crate::exact::arithmetic::Operation;
 use crate::exact::function::Exact;
 use crate::exact::{ADDRESS, HASH, NUMERIC, is_hex, is_ours};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, internal_err};
+use datafusion::common::{Column, DFSchema, ExprSchema, Result, ScalarValue, internal_err};
 use datafusion::functions::{math, unicode};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, TypePlanner};
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, TypeSignature, Volatility, binary_expr, cast, lit,
@@ -123,11 +124,16 @@ fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Result<Ex
     if !counts.contains(&args.len()) {
         return invalid!("{} does not take {} arguments", operation.name(), args.len());
     }
+    let is_sum = |column: &&Column| column.relation.is_none() && column.name.starts_with("sum(");
     let operand = |(arg, data_type): (Expr, &DataType)| match &arg {
         Expr::Literal(value, _)
             if let Some(Some(Ok(whole))) = value.try_as_str().map(|text| text.map(str::parse::<i64>)) =>
         {
             lit(whole)
+        }
+        // PostgreSQL's sum of integers is NUMERIC, so its users expect the fraction.
+        _ if operation == Operation::Divide && data_type.is_integer() && arg.column_refs().iter().any(is_sum) => {
+            Exact::Cast(NUMERIC).call(vec![arg])
         }
         _ if data_type.is_string() => Exact::Cast(NUMERIC).call(vec![arg]),
         _ => arg,
@@ -193,6 +199,11 @@ impl ScalarUDFImpl for Deferred {
         let args = call.arg_fields.iter().zip(call.scalar_arguments).map(stand_in).collect::<Result<_>>()?;
         let schema = DFSchema::empty();
         Ok(Arc::new(Field::new(self.name(), self.resolve(args, &schema)?.get_type(&schema)?, true)))
+    }
+
+    /// The arguments of a table function are evaluated while the statement is still being planned.
+    fn simplify(&self, args: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        self.resolve(args, context.schema().as_ref()).map(ExprSimplifyResult::Simplified)
     }
 
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {

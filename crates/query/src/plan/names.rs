@@ -1,12 +1,16 @@
 //! Column names as PostgreSQL gives them. DataFusion's are its own notation, and it refuses two that are alike.
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments, Ident, ObjectName, SelectItem,
+    Distinct, Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments, Ident, ObjectName, OrderByKind,
+    Query, SelectItem, SetExpr,
 };
 use std::collections::HashSet;
 
 /// Stands between the name that a client sees and the number that makes it unique within the plan.
 const SEPARATOR: char = '\u{1f}';
+
+/// The unnamed columns that the rest of a query may refer to. Other names could hide a column of the input.
+const BARE_NAMES: [&str; 5] = ["count", "sum", "avg", "min", "max"];
 
 /// The name that a client sees.
 pub(crate) fn shown(name: &str) -> &str {
@@ -29,21 +33,41 @@ fn name_of(expr: &Expr) -> Option<String> {
 
 /// Gives an alias to each computed or repeated column that has none.
 pub(crate) fn name_columns(items: &mut [SelectItem]) {
-    let mut columns = HashSet::new();
-    let mut counted = items
-        .iter()
-        .any(|item| matches!(item, SelectItem::ExprWithAlias { alias, .. } if normalized(alias) == "count"));
+    let has_all_columns =
+        items.iter().any(|item| matches!(item, SelectItem::Wildcard(options) if options.to_string().is_empty()));
+    let given_name = |item: &SelectItem| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(normalized(alias)),
+        SelectItem::UnnamedExpr(column @ (Expr::Identifier(_) | Expr::CompoundIdentifier(_))) => name_of(column),
+        _ => None,
+    };
+    let (mut names, mut columns): (HashSet<_>, _) = (items.iter().filter_map(given_name).collect(), HashSet::new());
     for (nth, item) in items.iter_mut().enumerate() {
         let SelectItem::UnnamedExpr(expr) = item else { continue };
         let is_column = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-        if is_column && columns.insert(expr.to_string().to_lowercase()) {
+        if is_column && !has_all_columns && columns.insert(expr.to_string().to_lowercase()) {
             continue;
         }
         let name = name_of(expr).unwrap_or_else(|| "?column?".into());
-        // Only `count` may be referred to by its bare name: any other could hide a column of the input.
-        let is_bare = name == "count" && matches!(expr, Expr::Function(_)) && !std::mem::replace(&mut counted, true);
+        let is_bare = matches!(expr, Expr::Function(_)) && BARE_NAMES.contains(&&*name) && names.insert(name.clone());
         let alias = Ident::with_quote('"', if is_bare { name } else { format!("{name}{SEPARATOR}{nth}") });
         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+    }
+}
+
+/// Under `DISTINCT`, DataFusion finds a sort key in the select list only by its name.
+pub(crate) fn name_sort_keys(query: &mut Query) {
+    let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else { return };
+    let (Some(Distinct::Distinct), OrderByKind::Expressions(keys)) = (&select.distinct, &mut order.kind) else {
+        return;
+    };
+    for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Value(_) | Expr::Identifier(_))) {
+        let alias = select.projection.iter().find_map(|item| match item {
+            SelectItem::ExprWithAlias { expr, alias } if *expr == key.expr => Some(alias),
+            _ => None,
+        });
+        if let Some(alias) = alias {
+            key.expr = Expr::Identifier(alias.clone());
+        }
     }
 }
 

@@ -14,7 +14,7 @@ const MAX_SQL_BYTES: usize = 4 << 20;
 /// Names, keywords and operators. Each can deepen the tree, which is walked and dropped on the stack.
 const MAX_WORDS: usize = 20_000;
 /// Of one expression. Planning time grows with the square of it.
-const MAX_DEPTH: usize = 500;
+pub(super) const MAX_DEPTH: usize = 500;
 
 /// The value of a `$1` parameter.
 #[derive(Clone, Debug, PartialEq)]
@@ -84,6 +84,7 @@ impl VisitorMut for Preparer<'_> {
                 }
             }
         }
+        super::names::name_sort_keys(query);
         if let SetExpr::Values(values) = &mut *query.body {
             widen_values(values);
         }
@@ -134,17 +135,7 @@ impl Preparer<'_> {
                     None => cast,
                 }
             }
-            Expr::AnyOp { left, compare_op: Op::Eq, right, .. } if matches!(*right, Expr::Array(_)) => {
-                in_list(left, *right, false)
-            }
-            Expr::AllOp { left, compare_op: Op::NotEq, right } if matches!(*right, Expr::Array(_)) => {
-                in_list(left, *right, true)
-            }
-            Expr::BinaryOp { left, op, right } => match (&*left, &*right) {
-                (Expr::Tuple(left), Expr::Tuple(right)) => compare_rows(left, op, right)?,
-                _ => Expr::BinaryOp { left, op, right },
-            },
-            other => other,
+            other => super::conditions::rewrite(other)?,
         })
     }
 }
@@ -191,32 +182,6 @@ fn places_of(data_type: &DataType) -> Option<i64> {
         ExactNumberInfo::Precision(_) => Some(0),
         ExactNumberInfo::PrecisionAndScale(_, places) => Some(*places),
     }
-}
-
-fn in_list(expr: Box<Expr>, array: Expr, negated: bool) -> Expr {
-    match array {
-        Expr::Array(array) if !array.elem.is_empty() => Expr::InList { expr, list: array.elem, negated },
-        _ => Expr::value(Value::Boolean(negated)),
-    }
-}
-
-/// Spells out `(a, b) > (x, y)`, with the limit on the first column standing alone so that scans can use it.
-fn compare_rows(left: &[Expr], op: Op, right: &[Expr]) -> Result<Expr, QueryError> {
-    let binary = |left, op, right| Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
-    let first = |op| binary(left[0].clone(), op, right[0].clone());
-    if left.len() != right.len() || left.is_empty() || left.len() > MAX_DEPTH / 4 {
-        return invalid!("rows of {} and {} values cannot be compared", left.len(), right.len());
-    } else if left.len() == 1 {
-        return Ok(first(op));
-    }
-    let rest = compare_rows(&left[1..], op.clone(), &right[1..])?;
-    Ok(match op {
-        Op::Eq => binary(first(Op::Eq), Op::And, rest),
-        Op::NotEq => binary(first(Op::NotEq), Op::Or, rest),
-        Op::Gt | Op::GtEq => binary(first(Op::GtEq), Op::And, binary(first(Op::NotEq), Op::Or, rest)),
-        Op::Lt | Op::LtEq => binary(first(Op::LtEq), Op::And, binary(first(Op::NotEq), Op::Or, rest)),
-        _ => return invalid!("rows have no {op} operator"),
-    })
 }
 
 /// Makes a whole column of `VALUES` NUMERIC if one of its cells is.

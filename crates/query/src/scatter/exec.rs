@@ -38,7 +38,7 @@ pub(super) struct ScatterExec {
 
 impl ScatterExec {
     /// `None` if the fragment uses something that cannot be sent.
-    pub fn new(
+    pub fn plan(
         cluster: &Arc<Cluster>,
         fragment: Arc<dyn ExecutionPlan>,
         properties: &Arc<PlanProperties>,

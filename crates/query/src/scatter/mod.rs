@@ -10,11 +10,12 @@ mod task;
 use crate::tables::scan::ScanExec;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::execution::TaskContext;
+use datafusion::execution::{SessionState, TaskContext};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::{ExecutionPlan, coop::CooperativeExec, filter::FilterExec};
-use datafusion::physical_plan::{projection::ProjectionExec, sorts::sort::SortExec};
+use datafusion::physical_plan::{limit::LocalLimitExec, projection::ProjectionExec, sorts::sort::SortExec};
 use exec::ScatterExec;
 use ledger::Ledger;
 use std::sync::Arc;
@@ -33,6 +34,23 @@ pub(crate) struct Cluster {
     workers: Handle,
 }
 
+/// Plans for all threads and all nodes.
+pub(crate) struct Scattering {
+    pub state: SessionState,
+    pub cluster: Arc<Cluster>,
+}
+
+impl Scattering {
+    /// `plan` must have its types settled already.
+    pub fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        self.state.optimizer().optimize(plan, &self.state, |_, _| {})
+    }
+
+    pub async fn plan(&self, plan: LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
+        self.cluster.scatter(self.state.query_planner().create_physical_plan(&self.optimize(plan)?, &self.state).await?)
+    }
+}
+
 impl Cluster {
     pub fn start(
         ledger: Arc<dyn Ledger>,
@@ -49,37 +67,58 @@ impl Cluster {
     }
 
     /// Replaces each fragment that leaves less than it reads. Whole rows travel more cheaply as the files they are in.
-    pub fn scatter(self: &Arc<Self>, plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+    fn scatter(self: &Arc<Self>, plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
         let replace = |node: Arc<dyn ExecutionPlan>| {
-            let scattered = match (node.downcast_ref::<SortExec>(), node.downcast_ref::<AggregateExec>()) {
-                (Some(sort), _) if sort.fetch().is_some() => match rows_of(sort.input()) {
-                    Some((scan, _)) if scan.reading.order.is_none() => {
-                        let top = SortExec::new(sort.expr().clone(), sort.input().clone()).with_fetch(sort.fetch());
-                        let tops = ScatterExec::new(self, Arc::new(top), sort.input().properties(), scan, true);
-                        tops.map(|tops| replace_children_if_necessary(node.clone(), vec![tops])).transpose()?
-                    }
-                    _ => None,
-                },
-                (_, Some(aggregate)) if *aggregate.mode() == AggregateMode::Partial => rows_of(aggregate.input())
-                    .filter(|(scan, _)| scan.reading.order.is_none() && node.properties().output_ordering().is_none())
-                    .and_then(|(scan, _)| ScatterExec::new(self, node.clone(), node.properties(), scan, true)),
-                _ => rows_of(&node)
-                    .filter(|(_, is_filtered)| *is_filtered)
-                    .and_then(|(scan, _)| ScatterExec::new(self, node.clone(), node.properties(), scan, false)),
-            };
+            let scattered = self.scattered(&node)?;
             Ok(scattered.map_or(Transformed::no(node), |plan| Transformed::new(plan, true, TreeNodeRecursion::Jump)))
         };
         Ok(plan.transform_down(replace)?.data)
     }
+
+    /// What replaces `node`, if it is the top of a fragment.
+    fn scattered(self: &Arc<Self>, node: &Arc<dyn ExecutionPlan>) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        let unordered =
+            |input| Rows::of(input).filter(|rows| rows.scan.reading.order.is_none() && rows.limit.is_none());
+        if let Some(sort) = node.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_some()) {
+            let top = Arc::new(SortExec::new(sort.expr().clone(), sort.input().clone()).with_fetch(sort.fetch()));
+            let tops = unordered(sort.input())
+                .and_then(|rows| ScatterExec::plan(self, top, sort.input().properties(), rows.scan, true));
+            return tops.map(|tops| replace_children_if_necessary(node.clone(), vec![tops])).transpose();
+        }
+        if let Some(aggregate) = node.downcast_ref::<AggregateExec>() {
+            let is_partial =
+                *aggregate.mode() == AggregateMode::Partial && node.properties().output_ordering().is_none();
+            let rows = unordered(aggregate.input()).filter(|_| is_partial);
+            return Ok(rows.and_then(|rows| ScatterExec::plan(self, node.clone(), node.properties(), rows.scan, true)));
+        }
+        let Some(rows) = Rows::of(node).filter(|rows| rows.is_filtered) else { return Ok(None) };
+        let gathered = ScatterExec::plan(self, node.clone(), node.properties(), rows.scan, false);
+        // Each task applies the limit by itself.
+        Ok(gathered.map(|gathered| {
+            rows.limit.map_or(gathered.clone(), |limit| Arc::new(LocalLimitExec::new(gathered, limit)))
+        }))
+    }
 }
 
-/// The scan at the bottom of `plan`, if all above it works a row at a time, and whether any of it drops rows.
-fn rows_of(plan: &Arc<dyn ExecutionPlan>) -> Option<(&ScanExec, bool)> {
-    if let Some(scan) = plan.downcast_ref::<ScanExec>() {
-        return Some((scan, !scan.reading.any_of.is_empty()));
+/// A scan, with nothing above it that takes more than a row at a time.
+struct Rows<'a> {
+    scan: &'a ScanExec,
+    is_filtered: bool,
+    /// On the rows of each partition.
+    limit: Option<usize>,
+}
+
+impl<'a> Rows<'a> {
+    fn of(plan: &'a Arc<dyn ExecutionPlan>) -> Option<Self> {
+        if let Some(scan) = plan.downcast_ref::<ScanExec>() {
+            Some(Self { scan, is_filtered: !scan.reading.any_of.is_empty(), limit: None })
+        } else if plan.is::<FilterExec>() {
+            let below = Self::of(plan.children()[0]).filter(|below| below.limit.is_none())?;
+            Some(Self { is_filtered: true, limit: plan.fetch(), ..below })
+        } else if plan.is::<ProjectionExec>() || plan.is::<CooperativeExec>() {
+            Self::of(plan.children()[0])
+        } else {
+            None
+        }
     }
-    let is_filter = plan.is::<FilterExec>() && plan.fetch().is_none();
-    let is_rowwise = is_filter || plan.is::<ProjectionExec>() || plan.is::<CooperativeExec>();
-    let (scan, is_filtered) = is_rowwise.then(|| rows_of(plan.children()[0]))??;
-    Some((scan, is_filtered || is_filter))
 }

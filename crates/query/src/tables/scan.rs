@@ -159,7 +159,7 @@ impl ScanExec {
     }
 
     /// About how much it takes to run, in rows read.
-    pub fn work(&self) -> u64 {
+    fn work(&self) -> u64 {
         let all = self.rows_read() + PIECE_COST * self.pieces.len() as u64;
         self.wanted.map_or(all, |wanted| all.min(wanted as u64))
     }
@@ -226,6 +226,11 @@ impl ScanExec {
         let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
         Ok(RecordBatch::try_new_with_options(self.schema(), columns, &options)?)
     }
+}
+
+/// About how much the scans of a plan read, in rows.
+pub(crate) fn work(plan: &Arc<dyn ExecutionPlan>) -> u64 {
+    plan.downcast_ref::<ScanExec>().map_or_else(|| plan.children().into_iter().map(work).sum(), ScanExec::work)
 }
 
 impl fmt::Debug for ScanExec {

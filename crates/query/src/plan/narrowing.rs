@@ -1,0 +1,185 @@
+//! Runs the small parts of a wide query first, and turns their results into filters that its scans can skip by.
+//!
+//! A fund's wallets, or the blocks of a day, are usually named by a join or a subquery and not by constants.
+
+use crate::exact::{ADDRESS, HASH};
+use crate::scatter::Scattering;
+use crate::tables::scan::work;
+use datafusion::arrow::compute::concat_batches;
+use datafusion::arrow::{array::RecordBatch, datatypes::DataType};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{JoinType, NullEquality, Result, ScalarValue};
+use datafusion::functions_aggregate::expr_fn::{max, min};
+use datafusion::logical_expr::utils::{disjunction, split_binary, split_conjunction};
+use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, lit};
+use datafusion::physical_plan::collect;
+use std::sync::Arc;
+
+/// The most addresses or hashes that are handed to a scan.
+const MAX_VALUES: usize = 50_000;
+/// A side of a join is run twice only if the other reads this many times as much.
+const MIN_WORK_RATIO: u64 = 10;
+
+/// `plan` must be optimised already, so that its joins have their keys.
+pub(crate) async fn narrow(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
+    let plan = planner.optimize(inline_subqueries(plan, planner).await?)?;
+    narrow_joins(plan, planner).await
+}
+
+async fn run(plan: &LogicalPlan, planner: &Scattering) -> Result<RecordBatch> {
+    let plan = planner.plan(plan.clone()).await?;
+    Ok(concat_batches(&plan.schema(), &collect(plan.clone(), planner.state.task_ctx()).await?)?)
+}
+
+/// Replaces each scalar subquery in a filter with its value. One that fails is left to fail, or not, in its turn.
+async fn inline_subqueries(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
+    let mut subqueries = Vec::new();
+    plan.apply(|node| match node {
+        LogicalPlan::RecursiveQuery(_) => Ok(TreeNodeRecursion::Jump),
+        LogicalPlan::Filter(filter) => filter.predicate.apply(|expr| {
+            if let Expr::ScalarSubquery(subquery) = expr {
+                subqueries.extend(subquery.outer_ref_columns.is_empty().then(|| subquery.subquery.clone()));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        }),
+        _ => Ok(TreeNodeRecursion::Continue),
+    })?;
+    let mut values = Vec::new();
+    for subquery in subqueries {
+        if let Some(rows) = run(&subquery, planner).await.ok().filter(|rows| rows.num_rows() == 1) {
+            values.push((subquery, ScalarValue::try_from_array(rows.column(0), 0)?));
+        }
+    }
+    let inline = |expr: Expr| match &expr {
+        Expr::ScalarSubquery(found)
+            if let Some((_, value)) = values.iter().find(|(known, _)| Arc::ptr_eq(known, &found.subquery)) =>
+        {
+            Ok(Transformed::yes(lit(value.clone())))
+        }
+        _ => Ok(Transformed::no(expr)),
+    };
+    let in_filter = |node: LogicalPlan| match node {
+        LogicalPlan::Filter(_) => node.map_expressions(|expr| expr.transform(inline)),
+        other => Ok(Transformed::no(other)),
+    };
+    Ok(plan.transform(in_filter)?.data)
+}
+
+async fn narrow_joins(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
+    if matches!(plan, LogicalPlan::RecursiveQuery(_)) {
+        return Ok(plan);
+    }
+    let mut inputs = Vec::new();
+    for input in plan.inputs() {
+        inputs.push(Box::pin(narrow_joins(input.clone(), planner)).await?);
+    }
+    let mut inputs = inputs.into_iter();
+    let plan = plan.map_children(|old| Ok(Transformed::yes(inputs.next().unwrap_or(old))))?.data;
+    let LogicalPlan::Join(mut join) = plan else { return Ok(plan) };
+    let (left, right) = (join.left.clone(), join.right.clone());
+    // A side may lose the rows that match nothing only if the join would not have returned them.
+    let (left_may_lose, right_may_lose) = match join.join_type {
+        _ if join.null_aware || join.null_equality != NullEquality::NullEqualsNothing => (false, false),
+        JoinType::Inner | JoinType::LeftSemi | JoinType::RightSemi => (true, true),
+        JoinType::Left | JoinType::LeftAnti => (false, true),
+        JoinType::Right | JoinType::RightAnti => (true, false),
+        _ => (false, false),
+    };
+    if left_may_lose {
+        join.left = narrowed(&left, &right, &join, planner).await?;
+    }
+    if right_may_lose {
+        join.right = narrowed(&right, &left, &join, planner).await?;
+    }
+    Ok(LogicalPlan::Join(join))
+}
+
+/// `large`, filtered by the keys that `small` has.
+async fn narrowed(
+    large: &Arc<LogicalPlan>,
+    small: &LogicalPlan,
+    join: &Join,
+    planner: &Scattering,
+) -> Result<Arc<LogicalPlan>> {
+    let links = links(large, small, join);
+    if links.is_empty() || !is_repeatable(small)? {
+        return Ok(large.clone());
+    }
+    let state = &planner.state;
+    let work_of = async |plan| state.query_planner().create_physical_plan(plan, state).await.map(|plan| work(&plan));
+    if work_of(small).await? * MIN_WORK_RATIO >= work_of(large).await? {
+        return Ok(large.clone());
+    }
+    let mut plan = LogicalPlanBuilder::from(large.clone());
+    for (key, columns) in links {
+        // As with subqueries, an error here may be one that the join itself never meets.
+        if let Ok(Some(filter)) = filter_by(small, key, columns, planner).await {
+            plan = plan.filter(filter)?;
+        }
+    }
+    Ok(Arc::new(plan.build()?))
+}
+
+/// Each key of `small`, with the columns of `large` of which one must equal it, where a scan could use that.
+fn links(large: &LogicalPlan, small: &LogicalPlan, join: &Join) -> Vec<(Expr, Vec<Expr>)> {
+    let is_usable = |expr: &Expr| match (expr, expr.get_type(large.schema())) {
+        (Expr::Column(column), Ok(DataType::Int64)) => column.name == "block",
+        (Expr::Column(_), Ok(ADDRESS | HASH)) => true,
+        _ => false,
+    };
+    let is_key =
+        |expr: &Expr| !expr.is_volatile() && expr.column_refs().iter().all(|column| small.schema().has_column(column));
+    let oriented = |a: &Expr, b: &Expr| {
+        [(a, b), (b, a)]
+            .into_iter()
+            .find(|(key, column)| is_key(key) && is_usable(column))
+            .map(|(key, column)| (key.clone(), column.clone()))
+    };
+    let either = |condition: &Expr| {
+        let equality = |alternative: &Expr| match alternative {
+            Expr::BinaryExpr(binary) if binary.op == Operator::Eq => oriented(&binary.left, &binary.right),
+            _ => None,
+        };
+        let (keys, columns): (Vec<_>, _) =
+            split_binary(condition, Operator::Or).into_iter().map(equality).collect::<Option<_>>()?;
+        keys.iter().all(|key| *key == keys[0]).then(|| (keys[0].clone(), columns))
+    };
+    let equalities = join.on.iter().filter_map(|(a, b)| oriented(a, b)).map(|(key, column)| (key, vec![column]));
+    equalities.chain(join.filter.iter().flat_map(split_conjunction).filter_map(either)).collect()
+}
+
+/// Whether a second run must give the same rows: limits, windows and most aggregates may break ties either way.
+fn is_repeatable(plan: &LogicalPlan) -> Result<bool> {
+    let varies = |node: &LogicalPlan| {
+        let is_plain = match node {
+            LogicalPlan::TableScan(scan) => scan.fetch.is_none(),
+            LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.is_empty(),
+            LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => true,
+            LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) | LogicalPlan::Union(_) | LogicalPlan::Join(_) => {
+                true
+            }
+            _ => false,
+        };
+        let has_subquery = node.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop;
+        Ok(!is_plain || has_subquery || node.expressions().iter().any(Expr::is_volatile))
+    };
+    Ok(!plan.exists(varies)?)
+}
+
+async fn filter_by(small: &LogicalPlan, key: Expr, columns: Vec<Expr>, planner: &Scattering) -> Result<Option<Expr>> {
+    let small = LogicalPlanBuilder::from(small.clone());
+    if key.get_type(small.schema())? == DataType::Int64 {
+        let ends = run(&small.aggregate(Vec::<Expr>::new(), [min(key.clone()), max(key)])?.build()?, planner).await?;
+        let end = |nth| ScalarValue::try_from_array(ends.column(nth), 0).map(lit);
+        let (first, last) = (end(0)?, end(1)?);
+        return Ok(disjunction(columns.into_iter().map(|column| column.between(first.clone(), last.clone()))));
+    }
+    let distinct = small.filter(key.clone().is_not_null())?.project([key])?.distinct()?;
+    let keys = run(&distinct.limit(0, Some(MAX_VALUES + 1))?.build()?, planner).await?;
+    if keys.num_rows() > MAX_VALUES {
+        return Ok(None);
+    }
+    let keys = (0..keys.num_rows()).map(|row| ScalarValue::try_from_array(keys.column(0), row).map(lit));
+    let keys = keys.collect::<Result<Vec<_>>>()?;
+    Ok(disjunction(columns.into_iter().map(|column| column.in_list(keys.clone(), false))))
+}

@@ -1,0 +1,132 @@
+//! What a user may not do or see, and the limits on what they may.
+
+use crate::fixture::*;
+use corvid::Address;
+use futures::StreamExt;
+use query::{Ask, Bound, Extra, HoldingsSource, Param, QueryError};
+use serde_json::json;
+use std::{sync::Arc, time::Duration};
+
+#[tokio::test]
+async fn nothing_is_written_set_or_read_from_a_file() {
+    let (cluster, dir) = (Cluster::new().await, tempfile::tempdir().unwrap());
+    let (existing, absent) = (dir.path().join("in.csv"), dir.path().join("out.csv"));
+    std::fs::write(&existing, "a\n1\n").unwrap();
+    let (existing, absent_name) = (existing.display(), absent.display());
+    for sql in [
+        format!("create external table t (a int) stored as textfile location '{existing}'"),
+        format!("select * from '{existing}'"),
+        format!("select * from \"file://{existing}\""),
+        format!("select * from read_csv('{existing}')"),
+        format!("copy (select 1) to '{absent_name}'"),
+        format!("explain analyze copy (select 1) to '{absent_name}'"),
+        "drop table events".into(),
+        "create view v as select 1".into(),
+        "select 1 as a into t".into(),
+        "insert into funds (fund) values ('x')".into(),
+        "with gone as (delete from funds returning *) select * from gone".into(),
+        "update blocks set block = 1".into(),
+        "set datafusion.sql_parser.parse_float_as_decimal = true".into(),
+        "prepare p as select 1".into(),
+        "select 1; select 2".into(),
+        String::new(),
+    ] {
+        assert!(matches!(cluster.outcome(&sql, Ask::default()).await, "forbidden" | "invalid"), "{sql}");
+    }
+    assert!(!absent.exists());
+}
+
+struct OneTokenEach;
+
+#[async_trait::async_trait]
+impl HoldingsSource for OneTokenEach {
+    async fn holdings(&self, bound: &Bound, _: &str) -> Result<Vec<(Address, String)>, QueryError> {
+        Ok(vec![(EDGE.parse().unwrap(), format!("-{}", bound.block))])
+    }
+}
+
+#[tokio::test]
+async fn a_limited_user_sees_only_their_funds_and_their_own_books() {
+    let cluster = Cluster::empty(None, |config| config.holdings = Some(Arc::new(OneTokenEach))).await.filled().await;
+    let ask = async |sql: &str| {
+        let books = Extra::books([("alpha".into(), EDGE.parse().unwrap(), "-510".into())]).unwrap();
+        let answer = cluster.engine().sql(sql, Ask::default(), &user(Some(&["alpha"])), vec![books]).await?;
+        Ok::<_, QueryError>(to_json(answer).await?["rows"].take())
+    };
+    assert_eq!(ask("select fund, wallet from funds").await, Ok(json!([["alpha", ALICE]])));
+    assert_eq!(ask("select count(*) from funds where 1 / (length(fund) - 4) = 1").await, Ok(json!([[1]])));
+    assert_eq!(
+        ask("select b.amount - h.amount from books b join holdings('alpha') h using (token)").await,
+        Ok(json!([["1"]]))
+    );
+    assert_eq!(ask("select * from holdings('beta')").await.unwrap_err().code(), "forbidden");
+    assert_eq!(cluster.outcome("select * from books", Ask::default()).await, "invalid");
+}
+
+#[tokio::test]
+async fn oversized_questions_and_answers_are_refused() {
+    let small = |config: &mut query::Config| {
+        (config.json_bytes, config.memory_bytes, config.spill_bytes) = (10_000, 100_000, 0)
+    };
+    let cluster = Cluster::empty(None, small).await.filled().await;
+    for sql in [
+        "select * from events".into(),
+        "select count(a.data = b.data) from events a join events b using (tx_hash)".into(),
+        format!("select 1{}", " + 1".repeat(1000)),
+        format!("select 1{}", " + 1".repeat(500_000)),
+        format!("select '{}'", "x".repeat(5 << 20)),
+    ] {
+        assert_eq!(cluster.outcome(&sql, Ask::default()).await, "limit", "{sql:.80}");
+    }
+    let nested = format!("select {}1{}", "(".repeat(5000), ")".repeat(5000));
+    assert_eq!(cluster.outcome(&nested, Ask::default()).await, "invalid");
+}
+
+#[tokio::test]
+async fn an_endless_query_meets_the_time_limit() {
+    let cluster = Cluster::empty(None, |config| config.time_limit = Duration::from_millis(200)).await;
+    let endless = "select sum(value % 2) from generate_series(1, 9000000000000000000)";
+    assert_eq!(cluster.outcome(endless, Ask::default()).await, "limit");
+}
+
+#[tokio::test]
+async fn wide_queries_take_turns_and_dropping_one_frees_its_turn() {
+    let one_at_once = |config: &mut query::Config| (config.wide_rows, config.wide_queries) = (10_000, 1);
+    let cluster = Cluster::empty(None, one_at_once).await.filled().await;
+    let mut first = cluster.answer("select * from events", Ask::default()).await.unwrap();
+    first.batches.next().await.unwrap().unwrap();
+    let mut second = Box::pin(cluster.rows("select count(data) > 0 from events"));
+    tokio::select! {
+        biased;
+        _ = &mut second => panic!("two wide queries ran at once"),
+        () = async { for _ in 0..20 { cluster.rows("select * from blocks where block = 1").await; } } => {}
+    }
+    drop(first);
+    assert_eq!(second.await, json!([[true]]));
+}
+
+#[tokio::test]
+async fn statements_are_described_and_then_run_with_parameters() {
+    let cluster = Cluster::new().await;
+    let session = cluster.engine().session(cluster.engine().pin(Ask::default()).await.unwrap(), &user(None));
+    let sql = "select sum(amount) * $1, count(*) from transfers where token = $2 and amount < $3 and block <= $4 and sender = any($5) limit $6";
+    let described = session.describe(sql).await.unwrap();
+    assert_eq!(described.columns.field(0).data_type(), &query::NUMERIC);
+    assert_eq!(described.parameters[1..3], [Some(query::ADDRESS), Some(query::NUMERIC)]);
+    let text = |text: &str| Param::Text(text.into());
+    let params = |block| {
+        vec![
+            Param::Number("-2".into()),
+            text(EDGE),
+            text("1e30"),
+            text(block),
+            Param::List(vec![text(ALICE)]),
+            text("1"),
+        ]
+    };
+    let answer = to_json(session.run(sql, params("12")).await.unwrap()).await.unwrap();
+    assert_eq!(answer["rows"], json!([["-200000000000000000002", 2]]));
+    assert_eq!(session.run(sql, params("512")).await.err().unwrap().code(), "past_watermark");
+    assert_eq!(session.run(sql, Vec::new()).await.err().unwrap().code(), "invalid");
+    assert!(session.tables().iter().any(|(name, columns)| name == "approvals" && columns.index_of("tx_hash").is_ok()));
+}

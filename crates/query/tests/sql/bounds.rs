@@ -1,0 +1,205 @@
+//! Every answer ends at its bound, and asking past W is refused.
+
+use crate::fixture::*;
+use corvid::{B256, Span};
+use ledger::{Command, DecoderVersion, FundsVersion, Ledger};
+use query::Ask;
+use serde_json::json;
+
+const COUNT: &str = "select count(*), max(block) from (select block from events where tx_index >= 0)";
+
+#[tokio::test]
+async fn answers_end_at_their_bound_and_name_it() {
+    let cluster = Cluster::new().await;
+    let provisional_at = |block| Ask { provisional: true, ..at(block) };
+    for (ask, block) in [
+        (Ask::default(), W),
+        (at(W), W),
+        (at(300), 300),
+        (at(time(300, 0)), 300),
+        (at(time(300, -1)), 299),
+        (at(time(320, -1)), 319),
+        (at(time(W, -1)), W - 1),
+        (provisional(), LINKED),
+        (provisional_at(515), 515),
+    ] {
+        let answer = cluster.ask(COUNT, ask).await.unwrap();
+        let events = events_in(Span::new(0, block + 1));
+        assert_eq!(answer["rows"], json!([[events, block]]), "{ask:?}");
+        assert_eq!((&answer["block"], &answer["block_hash"]), (&json!(block), &json!(header(block).hash())));
+        assert_eq!(answer["certified"], !ask.provisional);
+        assert_eq!(cluster.ask("select count(*) from events", ask).await.unwrap()["rows"], json!([[events]]));
+    }
+    for ask in
+        [at(W + 1), at(u64::MAX), at(time(W, 0)), at("2999-01-01Z"), provisional_at(LINKED + 1), provisional_at(531)]
+    {
+        assert_eq!(cluster.outcome("select 1", ask).await, "past_watermark", "{ask:?}");
+    }
+    assert_eq!(cluster.outcome("select 1", at(time(0, -1))).await, "invalid");
+}
+
+#[tokio::test]
+async fn limits_past_the_watermark_are_refused_in_every_form() {
+    let cluster = Cluster::new().await;
+    // Each is a query whose limit admits block N and nothing later.
+    let on_blocks = [
+        "events where block <= N",
+        "events where block < N + 1",
+        "events where N >= block",
+        "events where block > N - 1",
+        "events where block >= N",
+        "events where block = N",
+        "events where block = 'N'",
+        "events where block <= N.5",
+        "events where block < (N * 1e30 + 1) / 1e30",
+        "events where block between 5 and N",
+        "events where block in (1, 2, 3, 4, N)",
+        "events where block = any(array[1, N])",
+        "events where not block > N",
+        "events where not (block < N or tx_index = 1)",
+        "events where block = 1 or (block = N and tx_index = 0)",
+        "events where (block, tx_index) > (N, 3)",
+        "events where block - N <= 0",
+        "events where 1000 - block >= 1000 - N",
+        "events where block::numeric <= N",
+        "events where block <= (select N)",
+        "events where block in (select * from (values (1), (N)))",
+        "events where block <= N and false",
+        "(select block as b from transfers order by amount limit 5) t where b <= N",
+        "(select block + 1 as b from tx_counts union all select 0) t where b <= N + 1",
+        "(select 1 from undecoded group by block having block <= N)",
+        "(select token from approvals group by token having max(block) >= N)",
+        "(select count(*) filter (where block <= N) from blocks)",
+        "(with p as (select N as last) select 1 from blocks, p where block <= last)",
+        "blocks join (values (N)) v(block) using (block)",
+        "blocks b left join gaps g on g.block = b.block and b.block <= N",
+        "gaps where exists (select 1 from blocks where blocks.block = N)",
+        "blocks b where exists (select 1 from blocks c where c.block = b.block and b.block <= N)",
+    ];
+    let on_times = [
+        "blocks where time <= 'N'",
+        "blocks where time >= timestamptz 'N'",
+        "blocks where time between '2001-01-01' and 'N'",
+        "blocks where time + interval '1 day' <= 'N'::timestamp + interval '1 day'",
+        "transfers where block_time = 'N'",
+        "transfers join blocks using (block) where 'N' >= time",
+    ];
+    let within = |form: &str, limit: String, wanted: &'static str| {
+        (format!("select count(*) >= 0 from {}", form.replace('N', &limit)), wanted)
+    };
+    let mut cases = Vec::new();
+    for (step, wanted) in [(0, "true"), (1, "!past_watermark")] {
+        cases.extend(on_blocks.map(|form| within(form, (W + step).to_string(), wanted)));
+        cases.extend(on_times.map(|form| within(form, time(W, step as i64).to_string(), wanted)));
+    }
+    let last_day = time(W, 0).to_string()[..10].to_owned();
+    for (form, wanted) in [
+        ("blocks where time::date = 'N'", "!past_watermark"),
+        ("blocks where time::date < 'N'", "true"),
+        ("blocks where date_trunc('day', time) <= 'N'", "!past_watermark"),
+        ("blocks where time < '9999-12-31'", "!past_watermark"),
+        ("blocks where time < now() + interval '100 years'", "!past_watermark"),
+        ("blocks where extract(year from time) = 2999", "!past_watermark"),
+        ("blocks where block <= 9223372036854775807", "!past_watermark"),
+        ("blocks where block <= 1e40", "!past_watermark"),
+        (
+            "blocks where block <> 9999 and block not in (9999) and block % 1000 < 999 and committed_events < 9999",
+            "true",
+        ),
+        ("funds where from_block < 9999", "true"),
+        ("gaps where block > 9999", "true"),
+    ] {
+        cases.push(within(form, last_day.clone(), wanted));
+    }
+    cluster.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn at_cuts_a_larger_limit_but_does_not_excuse_one_past_w() {
+    let cluster = Cluster::new().await;
+    let answer = cluster.ask("select max(block) from blocks where block <= 400", at(100)).await.unwrap();
+    assert_eq!((&answer["rows"], &answer["block"]), (&json!([[100]]), &json!(100)));
+    assert_eq!(cluster.outcome("select 1 from blocks where block <= 600", at(100)).await, "past_watermark");
+}
+
+#[tokio::test]
+async fn provisional_answers_stop_at_a_hole_but_list_every_record() {
+    let cluster = Cluster::new().await;
+    let rows = async |sql| cluster.ask(sql, provisional()).await.unwrap()["rows"].take();
+    assert_eq!(rows("select max(block) from events where block <= 9999").await, json!([[LINKED]]));
+    assert_eq!(
+        rows("select count(*), max(block) from blocks where time > '2001-01-01'").await,
+        json!([[LINKED + 6, 534]])
+    );
+    let gaps = cluster.rows("select block, tx_index, event_index, kind from gaps").await;
+    assert_eq!(gaps, json!([[520, 3, 1, "missing"], [520, 3, 2, "missing"]]));
+}
+
+#[tokio::test]
+async fn filters_on_blocks_and_times_select_exactly() {
+    let count = |condition: String, span| {
+        (format!("select count(*), count(tx_hash) from events where {condition}"), format!("{0} {0}", events_in(span)))
+    };
+    let (from, to) = (time(300, 0), time(400, 0));
+    let cases = [
+        count("block > 299 and block < 400".into(), Span::new(300, 400)),
+        count("block between 300 and 350 or block in (351, 352, 353, 354) or block = 320".into(), Span::new(300, 355)),
+        count("block > -5 and block <= 1e2".into(), Span::new(0, 101)),
+        count("block not between 0 and 499".into(), Span::new(500, W + 1)),
+        count("block < 5 and block > 6".into(), Span::new(0, 0)),
+        count(format!("block_time >= '{from}' and block_time < '{to}'"), Span::new(300, 400)),
+        count(format!("block_time > '{from}' and block_time <= '{to}'"), Span::new(301, 401)),
+        count(format!("block_time = '{to}' or block = 401"), Span::new(400, 402)),
+        count(
+            format!("block in (select block from blocks where time between '{from}' and '{to}')"),
+            Span::new(300, 401),
+        ),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn only_gaps_and_registries_are_answered_before_a_checkpoint_or_while_restoring() {
+    let empty = Cluster::empty(None, |_| {}).await;
+    let restoring = Cluster::empty(Some(W), |_| {}).await;
+    for cluster in [&empty, &restoring] {
+        assert_eq!(cluster.outcome("select count(*) from events", Ask::default()).await, "unavailable");
+        assert_eq!(cluster.outcome("select count(*) from events", provisional()).await, "unavailable");
+        let answer = cluster.ask("select count(*) from gaps, funds", Ask::default()).await.unwrap();
+        assert_eq!((&answer["block"], &answer["certified"]), (&json!(null), &json!(false)));
+    }
+    assert_eq!(empty.outcome("select * from blocks", provisional()).await, "ok");
+    assert_eq!(empty.outcome("select 1", at(5)).await, "past_watermark");
+    assert_eq!(restoring.outcome("select * from blocks", provisional()).await, "unavailable");
+    assert_eq!(restoring.outcome("select 1", at(5)).await, "unavailable");
+}
+
+#[tokio::test]
+async fn a_conflict_takes_disputed_blocks_out_of_certified_answers() {
+    let cluster = Cluster::new().await;
+    let mut view = cluster.ledger.view();
+    let other = simulator().checkpoint(W);
+    std::sync::Arc::make_mut(&mut view).log.conflict =
+        Some(ledger::Conflict { lower: corvid::Checkpoint { hash: B256::ZERO, ..other }, other });
+    let resolve = async |ask| {
+        query::Bound::resolve(view.clone(), &*cluster.store, ask).await.map(|bound| (bound.block, bound.certified))
+    };
+    assert_eq!(resolve(Ask::default()).await, Ok((W - 64, true)));
+    assert_eq!(resolve(at(W - 63)).await.unwrap_err().code(), "past_watermark");
+    assert_eq!(resolve(provisional()).await, Ok((LINKED, false)));
+}
+
+#[tokio::test]
+async fn naming_versions_gives_an_earlier_answer_again() {
+    let cluster = Cluster::new().await;
+    cluster.ledger.apply(Command::ImportFunds([("beta".into(), Vec::new())].into())).unwrap();
+    let funds = |version| Ask { funds_version: Some(FundsVersion(version)), ..Ask::default() };
+    assert_eq!(cluster.rows("select count(*) from funds").await, json!([[1]]));
+    assert_eq!(cluster.ask("select count(*) from funds", funds(1)).await.unwrap()["rows"], json!([[2]]));
+    assert_eq!(cluster.outcome("select 1", funds(3)).await, "invalid");
+    let decoder = |version| Ask { decoder_version: Some(DecoderVersion(version)), ..Ask::default() };
+    let undecoded =
+        async |ask| cluster.ask("select count(*) from undecoded", ask).await.unwrap()["rows"][0][0].as_u64();
+    assert!(undecoded(decoder(0)).await > undecoded(Ask::default()).await);
+    assert_eq!(cluster.outcome("select 1", decoder(99)).await, "invalid");
+}

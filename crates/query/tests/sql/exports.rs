@@ -1,0 +1,48 @@
+//! Exported files hold the whole answer and its bound.
+
+use crate::fixture::*;
+use bytes::Bytes;
+use datafusion::parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use futures::{TryStreamExt, stream::BoxStream};
+use query::{Ask, QueryError};
+
+async fn whole(parts: BoxStream<'static, Result<Bytes, QueryError>>) -> Result<Vec<u8>, QueryError> {
+    Ok(parts.try_collect::<Vec<_>>().await?.concat())
+}
+
+#[tokio::test]
+async fn csv_defuses_formulas_and_keeps_negative_amounts() {
+    let cluster = Cluster::new().await;
+    let sql = r#"select -1e21 as "=a", -5 as b, '=1+1' as c, '-2+3' as d, ' @x,"y"' as e, null as f"#;
+    let csv = whole(cluster.answer(sql, at(7)).await.unwrap().csv()).await.unwrap();
+    let bound = format!(
+        "certified at block 7 {} (funds version 1; decoder version {})",
+        header(7).hash(),
+        simulator().abis().len()
+    );
+    let row = r#"-1000000000000000000000,-5,'=1+1,'-2+3,"' @x,""y""",,"#;
+    assert_eq!(String::from_utf8(csv).unwrap(), format!("'=a,b,c,d,e,f,{bound}\n{row}\n"));
+}
+
+#[tokio::test]
+async fn parquet_holds_exact_text_and_the_bound() {
+    let cluster = Cluster::new().await;
+    let sql = format!("select amount, amount, sender, block_time from transfers where token = '{EDGE}' order by block");
+    let file = whole(cluster.answer(&sql, provisional()).await.unwrap().parquet()).await.unwrap();
+    let reader = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(file)).unwrap();
+    let bound: serde_json::Value = serde_json::from_str(&reader.schema().metadata()["ledgerproof.bound"]).unwrap();
+    assert_eq!((bound["certified"].as_bool(), bound["block"].as_u64()), (Some(false), Some(LINKED)));
+    let rows = reader.build().unwrap().next().unwrap().unwrap();
+    let column = |name| query::text(&rows[name]).unwrap().iter().flatten().map(String::from).collect::<Vec<_>>();
+    assert_eq!(column("amount_2"), edge_amounts().iter().map(ToString::to_string).collect::<Vec<_>>());
+    assert_eq!(column("sender")[0], ALICE);
+    assert_eq!(column("block_time")[0].parse::<jiff::Timestamp>().unwrap(), time(10, 0));
+}
+
+#[tokio::test]
+async fn an_export_that_fails_midway_ends_with_the_error() {
+    let cluster = Cluster::new().await;
+    let answer = async || cluster.answer("select 1 / (block - 400) from events", Ask::default()).await.unwrap();
+    assert_eq!(whole(answer().await.csv()).await.unwrap_err().code(), "invalid");
+    assert_eq!(whole(answer().await.parquet()).await.unwrap_err().code(), "invalid");
+}

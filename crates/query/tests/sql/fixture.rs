@@ -1,0 +1,249 @@
+//! Three nodes on loopback that hold a short simulated chain.
+//!
+//! W is 511. Blocks 512 to 519 follow it unsettled, and 530 to 534 are stored beyond a hole.
+
+use bytes::Bytes;
+use corvid::{Address, B256, Header, Span, U256, VerifiedBlock};
+use corvid_sim::{Profile, Simulator};
+use ledger::{
+    Command, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Ownership, Role, Roles, Segment, Task, User, Work,
+};
+use query::{Answer, Ask, Config, Engine, QueryError};
+use segment::Decoder;
+use serde_json::{Value, json};
+use std::sync::{Arc, LazyLock};
+use store::{MemoryStore, Priority, Store};
+
+pub const W: u64 = 511;
+pub const LINKED: u64 = 519;
+/// The token whose transfers have [`edge_amounts`], one in each block from 10 on, from [`ALICE`] to [`BOB`].
+pub const EDGE: &str = "0x00000000000000000000000000000000000ed6ee";
+pub const ALICE: &str = "0xa11ce000000000000000000000000000000abcde";
+pub const BOB: &str = "0xb0b0000000000000000000000000000000fedcba";
+
+pub fn edge_amounts() -> Vec<U256> {
+    let around = |bits: usize| [(U256::ONE << bits) - U256::ONE, U256::ONE << bits, (U256::ONE << bits) + U256::ONE];
+    let listed = [U256::ZERO, U256::from(100_000_000_000_000_000_001u128), U256::MAX, U256::MAX, U256::MAX];
+    listed.into_iter().chain([53, 63, 64, 96, 127, 128, 255].into_iter().flat_map(around)).collect()
+}
+
+static CHAIN: LazyLock<(Simulator, Vec<VerifiedBlock>)> = LazyLock::new(|| {
+    let dir = tempfile::tempdir().unwrap();
+    let word = |address: &str| address.parse::<Address>().unwrap().into_word();
+    let topics = [alloy_primitives::keccak256("Transfer(address,address,uint256)"), word(ALICE), word(BOB)];
+    let line = |(amount, block)| {
+        json!({"block": block, "address": EDGE, "topics": topics, "data": B256::from(amount)}).to_string()
+    };
+    let extra = dir.path().join("extra.jsonl");
+    std::fs::write(&extra, edge_amounts().into_iter().zip(10..).map(line).collect::<Vec<_>>().join("\n")).unwrap();
+    let profile = format!("history_blocks = 640\nhistory_events = 30000\nhistory_days = 10\nextra_events = {extra:?}");
+    let simulator = Simulator::open(Profile::parse(&profile).unwrap(), dir.path()).unwrap();
+    let blocks = simulator.blocks(Span::new(0, 640)).map(|block| block.verify().unwrap()).collect();
+    (simulator, blocks)
+});
+
+pub fn simulator() -> &'static Simulator {
+    &CHAIN.0
+}
+
+pub fn blocks() -> &'static [VerifiedBlock] {
+    &CHAIN.1
+}
+
+pub fn header(block: u64) -> Header {
+    blocks()[block as usize].header
+}
+
+pub fn time(block: u64, later_ms: i64) -> jiff::Timestamp {
+    jiff::Timestamp::from_millisecond(header(block).time as i64 + later_ms).unwrap()
+}
+
+pub fn events_in(span: Span) -> u64 {
+    span.heights().map(|block| u64::from(header(block).event_count)).sum()
+}
+
+pub fn user(funds: Option<&[&str]>) -> User {
+    let funds = funds.map(|funds| funds.iter().map(|fund| fund.to_string()).collect());
+    User { name: "analyst".into(), role: Role::Analyst, funds, token_hash: B256::ZERO }
+}
+
+pub fn at(text: impl ToString) -> Ask {
+    Ask { at: Some(text.to_string().parse().unwrap()), ..Ask::default() }
+}
+
+pub fn provisional() -> Ask {
+    Ask { provisional: true, ..Ask::default() }
+}
+
+/// One node's way to the shared files, which counts its reads and can be made to hang.
+pub struct Disk {
+    files: Arc<MemoryStore>,
+    pub reads: std::sync::atomic::AtomicUsize,
+    pub stall: tokio::sync::RwLock<()>,
+}
+
+#[async_trait::async_trait]
+impl Store for Disk {
+    async fn put(
+        &self,
+        files: Vec<(ledger::CopyName, Bytes)>,
+        priority: Priority,
+    ) -> Result<Vec<ledger::File>, store::StoreError> {
+        self.files.put(files, priority).await
+    }
+
+    async fn read(&self, file: &ledger::File, range: std::ops::Range<u64>) -> Result<Bytes, store::StoreError> {
+        self.reads.fetch_add(1, std::sync::atomic::Ordering::SeqCst);
+        let _running = self.stall.read().await;
+        self.files.read(file, range).await
+    }
+}
+
+pub struct Node {
+    pub engine: Arc<Engine>,
+    pub disk: Arc<Disk>,
+    pub server: net::Server,
+}
+
+pub struct Cluster {
+    pub ledger: Arc<LocalLedger>,
+    pub store: Arc<MemoryStore>,
+    /// The first leads every query, and keeps no files.
+    pub nodes: Vec<Node>,
+    _dir: tempfile::TempDir,
+}
+
+impl Cluster {
+    pub async fn new() -> Self {
+        Self::empty(None, |_| {}).await.filled().await
+    }
+
+    /// Every scan counts as wide, and so is scattered if it can be.
+    pub async fn wide() -> Self {
+        Self::empty(None, |config| config.wide_rows = 0).await.filled().await
+    }
+
+    pub async fn empty(issued: Option<u64>, configure: impl Fn(&mut Config)) -> Self {
+        let (dir, credentials) = (tempfile::tempdir().unwrap(), net::testing::credentials());
+        let (mut first, mut nodes) = (None::<(Arc<LocalLedger>, Arc<MemoryStore>)>, Vec::new());
+        for name in ["n1", "n2", "n3"] {
+            let (listener, address) = net::testing::listener().await;
+            let info = NodeInfo {
+                name: name.into(),
+                address,
+                zone: None,
+                roles: Roles { store: first.is_some(), ..Roles::ALL },
+            };
+            let ledger =
+                first.as_ref().map_or_else(|| LocalLedger::new(info.clone()), |(ledger, _)| ledger.join(info.clone()));
+            let files = first.get_or_insert_with(|| (ledger.clone(), MemoryStore::new(ledger.clone()))).1.clone();
+            let disk = Arc::new(Disk { files, reads: 0.into(), stall: Default::default() });
+            let mut config = Config { threads: 2, ..Config::new(dir.path().join(name)) };
+            configure(&mut config);
+            let (peers, mut routes) = (net::Peers::new(&credentials).unwrap(), net::Routes::default());
+            let engine = Engine::start(config, ledger, disk.clone(), peers, &mut routes).unwrap();
+            nodes.push(Node { engine, disk, server: routes.serve(listener, &credentials).unwrap() });
+        }
+        let (ledger, store) = first.unwrap();
+        let issued = issued.map(|height| simulator().checkpoint(height));
+        let mut genesis = Genesis { chain: simulator().chain(), issued, ..Genesis::default() };
+        for (name, json) in simulator().abis() {
+            genesis.decoders.active = genesis.decoders.add(ledger::Abi { name, json: json.into() });
+        }
+        let owns = |wallet: &str| vec![Ownership { wallet: wallet.parse().unwrap(), from_block: 0, to_block: None }];
+        genesis.funds.import([("alpha".into(), owns(ALICE)), ("beta".into(), owns(BOB))].into());
+        ledger.apply(Command::Found(Box::new(genesis))).unwrap();
+        Self { ledger, store, nodes, _dir: dir }
+    }
+
+    pub async fn filled(self) -> Self {
+        let checkpoints = vec![simulator().checkpoint(W)];
+        self.ledger.apply(Command::Settle { checkpoints: checkpoints.clone(), cuts: Vec::new() }).unwrap();
+        let range = self.grant(None).await;
+        let (files, segments) =
+            self.stored(&range, (0..=W).step_by(32).map(|start| Span::new(start, start + 32))).await;
+        range.commit(files, Work::Range { through: W + 1, segments, checkpoints, gaps: Vec::new() }).await.unwrap();
+        let tip = self.grant(Some(Task::Tip)).await;
+        let (files, segments) = self.stored(&tip, (W + 1..=LINKED).chain(530..535).map(Span::single)).await;
+        let events = Some(ledger::EventRun { tx_index: 3, event_index: 1, count: 2 });
+        let gap = ledger::Gap {
+            blocks: Span::single(520),
+            block_hash: None,
+            events,
+            kind: ledger::GapKind::Missing,
+            note: None,
+        };
+        tip.commit(files, Work::Tip { rollback_from: None, segments, gaps: vec![gap] }).await.unwrap();
+        self
+    }
+
+    async fn grant(&self, task: Option<Task>) -> Grant {
+        Grant::acquire(&(self.ledger.clone() as Arc<dyn Ledger>), task).await.unwrap()
+    }
+
+    async fn stored(&self, grant: &Grant, spans: impl Iterator<Item = Span>) -> (Vec<ledger::File>, Vec<Segment>) {
+        let decoders = self.ledger.view().decoders.clone();
+        let decoder = Decoder::of(&decoders, decoders.active).unwrap();
+        let (mut files, mut segments) = (Vec::new(), Vec::new());
+        for span in spans {
+            let blocks = &blocks()[span.start as usize..span.end as usize];
+            let sealed = segment::seal(blocks, &[], std::slice::from_ref(&decoder)).unwrap();
+            let [records, events, outcomes] = [(); 3].map(|()| grant.next_name());
+            let named =
+                vec![(records, sealed.records), (events, sealed.events), (outcomes, sealed.outcomes[0].file.clone())];
+            files.extend(self.store.put(named, Priority::Bulk).await.unwrap());
+            let decodings = [(decoders.active, sealed.outcomes[0].decoding(outcomes))].into();
+            segments.push(Segment { summary: sealed.summary, records, events, decodings, index: None });
+        }
+        (files, segments)
+    }
+
+    pub fn engine(&self) -> &Arc<Engine> {
+        &self.nodes[0].engine
+    }
+
+    pub async fn answer(&self, sql: &str, ask: Ask) -> Result<Answer, QueryError> {
+        self.engine().sql(sql, ask, &user(None), Vec::new()).await
+    }
+
+    pub async fn ask(&self, sql: &str, ask: Ask) -> Result<Value, QueryError> {
+        to_json(self.answer(sql, ask).await?).await
+    }
+
+    pub async fn rows(&self, sql: &str) -> Value {
+        self.ask(sql, Ask::default()).await.unwrap_or_else(|error| panic!("{sql}: {error}"))["rows"].take()
+    }
+
+    /// The error's code, or "ok".
+    pub async fn outcome(&self, sql: &str, ask: Ask) -> &'static str {
+        self.ask(sql, ask).await.map_or_else(|error| error.code(), |_| "ok")
+    }
+
+    /// Checks each query's first row, its values joined with spaces, or else words of its error after a `!`.
+    pub async fn expect(&self, cases: &[(impl AsRef<str>, impl AsRef<str>)]) {
+        let mut wrong = Vec::new();
+        for (sql, wanted) in cases.iter().map(|(sql, wanted)| (sql.as_ref(), wanted.as_ref())) {
+            let got = match self.ask(sql, Ask::default()).await {
+                Ok(answer) => answer["rows"][0].as_array().map_or("no rows".into(), |row| joined(row, " ")),
+                Err(error) => format!("!{}: {error}", error.code()),
+            };
+            if got != wanted
+                && !wanted.strip_prefix('!').is_some_and(|words| got.starts_with('!') && got.contains(words))
+            {
+                wrong.push(format!("{sql}\n  wanted {wanted}\n  got    {got}"));
+            }
+        }
+        assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+    }
+}
+
+pub fn joined(row: &[Value], separator: &str) -> String {
+    row.iter()
+        .map(|value| value.as_str().map_or_else(|| value.to_string(), String::from))
+        .collect::<Vec<_>>()
+        .join(separator)
+}
+
+pub async fn to_json(answer: Answer) -> Result<Value, QueryError> {
+    Ok(serde_json::from_slice(&answer.json().await?).unwrap())
+}

@@ -1,0 +1,10 @@
+//! SQL as a client sees it, on a small cluster in one process.
+
+mod access;
+mod bounds;
+mod exports;
+mod fixture;
+mod hex;
+mod numbers;
+mod postgres;
+mod scans;

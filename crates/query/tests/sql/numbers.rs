@@ -1,0 +1,183 @@
+//! Numbers are exact, or the query fails.
+
+use crate::fixture::*;
+use bigdecimal::num_bigint::BigInt;
+use serde_json::json;
+
+const MAX: &str = "115792089237316195423570985008687907853269984665640564039457584007913129639935";
+
+/// `e` is the transfers with edge amounts, and `m` is three rows of the largest.
+fn over_edges(cases: &[(&str, &str)]) -> Vec<(String, String)> {
+    let max = |times: i32| (MAX.parse::<BigInt>().unwrap() * times).to_string();
+    let fill = |text: &str| text.replace("3MAX", &max(3)).replace("2MAX", &max(2)).replace("MAX", MAX);
+    let with = format!(
+        "with e as (select * from transfers where token = '{EDGE}'), m as (select * from e where amount = MAX)"
+    );
+    cases.iter().map(|(sql, wanted)| (fill(&format!("{with} {sql}")), fill(wanted))).collect()
+}
+
+#[tokio::test]
+async fn every_uint256_is_read_sorted_and_found() {
+    let cluster = Cluster::new().await;
+    let mut amounts = edge_amounts();
+    amounts.sort();
+    let sorted = cluster.rows(&format!("select amount from transfers where token = '{EDGE}' order by amount")).await;
+    assert_eq!(sorted, json!(amounts.iter().map(|amount| [amount.to_string()]).collect::<Vec<_>>()));
+    for amount in &amounts {
+        let filters = format!("count(*) filter (where amount = {amount}), count(*) filter (where amount > '{amount}')");
+        let count = |order| amounts.iter().filter(|other| other.cmp(&amount) == order).count();
+        let counts = json!([[count(std::cmp::Ordering::Equal), count(std::cmp::Ordering::Greater)]]);
+        assert_eq!(cluster.rows(&format!("select {filters} from transfers where token = '{EDGE}'")).await, counts);
+    }
+}
+
+#[tokio::test]
+async fn sums_pass_256_bits() {
+    let total: BigInt = edge_amounts().iter().map(|amount| amount.to_string().parse::<BigInt>().unwrap()).sum();
+    let cases = over_edges(&[
+        ("select sum(amount), sum(-amount) from e", &format!("{total} -{total}")),
+        ("select sum(amount), avg(amount), min(amount), max(amount) from m", "3MAX MAX MAX MAX"),
+        ("select sum(amount), avg(amount), max(amount) from m group by token", "3MAX MAX MAX"),
+        ("select sum(distinct amount), sum(amount), count(distinct amount) from m", "MAX 3MAX 1"),
+        ("select sum(distinct amount), avg(distinct -amount) from m group by token", "MAX -MAX"),
+        ("select sum(amount) filter (where block > 12), count(*) from m group by token", "2MAX 3"),
+        ("select sum(amount * 2) - sum(amount + 1) + 3 from m", "3MAX"),
+        ("select sum(amount) over () from m", "3MAX"),
+        ("select sum(amount) over (order by block) from m order by block desc", "3MAX"),
+        ("select sum(amount) over (order by block rows 1 preceding) from m order by block desc", "2MAX"),
+        ("select sum(amount) over (order by amount), rank() over (order by amount desc) from m", "3MAX 1"),
+        ("select max(amount) over (order by block rows 1 preceding) from e order by block offset 5", "MAX"),
+        ("select sum(amount), avg(amount) from e where block = 0", "null null"),
+        ("select sum(9223372036854775807) from m", "!64 bits"),
+        ("select sum(9223372036854775807) from m group by token", "!64 bits"),
+        (
+            "select sum(9223372036854775807::numeric), sum(block), avg(block % 2) from m",
+            "27670116110564327421 39 0.333333333333333333333333333333",
+        ),
+        ("select sum(0.5::float), avg(block::float) from m", "1.5 13.0"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn arithmetic_is_exact_or_fails() {
+    let cases = over_edges(&[
+        ("select amount + amount, amount * 3, 0 - amount, -amount, abs(-amount) from m", "2MAX 3MAX -MAX -MAX MAX"),
+        ("select amount * amount / amount, amount % 10, div(amount * 2, 2) from m", "MAX 5 MAX"),
+        ("select amount * amount * amount * amount from m", "!305 digits"),
+        (
+            "select amount / 1e18, amount * 1.5, amount / power(10, 18), amount / 10 ^ 20 from e where block = 11",
+            "100.000000000000000001 150000000000000000001.5 100.000000000000000001 1.00000000000000000001",
+        ),
+        ("select count(*) from e where amount > 1.5 and amount <= 100000000000000000001.0", "10"),
+        ("select amount / 0 from m", "!division by zero"),
+        ("select 1 % 0", "!division by zero"),
+        ("select 9223372036854775807 + 1", "!64 bits"),
+        ("select block * 9223372036854775807 from m", "!64 bits"),
+        ("select -(-9223372036854775807 - 1)", "!64 bits"),
+        ("select abs(-9223372036854775807 - 1)", "!64 bits"),
+        ("select 2147483647::int + 1::int, 9223372036854775808 - 1", "2147483648 9223372036854775807"),
+        ("select row_number() over () - 2 from m", "-1"),
+        ("select sum(block) / 2, count(*) / 2, sum(block) - 1 from m", "19.5 1 38"),
+        ("select count(*) from generate_series(1, 2 * 3)", "6"),
+        ("select 1 << 70", "!lose bits"),
+        ("select 7 / 2, -7 / 2, 7.0 / 2, -7.5 % 2, 0.1 + 0.2, 1 / 1024.0", "3 -3 3.5 -1.5 0.3 0.0009765625"),
+        (
+            "select round(2 / 3.0, 4), round(-2.5), floor(-0.1), ceil(0.1), trunc(-1.99, 1), round(1250, -2), sign(-0.1)",
+            "0.6667 -3 -1 1 -1.9 1300 -1",
+        ),
+        ("select power(2, 256) - 1, power(2, -2), '5' + 1, amount + '1' - 1 from m", "MAX 0.25 6 MAX"),
+        ("select power(10, 100000)", "!exponent"),
+        ("select amount * 1.5::float from m", "!rounded to a float"),
+        ("select sqrt(amount) from m", "!rounded to a float"),
+        ("select stddev(amount) from m", "!NUMERIC"),
+        ("select amount & 1 from m", "!invalid"),
+        (
+            "select 2::float * 1.5, sqrt(6.25), percentile_cont(0.5) within group (order by block) from m",
+            "3.0 2.5 13.0",
+        ),
+        ("select date '2026-01-31' + interval '1 day', -interval '1 day' < interval '0 day'", "2026-02-01 true"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn numbers_meet_other_types_without_loss() {
+    let cases = over_edges(&[
+        (
+            "select 100000000000000000001, cast(100000000000000000001 as decimal(76, 0))",
+            "100000000000000000001 100000000000000000001",
+        ),
+        ("select amount, amount::text, amount::numeric(78, 0), amount::varchar::numeric from m", "MAX MAX MAX MAX"),
+        (
+            "select amount || '', concat(amount, ''), length(amount::text), amount::text like '1157%' from m",
+            "MAX MAX 78 true",
+        ),
+        ("select amount::bigint from m", "!64 bits"),
+        (
+            "select try_cast(amount as bigint), try_cast('x' as numeric), 2.5::int, 1.005::numeric(9, 2) from m",
+            "null null 3 1.01",
+        ),
+        ("select amount::double precision from m", "1.157920892373162e+77"),
+        ("select count(*) from e where amount = '12x'", "!not a number"),
+        ("select count(*) from e where amount in (0, MAX, '18446744073709551616', null)", "5"),
+        ("select count(*) from e where amount between '0' and 9007199254740992", "3"),
+        ("select count(*) from e where amount is not distinct from 0 or block = 11.0 or block = 12.5", "2"),
+        (
+            "select count(*) from e where amount in (select block - 10 from e) or block - 10 in (select amount from e)",
+            "1",
+        ),
+        ("select count(*) from e where amount > all (select block from e)", "25"),
+        ("select count(*) from e where amount = (select max(amount) from e) and amount > (select 1)", "3"),
+        ("select count(*) from e where amount = any(array[0, MAX])", "4"),
+        ("select count(*) from e a join e b using (amount)", "32"),
+        ("select count(*) from e join (select 0 as amount) z using (amount)", "1"),
+        ("select count(*) from e a where exists (select 1 from e b where b.amount = a.amount + 1)", "14"),
+        ("select sum(case when block = 12 then 0 else amount end) + 0 from m", "2MAX"),
+        (
+            "select max(case when block = 12 then '9' else -amount end), max(case amount when MAX then 1 end) from m",
+            "9 1",
+        ),
+        (
+            "select x / 2, -x, abs(x), x > 1 from (select case when block = 0 then 0 else amount end x from e where block = 11)",
+            "50000000000000000000.5 -100000000000000000001 100000000000000000001 true",
+        ),
+        (
+            "select coalesce(null, amount, 0), nullif(amount, MAX), greatest(5, amount), least(amount, -1) from m",
+            "MAX null MAX -1",
+        ),
+        (
+            "select lag(amount, 1, 7) over (order by block), lead(amount) over (order by block) from m order by block",
+            "7 MAX",
+        ),
+        (
+            "select sum(x) from (select 1 x union all select amount from m union all select -1 union all select null)",
+            "3MAX",
+        ),
+        ("select distinct amount % 3 from e order by amount % 3 desc", "2"),
+        ("select sum from (select sum(amount), sum(1) from m)", "3MAX"),
+        ("select *, x from (select 1 as x)", "1 1"),
+        ("select 0 intersect select amount from e", "0"),
+        ("select sum(x) from (values (1), (MAX), (-1.0)) v(x)", "MAX"),
+        ("select array_agg(amount), string_agg(amount, '+') from m where block = 12", r#"["MAX"] MAX"#),
+        ("select array_agg(amount)::text from m", "!cast it first"),
+        ("select arrow_cast('x', 'LargeBinary')", "!arrow_cast"),
+        (
+            "select data::numeric from events where contract = '0x00000000000000000000000000000000000ed6ee' and block = 12",
+            "MAX",
+        ),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn json_has_counts_as_numbers_and_amounts_as_strings() {
+    let sql = format!(
+        "select block, amount, count(*), sum(tx_index * 0), block from transfers where token = '{EDGE}' and block = 10 group by 1, 2"
+    );
+    let answer = Cluster::new().await.ask(&sql, Default::default()).await.unwrap();
+    assert_eq!(answer["rows"], json!([[10, "0", 1, 0, 10]]));
+    assert_eq!(answer["columns"], json!(["block", "amount", "count", "sum", "block"]));
+    assert_eq!(answer["types"], json!(["bigint", "numeric", "bigint", "bigint", "bigint"]));
+}

@@ -1,0 +1,117 @@
+//! Scans read no more than they must, run where the files are, and never come up short.
+
+use crate::fixture::*;
+use ledger::Ledger;
+use query::Ask;
+use std::sync::atomic::Ordering::SeqCst;
+
+const BY_TOKEN: &str = "select token, sum(amount), count(*) from transfers group by 1 order by 1";
+
+fn reads(cluster: &Cluster) -> Vec<usize> {
+    cluster.nodes.iter().map(|node| node.disk.reads.swap(0, SeqCst)).collect()
+}
+
+#[tokio::test]
+async fn a_lost_file_fails_the_queries_that_need_it_and_no_others() {
+    for cluster in [Cluster::new().await, Cluster::wide().await] {
+        let lost = cluster.ledger.view().log.segment_at(300).unwrap().events;
+        cluster.store.lose(lost);
+        for sql in [
+            BY_TOKEN,
+            "select * from events",
+            "select count(*) from transfers",
+            "select * from events where block = 300",
+        ] {
+            assert_eq!(cluster.outcome(sql, Ask::default()).await, "unavailable", "{sql}");
+        }
+        let (before, after) = (time(287, 0), time(320, 0));
+        for sql in [
+            "select * from events where block < 288 or block in (320, 400)".into(),
+            format!("select * from transfers where block_time <= '{before}' or block_time >= '{after}'"),
+            "select * from events order by block, tx_index, event_index limit 5".into(),
+            "select count(*) from events".into(),
+        ] {
+            assert_eq!(cluster.outcome(&sql, Ask::default()).await, "ok", "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_segment_with_no_copies_is_a_gap_and_pages_join_up() {
+    let cluster = Cluster::new().await;
+    let view = cluster.ledger.view();
+    let file = view.files.get(view.log.segment_at(300).unwrap().events).unwrap();
+    for copy in file.copies.clone() {
+        let lose = ledger::Command::Lose {
+            node: copy.node,
+            incarnation: copy.incarnation,
+            copies: vec![(file.id, copy.name)],
+        };
+        cluster.ledger.apply(lose).unwrap();
+    }
+    let (view, mut after, mut rows) = (cluster.ledger.view(), None, Vec::new());
+    for _ in 0..3 {
+        let page = query::gaps(&view, after, 1);
+        rows.extend(page.gaps.iter().map(|gap| (gap.block, gap.last_block, gap.event_index)));
+        after = page.next.map(|next| next.parse().unwrap());
+    }
+    assert_eq!((rows, after), (vec![(288, 319, None), (520, 520, Some(1)), (520, 520, Some(2))], None));
+}
+
+#[tokio::test]
+async fn wide_scans_run_on_the_holders_and_give_the_same_rows() {
+    let (here, scattered) = (Cluster::new().await, Cluster::wide().await);
+    for sql in [
+        BY_TOKEN,
+        "select count(*), avg(amount / 1e18), max(block_time) from transfers where amount % 2 = 0 and sender::text like '0xa%'",
+        "select count(distinct sender), sum(distinct amount), round(sum(block::float)) from transfers",
+        "select amount, tx_hash from transfers order by amount desc, tx_hash limit 7",
+        "select block, tx_index, event_index from transfers where amount > 1e20 order by 1, 2, 3",
+        "select block, tx_index, event_index from transfers where amount > 1e20 order by 1 desc, 2 desc, 3 desc limit 300",
+        "select block, count(*) from (select * from events where tx_index = 0 order by block) group by 1 order by 1",
+    ] {
+        assert_eq!(scattered.rows(sql).await, here.rows(sql).await, "{sql}");
+        let reads = reads(&scattered);
+        assert!(reads[0] == 0 && reads[1] + reads[2] > 0, "{sql}: {reads:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_scan_outlives_the_nodes_that_were_running_it() {
+    let mut cluster = Cluster::wide().await;
+    let whole = cluster.rows(BY_TOKEN).await;
+    while cluster.nodes.len() > 1 {
+        let Node { disk, server, engine: _engine } = cluster.nodes.pop().unwrap();
+        disk.reads.store(0, SeqCst);
+        let _stalled = disk.stall.write().await;
+        let lose_midway = async {
+            while disk.reads.load(SeqCst) == 0 {
+                tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            }
+            server.stop().await;
+        };
+        assert_eq!(tokio::join!(cluster.rows(BY_TOKEN), lose_midway).0, whole);
+    }
+}
+
+#[tokio::test]
+async fn joins_and_subqueries_narrow_the_scans_beside_them() {
+    let (here, scattered) = (Cluster::new().await, Cluster::wide().await);
+    let day = format!("time between '{}' and '{}'", time(300, 0), time(310, 0));
+    for (rows, scan) in [
+        (format!("transfers join blocks using (block) where {day}"), "transfers, segments=1, blocks=11,"),
+        (format!("blocks left join transfers using (block) where {day}"), "transfers, segments=1, blocks=11,"),
+        (format!("transfers where block < (select min(block) from blocks where {day})"), "segments=10, blocks=300,"),
+        ("transfers where sender in (select wallet from funds)".into(), "blocks=512, filters=1"),
+        ("transfers join funds on wallet in (sender, recipient)".into(), "blocks=512, filters=1"),
+        ("transfers left join funds on wallet = sender".into(), "blocks=512, filters=0"),
+        ("transfers where sender not in (select wallet from funds)".into(), "blocks=512, filters=0"),
+        ("transfers join (select * from funds order by 1 limit 1) on wallet = sender".into(), "blocks=512, filters=0"),
+        ("transfers join funds on wallet = sender where fund = 'none'".into(), "Exec"),
+    ] {
+        let sql = format!("select count(*), sum(amount) from {rows}");
+        let plan = scattered.rows(&format!("explain {sql}")).await.to_string();
+        assert!(plan.contains(scan), "{sql}: {plan}");
+        assert_eq!(scattered.rows(&sql).await, here.rows(&sql).await, "{sql}");
+    }
+}
