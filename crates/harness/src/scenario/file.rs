@@ -44,6 +44,9 @@ pub struct Lane {
     /// Seconds between the end of one fault and the start of the next.
     #[serde(default)]
     pub gap: f64,
+    /// Strikes just before a checkpoint is published, which is the worst moment for lag.
+    #[serde(default)]
+    pub before_checkpoint: bool,
     /// How many faults in all. By default each is used once.
     pub times: Option<usize>,
 }

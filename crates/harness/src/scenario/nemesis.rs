@@ -26,6 +26,12 @@ const TOP_UP_INTERVAL: Duration = Duration::from_millis(100);
 /// How far above the head events are withheld, so that the call arrives before the block is mined.
 const WITHHOLD_LEAD_BLOCKS: u64 = 40;
 
+/// How far the head passes a checkpoint before it is published.
+const SETTLING_BLOCKS: u64 = 30;
+
+/// How many blocks before a publication a fault that is timed for it may begin.
+const IMMINENT_BLOCKS: u64 = 3;
+
 pub struct Nemesis<'a> {
     chain: &'a Chain,
     cluster: &'a Cluster,
@@ -49,6 +55,9 @@ impl<'a> Nemesis<'a> {
         for action in lane.faults.iter().cycle().take(lane.times.unwrap_or(lane.faults.len())) {
             let lasts = Duration::from_secs_f64(rng.random_range(lane.lasts.0..=lane.lasts.1));
             let aim = *lane.targets.choose(&mut rng).expect("a lane has targets");
+            if lane.before_checkpoint {
+                until("a checkpoint to be imminent", || self.checkpoint_is_imminent()).await?;
+            }
             let done = match action.hits_a_node() {
                 true => self.strike_nodes(action, aim, lasts, &mut rng).await,
                 false => self.strike_sources(action, lasts, &mut rng).await,
@@ -57,6 +66,12 @@ impl<'a> Nemesis<'a> {
             sleep(Duration::from_secs_f64(lane.gap)).await;
         }
         Ok(())
+    }
+
+    async fn checkpoint_is_imminent(&self) -> Result<()> {
+        let rpc = self.chain.rpc();
+        let published_at_head = rpc.settled().await? + corvid::CHECKPOINT_INTERVAL + SETTLING_BLOCKS;
+        require(rpc.head().await?.number + IMMINENT_BLOCKS >= published_at_head, "it is not")
     }
 
     async fn strike_nodes(&self, action: &Action, aim: Aim, lasts: Duration, rng: &mut StdRng) -> Result<()> {

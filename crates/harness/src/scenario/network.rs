@@ -60,8 +60,9 @@ impl Flow {
         self.rule("del")
     }
 
+    /// `ip rule del` without a port also matches a rule with one, so each kind of rule has its own priority.
     fn rule(self, verb: &str) -> Result<()> {
-        let port = self.port.map(|port| format!("ipproto tcp dport {port}")).unwrap_or_default();
+        let port = self.port.map_or("priority 1".into(), |port| format!("priority 2 ipproto tcp dport {port}"));
         ip(&format!("rule {verb} iif to{} to {} {port} blackhole", self.from, address(self.to))).map(drop)
     }
 }
