@@ -1,0 +1,84 @@
+# The holdings index
+
+**Problem.** A fund's balances at any of 45M blocks, in about 10 ms, when a fund has from one to 50,000 wallets that
+come and go. Segments are written in any order by 400 workers, so none of them knows an opening balance. The budget was
+100 ns and 10 bytes for each raw event, folding included, because the index counts in the main figure.
+
+## Every account, or registered funds
+
+Both were built and run on the same transfers by `experiments/every-account`, which checks each design's answers against
+the other's. The one that indexes every account was given every advantage: 4-byte token numbers from a free dictionary,
+net sums only (so no statements), and no read-back check. 100M events in 187 segments, 1,200 funds with a tenth of the
+traffic, 1,500 look-ups at random blocks of which five funds, the largest among them, took half. CPU time, in memory, on
+a machine that was busy with other builds:
+
+| | By fund | By account |
+|---|---|---|
+| Writing a segment's file, ns an event | 39 | 127 |
+| Folding, ns an event | 11 | 88 |
+| Bytes an event, segments + folds | 1.8 + 1.2 | 21.0 + 13.4 |
+| Look-up, ms: p50, p99 | 0.35, 10.1 | 2.3, 173 |
+| Reads for a look-up | one range from each of at most 17 files | 4 kB pages: p50 997, p99 110,289 |
+| A new fund or a stray wallet | a scan of the events | at once |
+
+By account breaks the byte budget three times over, and would add half again to the events themselves. Worse, a fund's
+wallets are scattered through every file, so the largest fund reads nearly the whole index. Its one gain, that a new fund
+needs no work, is a rare event paid for on every transfer. By fund was kept.
+
+## Wallets that join and leave
+
+Two ways were considered and dropped on paper:
+
+- *Keying on groups of wallets that share an ownership interval.* A fund whose wallets each have their own `from_block`
+  has as many groups as wallets, which is the by-account design again.
+- *A leg that carries the wallet's balance in or out.* The worker that writes that block does not know the balance.
+
+What works is to move the legs, not the balance. Each posting has a second block, from which it counts. A leg from before
+a wallet joins counts as `joined` at its `from_block`, and any leg of a wallet that will leave is also posted as `left`
+at its `to_block`. A segment is then indexed from its own transfers alone, sums commute, and a statement's `joined` and
+`left` columns need no further work. A fold keeps the postings that are not yet due apart, by block.
+
+This also left one format. A segment's file, a fold, a scan's reply and a cached opening balance are the same bytes, read
+by one merge. The first sketch had each fund's net change at the head of its legs. It was dropped before it was built:
+folds give the same, and the legs of at most eight segments are cheap to add.
+
+## Folds
+
+Eight spans make a fold, level upon level. Cumulative bases would mean fewer reads, but each waits for the one before and
+rewrites every balance of every fund. Folds of one level are independent, so each is made by the node that wrote its
+first segment. They lie below W and are named by blocks, not by segments, so compaction cannot make one wrong.
+
+An import must not rewrite the other funds' folds, and a hundred imports must not leave a hundred files for each span.
+So a fold has one base and at most one patch, which holds all funds changed since the base. The price is that a definition
+which is corrected twice drops out of the patch, and is scanned if anyone asks for it again.
+
+## What measuring changed
+
+| Change | Before | After |
+|---|---|---|
+| Index in token order, and look accounts up in a sorted table in place of a hash map (`399cc49`) | 96 ns an event | 49 |
+| Keep large funds' net balances at fold borders in memory (`27c70d9`), p99 at 40M events | 7.0 ms | 4.2 |
+
+The estimate for indexing had been about 30 ns, from counting instructions. The profile had no hot spot: the time was
+cache misses, since postings were sorted by fund and then fetched their transfers at random.
+
+The simulator first drew tokens independently of accounts. At full size that would have given an ordinary fund some
+70,000 tokens (an estimate), and the books 100M lines. Accounts now deal in a few dozen tokens each. A fund with tens of
+thousands of wallets, or with a hot key, still holds nearly every token, and its look-up is bound by the size of the
+answer: 19,000 rows and 1.7 MB of JSON at 100M events. No index makes that flat.
+
+## Mistakes
+
+- The first version assumed that a contract with an undecoded event is among the segment's token contracts, and panicked
+  when it was not. The model test found it on its first run.
+- Three were found by working through the full-size chain on paper (`ee25e14`). A scan kept every segment's result until
+  the end, some 5 GB for a giant; it now sums as it goes. A reconciliation after a late import of every fund would have
+  scanned history once for each batch of 64; it now waits for the patches while they keep coming. And every node walked
+  the whole catalogue ten times a second to look for folds; it now rests 200 times as long as the walk took.
+
+## Left undone
+
+- Scans of stray wallets are kept in one node's memory, and not stored.
+- Undecoded events are counted with the ABIs of the time. Recounting them for each decoder version would mean indexing
+  everything again after every `abi add`. The error is on the safe side: a warning that stays.
+- A patch is rewritten whole by each import. After a late import of all funds, that is the whole index.
