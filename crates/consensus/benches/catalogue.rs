@@ -12,8 +12,12 @@ use futures::stream::{self, StreamExt};
 use ledger::{Command, DecoderVersion, Decoding, File, FundsVersion, Genesis, Grant, Ledger, LedgerError, Ownership};
 use ledger::{Replica, Segment, Summary, Task, Work, index::SegmentIndex, merkle};
 use rig::{Cluster, eventually};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
+
+/// As in the product.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MEMBERS: usize = 5;
 const CHAIN_ID: u64 = 1;
@@ -22,16 +26,14 @@ const CHAIN_ID: u64 = 1;
 const SEGMENT_BLOCKS: u64 = 35 * 64;
 const SEGMENT_EVENTS: u64 = 550_000;
 
-fn key() -> SigningKey {
-    SigningKey::from_bytes(&[1; 32])
-}
+static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_bytes(&[1; 32]));
 
 fn hash_before(end: Height) -> B256 {
     if end == 0 { B256::ZERO } else { merkle::hash_leaf(&end.to_le_bytes()) }
 }
 
 fn checkpoint(end: Height) -> Checkpoint {
-    Checkpoint::sign(&key(), CHAIN_ID, end - 1, hash_before(end))
+    Checkpoint::sign(&KEY, CHAIN_ID, end - 1, hash_before(end))
 }
 
 /// A summary of the right size. Its subtree roots are made up, to save hashing every block.
@@ -90,7 +92,7 @@ fn time(work: impl FnOnce()) -> Duration {
 fn fill(cluster: &Cluster, worker: usize, segments: u64, workers: usize) {
     let node = cluster.node(worker);
     let genesis =
-        Genesis { chain: Chain { id: CHAIN_ID, key: key().verifying_key().to_bytes().into() }, ..Genesis::default() };
+        Genesis { chain: Chain { id: CHAIN_ID, key: KEY.verifying_key().to_bytes().into() }, ..Genesis::default() };
     let cuts = (1..segments).map(|nth| nth * SEGMENT_BLOCKS).collect();
     let settle = Command::Settle { checkpoints: vec![checkpoint(segments * SEGMENT_BLOCKS)], cuts };
     for command in [Command::Found(genesis.into()), settle] {

@@ -143,10 +143,11 @@ impl Post {
         let mut hearing = Hearing::new(incumbent.standing());
         self.await_answers(folder, &incumbent, &mut hearing).await?;
         *incumbent.floor.lock() = hearing.floor().flatten();
-        let heard = Vote { leader_id: hearing.highest_ballot(), committed: false };
-        if heard.leader_id > incumbent.log.header().vote.leader_id {
-            incumbent.log.amend(|header| header.vote = heard).await?;
-        }
+        // Saved as not yet won, or Raft would first sit out that leader's lease, which no read here relies on.
+        incumbent
+            .log
+            .amend(|header| header.vote = Vote { leader_id: hearing.highest_ballot(), committed: false })
+            .await?;
 
         let network = transport::Network { from: Arc::downgrade(&incumbent), peers: self.peers.clone() };
         let raft = Raft::new(incumbent.id, raft_config(), network, incumbent.log.clone(), machine).await;
