@@ -4,10 +4,12 @@ use crate::folder::{damage, seal, unseal};
 use crate::restart::Starts;
 use crate::types::{Entry, LogId, SeatId, Vote};
 use ledger::NodeName;
+use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, mpsc};
+use std::time::{Duration, Instant};
 use std::{io, ops::Range, path::Path};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -37,7 +39,13 @@ type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 /// Writes land in the order given. Those that queue up during one sync share the next.
 pub struct Disk {
     queue: mpsc::Sender<(Vec<Write>, Done)>,
-    failure: Arc<OnceLock<io::Error>>,
+    status: Arc<Status>,
+}
+
+#[derive(Default)]
+struct Status {
+    failure: OnceLock<io::Error>,
+    syncing_since: Mutex<Option<Instant>>,
 }
 
 impl Disk {
@@ -52,11 +60,9 @@ impl Disk {
         let (header, entries) = read(&database).map_err(to_io)?;
 
         let (queue, queued) = mpsc::channel();
-        let failure = Arc::new(OnceLock::new());
-        let disk = Self { queue, failure: failure.clone() };
-        std::thread::Builder::new()
-            .name("ledger-log".into())
-            .spawn(move || keep_writing(database, queued, &failure))?;
+        let status = Arc::<Status>::default();
+        let disk = Self { queue, status: status.clone() };
+        std::thread::Builder::new().name("ledger-log".into()).spawn(move || keep_writing(database, queued, &status))?;
         Ok((disk, header, entries))
     }
 
@@ -69,18 +75,26 @@ impl Disk {
 
     /// The error that ended all writing. A failed sync is never retried: it could then succeed with the data lost.
     pub fn failure(&self) -> Option<&io::Error> {
-        self.failure.get()
+        self.status.failure.get()
+    }
+
+    /// How long the write in progress has taken so far.
+    pub fn stall(&self) -> Duration {
+        self.status.syncing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 }
 
-fn keep_writing(database: Database, queued: mpsc::Receiver<(Vec<Write>, Done)>, failure: &OnceLock<io::Error>) {
+fn keep_writing(database: Database, queued: mpsc::Receiver<(Vec<Write>, Done)>, status: &Status) {
+    let Status { failure, syncing_since } = status;
     while let Ok(first) = queued.recv() {
         let (writes, waiting): (Vec<_>, Vec<_>) = std::iter::once(first).chain(queued.try_iter()).unzip();
+        *syncing_since.lock() = Some(Instant::now());
         if failure.get().is_none()
             && let Err(error) = commit(&database, &writes)
         {
             failure.get_or_init(|| to_io(error));
         }
+        *syncing_since.lock() = None;
         for done in waiting {
             done(failure.get().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string()))));
         }

@@ -43,11 +43,11 @@ impl net::Call for Ask {
     type Reply = Answer;
 }
 
-/// What a leader has heard during its present term.
+/// What a leader has heard since it took over from another.
 #[derive(Default)]
-pub struct Office(Mutex<Option<Term>>);
+pub struct Office(Mutex<Option<Tenure>>);
 
-struct Term {
+struct Tenure {
     began: Instant,
     overseer: Overseer,
     /// When each node was last heard.
@@ -70,11 +70,11 @@ impl Post {
                 Some(Answer::Read(self.replica.revision()))
             }
             Ask::Beat(heartbeat, seat) => {
-                let mut term = incumbent.office.0.lock();
-                let term = term.as_mut()?;
-                term.heard.insert(heartbeat.node.clone(), Instant::now());
-                term.claims.extend(seat.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
-                term.overseer.hear(heartbeat, term.began.elapsed());
+                let mut tenure = incumbent.office.0.lock();
+                let tenure = tenure.as_mut()?;
+                tenure.heard.insert(heartbeat.node.clone(), Instant::now());
+                tenure.claims.extend(seat.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
+                tenure.overseer.hear(heartbeat, tenure.began.elapsed());
                 incumbent.is_in_touch().then_some(Answer::Heard)
             }
             Ask::WhoLeads => None,
@@ -86,8 +86,12 @@ impl Post {
         loop {
             let lead = lead_in(&raft.metrics().borrow_watched());
             let is_mine = lead.as_ref().is_some_and(|lead| lead.ballot.node_id == incumbent.id);
-            *incumbent.office.0.lock() = is_mine.then(|| self.begin_term());
-            lead.iter().for_each(|lead| self.leader.note(lead.clone()));
+            if let Some(lead) = &lead {
+                // A leader keeps its notes when re-elected, or a member in a crash loop would keep resetting every timeout.
+                let mut tenure = incumbent.office.0.lock();
+                *tenure = is_mine.then(|| tenure.take().unwrap_or_else(|| self.begin_tenure()));
+                self.leader.note(lead.clone());
+            }
             if is_mine {
                 incumbent.note_contact();
             }
@@ -99,12 +103,12 @@ impl Post {
         }
     }
 
-    fn begin_term(&self) -> Term {
+    fn begin_tenure(&self) -> Tenure {
         let mut overseer = Overseer::new(Duration::ZERO);
         if let Some(predecessor) = self.leader.newest() {
             overseer.suspect(predecessor.seat.name);
         }
-        Term { began: Instant::now(), overseer, heard: BTreeMap::new(), claims: Claims::new() }
+        Tenure { began: Instant::now(), overseer, heard: BTreeMap::new(), claims: Claims::new() }
     }
 
     async fn lead(&self, incumbent: &Incumbent, raft: &Raft, ballot: Option<Ballot>) {
@@ -126,9 +130,9 @@ impl Post {
                 incumbent.note_contact();
             }
             let (commands, change) = {
-                let mut term = incumbent.office.0.lock();
-                let Some(term) = term.as_mut() else { return };
-                if awake_since.elapsed() > DEAF_AFTER && !term.hears_a_quorum(&metrics) {
+                let mut tenure = incumbent.office.0.lock();
+                let Some(tenure) = tenure.as_mut() else { return };
+                if awake_since.elapsed() > DEAF_AFTER && !tenure.hears_a_quorum(&metrics) {
                     awake_since = Instant::now();
                     reseating.spawn(hand_over(raft.clone(), metrics));
                     continue;
@@ -137,8 +141,8 @@ impl Post {
                     continue;
                 }
                 let state = self.replica.view();
-                let change = seating::next_change(&metrics, &state.nodes, &term.claims, |name| term.hears(name));
-                (term.overseer.decide(&state, term.began.elapsed()), change)
+                let change = seating::next_change(&metrics, &state.nodes, &tenure.claims, |name| tenure.hears(name));
+                (tenure.overseer.decide(&state, tenure.began.elapsed()), change)
             };
             while reseating.try_join_next().is_some() {}
             if let Some(change) = change.filter(|_| reseating.is_empty()) {
@@ -152,7 +156,7 @@ impl Post {
     }
 }
 
-impl Term {
+impl Tenure {
     fn hears(&self, name: &NodeName) -> bool {
         self.heard.get(name).is_some_and(|at| at.elapsed() < DEAF_AFTER)
     }

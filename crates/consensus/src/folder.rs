@@ -80,11 +80,8 @@ impl Folder {
 
     /// Leaves the folder as good as empty, and keeps the damaged files for inspection.
     pub fn set_aside(&self) -> io::Result<()> {
-        let damaged = self.0.join(DAMAGED);
-        if damaged.exists() {
-            fs::remove_dir_all(&damaged)?;
-        }
-        fs::rename(self.data(), damaged)?;
+        let mut names = (1..).map(|nth: u64| self.0.join(format!("{DAMAGED}.{nth}")));
+        fs::rename(self.data(), names.find(|name| !name.exists()).expect("there is no end of names"))?;
         durable::sync_dir(&self.0)
     }
 

@@ -59,8 +59,8 @@ impl Log {
         })
     }
 
-    pub fn failure(&self) -> Option<&io::Error> {
-        self.disk.failure()
+    pub fn disk(&self) -> &Disk {
+        &self.disk
     }
 }
 

@@ -14,8 +14,14 @@ use std::path::{Path, PathBuf};
 use std::{fs, io, sync::Arc, time::Instant};
 use tokio::task::spawn_blocking;
 
-/// Its bytes are a sealed `(SnapshotMeta, State)`, the same on disk and on the wire.
-pub type Snapshot = SnapshotOf<Types, Bytes>;
+pub type Snapshot = SnapshotOf<Types, Contents>;
+
+/// A sealed `(SnapshotMeta, State)`, the same on disk and on the wire.
+pub enum Contents {
+    /// In the file, which is read only when it can be sent. Raft asks for it again and again while a member is dead.
+    Saved,
+    Received(Bytes),
+}
 
 /// The newest snapshot.
 pub struct SnapshotFile {
@@ -39,8 +45,8 @@ impl SnapshotFile {
         Ok(())
     }
 
-    fn read(&self) -> io::Result<Option<Bytes>> {
-        Ok(self.path.try_exists()?.then(|| fs::read(&self.path)).transpose()?.map(Bytes::from))
+    pub fn read(&self) -> io::Result<Bytes> {
+        fs::read(&self.path).map(Bytes::from)
     }
 }
 
@@ -58,7 +64,7 @@ impl Machine {
     pub fn open(dir: &Path, replica: Arc<Replica>) -> io::Result<Self> {
         let snapshot = SnapshotFile { path: dir.join("snapshot"), meta: Mutex::default(), writing: Mutex::default() };
         let (applied, state): (SnapshotMeta, State) =
-            snapshot.read()?.map(|sealed| unseal(&sealed)).transpose()?.unwrap_or_default();
+            if snapshot.path.try_exists()? { unseal(&snapshot.read()?)? } else { Default::default() };
         *snapshot.meta.lock() = applied.clone();
         replica.publish(&state, &[]);
         Ok(Self { applied, state, snapshot: Arc::new(snapshot), replica })
@@ -66,7 +72,7 @@ impl Machine {
 }
 
 impl RaftStateMachine<Types> for Machine {
-    type SnapshotData = Bytes;
+    type SnapshotData = Contents;
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
@@ -103,7 +109,8 @@ impl RaftStateMachine<Types> for Machine {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, _: &SnapshotMeta, sealed: Bytes) -> io::Result<()> {
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, contents: Contents) -> io::Result<()> {
+        let Contents::Received(sealed) = contents else { unreachable!("only a leader's snapshot is installed") };
         let mut next = self.clone();
         let install = move || {
             (next.applied, next.state) = unseal(&sealed)?;
@@ -117,13 +124,13 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let file = self.snapshot.clone();
-        spawn_blocking(move || file.read()?.map(check_snapshot).transpose()).await?
+        let meta = self.snapshot.meta();
+        Ok(meta.last_log_id.map(|_| Snapshot { meta, snapshot: Contents::Saved }))
     }
 }
 
 impl RaftSnapshotBuilder<Types> for Machine {
-    type SnapshotData = Bytes;
+    type SnapshotData = Contents;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let Self { applied, state, snapshot, .. } = self.clone();
@@ -132,7 +139,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
             let sealed = seal(&(&applied, &state));
             snapshot.save(&applied, &sealed)?;
             tracing::debug!(bytes = sealed.len(), took = ?started.elapsed(), "saved a snapshot of the ledger");
-            Ok(Snapshot { meta: applied, snapshot: sealed.into() })
+            Ok(Snapshot { meta: applied, snapshot: Contents::Saved })
         };
         spawn_blocking(build).await?
     }
@@ -140,5 +147,5 @@ impl RaftSnapshotBuilder<Types> for Machine {
 
 /// Verifies a snapshot's bytes without decoding its state.
 pub fn check_snapshot(sealed: Bytes) -> io::Result<Snapshot> {
-    Ok(Snapshot { meta: unseal(&sealed)?, snapshot: sealed })
+    Ok(Snapshot { meta: unseal(&sealed)?, snapshot: Contents::Received(sealed) })
 }

@@ -121,7 +121,7 @@ impl Post {
             if let Some(raft) = incumbent.as_ref().and_then(|incumbent| incumbent.raft.get()) {
                 raft.shutdown().await.ok();
             }
-            let write_failure = incumbent.and_then(|incumbent| incumbent.log.failure().map(io::Error::kind));
+            let write_failure = incumbent.and_then(|incumbent| incumbent.log.disk().failure().map(io::Error::kind));
             tracing::error!(%error, "this node's ledger member has stopped");
             let cause = write_failure.unwrap_or(error.kind());
             self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member has stopped: {cause}")));
@@ -166,7 +166,7 @@ impl Post {
             incumbent.log.last() >= *floor
         };
         let stand_when_fit = async {
-            incumbent.canvass(self, &mut hearing, is_above_floor).await?;
+            incumbent.canvass(self, &mut hearing, is_above_floor).await;
             raft.runtime_config().elect(true);
             if raft.wait(None).metrics(seating::is_seated, "a seat").await.is_ok() {
                 self.vitals.set_problem(PROBLEM_KEY, None);
@@ -174,7 +174,7 @@ impl Post {
             std::future::pending().await
         };
         tokio::select! {
-            failed = stand_when_fit => failed,
+            never = stand_when_fit => never,
             fatal = self.attend(&incumbent, raft) => Err(io::Error::other(fatal)),
         }
     }
@@ -191,11 +191,12 @@ impl Post {
             if Instant::now() > next_warning {
                 let silent = hearing.silent_voters().join(", ");
                 tracing::warn!(silent, "the ledger waits for more members to confirm that this disk is not an old one");
+                self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member is waiting for {silent}")));
                 next_warning += QUIET_WAIT * 5;
             }
             hearing.floor().is_some() || (Instant::now() > quiet_until && folder.is_trusted())
         };
-        incumbent.canvass(self, hearing, is_enough).await?;
+        incumbent.canvass(self, hearing, is_enough).await;
         folder.unmark_trusted()
     }
 

@@ -149,10 +149,12 @@ impl Incumbent {
     }
 
     /// Tells the node at `address` of the starts known here, and learns of those known there.
-    pub async fn exchange(&self, peers: &net::Peers, address: &str) -> Option<Standing> {
-        let (starts, standing) =
-            peers.call(address, &Announce(self.log.header().starts), ANSWER_TIMEOUT).await.ok()??;
-        self.learn(&starts).await.ok()?;
+    pub async fn exchange(self: &Arc<Self>, peers: &net::Peers, address: &str) -> Option<Standing> {
+        let announce = Announce(self.log.header().starts);
+        let (starts, standing) = peers.call(address, &announce, ANSWER_TIMEOUT).await.ok()??;
+        // A task of its own: resigning makes Raft drop the call that led here, and `learn` must not stop halfway.
+        let this = self.clone();
+        tokio::spawn(async move { this.learn(&starts).await }).await.ok()?.ok()?;
         Some(standing)
     }
 
@@ -167,7 +169,7 @@ impl Incumbent {
                 raft.trigger().elect(false).await.map_err(io::Error::other)?;
             }
         }
-        self.log.failure().map_or(Ok(()), |error| Err(error.kind().into()))
+        self.log.disk().failure().map_or(Ok(()), |error| Err(error.kind().into()))
     }
 
     /// Gives up this member's own ballot, if it has one, by voting for nobody. Returns whether it was leading.
@@ -192,15 +194,11 @@ impl Incumbent {
         post: &Post,
         hearing: &mut Hearing,
         mut is_done: impl FnMut(&Hearing) -> bool,
-    ) -> io::Result<()> {
+    ) {
         let (mut asked, mut asking) = (BTreeSet::from([post.node.address.clone()]), FuturesUnordered::new());
-        let ask = |address: String, pause| {
-            let (this, peers) = (self.clone(), post.peers.clone());
-            // A task of its own, because `learn` must not be dropped halfway.
-            tokio::spawn(async move {
-                tokio::time::sleep(pause).await;
-                (this.exchange(&peers, &address).await, address)
-            })
+        let ask = |address: String, pause| async move {
+            tokio::time::sleep(pause).await;
+            (self.exchange(&post.peers, &address).await, address)
         };
         while !is_done(hearing) {
             let members = hearing.membership().nodes().map(|(_, seat)| &seat.address);
@@ -211,14 +209,12 @@ impl Incumbent {
                 .collect::<Vec<_>>();
             asking.extend(unasked.into_iter().map(|address| ask(address, Duration::ZERO)));
             tokio::select! {
-                Some(done) = asking.next() => {
-                    let (answer, address) = done?;
+                Some((answer, address)) = asking.next() => {
                     answer.into_iter().for_each(|answer| hearing.note(answer));
                     asking.push(ask(address, ASK_INTERVAL));
                 }
                 () = tokio::time::sleep(ASK_INTERVAL) => {}
             }
         }
-        Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Raft's messages between members, and the checks that the restart rule puts in their way.
 
-use crate::machine::{Snapshot, check_snapshot};
+use crate::machine::{Contents, Snapshot, check_snapshot};
 use crate::member::{Incumbent, Post};
 use crate::types::{LogId, Raft, Seat, SeatId, Types, Vote};
 use bytes::Bytes;
@@ -13,12 +13,16 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
+use tokio::task::spawn_blocking;
 
 /// The wait for a reply to a small message. It is also how long a healed partition can go unnoticed.
 const BASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The slowest rate at which a large message is expected to be sent, synced and applied.
 const SLOWEST_BYTES_PER_SECOND: f64 = 2e6;
+
+/// A follower whose sync has taken longer than this is falling behind.
+const MAX_STALL: Duration = Duration::from_millis(200);
 
 pub fn timeout_for(bytes: usize) -> Duration {
     BASE_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
@@ -78,8 +82,11 @@ impl Message for AppendEntriesRequest<Types> {
     type Reply = Result<Option<LogId>, Rejection>;
 
     async fn deliver(self, to: &Incumbent, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
-        to.note_contact();
         let result = raft.append_entries(self).await.or(Err(Declined::Absent))?;
+        // Heartbeats go on while a disk hangs, but entries do not.
+        if to.log.disk().stall() < MAX_STALL {
+            to.note_contact();
+        }
         Ok(result.map_err(Rejection))
     }
 }
@@ -128,7 +135,7 @@ impl Message for Install {
         while let Some(piece) = body.recv().await {
             pieces.push(piece);
         }
-        let checked = tokio::task::spawn_blocking(move || check_snapshot(pieces.concat().into())).await;
+        let checked = spawn_blocking(move || check_snapshot(pieces.concat().into())).await;
         let Ok(Ok(snapshot)) = checked else { return Err(Declined::Absent) };
         raft.install_full_snapshot(self.0, snapshot).await.or(Err(Declined::Absent))
     }
@@ -179,16 +186,38 @@ impl RaftNetworkFactory<Types> for Network {
 }
 
 impl Link {
+    fn from(&self) -> Result<Arc<Incumbent>, Unreachable<Types>> {
+        self.network.from.upgrade().ok_or_else(|| Unreachable::new(&Declined::Absent))
+    }
+
+    /// Sends the newest snapshot, which may be newer than Raft asked for.
+    async fn send_snapshot(&self, vote: Vote) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
+        let from = self.from()?;
+        if from.exchange(&self.network.peers, &self.address).await.is_none_or(|standing| standing.id != self.to) {
+            return Err(Unreachable::new(&Declined::Absent));
+        }
+        let file = from.snapshot.clone();
+        let read =
+            spawn_blocking(move || file.read().and_then(|sealed| check_snapshot(sealed.clone()).map(|_| sealed)));
+        match read.await.unwrap_or_else(|cancelled| Err(cancelled.into())) {
+            Ok(sealed) => self.send(Install(vote), std::slice::from_ref(&sealed), sealed.len()).await,
+            Err(error) => {
+                tracing::warn!(%error, "the ledger's snapshot cannot be read, so a new one is made");
+                if let Some(raft) = from.raft.get() {
+                    raft.trigger().snapshot().await.ok();
+                }
+                Err(Unreachable::new(&error))
+            }
+        }
+    }
+
     async fn send<M: Message>(&self, message: M, body: &[Bytes], bytes: usize) -> Result<M::Reply, Unreachable<Types>> {
-        let from = self.network.from.upgrade().ok_or_else(|| Unreachable::new(&Declined::Absent))?;
-        let (peers, address) = (&self.network.peers, &self.address);
+        let (from, peers, address) = (self.from()?, &self.network.peers, &self.address);
         let mut envelope = Envelope { to: self.to, starts: from.log.header().starts.digest(), message };
         let pulse = net::Pulse::default();
         let mut reply = peers.upload(address, &envelope, body, &pulse, timeout_for(bytes)).await;
         if let Ok(Err(Declined::Unaware)) = reply {
-            // A task of its own, because learning of a restart makes Raft drop this call.
-            let (learner, peers_, address_) = (from.clone(), peers.clone(), address.clone());
-            tokio::spawn(async move { learner.exchange(&peers_, &address_).await }).await.ok();
+            from.exchange(peers, address).await;
             envelope.starts = from.log.header().starts.digest();
             reply = peers.upload(address, &envelope, body, &pulse, timeout_for(bytes)).await;
         }
@@ -199,7 +228,7 @@ impl Link {
 type Sent<T> = Result<T, RPCError<Types>>;
 
 impl RaftNetworkV2<Types> for Link {
-    type SnapshotData = Bytes;
+    type SnapshotData = Contents;
 
     async fn append_entries(
         &mut self,
@@ -229,13 +258,12 @@ impl RaftNetworkV2<Types> for Link {
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        snapshot: Snapshot,
+        _: Snapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let body = [snapshot.snapshot];
         tokio::select! {
-            reply = self.send(Install(vote), &body, body[0].len()) => Ok(reply?),
+            reply = self.send_snapshot(vote) => Ok(reply?),
             closed = cancel => Err(closed.into()),
         }
     }

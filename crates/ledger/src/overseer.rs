@@ -26,7 +26,7 @@ const READER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The least time between two raises of the reader floor, each of which costs a ledger entry.
 const FLOOR_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Make a new one for each term of leadership: it gives everyone a full timeout from then. `now` is monotonic.
+/// Make a new one whenever the leader changes: it gives everyone a full timeout from then. `now` is monotonic.
 #[derive(Debug)]
 pub struct Overseer {
     started: Duration,

@@ -6,8 +6,8 @@ use ledger::{Command, Grant, Ledger, LedgerError, Ownership, Refusal, Revision, 
 use std::sync::Arc;
 
 /// Commits enough entries for the log's start and the feed's to be dropped.
-fn outrun_the_log(cluster: &Cluster, n: usize) {
-    let node = cluster.node(n);
+fn outrun_the_log(cluster: &Cluster) {
+    let node = cluster.node(cluster.leader());
     let filler = |_| async { node.ledger.submit(Command::RaiseReaderFloor(Revision(0))).await.ok() };
     while node.ledger.view().revision < Revision(32_000) {
         node.block_on(stream::iter(0..1024).map(filler).buffer_unordered(256).count());
@@ -103,12 +103,17 @@ fn a_mirror_outlives_each_member_that_may_feed_it() {
 }
 
 #[test]
-fn snapshots_serve_a_late_member_a_new_mirror_and_a_total_restart() {
+fn snapshots_serve_a_late_member_a_new_mirror_and_a_total_restart_even_after_rot() {
     let mut cluster = Cluster::running(3);
     let mut marks = vec![cluster.write(0)];
     cluster.kill(2);
-    outrun_the_log(&cluster, 0);
+    outrun_the_log(&cluster);
     marks.push(cluster.write(0));
+    for n in 0..2 {
+        let path = cluster.dir(n).join("raft/snapshot");
+        eventually("a snapshot", || path.exists().then_some(()));
+        std::fs::write(path, "rot").unwrap();
+    }
     let mirror = cluster.add(false);
     [2, mirror].into_iter().for_each(|n| cluster.start(n));
     [2, mirror].into_iter().for_each(|n| cluster.assert_holds(n, &marks));
@@ -154,6 +159,20 @@ fn a_silent_node_is_listed_as_down_and_loses_its_lease_while_a_live_one_keeps_it
         assert!(view.leases.get(kept.lease().epoch).is_some());
     });
     eventually("it is listed as up again", || cluster.read(0).nodes.is_up(&cluster.name(mirror)).then_some(()));
+}
+
+#[test]
+fn a_member_in_a_crash_loop_does_not_keep_a_dead_node_listed_as_up() {
+    let mut cluster = Cluster::running(5);
+    let leader = cluster.leader();
+    let (dead, looping) = ((leader + 1) % 5, (leader + 2) % 5);
+    cluster.kill(dead);
+    eventually("it is listed as down", || {
+        cluster.kill(looping);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        cluster.start(looping);
+        (!cluster.read(looping).nodes.is_up(&cluster.name(dead))).then_some(())
+    });
 }
 
 #[test]

@@ -11,7 +11,7 @@ fn mark_forgotten_by_member_2() -> (Cluster, u64) {
     cluster.kill(2);
     let older = cluster.back_up(2);
     cluster.start(2);
-    cluster.write(2);
+    cluster.await_own_vote(2);
     [3, 4].into_iter().for_each(|n| cluster.kill(n));
     let mark = cluster.write(2);
     (0..3).for_each(|n| cluster.kill(n));
@@ -44,7 +44,7 @@ fn an_older_disk_does_not_help_running_members_that_are_behind_to_elect_one_of_t
     cluster.kill(1);
     let older = cluster.back_up(1);
     cluster.start(1);
-    cluster.write(1);
+    cluster.await_own_vote(1);
     cluster.kill(2);
     let mark = cluster.write(1);
     (0..2).for_each(|n| cluster.kill(n));
@@ -80,7 +80,7 @@ fn five_members_restart_one_by_one_and_all_at_once_with_one_dead() {
         cluster.kill(n);
         marks.push(cluster.write((n + 1) % 4));
         cluster.start(n);
-        marks.push(cluster.write(n));
+        cluster.await_own_vote(n);
     }
     (0..4).for_each(|n| cluster.kill(n));
     (0..4).for_each(|n| cluster.start(n));
@@ -151,7 +151,7 @@ fn a_damaged_log_is_set_aside_and_its_member_rejoins() {
     fs::write(path, bytes).unwrap();
     cluster.put_back(2, &copy);
     cluster.start(2);
-    eventually("the files are set aside", || cluster.dir(2).join("raft.damaged").exists().then_some(()));
+    eventually("the files are set aside", || cluster.dir(2).join("raft.damaged.1").exists().then_some(()));
     cluster.await_voters(2, &[0, 1, 2]);
     cluster.assert_holds(2, &[mark]);
 }
@@ -174,7 +174,7 @@ fn random_crashes_with_one_bad_disk_at_a_time_lose_no_acknowledged_write() {
         cluster.kill(victim);
         let older = cluster.back_up(victim);
         cluster.start(victim);
-        marks.push(cluster.write(victim));
+        cluster.await_own_vote(victim);
         cluster.kill(other);
         marks.push(cluster.write((other + 1) % 5));
         match random.random_range(0..3) {
@@ -185,7 +185,7 @@ fn random_crashes_with_one_bad_disk_at_a_time_lose_no_acknowledged_write() {
         let up = cluster.up();
         (0..5).filter(|n| !up.contains(n)).for_each(|n| cluster.start(n));
         marks.push(cluster.write(victim));
-        cluster.await_voters(victim, &[0, 1, 2, 3, 4]);
+        (0..5).for_each(|n| cluster.await_own_vote(n));
         cluster.assert_holds(other, &marks);
     }
 }

@@ -118,6 +118,10 @@ impl Cluster {
 
     pub fn kill(&mut self, n: usize) {
         self.nodes[n].running = None;
+        // The log's writer is a thread of its own, and lets go of the file a moment later.
+        if let Ok(log) = std::fs::File::open(self.dir(n).join("raft/log.redb")) {
+            log.lock().unwrap();
+        }
     }
 
     pub fn wipe(&mut self, n: usize) {
@@ -175,22 +179,27 @@ impl Cluster {
         eventually("a leader", || self.up().into_iter().find(leads))
     }
 
+    fn is_seated(&self, n: usize) -> bool {
+        self.node(n).ledger.vitals().heartbeat(Revision(0)).problems.is_empty()
+    }
+
     /// Waits until the members of node `n` are exactly these voters, and it has taken its own place.
     #[track_caller]
     pub fn await_voters(&self, n: usize, voters: &[usize]) {
         let wanted: Vec<_> = voters.iter().map(|&voter| (self.name(voter), true)).collect();
         let members = || self.node(n).ledger.members().into_iter().map(|member| (member.name, member.voter));
-        let is_seated = || self.node(n).ledger.vitals().heartbeat(Revision(0)).problems.is_empty();
-        eventually("the expected voters", || (members().eq(wanted.iter().cloned()) && is_seated()).then_some(()));
+        eventually("the expected voters", || (members().eq(wanted.iter().cloned()) && self.is_seated(n)).then_some(()));
     }
 
     /// Waits until Raft itself has brought node `n` a write, and its log lists every member as a voter.
     pub fn await_own_vote(&self, n: usize) {
         let mark = self.write(n).to_string();
         let log = self.dir(n).join("raft/log.redb");
-        let is_logged = || std::fs::read(&log).unwrap().windows(mark.len()).any(|bytes| bytes == mark.as_bytes());
+        let is_logged =
+            || std::fs::read(&log).unwrap_or_default().windows(mark.len()).any(|bytes| bytes == mark.as_bytes());
         eventually("the write is in its log", || is_logged().then_some(()));
-        self.await_voters(n, &self.up());
+        let is_voter = || self.node(n).ledger.members().iter().all(|member| member.voter);
+        eventually("its seat", || (is_voter() && self.is_seated(n)).then_some(()));
     }
 
     /// Commits a new mark through node `n`. Every one that is acknowledged must be in every later confirmed view.

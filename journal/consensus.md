@@ -1,0 +1,67 @@
+# Replicating the ledger
+
+The ledger must survive any one node, answer linearizable reads on every node, and be readable by up to 400 workers. The
+state machine is pure, so the questions were who runs Raft, how the others follow, and how fast a failure is noticed.
+
+## Who runs Raft
+
+Five nodes at most vote. The rest mirror: they apply a stream of committed requests from any member.
+
+Making all 400 Raft learners would have needed no new code, but the leader would then send every entry 400 times, and
+every worker would need a log. Sending state differences instead of requests would save each mirror the work of applying,
+but needs a second code path that must agree with the first. Neither was built. Requests are encoded once by their sender
+and pass through Raft, the log and the feed as the same bytes, and members and mirrors share one apply function. The price
+is that every mirror checks every checkpoint signature again.
+
+A member falls back on the same feed when Raft stops reaching it: it cannot be called, or its disk is full or hung.
+Without that, a node that can call out but not be called would keep the tip lease alive by heartbeat while its view stood
+still.
+
+## The log
+
+redb holds the log, written by one thread that puts whatever queued up during a sync into the next. Raft reads from a copy
+in memory. Each entry has its own hash, so damage is found at start whatever the database checks. `raft-log` was the other
+candidate and was not measured: with redb, a request took 2.3 ms in all on loopback, which left little to gain.
+
+## Fail-over
+
+The first timers added up to more than the 3 s aimed for when one node was both leader and tip owner: up to 1.4 s for the
+election, and then a new leader gave everyone a fresh 2 s. The election has already shown the old leader's silence, so it
+now gets 0.6 s, and the others 1.75 s.
+
+Short time-outs per attempt were the first plan for getting past a paused leader. They would resend a 20 MB import over and
+over. Instead each node tracks the highest ballot that it has heard of, and drops an attempt the moment that changes.
+
+Five real processes and the simulator, in a debug build, pinned to two cores of a machine with a load of 44 to 77. The time
+is from the signal until another node named a new leader and tip owner and confirmed W:
+
+| Killed or paused | Runs | Seconds |
+|---|---|---|
+| The leader | 4 | 1.15 to 1.32 |
+| The tip owner | 6 | 1.78 to 1.97 |
+| One node that was both | 2 | 1.86, 1.91 |
+| All five, until each served W again (once with a disk wiped) | 3 | 1.32 to 2.73 |
+
+A runtime of its own for Raft was considered and dropped. Its messages arrive through the node's one listener, so they
+would cross the shared runtime anyway. In the same set-up the first leader lasted through a whole backfill. Applying,
+encoding snapshots and syncing all happen off the async threads.
+
+openraft can make a leader without a quorum fall silent so that others take over. That is off: it reads a stall of all the
+disks on one machine as a lost quorum. The leader instead hands over when most voters' heartbeats stop arriving, which also
+covers a leader that can call the others and cannot be called.
+
+## What turned out wrong
+
+- **A wiped member looked healed too early.** It replays the log from the start, so for a moment its membership lists its
+  name as a voter, under the old ID. A test took that as the cue to wipe the next member, and the ledger stopped. A member
+  now reports a problem until the committed membership has its new ID and not the old one.
+- **A leader without a quorum still called itself leader**, because it answered its own heartbeats.
+- **Every restart of a member starts a new term**, and each term began with a new overseer. A member in a crash loop would
+  have kept every timeout from ever running out. Found by reading; a re-elected leader now keeps its overseer.
+- **Raft asks for the snapshot at every retry**, five times a second while a member is dead and behind the log's start. Each
+  request read and hashed the whole file on the task that applies entries. The file is now read only once the member answers.
+- **Raft's heartbeats are answered while the disk hangs**, so they do not show that a member is current. A follower now also
+  looks at how long its sync has been running.
+- **A way for the operator to refound a cluster from one survivor** was planned and dropped. Entries lost with the majority
+  would be replaced by others under the same epochs, and file names contain epochs. Restoring into a new cluster is the only
+  way out.
