@@ -17,6 +17,10 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 /// call the others but cannot be called.
 const DEAF_AFTER: Duration = Duration::from_millis(1200);
 
+/// A leader that no quorum has answered for this long resigns. If only the answers are lost, its calls would otherwise
+/// go on holding off an election. A slow disk does not delay the answers to Raft's heartbeats.
+const UNANSWERED_AFTER: Duration = Duration::from_millis(800);
+
 /// The longest that the leader waits for its own proposals before it looks again.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -87,7 +91,7 @@ impl Post {
             let lead = lead_in(&raft.metrics().borrow_watched());
             let is_mine = lead.as_ref().is_some_and(|lead| lead.ballot.node_id == incumbent.id);
             if let Some(lead) = &lead {
-                // A leader keeps its notes when re-elected, or a member in a crash loop would keep resetting every timeout.
+                // Kept on re-election, or a member in a crash loop would keep resetting every timeout.
                 let mut tenure = incumbent.office.0.lock();
                 *tenure = is_mine.then(|| tenure.take().unwrap_or_else(|| self.begin_tenure()));
                 self.leader.note(lead.clone());
@@ -126,8 +130,12 @@ impl Post {
             let is_current =
                 matches!(timeout(PROPOSAL_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await, Ok(Ok(_)));
             let metrics = raft.metrics().borrow_watched().clone();
-            if metrics.last_quorum_acked.is_some_and(|at| at.into_inner().elapsed() < DEAF_AFTER / 4) {
+            let unanswered = metrics.last_quorum_acked.map_or(Duration::MAX, |at| at.into_inner().elapsed());
+            if is_current || unanswered < HEARTBEAT_INTERVAL {
                 incumbent.note_contact();
+            } else if unanswered.min(awake_since.elapsed()) > UNANSWERED_AFTER {
+                tracing::warn!("most of the ledger's members do not answer this leader, so it resigns");
+                incumbent.resign().await.ok();
             }
             let (commands, change) = {
                 let mut tenure = incumbent.office.0.lock();

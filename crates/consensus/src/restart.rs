@@ -173,7 +173,7 @@ impl Incumbent {
     }
 
     /// Gives up this member's own ballot, if it has one, by voting for nobody. Returns whether it was leading.
-    async fn resign(&self) -> Result<bool, openraft::errors::RaftError<crate::types::Types>> {
+    pub async fn resign(&self) -> Result<bool, openraft::errors::RaftError<crate::types::Types>> {
         let Some(raft) = self.raft.get() else { return Ok(false) };
         let mut was_leading = false;
         loop {
