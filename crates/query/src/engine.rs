@@ -113,8 +113,7 @@ impl Engine {
         let wide = lane("sql-wide", WIDE_NICENESS, config.wide_queries)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
         let plain = plain_state(&config).map_err(io::Error::other)?;
-        let cluster =
-            Cluster::start(ledger.clone(), store.clone(), peers, plain.task_ctx(), wide.threads.handle.clone(), routes);
+        let cluster = Cluster::start(ledger.clone(), store.clone(), peers, plain.task_ctx(), &wide.threads, routes);
         Ok(Arc::new(Self { config, state: exact_state(plain), quick, wide, cluster, ledger, store }))
     }
 

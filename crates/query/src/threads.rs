@@ -16,6 +16,7 @@ const STACK_BYTES: usize = 64 << 20;
 /// A runtime whose threads have a lower priority than the rest of the node.
 pub(crate) struct Threads {
     pub handle: Handle,
+    pub count: usize,
     runtime: Option<Runtime>,
 }
 
@@ -35,7 +36,7 @@ impl Threads {
             })
             .enable_time()
             .build()?;
-        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+        Ok(Self { handle: runtime.handle().clone(), count: threads, runtime: Some(runtime) })
     }
 }
 

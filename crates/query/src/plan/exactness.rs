@@ -192,7 +192,7 @@ pub(crate) fn unify(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()
 pub(crate) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
     let types = types_of(&exprs, schema)?;
     let has_integer = types.iter().any(DataType::is_integer);
-    let has_time = types.iter().any(|data_type| matches!(data_type, DataType::Timestamp(..)));
+    let zone = types.iter().find_map(|other| if let DataType::Timestamp(_, zone) = other { Some(zone) } else { None });
     for expr in &mut exprs {
         match &**expr {
             // `block < 1e6` stays a comparison of integers, which a scan can use.
@@ -204,8 +204,9 @@ pub(crate) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Res
             Expr::Literal(ScalarValue::Utf8(Some(text)), _) if has_integer && text.parse::<i64>().is_err() => {
                 coerce(expr, &NUMERIC, schema)?
             }
-            Expr::Literal(ScalarValue::Utf8(_), _) if has_time => {
-                **expr = cast(std::mem::take(*expr), DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())))
+            // DataFusion would read it in nanoseconds, which end in 2262.
+            Expr::Literal(ScalarValue::Utf8(_), _) if let Some(zone) = zone => {
+                **expr = cast(std::mem::take(*expr), DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
             }
             _ => {}
         }

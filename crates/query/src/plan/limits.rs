@@ -246,7 +246,9 @@ impl Checker {
                 let is_chain =
                     source_as_provider(&scan.source).is_ok_and(|table| table.downcast_ref::<ChainTable>().is_some());
                 let (block, time) = (self.horizon.block as i64, self.horizon.time as i64);
-                let moment = |step| lit(ScalarValue::TimestampMillisecond(Some(time + step), Some("UTC".into())));
+                let moment = |step: i64| {
+                    lit(ScalarValue::TimestampMicrosecond(Some((time + step).saturating_mul(1000)), Some("UTC".into())))
+                };
                 let field = plan.schema().field(index);
                 let probes = match field.name().as_str() {
                     "block" if is_chain => [0, 1, FAR].map(|step| lit(block + step)),

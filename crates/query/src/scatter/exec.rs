@@ -108,7 +108,7 @@ impl ScatterExec {
                 outcome => return outcome,
             }
         }
-        self.hold(self.cluster.run_here(&self.fragment, self.scan.source.clone(), pieces)?).await
+        self.hold(self.cluster.run_here(&self.fragment, self.scan.source.clone(), pieces).await?).await
     }
 
     /// Waits until `batches` has ended, or has given as much as can be held.

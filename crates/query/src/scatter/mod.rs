@@ -7,7 +7,7 @@ mod codec;
 mod exec;
 mod task;
 
-use crate::tables::scan::ScanExec;
+use crate::{tables::scan::ScanExec, threads::Threads};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SessionState, TaskContext};
@@ -20,7 +20,7 @@ use exec::ScatterExec;
 use ledger::Ledger;
 use std::sync::Arc;
 use store::Store;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 /// This node's part in scattered scans, its own and others'.
 pub(crate) struct Cluster {
@@ -32,6 +32,8 @@ pub(crate) struct Cluster {
     /// The node's own runtime, which has the sockets.
     home: Handle,
     workers: Handle,
+    /// Bounds the segments that are open for tasks, however many nodes send them.
+    turns: Semaphore,
 }
 
 /// Plans for all threads and all nodes.
@@ -57,10 +59,18 @@ impl Cluster {
         store: Arc<dyn Store>,
         peers: net::Peers,
         context: Arc<TaskContext>,
-        workers: Handle,
+        workers: &Threads,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let cluster = Arc::new(Self { ledger, store, peers, context, home: Handle::current(), workers });
+        let cluster = Arc::new(Self {
+            ledger,
+            store,
+            peers,
+            context,
+            home: Handle::current(),
+            workers: workers.handle.clone(),
+            turns: Semaphore::new(workers.count),
+        });
         let serving = cluster.clone();
         routes.handle_stream(move |call| serving.clone().serve(call));
         cluster

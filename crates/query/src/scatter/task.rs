@@ -42,9 +42,19 @@ impl net::Call for RunFragment {
 
 impl Cluster {
     /// Reads each file from whichever copy the store can reach.
-    pub(super) fn run_here(&self, fragment: &[u8], source: Source, pieces: Vec<Piece>) -> Result<Batches, QueryError> {
+    ///
+    /// The turn ends with the first batch: by then an aggregate has done its reading, and from then on a task may be
+    /// held up by its reader, who may be waiting for another task.
+    pub(super) async fn run_here(
+        &self,
+        fragment: &[u8],
+        source: Source,
+        pieces: Vec<Piece>,
+    ) -> Result<Batches, QueryError> {
+        let _turn = self.turns.acquire().await;
         let plan = Codec { source, pieces: pieces.into() }.decode(fragment, &self.context)?;
-        Ok(plan.execute(0, self.context.clone())?.err_into().boxed())
+        let mut batches = plan.execute(0, self.context.clone())?.fuse();
+        Ok(stream::iter(batches.next().await).chain(batches).err_into().boxed())
     }
 
     pub(super) fn run_at(&self, address: &str, fragment: Bytes, pieces: &[Piece]) -> Batches {
@@ -70,7 +80,7 @@ impl Cluster {
                 _ => Err(QueryError::Unavailable(format!("this node lists another segment for {span}"))),
             };
             let pieces = call.pieces.iter().map(piece).collect::<Result<_, _>>()?;
-            let batches = self.run_here(&call.fragment, Source { store: self.store.clone(), view }, pieces)?;
+            let batches = self.run_here(&call.fragment, Source { store: self.store.clone(), view }, pieces).await?;
             forward(batches.map(|batch| encode(&batch?)), sender).await
         });
         stream::unfold(rows, async |mut rows| match tokio::time::timeout(PULSE, rows.next()).await {

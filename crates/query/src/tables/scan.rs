@@ -1,13 +1,13 @@
 //! Reads pieces of segments as one table. Piece `n` goes to partition `n` modulo their number.
 
-use crate::exact::{NUMERIC, convert::from_words};
+use crate::exact::{NUMERIC, convert::from_words, convert::strict_cast};
 use crate::{QueryError, error::invalid};
 use corvid::{B256, Span};
 use datafusion::arrow::array::{
     ArrayRef, AsArray, RecordBatch, RecordBatchOptions, TimestampMillisecondArray, UInt32Array,
 };
 use datafusion::arrow::compute::{SortOptions, take_record_batch};
-use datafusion::arrow::datatypes::{Field, Int64Type, Schema, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimeUnit};
 use datafusion::common::stats::Precision;
 use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -29,14 +29,23 @@ const PIECE_COST: u64 = 2000;
 /// A guess, for ordering joins, at how many rows there are for each that passes a filter on addresses.
 const ROWS_PER_MATCH: u64 = 1000;
 
+/// Literals have microseconds, and DataFusion would cut them to a column's coarser unit before comparing.
+fn time_type() -> DataType {
+    DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
+}
+
 /// A table's columns as SQL sees them.
 pub(crate) fn sql_schema(table: &Table) -> SchemaRef {
     let field = |column: &segment::Column| {
-        let is_number = matches!(column.kind, Kind::Uint(_) | Kind::Int(_));
-        Field::new(&column.name, if is_number { NUMERIC } else { column.kind.data_type() }, column.nullable)
+        let data_type = match column.kind {
+            Kind::Uint(_) | Kind::Int(_) => NUMERIC,
+            Kind::Time => time_type(),
+            other => other.data_type(),
+        };
+        Field::new(&column.name, data_type, column.nullable)
     };
     let has_time = table.columns.iter().any(|column| column.kind == Kind::Time || column.name == BLOCK_TIME);
-    let time = (!has_time).then(|| Field::new(BLOCK_TIME, Kind::Time.data_type(), false));
+    let time = (!has_time).then(|| Field::new(BLOCK_TIME, time_type(), false));
     Arc::new(Schema::new(table.columns.iter().map(field).chain(time).collect::<Vec<_>>()))
 }
 
@@ -54,6 +63,13 @@ pub(crate) struct Piece {
 }
 
 impl Piece {
+    /// A piece is reversed whole, so a query that wants only the newest rows reads a short end of it first.
+    fn end_first(self) -> impl Iterator<Item = Self> {
+        let cut = self.span.last() - self.span.len() / 32;
+        let spans = [Span::new(cut, self.span.end), Span::new(self.span.start, cut)];
+        spans.into_iter().filter(|span| !span.is_empty()).map(move |span| Self { span, ..self.clone() })
+    }
+
     pub fn estimated_events(&self) -> u64 {
         self.segment.summary.stored_events * self.span.len() / self.segment.span().len()
     }
@@ -167,7 +183,11 @@ impl ScanExec {
     /// The pieces of one partition, in the order in which they are read.
     pub fn pieces_of(&self, partition: usize) -> Vec<Piece> {
         let mine = self.pieces.iter().skip(partition).step_by(self.properties.partitioning.partition_count()).cloned();
-        if self.reading.order == Some(Order::Reversed) { mine.rev().collect() } else { mine.collect() }
+        match (self.reading.order, self.wanted) {
+            (Some(Order::Reversed), Some(_)) => mine.rev().flat_map(Piece::end_first).collect(),
+            (Some(Order::Reversed), None) => mine.rev().collect(),
+            _ => mine.collect(),
+        }
     }
 
     fn read_all(&self, pieces: Vec<Piece>) -> BoxStream<'static, Result<RecordBatch, QueryError>> {
@@ -213,12 +233,13 @@ impl ScanExec {
                 let blocks = batch.column(0).as_primitive::<Int64Type>();
                 let times: TimestampMillisecondArray =
                     blocks.unary(|block| times[(block as u64 - scan.span.start) as usize]);
-                return Ok(Arc::new(times.with_timezone("UTC")));
+                return strict_cast(&times.with_timezone("UTC"), &time_type());
             };
             let values = batch.column(scan.projection.partition_point(|&read| read < nth));
             match column.kind {
                 Kind::Uint(_) => from_words(values.as_fixed_size_binary(), false),
                 Kind::Int(_) => from_words(values.as_fixed_size_binary(), true),
+                Kind::Time => strict_cast(values, &time_type()),
                 _ => Ok(values.clone()),
             }
         };

@@ -8,6 +8,8 @@ use datafusion::logical_expr::{Expr, Operator};
 use segment::{AnyOf, Kind, Table};
 use std::collections::{BTreeMap, BTreeSet};
 
+const DAY_MILLIS: i128 = 86_400_000;
+
 /// Sorted spans that do not touch: of blocks, or of milliseconds.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Spans(pub Vec<Span>);
@@ -48,7 +50,7 @@ pub(crate) struct Passing<T> {
     pub is_exact: bool,
 }
 
-/// A constant that a column is compared with, as the whole numbers at or below it and at or above it.
+/// For a constant that a column is compared with: the last value that is not above it, and the first that is not below.
 type Position = fn(&Expr, &ScalarValue) -> Option<(i128, i128)>;
 
 pub(crate) fn blocks(filter: &Expr) -> Passing<Spans> {
@@ -67,21 +69,24 @@ pub(crate) fn times(filter: &Expr) -> Passing<Spans> {
             Expr::Cast(cast) if keeps_time(cast.field.data_type()) => &cast.expr,
             other => other,
         };
-        let (ticks, per_milli) = match *value {
-            ScalarValue::TimestampSecond(Some(seconds), _) => (i128::from(seconds) * 1000, 1),
-            ScalarValue::TimestampMillisecond(Some(millis), _) => (millis.into(), 1),
-            ScalarValue::TimestampMicrosecond(Some(micros), _) => (micros.into(), 1000),
-            ScalarValue::TimestampNanosecond(Some(nanos), _) => (nanos.into(), 1_000_000),
+        let exactly = |ticks: i64, per_milli: i128| {
+            (i128::from(ticks).div_euclid(per_milli), -(-i128::from(ticks)).div_euclid(per_milli))
+        };
+        let position = match *value {
+            ScalarValue::Date32(Some(day)) => ((i128::from(day) + 1) * DAY_MILLIS - 1, i128::from(day) * DAY_MILLIS),
+            ScalarValue::TimestampMillisecond(Some(millis), _) => exactly(millis, 1),
+            ScalarValue::TimestampMicrosecond(Some(micros), _) => exactly(micros, 1000),
+            ScalarValue::TimestampNanosecond(Some(nanos), _) => exactly(nanos, 1_000_000),
             _ => return None,
         };
         let is_time =
             matches!(column, Expr::Column(column) if ["time", super::scan::BLOCK_TIME].contains(&&*column.name));
-        is_time.then(|| (ticks.div_euclid(per_milli), -(-ticks).div_euclid(per_milli)))
+        is_time.then_some(position)
     })
 }
 
 fn keeps_time(to: &DataType) -> bool {
-    matches!(to, DataType::Timestamp(unit, _) if *unit != TimeUnit::Second)
+    *to == DataType::Date32 || matches!(to, DataType::Timestamp(unit, _) if *unit != TimeUnit::Second)
 }
 
 fn spans(filter: &Expr, position: Position) -> Passing<Spans> {

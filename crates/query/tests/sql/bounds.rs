@@ -141,7 +141,17 @@ async fn filters_on_blocks_and_times_select_exactly() {
         (format!("select count(*), count(tx_hash) from events where {condition}"), format!("{0} {0}", events_in(span)))
     };
     let (from, to) = (time(300, 0), time(400, 0));
+    let day = |block| time(block, 0).to_string()[..10].to_owned();
+    let that_day: Vec<u64> = (0..=W).filter(|&block| day(block) == day(300)).collect();
+    let in_tokyo = from.in_tz("Asia/Tokyo").unwrap().datetime();
     let cases = [
+        count(format!("block_time::date = '{}'", day(300)), Span::new(that_day[0], that_day[that_day.len() - 1] + 1)),
+        count(format!("block_time::date < '{}'", day(300)), Span::new(0, that_day[0])),
+        count(format!("block_time < date '{}'", day(300)), Span::new(0, that_day[0])),
+        count(format!("block_time at time zone 'Asia/Tokyo' < '{in_tokyo}'"), Span::new(0, 300)),
+        count(format!("block_time >= '{}'", from + jiff::SignedDuration::from_micros(1)), Span::new(301, W + 1)),
+        count(format!("block_time > to_timestamp_seconds({})", from.as_second()), Span::new(300, W + 1)),
+        count(format!("block_time <= from_unixtime({})", from.as_second()), Span::new(0, 300)),
         count("block > 299 and block < 400".into(), Span::new(300, 400)),
         count("block between 300 and 350 or block in (351, 352, 353, 354) or block = 320".into(), Span::new(300, 355)),
         count("block > -5 and block <= 1e2".into(), Span::new(0, 101)),
