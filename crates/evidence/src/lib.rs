@@ -1,1 +1,26 @@
-//! Certificates that can be checked with no cluster.
+//! Certificates and proofs that can be checked with no cluster. `docs/certificates.md` specifies the files.
+//!
+//! Nothing here uses the index, the stores or the decoder, so a fault in those cannot hide from [`replay`].
+
+mod amount;
+mod canonical;
+mod document;
+mod page;
+pub mod proof;
+mod prover;
+mod rejection;
+mod replay;
+mod report;
+mod tally;
+mod verdict;
+mod verify;
+
+pub use amount::Amount;
+pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};
+pub use document::{Bound, Claim, Document, Draft, Event, Head, IssueError, Signed, Since};
+pub use prover::{ProofError, Prover, Tree};
+pub use rejection::Rejection;
+pub use replay::{ReplayError, Replayed, replay};
+pub use report::{Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, Report, Undecoded, Wallet};
+pub use verdict::Verdict;
+pub use verify::{Keys, check_one_log, verify};

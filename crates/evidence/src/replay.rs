@@ -1,0 +1,152 @@
+//! Reads every block through a certificate's bound from an untrusted endpoint, and recomputes the report.
+//!
+//! Each block is checked against its header, and the headers must link from block 0 to the certified hash. So the
+//! endpoint can make a replay fail, but cannot change its result.
+
+use crate::tally::{Rules, Tally};
+use crate::{Bound, Rejection, Report};
+use corvid::wire::{Compression, Decoder, Frame, Request};
+use corvid::{B256, Block, Span};
+use futures::{StreamExt, stream};
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The most blocks in one request. A failed request is repeated whole, so it should take seconds at the most.
+const MAX_RANGE_BLOCKS: u64 = 1024;
+
+/// Requests for each stream on a short chain. Density varies, so the streams need many to finish together.
+const RANGES_PER_STREAM: u64 = 16;
+
+const ATTEMPTS: u32 = 6;
+
+/// Doubles after each failed attempt.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+
+/// An endpoint that is silent for this long has failed.
+const SILENCE: Duration = Duration::from_secs(30);
+
+type Trouble = Box<dyn Error + Send + Sync>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReplayError {
+    /// The chain contradicts the certificate.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// This says nothing of the certificate. Try another endpoint.
+    #[error("the endpoint did not serve the certified chain's blocks {0}")]
+    Source(Span, #[source] Trouble),
+}
+
+/// What a replay that agreed with its certificate has read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Replayed {
+    pub blocks: u64,
+    pub events: u64,
+}
+
+/// Consecutive, linked blocks.
+#[derive(Default)]
+struct Run {
+    /// The first block's parent and the last block's hash.
+    ends: Option<(B256, B256)>,
+    read: Replayed,
+    tally: Tally,
+}
+
+impl Run {
+    fn link(&mut self, parent: B256, hash: B256, read: Replayed) -> Result<(), Trouble> {
+        let (first, last) = self.ends.unwrap_or((parent, parent));
+        if last != parent {
+            return Err("a block does not link to its parent".into());
+        }
+        self.ends = Some((first, hash));
+        self.read.blocks += read.blocks;
+        self.read.events += read.events;
+        Ok(())
+    }
+
+    fn push(&mut self, block: Block, span: Span, rules: &Rules) -> Result<(), Trouble> {
+        let height = span.start + self.read.blocks;
+        if block.header.height != height || !span.contains(height) {
+            return Err(format!("block {} came out of turn", block.header.height).into());
+        }
+        let block = block.verify().map_err(|(error, _)| format!("in block {height}, {error}"))?;
+        for event in block.events() {
+            rules.count(height, &event?, &mut self.tally);
+        }
+        self.link(block.header.parent, block.hash(), Replayed { blocks: 1, events: block.header.event_count.into() })
+    }
+}
+
+struct Source {
+    http: reqwest::Client,
+    url: String,
+    rules: Rules,
+}
+
+impl Source {
+    async fn read(self: Arc<Self>, span: Span) -> Result<Run, Trouble> {
+        for attempt in 0..ATTEMPTS - 1 {
+            if let Ok(run) = self.attempt(span).await {
+                return Ok(run);
+            }
+            tokio::time::sleep(FIRST_PAUSE * (1 << attempt)).await;
+        }
+        self.attempt(span).await
+    }
+
+    async fn attempt(&self, span: Span) -> Result<Run, Trouble> {
+        let path = Request::Blocks { span, compression: Compression::Lz4 }.path();
+        let mut reply = self.http.get(format!("{}{path}", self.url)).send().await?.error_for_status()?;
+        let (mut decoder, mut run) = (Decoder::default(), Run::default());
+        while run.read.blocks < span.len() {
+            for chunk in decoder.push(&reply.chunk().await?.ok_or("the reply stopped early")?)? {
+                for frame in chunk.frames()? {
+                    if let Frame::Block(block) = frame {
+                        run.push(block, span, &self.rules)?;
+                    }
+                }
+            }
+        }
+        Ok(run)
+    }
+}
+
+/// Replays a verified certificate over `streams` connections, and calls `progress` as blocks are done.
+///
+/// Memory holds one chunk and one tally for each stream. Hashing runs on the runtime's threads, so give it its own.
+pub async fn replay(
+    bound: &Bound,
+    report: &Report,
+    url: &str,
+    streams: usize,
+    mut progress: impl FnMut(Replayed),
+) -> Result<Replayed, ReplayError> {
+    let (all, streams) = (Span::new(0, bound.block + 1), streams.max(1));
+    let http = reqwest::Client::builder().no_proxy().connect_timeout(SILENCE).read_timeout(SILENCE).build();
+    let http = http.map_err(|error| ReplayError::Source(all, error.into()))?;
+    let source =
+        Arc::new(Source { http, url: url.trim_end_matches('/').into(), rules: Rules::of(report, bound.block) });
+    let step = (all.len() / (streams as u64 * RANGES_PER_STREAM)).clamp(1, MAX_RANGE_BLOCKS);
+    let spans = all.heights().step_by(step as usize).map(|start| Span::new(start, all.end.min(start + step)));
+    let read = |span| {
+        let task = tokio::spawn(source.clone().read(span));
+        async move { (span, task.await.map_err(Trouble::from).flatten()) }
+    };
+    let (mut runs, mut whole) = (stream::iter(spans).map(read).buffered(streams), Run::default());
+    while let Some((span, run)) = runs.next().await {
+        let joined = run.and_then(|Run { ends, read, tally }| {
+            let (parent, hash) = ends.expect("a range has a block");
+            whole.tally.add(tally);
+            whole.link(parent, hash, read)
+        });
+        joined.map_err(|trouble| ReplayError::Source(span, trouble))?;
+        progress(whole.read);
+    }
+    if whole.ends != Some((B256::ZERO, bound.block_hash)) {
+        return Err(ReplayError::Source(all, "they do not lead to the certified block".into()));
+    }
+    whole.tally.check(report)?;
+    Ok(whole.read)
+}

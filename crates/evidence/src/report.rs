@@ -1,0 +1,214 @@
+//! What a certificate reports, and the checks that need nothing but the report.
+
+use crate::rejection::{Rejection, require};
+use crate::{Amount, canonical};
+use corvid::{Address, B256, Height};
+use serde::{Deserialize, Serialize};
+use std::ops::Not;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Report {
+    pub funds_version: u64,
+    pub decoder_version: u64,
+    pub undecoded: Undecoded,
+    /// With `rows_hash`, it lets a verifier say what happened to the rows. The signature alone could only say "changed".
+    pub row_count: u64,
+    pub rows_hash: B256,
+    pub answer: Answer,
+    /// Whose balances are reported, in order of name.
+    pub funds: Vec<Fund>,
+}
+
+/// Events through the bound that no ABI explains.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Undecoded {
+    /// How many name one of the report's wallets.
+    pub wallet_events: u64,
+    /// How many of the report's tokens have emitted any.
+    pub tokens: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fund {
+    /// `None` for a wallet that was asked about by its address.
+    pub name: Option<String>,
+    pub wallets: Vec<Wallet>,
+}
+
+/// A fund's hold on a wallet. Those on one wallet may overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wallet {
+    pub wallet: Address,
+    pub from_block: Height,
+    /// Exclusive.
+    pub to_block: Option<Height>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum Answer {
+    Holdings {
+        rows: Vec<Holding>,
+    },
+    Statement {
+        from_block: Height,
+        rows: Vec<Line>,
+    },
+    Reconciliation {
+        books_sha256: B256,
+        matched: u64,
+        rows: Vec<Break>,
+        /// Registered funds that were not compared.
+        not_in_books: Vec<String>,
+        books: Vec<BookEntry>,
+    },
+}
+
+/// Declares a kind of row, which ends with what the cluster's lists say of its token.
+macro_rules! row {
+    ($(#[$doc:meta])* $name:ident { $($fields:tt)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub struct $name {
+            $($fields)*
+            #[serde(skip_serializing_if = "Option::is_none")]
+            pub symbol: Option<String>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            pub decimals: Option<u8>,
+            #[serde(default, skip_serializing_if = "Not::not")]
+            pub undecoded: bool,
+        }
+    };
+}
+
+row!(Holding { pub token: Address, pub amount: Amount, });
+
+row!(
+    /// `opening + in - out + joined - left = closing`.
+    Line {
+        pub token: Address,
+        pub opening: Amount,
+        #[serde(rename = "in")]
+        pub inflow: Amount,
+        #[serde(rename = "out")]
+        pub outflow: Amount,
+        pub joined: Amount,
+        pub left: Amount,
+        pub closing: Amount,
+        pub internal: Amount,
+    }
+);
+
+row!(Break {
+    pub fund: String,
+    pub token: Address,
+    pub kind: BreakKind,
+    pub books: Amount,
+    pub chain: Amount,
+    pub difference: Amount,
+});
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BreakKind {
+    #[default]
+    Differs,
+    OnlyInBooks,
+    OnlyOnChain,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BookEntry {
+    pub fund: String,
+    pub token: Address,
+    pub amount: Amount,
+}
+
+impl Line {
+    /// In the order of their declaration.
+    pub(crate) fn amounts(&self) -> [&Amount; 7] {
+        [&self.opening, &self.inflow, &self.outflow, &self.joined, &self.left, &self.closing, &self.internal]
+    }
+}
+
+impl Answer {
+    /// What the rows are ordered by: the fund, where there can be several, and the token.
+    fn keys(&self) -> Vec<(&str, Address)> {
+        match self {
+            Self::Holdings { rows } => rows.iter().map(|row| ("", row.token)).collect(),
+            Self::Statement { rows, .. } => rows.iter().map(|row| ("", row.token)).collect(),
+            Self::Reconciliation { rows, .. } => rows.iter().map(|row| (&*row.fund, row.token)).collect(),
+        }
+    }
+
+    fn rows_hash(&self) -> B256 {
+        canonical::hash(match self {
+            Self::Holdings { rows } => canonical::to_value(rows),
+            Self::Statement { rows, .. } => canonical::to_value(rows),
+            Self::Reconciliation { rows, .. } => canonical::to_value(rows),
+        })
+    }
+
+    /// The first row that does not add up.
+    fn wrong_sum(&self) -> Option<usize> {
+        match self {
+            Self::Holdings { .. } => None,
+            Self::Statement { rows, .. } => rows.iter().position(|row| {
+                &row.opening.0 + &row.inflow.0 - &row.outflow.0 + &row.joined.0 - &row.left.0 != row.closing.0
+            }),
+            Self::Reconciliation { rows, .. } => {
+                rows.iter().position(|row| &row.books.0 - &row.chain.0 != row.difference.0)
+            }
+        }
+    }
+}
+
+impl Report {
+    pub fn new(
+        answer: Answer,
+        funds: Vec<Fund>,
+        undecoded: Undecoded,
+        funds_version: u64,
+        decoder_version: u64,
+    ) -> Self {
+        let (row_count, rows_hash) = (answer.keys().len() as u64, answer.rows_hash());
+        Self { funds_version, decoder_version, undecoded, row_count, rows_hash, answer, funds }
+    }
+
+    pub(crate) fn check(&self, block: Height) -> Result<(), Rejection> {
+        let (keys, signed) = (self.answer.keys(), self.row_count);
+        for (nth, pair) in (2u64..).zip(keys.windows(2)) {
+            require!(pair[0] != pair[1], "row {nth}, of token {:#x}, is repeated", pair[1].1);
+            require!(
+                pair[0] < pair[1],
+                "row {nth}, of token {:#x}, is out of order: rows were moved or repeated",
+                pair[1].1
+            );
+        }
+        let found = keys.len() as u64;
+        require!(found >= signed, "a row was removed: there are {found}, and row_count is {signed}");
+        require!(found == signed, "a row was added: there are {found}, and row_count is {signed}");
+        require!(self.answer.rows_hash() == self.rows_hash, "a row was altered: the rows do not match rows_hash");
+        if let Some(nth) = self.answer.wrong_sum() {
+            return Err(Rejection(format!("row {} does not add up", nth + 1)));
+        }
+        if let Answer::Statement { from_block, .. } = self.answer {
+            require!(from_block <= block, "the statement starts after its bound");
+        }
+        if let Answer::Reconciliation { books, .. } = &self.answer {
+            let is_in_order = self.funds.is_sorted_by(|a, b| a.name < b.name)
+                && self.funds.iter().all(|fund| fund.name.is_some())
+                && books.is_sorted_by(|a, b| (&a.fund, a.token) < (&b.fund, b.token));
+            require!(is_in_order, "the funds or the books are unnamed, repeated or out of order");
+        } else {
+            require!(self.funds.len() == 1, "holdings and statements are of exactly one fund");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
+
+use crate::{Answer, Bound, Claim, Replayed, Report, Signed};
+use serde::Serialize;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Verdict {
+    pub title: String,
+    /// True even if the cluster is faulty or lies.
+    pub proved: Vec<String>,
+    /// The cluster's signed word.
+    pub attested: Vec<String>,
+}
+
+impl Signed {
+    /// `replayed` is this file's replay, if one has agreed with it.
+    pub fn verdict(&self, replayed: Option<&Replayed>) -> Verdict {
+        let (log, key) = (self.document.log, self.document.cluster_key);
+        let mut proved = vec![format!("The holder of the cluster key {key} signed exactly this content.")];
+        let mut attested = Vec::new();
+        if let Some(Bound { block, block_hash, checkpoint, .. }) = &self.document.bound {
+            let (chain, height) = (&self.document.chain_id, checkpoint.height);
+            proved.push(format!(
+                "Block {block} of chain {chain} has the hash {block_hash}: it links to checkpoint {height}, which the chain key signed."
+            ));
+            proved.push(format!(
+                "That block is in the cluster's log of {} blocks, whose root is {}.",
+                log.size, log.root
+            ));
+        }
+        if let Some(since) = &self.document.since {
+            proved.push(format!(
+                "The log of {} blocks only appends to the log of {} blocks whose root is {}.",
+                log.size, since.size, since.root
+            ));
+        }
+        let title = match self.claim() {
+            Claim::Certificate(bound, report) => {
+                let complete = "The rows are right, and leave out no ERC-20 transfer of the listed wallets";
+                match replayed {
+                    Some(Replayed { blocks, events }) => proved.push(format!(
+                        "{complete}: they were recomputed from all {events} events of {blocks} blocks, each checked against the chain's commitments."
+                    )),
+                    None => attested.push(format!("{complete}. `ledgerproof verify --replay` proves or refutes this.")),
+                }
+                attested.extend(beyond_replay(report));
+                format!("{} at block {} ({})", subject(report), bound.block, time(bound))
+            }
+            Claim::Event(bound, event) => {
+                let place =
+                    format!("Event {} of transaction {} in block {}", event.event_index, event.tx_index, bound.block);
+                proved.push(format!(
+                    "{place} is as given: contract {:#x} emitted it in {}.",
+                    event.contract, event.tx_hash
+                ));
+                place
+            }
+            Claim::Link(since) => format!("Link from the log of {} blocks to that of {}", since.size, log.size),
+        };
+        attested.push("The log's other blocks are the chain's, and the cluster has stored all their events.".into());
+        Verdict { title, proved, attested }
+    }
+}
+
+fn beyond_replay(report: &Report) -> Vec<String> {
+    let Report { funds_version, decoder_version, undecoded, .. } = report;
+    let mut attested = Vec::new();
+    if report.funds.iter().any(|fund| fund.name.is_some()) {
+        attested.push(format!("The listed wallets are those in version {funds_version} of the fund list. No chain shows who owns a wallet."));
+    }
+    if let Answer::Reconciliation { books_sha256, not_in_books, .. } = &report.answer {
+        attested.push(format!(
+            "The listed books come from the file whose SHA-256 is {books_sha256:x}. Registered funds that it omits: {}.",
+            not_in_books.len()
+        ));
+    }
+    attested.push(format!(
+        "Under decoder version {decoder_version}, {} undecoded events name these wallets, and {} of these tokens have emitted some. Such events are in no balance.",
+        undecoded.wallet_events, undecoded.tokens
+    ));
+    attested.push("Token symbols and decimals are from the cluster's list, and enter no sum.".into());
+    attested
+}
+
+fn subject(report: &Report) -> String {
+    let owner = match &report.funds[..] {
+        [fund] => match (&fund.name, &fund.wallets[..]) {
+            (Some(name), _) => format!("{name:?}"),
+            (None, [only]) => format!("wallet {:#x}", only.wallet),
+            (None, wallets) => format!("{} wallets", wallets.len()),
+        },
+        funds => format!("{} funds", funds.len()),
+    };
+    match &report.answer {
+        Answer::Holdings { .. } => format!("Holdings of {owner}"),
+        Answer::Statement { from_block, .. } => format!("Statement of {owner} from block {from_block}, closing"),
+        Answer::Reconciliation { rows, .. } => format!("Reconciliation of {owner} (breaks: {})", rows.len()),
+    }
+}
+
+fn time(bound: &Bound) -> String {
+    let time = i64::try_from(bound.time_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    time.map_or_else(|| format!("{} ms", bound.time_ms), |time| time.to_string())
+}

@@ -1,0 +1,102 @@
+//! The checks that need only a file and public keys.
+
+use crate::document::{digest, message};
+use crate::proof::{root_from_consistency, root_from_inclusion};
+use crate::rejection::{Rejection, require};
+use crate::{Bound, Claim, Document, Event, Head, Signed, canonical};
+use corvid::{B256, Chain, Header};
+use ed25519_dalek::{Signature, VerifyingKey};
+use std::cmp::Reverse;
+
+/// The public keys that the reader trusts. They must not come from the file.
+#[derive(Clone, Debug)]
+pub struct Keys {
+    pub chain: B256,
+    /// Every key that the cluster has signed with.
+    pub cluster: Vec<B256>,
+}
+
+/// Checks everything that can be checked offline.
+///
+/// The signature comes last: it would catch any change, but the other checks can say what changed.
+pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
+    let (document, json) = canonical::parse::<Document>(file)?;
+    let Document { chain_key, cluster_key, log, .. } = document;
+    require!(chain_key == keys.chain, "the file is for another chain key, {chain_key}");
+    require!(keys.cluster.contains(&cluster_key), "the file is signed with another cluster key, {cluster_key}");
+    let id = document.chain_id.parse().ok().filter(|id: &u64| id.to_string() == document.chain_id);
+    let chain = Chain { id: id.ok_or_else(|| Rejection("chain_id is not a 64-bit number".into()))?, key: chain_key };
+    match document.claim()? {
+        Claim::Certificate(bound, report) => check_bound(bound, &chain, log).and_then(|_| report.check(bound.block))?,
+        Claim::Event(bound, event) => check_event(event, &check_bound(bound, &chain, log)?)?,
+        Claim::Link(_) => {}
+    }
+    if let Some(since) = &document.since {
+        let root = root_from_consistency(since.size, log.size, since.root, &since.proof);
+        require!(root == Some(log.root), "the log does not extend the earlier one of {} blocks", since.size);
+    }
+    let (digest, signature) = (digest(json), Signature::from_bytes(&document.signature.0));
+    let outcome =
+        VerifyingKey::from_bytes(&cluster_key.0).and_then(|key| key.verify_strict(&message(digest), &signature));
+    require!(outcome.is_ok(), "the cluster's signature does not match: the file was changed after it was signed");
+    Ok(Signed { document, digest })
+}
+
+/// Gives the bound's header once it is known to be in the chain and in the log.
+fn check_bound(bound: &Bound, chain: &Chain, log: Head) -> Result<Header, Rejection> {
+    let Bound { block, checkpoint, .. } = *bound;
+    let headers: Vec<Header> = bound.headers.iter().map(|bytes| Header::from_bytes(&bytes.0)).collect();
+    let (Some(first), Some(last)) = (headers.first(), headers.last()) else {
+        return Err(Rejection("the bound has no headers".into()));
+    };
+    require!(first.height == block, "the file names block {block}, but its proofs are of block {}", first.height);
+    require!(first.hash() == bound.block_hash, "block_hash is not the hash of block {block}'s header");
+    require!(first.time == bound.time_ms, "time_ms is not the time of block {block}");
+    for (height, header) in (block..).zip(&headers) {
+        require!((header.chain_id, header.height) == (chain.id, height), "block {height}'s header is another block's");
+    }
+    for pair in headers.windows(2) {
+        require!(pair[1].parent == pair[0].hash(), "block {} does not link to its parent", pair[1].height);
+    }
+    require!(
+        (last.height, last.hash()) == (checkpoint.height, checkpoint.hash),
+        "the headers do not reach the checkpoint"
+    );
+    require!(checkpoint.is_signed_by(chain), "the checkpoint is not signed with the chain key");
+    let root = root_from_inclusion(block, log.size, ledger::merkle::leaf(first), &bound.inclusion);
+    require!(root == Some(log.root), "block {block} is not in the log with this size and root");
+    Ok(*first)
+}
+
+fn check_event(event: &Event, header: &Header) -> Result<(), Rejection> {
+    let Event { tx_index, event_index, block_body, .. } = event;
+    require!(
+        Header::hash_content(block_body) == header.content_hash,
+        "the body is not that of block {}",
+        header.height
+    );
+    let is_there = Event::find(block_body.clone(), *tx_index, *event_index).as_ref() == Some(event);
+    require!(is_there, "the block has no such event at transaction {tx_index}, event {event_index}");
+    Ok(())
+}
+
+/// Checks that every file's log is a beginning of the longest one, by the consistency proofs among them. Gives that one.
+pub fn check_one_log(files: &[Signed]) -> Result<Head, Rejection> {
+    let mut documents: Vec<&Document> = files.iter().map(Signed::document).collect();
+    documents.sort_by_key(|document| Reverse(document.log.size));
+    let longest = documents.first().ok_or_else(|| Rejection("there are no files".into()))?;
+    let mut beginnings = vec![longest.log];
+    for document in &documents {
+        let Head { size, root } = document.log;
+        require!(document.chain_id == longest.chain_id, "the files are of different chains");
+        let has_rival = beginnings.iter().any(|known| known.size == size && known.root != root);
+        require!(!has_rival, "the files give two different roots for the first {size} blocks");
+        require!(
+            beginnings.contains(&document.log),
+            "nothing here links the log of {size} blocks to that of {}: add the file that `prove link` makes",
+            longest.log.size
+        );
+        beginnings.extend(document.since.as_ref().map(|since| since.head()));
+    }
+    Ok(longest.log)
+}

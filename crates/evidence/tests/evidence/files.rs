@@ -1,0 +1,164 @@
+//! What `verify` accepts and rejects, and the reasons that it gives.
+
+use crate::forgeries::{changed, reformatted, signed_again};
+use crate::log::{Log, headers};
+use crate::world::{BLOCKS, SECRET, WORLD, file, holdings};
+use corvid::B256;
+use evidence::{Draft, Keys, MAX_FILE_BYTES, Signed, check_one_log, verify};
+use proptest::prelude::*;
+use serde_json::{Value, json};
+use std::sync::LazyLock;
+
+static FILES: LazyLock<[Vec<u8>; 5]> = LazyLock::new(|| WORLD.files());
+
+fn accepted(file: &[u8]) -> Signed {
+    verify(file, &WORLD.keys()).unwrap()
+}
+
+fn reason(file: &[u8]) -> String {
+    verify(file, &WORLD.keys()).unwrap_err().to_string()
+}
+
+#[test]
+fn reformatting_keeps_a_file_valid_and_its_digest_the_same() {
+    for file in &*FILES {
+        for (what, same) in reformatted(file) {
+            assert_eq!(accepted(&same).digest(), accepted(file).digest(), "{what}");
+        }
+    }
+}
+
+#[test]
+fn any_change_to_any_field_is_rejected() {
+    let forgeries: Vec<_> = FILES.iter().flat_map(|file| changed(file)).collect();
+    assert!(forgeries.len() > 3000);
+    for (what, forgery) in forgeries {
+        assert!(verify(&forgery, &WORLD.keys()).is_err(), "{what}");
+    }
+}
+
+#[test]
+fn the_cluster_s_key_cannot_forge_what_is_proved() {
+    for file in &*FILES {
+        let genuine = accepted(file);
+        for (what, forgery) in changed(file).iter().filter_map(signed_again) {
+            let Ok(signed) = verify(&forgery, &WORLD.keys()) else { continue };
+            let [was, is] =
+                [&genuine, &signed].map(|it| (&it.document().bound, &it.document().event, it.document().log.root));
+            assert_eq!(was, is, "{what}");
+            assert!(
+                signed.document().since.as_ref().is_none_or(|is| Some(is) == genuine.document().since.as_ref()),
+                "{what}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_reason_says_what_happened() {
+    let whole: Value = serde_json::from_slice(&FILES[0]).unwrap();
+    let at = "/report/answer/holdings/rows";
+    let rows = whole.pointer(at).unwrap();
+    let cases = [
+        (at, json!([rows[0]]), "a row was removed"),
+        (at, json!([rows[0], rows[0], rows[1]]), "is repeated"),
+        (at, json!([rows[1], rows[0]]), "out of order"),
+        ("/report/answer/holdings/rows/0/amount", json!("81204"), "a row was altered"),
+        (
+            "/report/answer/holdings/rows/0/amount",
+            json!("081203"),
+            ".rows[0].amount is not written in its one valid form",
+        ),
+        ("/report/funds/0/name", json!("another"), "signature does not match"),
+        ("/bound/block", json!(249), "names block 249, but its proofs are of block 250"),
+        ("/bound/checkpoint/signature", whole["signature"].clone(), "not signed with the chain key"),
+        ("/log/root", json!(B256::ZERO), "not in the log"),
+        ("/since/root", json!(B256::ZERO), "does not extend"),
+        ("/format", json!("ledgerproof-evidence-v2"), "expected `ledgerproof-evidence-v1`"),
+    ];
+    for (pointer, value, expected) in cases {
+        let mut forgery = whole.clone();
+        *forgery.pointer_mut(pointer).unwrap() = value;
+        let reason = reason(forgery.to_string().as_bytes());
+        assert!(reason.contains(expected), "{pointer}: {reason}");
+    }
+}
+
+#[test]
+fn only_the_given_keys_count() {
+    let (Keys { chain, cluster }, other) = (WORLD.keys(), B256::repeat_byte(1));
+    let outcome = |chain, cluster: &[B256]| verify(&FILES[0], &Keys { chain, cluster: cluster.into() });
+    assert!(outcome(other, &cluster).unwrap_err().0.contains("another chain key"));
+    assert!(outcome(chain, &[other]).unwrap_err().0.contains("another cluster key"));
+    assert!(outcome(chain, &[other, cluster[0]]).is_ok());
+    let mut impostor = WORLD.certificate(holdings()).sign(&other);
+    impostor.cluster_key = cluster[0];
+    assert!(reason(&serde_json::to_vec(&impostor).unwrap()).contains("signature does not match"));
+}
+
+#[test]
+fn a_cluster_does_not_issue_what_would_be_rejected() {
+    let sound = WORLD.certificate(holdings());
+    assert!(Draft { log: WORLD.link(64, 256).log, ..sound.clone() }.issue(&SECRET).is_err());
+    assert!(sound.issue(&SECRET).is_ok());
+}
+
+#[test]
+fn files_are_in_one_log_only_if_their_proofs_lead_to_the_longest() {
+    let outcome = |drafts: &[&Draft]| {
+        let files: Vec<_> = drafts.iter().map(|&draft| accepted(&file(draft.clone()))).collect();
+        check_one_log(&files).map(|head| head.size).map_err(|reason| reason.0)
+    };
+    let (early, late) = (&WORLD.event(120, 128), &WORLD.certificate(holdings()));
+    assert!(outcome(&[early, late]).unwrap_err().contains("nothing here links"));
+    assert_eq!(outcome(&[early, &WORLD.link(128, BLOCKS), late]), Ok(BLOCKS));
+    assert_eq!(outcome(&[&WORLD.link(128, 192), late, early, &WORLD.link(192, BLOCKS)]), Ok(BLOCKS));
+    // Two logs that extend one earlier log may still have parted since.
+    assert!(outcome(&[&WORLD.link(128, 192), &WORLD.link(128, BLOCKS)]).is_err());
+    let (log, _, since) = Log::new(headers().take(BLOCKS as usize).collect(), &[64]).prove(127, BLOCKS);
+    let rival = Draft { log, since: Some(since), ..WORLD.link(128, BLOCKS) };
+    assert!(outcome(&[late, &rival]).unwrap_err().contains("two different roots"));
+}
+
+#[test]
+fn the_page_shows_text_as_text_and_fetches_nothing() {
+    for (nth, file) in FILES.iter().enumerate() {
+        let signed = accepted(file);
+        let page = signed.page(&signed.verdict(None));
+        assert!(["<script", "<b>Ü", "src=", "href=", "url("].iter().all(|markup| !page.contains(markup)));
+        assert!(page.contains(&signed.digest().to_string()) && page.contains("Only attested"));
+        assert_eq!(page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"), nth < 3);
+    }
+}
+
+#[test]
+fn oversized_input_gets_a_short_refusal() {
+    assert_eq!(reason(&vec![0; MAX_FILE_BYTES + 1]), "the file is larger than 256 MiB");
+    let (text, long) = (String::from_utf8(FILES[0].clone()).unwrap(), "9".repeat(5_000_000));
+    let deep = "[".repeat(1_000_000);
+    let changes = [("81203", &long), ("block_hash", &long), ("ledgerproof-evidence-v1", &long), ("\"81203\"", &deep)];
+    for (old, new) in changes {
+        let reason = reason(text.replace(old, new).as_bytes());
+        assert!(reason.starts_with("the file is malformed") && reason.len() < 500, "{old}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn damaged_bytes_are_rejected_or_mean_the_same(
+        nth in 0..5usize,
+        edits in prop::collection::vec((any::<prop::sample::Index>(), 0..4usize, prop::collection::vec(any::<u8>(), 0..3)), 1..3),
+    ) {
+        let mut file = FILES[nth].clone();
+        for (at, removed, inserted) in edits {
+            let at = at.index(file.len());
+            file.splice(at..file.len().min(at + removed), inserted);
+        }
+        match verify(&file, &WORLD.keys()) {
+            Ok(signed) => prop_assert_eq!(signed.digest(), accepted(&FILES[nth]).digest()),
+            Err(reason) => prop_assert!(reason.0.len() < 2000 && !reason.0.contains(char::is_control)),
+        }
+    }
+}

@@ -1,0 +1,7 @@
+mod files;
+mod forgeries;
+mod log;
+mod proofs;
+mod python;
+mod replay;
+mod world;

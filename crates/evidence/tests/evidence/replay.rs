@@ -1,0 +1,82 @@
+//! Replay catches what a signature cannot: a cluster that signs a false report.
+
+use crate::world::{BOUND, GOLD, WORLD, amount, file, holdings, reconciliation, statement};
+use corvid_sim::{Profile, Simulator};
+use evidence::{Answer, Claim, Holding, ReplayError, Replayed, verify};
+use serde_json::json;
+
+async fn serve(chain: &Simulator) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(chain.serve(listener));
+    url
+}
+
+async fn replay(answer: Answer, url: &str) -> Result<Replayed, ReplayError> {
+    let signed = verify(&file(WORLD.certificate(answer)), &WORLD.keys()).expect("it passes the offline checks");
+    let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
+    evidence::replay(bound, report, url, 3, drop).await
+}
+
+#[tokio::test]
+async fn true_reports_are_proved_from_every_event() {
+    let url = serve(&WORLD.chain).await;
+    let events = WORLD.log.headers[..=BOUND as usize].iter().map(|header| u64::from(header.event_count)).sum();
+    for answer in [holdings(), statement(), reconciliation()] {
+        assert_eq!(replay(answer, &url).await.unwrap(), Replayed { blocks: BOUND + 1, events });
+    }
+}
+
+#[tokio::test]
+async fn false_reports_are_refuted() {
+    let url = serve(&WORLD.chain).await;
+    let lie = |mut answer: Answer, change: fn(&mut Answer)| {
+        change(&mut answer);
+        answer
+    };
+    let omitted = Answer::Holdings { rows: Vec::new() };
+    let invented = Answer::Holdings { rows: vec![Holding { amount: amount("1"), ..Holding::default() }] };
+    let one_off =
+        Answer::Holdings { rows: vec![Holding { token: GOLD, amount: amount("81204"), ..Holding::default() }] };
+    let netted = lie(statement(), |answer| {
+        let Answer::Statement { rows, .. } = answer else { unreachable!() };
+        (rows[0].inflow, rows[0].outflow) = (amount("79953"), amount("0"));
+    });
+    let hidden = lie(reconciliation(), |answer| {
+        let Answer::Reconciliation { rows, .. } = answer else { unreachable!() };
+        rows.pop();
+    });
+    let padded = lie(reconciliation(), |answer| {
+        let Answer::Reconciliation { matched, .. } = answer else { unreachable!() };
+        *matched += 1;
+    });
+    let cases = [
+        (omitted, "has no row, and the chain gives 81203"),
+        (invented, "has 1, and the chain gives no row"),
+        (one_off, "has 81204, and the chain gives 81203"),
+        (netted, "the chain gives [1030, 80007, 54,"),
+        (hidden, "has no row, and the chain gives OnlyInBooks"),
+        (padded, "2 balances agree, and the chain gives 1"),
+    ];
+    for (answer, expected) in cases {
+        let outcome = replay(answer, &url).await;
+        assert!(matches!(&outcome, Err(ReplayError::Rejected(reason)) if reason.0.contains(expected)), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_endpoint_that_withholds_an_event_neither_proves_nor_refutes() {
+    let url = serve(&WORLD.chain).await;
+    let event = json!({"block": BOUND, "tx_index": WORLD.log.headers[BOUND as usize].tx_count - 1, "event_index": 0});
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.post(format!("{url}/control/withhold")).json(&event).send().await.unwrap().error_for_status().unwrap();
+    assert!(matches!(replay(holdings(), &url).await, Err(ReplayError::Source(span, _)) if span.contains(BOUND)));
+}
+
+#[tokio::test]
+async fn neither_does_an_endpoint_of_another_chain() {
+    let dir = tempfile::tempdir().unwrap();
+    let profile = Profile::parse("seed = 8\nhistory_blocks = 320\nhistory_events = 3000\nfunds = 5").unwrap();
+    let url = serve(&Simulator::open(profile, dir.path()).unwrap()).await;
+    assert!(matches!(replay(holdings(), &url).await, Err(ReplayError::Source(..))));
+}

@@ -1,0 +1,148 @@
+//! A simulated chain with a few known transfers, and true files about them, worked out by hand.
+
+use crate::log::Log;
+use corvid::{Address, B256, Height, Span, U256};
+use corvid_sim::{Profile, Simulator};
+use ed25519_dalek::SigningKey;
+use evidence::{
+    Amount, Answer, BookEntry, Bound, Break, BreakKind, Draft, Event, Fund, Holding, Keys, Line, Report, Undecoded,
+    Wallet,
+};
+use serde_json::json;
+use std::sync::LazyLock;
+use tempfile::TempDir;
+
+pub const SECRET: B256 = B256::repeat_byte(9);
+pub const BLOCKS: u64 = 320;
+pub const BOUND: Height = 250;
+pub const FUND: &str = "<b>Ünï\"\\\u{7}\u{7f} 🦉</b>";
+pub const GOLD: Address = Address::repeat_byte(0xa1);
+pub const LEAD: Address = Address::repeat_byte(0xa2);
+const TIN: Address = Address::repeat_byte(0xa3);
+const TRANSFER: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
+
+/// Twice the largest transfer, below zero.
+const OVERDRAWN: &str = "-231584178474632390847141970017375815706539969331281128078915168015826259279870";
+
+pub static WORLD: LazyLock<World> = LazyLock::new(World::new);
+
+pub struct World {
+    pub chain: Simulator,
+    pub log: Log,
+    _dir: TempDir,
+}
+
+/// Wallet 1 is always the fund's, 2 from block 120, 3 until block 200, and 4 never.
+fn wallet(nth: u8) -> Address {
+    Address::repeat_byte(0xb0 + nth)
+}
+
+fn extra_events() -> String {
+    let event = |block: Height, token: Address, from: B256, to: u8, amount: U256| json!({"block": block, "address": token, "topics": [TRANSFER, from, wallet(to).into_word()], "data": B256::from(amount)});
+    let gold = [(10, 4, 1, 1000), (20, 4, 2, 200), (99, 4, 3, 30), (100, 1, 4, 4), (119, 1, 2, 50), (120, 2, 1, 6)];
+    let gold = gold.into_iter().chain([(200, 3, 1, 7), (BOUND, 4, 2, 80_000), (BOUND + 1, 4, 1, 900_000)]);
+    let gold =
+        gold.map(|(block, from, to, amount)| event(block, GOLD, wallet(from).into_word(), to, U256::from(amount)));
+    let lead = [150, 151].map(|block| event(block, LEAD, wallet(1).into_word(), 4, U256::MAX));
+    let badly_padded = event(160, GOLD, B256::repeat_byte(1), 1, U256::from(5));
+    gold.chain(lead).chain([badly_padded]).map(|event| format!("{event}\n")).collect()
+}
+
+pub fn amount(text: &str) -> Amount {
+    text.parse().unwrap()
+}
+
+fn report(answer: Answer) -> Report {
+    let holds = [(1, 0, Some(150)), (1, 140, None), (2, 120, None), (3, 0, Some(200))];
+    let wallets = holds.map(|(nth, from_block, to_block)| Wallet { wallet: wallet(nth), from_block, to_block });
+    let funds = vec![Fund { name: Some(FUND.into()), wallets: wallets.into() }];
+    Report::new(answer, funds, Undecoded { wallet_events: 1, tokens: 1 }, 1, 2)
+}
+
+pub fn holdings() -> Answer {
+    let symbol = Some("<script>alert(1)</script>".into());
+    let gold = Holding { token: GOLD, amount: amount("81203"), symbol, decimals: Some(18), undecoded: true };
+    Answer::Holdings { rows: vec![gold, Holding { token: LEAD, amount: amount(OVERDRAWN), ..Holding::default() }] }
+}
+
+pub fn statement() -> Answer {
+    let line = |token, figures: [&str; 7]| {
+        let [opening, inflow, outflow, joined, left, closing, internal] = figures.map(amount);
+        Line { token, opening, inflow, outflow, joined, left, closing, internal, ..Line::default() }
+    };
+    let gold = line(GOLD, ["1030", "80007", "54", "250", "30", "81203", "6"]);
+    Answer::Statement {
+        from_block: 100,
+        rows: vec![gold, line(LEAD, ["0", "0", &OVERDRAWN[1..], "0", "0", OVERDRAWN, "0"])],
+    }
+}
+
+pub fn reconciliation() -> Answer {
+    let entry = |token, booked| BookEntry { fund: FUND.into(), token, amount: amount(booked) };
+    let row = |token, kind, figures: [&str; 3]| {
+        let [books, chain, difference] = figures.map(amount);
+        Break { fund: FUND.into(), token, kind, books, chain, difference, ..Break::default() }
+    };
+    Answer::Reconciliation {
+        books_sha256: B256::repeat_byte(0xbc),
+        matched: 1,
+        rows: vec![
+            row(LEAD, BreakKind::OnlyOnChain, ["0", OVERDRAWN, &OVERDRAWN[1..]]),
+            row(TIN, BreakKind::OnlyInBooks, ["1", "0", "1"]),
+        ],
+        not_in_books: vec!["another".into()],
+        books: vec![entry(GOLD, "81203"), entry(TIN, "1")],
+    }
+}
+
+impl World {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("extra.jsonl"), extra_events()).unwrap();
+        let profile =
+            format!("history_blocks = {BLOCKS}\nhistory_events = 3000\nfunds = 5\nextra_events = 'extra.jsonl'");
+        let path = dir.path().join("profile.toml");
+        std::fs::write(&path, profile).unwrap();
+        let chain = Simulator::open(Profile::load(path.to_str().unwrap()).unwrap(), dir.path().join("chain")).unwrap();
+        let log = Log::new(chain.blocks(Span::new(0, BLOCKS)).map(|block| block.header).collect(), &[64, 128]);
+        Self { chain, log, _dir: dir }
+    }
+
+    pub fn keys(&self) -> Keys {
+        let cluster = SigningKey::from_bytes(&SECRET.0).verifying_key().to_bytes().into();
+        Keys { chain: self.chain.chain().key, cluster: vec![cluster] }
+    }
+
+    pub fn link(&self, since: u64, size: u64) -> Draft {
+        let (log, _, since) = self.log.prove(since - 1, size);
+        Draft { chain: self.chain.chain(), log, since: Some(since), bound: None, report: None, event: None }
+    }
+
+    fn at(&self, block: Height, size: u64) -> Draft {
+        let headers = &self.log.headers[block as usize..=(block | 63) as usize];
+        let bound = Bound::new(headers, self.chain.checkpoint(block | 63), self.log.prove(block, size).1);
+        Draft { bound: Some(bound), since: None, ..self.link(size, size) }
+    }
+
+    pub fn certificate(&self, answer: Answer) -> Draft {
+        Draft { report: Some(report(answer)), ..self.at(BOUND, BLOCKS) }
+    }
+
+    pub fn event(&self, block: Height, size: u64) -> Draft {
+        let found = self.chain.blocks(Span::single(block)).next().unwrap();
+        let event = Event::find(found.body.into(), found.header.tx_count - 1, 0);
+        Draft { event: Some(event.unwrap()), ..self.at(block, size) }
+    }
+
+    /// One true file of each kind.
+    pub fn files(&self) -> [Vec<u8>; 5] {
+        let holdings = Draft { since: self.link(192, BLOCKS).since, ..self.certificate(holdings()) };
+        let [statement, reconciliation] = [statement(), reconciliation()].map(|answer| self.certificate(answer));
+        [holdings, statement, reconciliation, self.event(120, 256), self.link(128, 256)].map(file)
+    }
+}
+
+/// Signs even a false draft.
+pub fn file(draft: Draft) -> Vec<u8> {
+    serde_json::to_vec_pretty(&draft.sign(&SECRET)).unwrap()
+}
