@@ -1,0 +1,334 @@
+"""Checks LedgerProof certificates and proofs by the steps in docs/certificates.md.
+
+It shares no code with LedgerProof. Exits 0 if every file is accepted, 1 if one is rejected, and 2 on an error.
+"""
+
+import argparse
+import hashlib
+import json
+import re
+import struct
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from itertools import pairwise
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from blake3 import blake3
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+FORMAT = "ledgerproof-evidence-v1"
+MAX_FILE_BYTES = 256 << 20
+
+Json = dict[str, Any]
+Form = Callable[[Any], bool]
+
+
+class Rejected(Exception):
+    """The file is not valid evidence."""
+
+
+def require(condition: bool, reason: str) -> None:
+    if not condition:
+        raise Rejected(reason)
+
+
+def text(pattern: str) -> Form:
+    compiled = re.compile(pattern)
+    return lambda value: isinstance(value, str) and compiled.fullmatch(value) is not None
+
+
+def hexadecimal(size: int) -> Form:
+    return text(f"0x[0-9a-f]{{{2 * size}}}")
+
+
+def below(limit: int) -> Form:
+    return lambda value: type(value) is int and value < limit
+
+
+def array(item: Form) -> Form:
+    return lambda value: isinstance(value, list) and all(map(item, value))
+
+
+def nullable(form: Form) -> Form:
+    return lambda value: value is None or form(value)
+
+
+def record(optional: dict[str, Form] | None = None, /, **required: Form) -> Form:
+    members = required | (optional or {})
+    return lambda value: (
+        isinstance(value, dict)
+        and required.keys() <= value.keys() <= members.keys()
+        and all(members[name](member) for name, member in value.items())
+    )
+
+
+NUMBER, STRING, AMOUNT = below(2**53), text("[^\ud800-\udfff]*"), text("0|-?[1-9][0-9]{0,99}")
+HASH, ADDRESS, SIGNATURE, HEX = hexadecimal(32), hexadecimal(20), hexadecimal(64), text("0x(?:[0-9a-f]{2})*+")
+LABEL: dict[str, Form] = {"symbol": STRING, "decimals": below(256), "undecoded": lambda value: value is True}
+
+
+def rows(amounts: str, **others: Form) -> Form:
+    return array(record(LABEL, token=ADDRESS, **others, **dict.fromkeys(amounts.split(), AMOUNT)))
+
+
+ANSWERS = {
+    "holdings": record(rows=rows("amount")),
+    "statement": record(rows=rows("opening in out joined left closing internal"), from_block=NUMBER),
+    "reconciliation": record(
+        rows=rows("books chain difference", fund=STRING, kind=text("differs|only_in_books|only_on_chain")),
+        books=array(record(fund=STRING, token=ADDRESS, amount=AMOUNT)),
+        books_sha256=HASH,
+        matched=NUMBER,
+        not_in_books=array(STRING),
+    ),
+}
+HOLD = record(wallet=ADDRESS, from_block=NUMBER, to_block=nullable(NUMBER))
+PARTS = {
+    "since": record(size=NUMBER, root=HASH, proof=array(HASH)),
+    "bound": record(
+        block=NUMBER,
+        time_ms=NUMBER,
+        block_hash=HASH,
+        checkpoint=record(height=NUMBER, hash=HASH, signature=SIGNATURE),
+        headers=array(hexadecimal(160)),
+        inclusion=array(HASH),
+    ),
+    "event": record(
+        tx_index=NUMBER,
+        event_index=NUMBER,
+        tx_hash=HASH,
+        contract=ADDRESS,
+        topics=array(HASH),
+        data=HEX,
+        block_body=HEX,
+    ),
+    "report": record(
+        funds_version=NUMBER,
+        decoder_version=NUMBER,
+        undecoded=record(wallet_events=NUMBER, tokens=NUMBER),
+        funds=array(record(name=nullable(STRING), wallets=array(HOLD))),
+        answer=lambda value: record(ANSWERS)(value) and len(value) == 1,
+        row_count=NUMBER,
+        rows_hash=HASH,
+    ),
+}
+FILE = record(
+    PARTS,
+    format=text(FORMAT),
+    chain_id=lambda value: AMOUNT(value) and 0 <= int(value) < 2**64,
+    chain_key=HASH,
+    cluster_key=HASH,
+    log=record(size=NUMBER, root=HASH),
+    signature=SIGNATURE,
+)
+
+
+def parse(file: bytes) -> Json:
+    def members(pairs: list[tuple[str, Any]]) -> Json:
+        require(len(dict(pairs)) == len(pairs), "a member is repeated")
+        return dict(pairs)
+
+    def number(digits: str) -> int:
+        require(not digits.startswith("-"), "a number has a sign")
+        return int(digits)
+
+    require(len(file) <= MAX_FILE_BYTES, "the file is too large")
+    try:
+        document: Json = json.loads(file.decode("utf-8-sig"), object_pairs_hook=members, parse_int=number)
+    except (ValueError, RecursionError) as error:
+        raise Rejected(f"the file is not JSON: {error}") from error
+    require(FILE(document), "a member is missing, unknown or not in its one valid form")
+    parts = PARTS.keys() & document.keys()
+    require(parts == {"since"} or parts - {"since"} in ({"bound", "report"}, {"bound", "event"}), "it claims nothing")
+    return document
+
+
+def raw(value: str) -> bytes:
+    return bytes.fromhex(value[2:])
+
+
+def sha256(*parts: bytes) -> bytes:
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def digest(value: object) -> bytes:
+    return sha256(json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False).encode())
+
+
+def check_signature(key: str, signature: str, message: bytes, signer: str) -> None:
+    try:
+        Ed25519PublicKey.from_public_bytes(raw(key)).verify(raw(signature), message)
+    except InvalidSignature as error:
+        raise Rejected(f"the {signer}'s signature does not match") from error
+
+
+def climb(index: int, last: int, seed: bytes, proof: Sequence[bytes]) -> tuple[bytes, bytes]:
+    """Climbs from node `index` of a level that ends at `last`: the roots without and with what is right of it."""
+    left = whole = seed
+    for sibling in proof:
+        require(last > 0, "a proof is too long")
+        while index == last and index % 2 == 0:
+            index, last = index // 2, last // 2
+        if index % 2:
+            left, whole = sha256(b"\1", sibling, left), sha256(b"\1", sibling, whole)
+        else:
+            whole = sha256(b"\1", whole, sibling)
+        index, last = index // 2, last // 2
+    require(last == 0, "a proof is too short")
+    return left, whole
+
+
+def check_since(since: Json, log: Json) -> None:
+    old, proof = since["size"], [raw(node) for node in since["proof"]]
+    require(1 <= old <= log["size"], "the earlier log is empty or longer")
+    if old == log["size"]:
+        require(not proof and since["root"] == log["root"], "two logs of one size differ")
+        return
+    if old.bit_count() == 1:
+        proof.insert(0, raw(since["root"]))
+    require(bool(proof), "a proof is too short")
+    width = old & -old
+    roots = climb((old - 1) // width, (log["size"] - 1) // width, proof[0], proof[1:])
+    require(roots == (raw(since["root"]), raw(log["root"])), "the log does not extend the earlier one")
+
+
+class Header(NamedTuple):
+    chain_id: int
+    height: int
+    parent: bytes
+    time: int
+    content_hash: bytes
+    hash: bytes
+
+
+def check_bound(bound: Json, document: Json) -> Header:
+    chain_id, log, checkpoint = int(document["chain_id"]), document["log"], bound["checkpoint"]
+    leaves = [raw(header) for header in bound["headers"]]
+    headers = [Header._make((*struct.unpack("<QQ32sQ40x32s32x", leaf), sha256(leaf))) for leaf in leaves]
+    require(bool(headers), "there are no headers")
+    first, last = headers[0], headers[-1]
+    require((first.hash, first.time) == (raw(bound["block_hash"]), bound["time_ms"]), "the first header is another")
+    for height, header in enumerate(headers, bound["block"]):
+        require((header.chain_id, header.height) == (chain_id, height), "a header is of another block")
+    require(all(child.parent == parent.hash for parent, child in pairwise(headers)), "the headers do not link")
+    require((last.height, last.hash) == (checkpoint["height"], raw(checkpoint["hash"])), "the checkpoint is another")
+    require(last.height % 64 == 63, "no checkpoint stands at that height")
+    message = b"corvid-checkpoint-v1" + struct.pack("<QQ", chain_id, last.height) + last.hash
+    check_signature(document["chain_key"], checkpoint["signature"], message, "chain")
+    require(first.height < log["size"], "the block is past the log")
+    _, root = climb(first.height, log["size"] - 1, sha256(b"\0", leaves[0]), [raw(node) for node in bound["inclusion"]])
+    require(root == raw(log["root"]), "the block is not in the log")
+    return first
+
+
+def events(body: bytes) -> Iterator[tuple[int, int, bytes, bytes, bytes, bytes]]:
+    at = 0
+    while at < len(body):
+        tx_index, count, tx_hash = struct.unpack_from("<II32s", body, at)
+        at += 40
+        for _ in range(count):
+            event_index, contract, topics, size = struct.unpack_from("<I20sBI", body, at)
+            data = at + 29 + 32 * topics
+            yield tx_index, event_index, tx_hash, contract, body[at + 29 : data], body[data : data + size]
+            at = data + size
+
+
+def check_event(event: Json, header: Header) -> None:
+    body, topics = raw(event["block_body"]), b"".join(map(raw, event["topics"]))
+    require(blake3(body).digest() == header.content_hash, "the body is not the block's")
+    fields = raw(event["tx_hash"]), raw(event["contract"]), topics, raw(event["data"])
+    require((event["tx_index"], event["event_index"], *fields) in events(body), "the block has no such event")
+
+
+def rises(entries: list[Json], *names: str) -> bool:
+    keys = [[entry.get(name, "") for name in names] for entry in entries]
+    return all(before < after for before, after in pairwise(keys))
+
+
+def total(row: Json, names: str) -> int:
+    return sum(int(row[name]) for name in names.split())
+
+
+def check_report(report: Json, block: int) -> None:
+    ((kind, answer),) = report["answer"].items()
+    lines, funds = answer["rows"], report["funds"]
+    require(rises(lines, "fund", "token"), "a row is repeated or out of order")
+    require(len(lines) == report["row_count"], "a row was removed or added")
+    require(digest(lines) == raw(report["rows_hash"]), "a row was altered")
+    if kind == "reconciliation":
+        require(all(total(row, "books") == total(row, "chain difference") for row in lines), "a row does not add up")
+        require(all(fund["name"] is not None for fund in funds) and rises(funds, "name"), "the funds are out of order")
+        require(rises(answer["books"], "fund", "token"), "the books are out of order")
+    else:
+        require(len(funds) == 1, "there is not exactly one fund")
+    if kind == "statement":
+        require(answer["from_block"] <= block, "the statement starts after its bound")
+        adds_up = all(total(row, "opening in joined") == total(row, "out left closing") for row in lines)
+        require(adds_up, "a row does not add up")
+
+
+def verify(file: bytes, chain_key: bytes, cluster_keys: list[bytes]) -> Json:
+    document = parse(file)
+    require(raw(document["chain_key"]) == chain_key, "the file is for another chain key")
+    require(raw(document["cluster_key"]) in cluster_keys, "the file is signed with another cluster key")
+    if "bound" in document:
+        header = check_bound(document["bound"], document)
+        if "event" in document:
+            check_event(document["event"], header)
+        else:
+            check_report(document["report"], header.height)
+    if "since" in document:
+        check_since(document["since"], document["log"])
+    signed = {name: member for name, member in document.items() if name != "signature"}
+    check_signature(document["cluster_key"], document["signature"], FORMAT.encode() + digest(signed), "cluster")
+    return document
+
+
+def check_one_log(documents: list[Json]) -> None:
+    def head(part: Json) -> tuple[int, str]:
+        return part["size"], part["root"]
+
+    require(len({document["chain_id"] for document in documents}) == 1, "the files are of different chains")
+    documents = sorted(documents, key=lambda document: head(document["log"]), reverse=True)
+    reached = {head(documents[0]["log"])}
+    for document in documents:
+        require(head(document["log"]) in reached, "nothing links the files into one log")
+        if "since" in document:
+            reached.add(head(document["since"]))
+
+
+def keys(argument: str) -> list[bytes]:
+    return [bytes.fromhex(key.removeprefix("0x")) for key in argument.split(",")]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", nargs="+", type=Path)
+    parser.add_argument("--chain-key", required=True, type=lambda key: bytes.fromhex(key.removeprefix("0x")))
+    parser.add_argument("--cluster-key", required=True, type=keys, action="extend")
+    parser.add_argument("--one-log", action="store_true")
+    arguments = parser.parse_args()
+    documents, status = [], 0
+    for path in arguments.files:
+        try:
+            with path.open("rb") as file:
+                documents.append(verify(file.read(MAX_FILE_BYTES + 1), arguments.chain_key, arguments.cluster_key))
+            print(f"ACCEPTED: {path}")
+        except OSError as error:
+            parser.error(str(error))
+        except Rejected as reason:
+            print(f"REJECTED: {path}: {reason}")
+            status = 1
+    if arguments.one_log and status == 0:
+        try:
+            check_one_log(documents)
+        except Rejected as reason:
+            print(f"REJECTED: {reason}")
+            status = 1
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
