@@ -35,6 +35,8 @@ enum Command {
     #[command(flatten)]
     Ask(cli::Ask),
     #[command(flatten)]
+    Evidence(cli::Evidence),
+    #[command(flatten)]
     Administer(cli::Administer),
     /// Runs one node
     Node(node::Run),
@@ -54,6 +56,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Demo(demo) => block_on(1, demo.run()).map(done),
         Command::Ask(ask) => block_on(1, ask.run(client)),
+        Command::Evidence(evidence) => block_on(cores(), evidence.run(client)),
         Command::Administer(administer) => block_on(1, administer.run(client)),
         Command::Node(node) => node.run().map(done),
         Command::Setup(setup) => setup.run().map(done),

@@ -3,12 +3,14 @@
 mod administer;
 mod ask;
 mod client;
+mod evidence;
 mod print;
 mod status;
 
 pub use administer::Administer;
 pub use ask::Ask;
 pub use client::Client;
+pub use evidence::Evidence;
 pub use status::follow;
 
 use crate::setup::ClusterFile;

@@ -31,7 +31,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
 }
 
 /// The parameters of all questions but SQL. An unknown one is refused, since a misspelt bound would change the answer.
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct Question {

@@ -3,6 +3,7 @@
 mod admin;
 mod answers;
 mod error;
+mod evidence;
 mod metrics;
 mod registries;
 mod request;
@@ -38,6 +39,7 @@ pub fn router(node: Arc<Node>, answers_queries: bool) -> Router {
     if answers_queries {
         routes =
             routes.merge(status::routes()).merge(answers::routes()).merge(registries::routes()).merge(admin::routes());
+        routes = routes.merge(evidence::routes());
     }
     let (router, mut description) = routes.split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -1,0 +1,276 @@
+//! Makes certificates and proofs, and checks them with no cluster.
+
+use super::Options;
+use super::client::Call;
+use super::print::Format;
+use crate::setup::read;
+use anyhow::{Context, Result, bail, ensure};
+use corvid::{B256, Height};
+use evidence::{Claim, Document, Head, Keys, MAX_FILE_BYTES, Rejection, ReplayError, Replayed, Signed, Verdict};
+use reqwest::{Method, Url};
+use serde_json::json;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Evidence {
+    /// Makes a signed certificate of holdings, a statement or a reconciliation
+    Certify(Certify),
+    /// Makes a signed proof about the log
+    #[command(subcommand)]
+    Prove(Prove),
+    /// Checks certificates and proofs with no cluster, and exits 1 if one is rejected
+    Verify(Verify),
+}
+
+#[derive(clap::Args)]
+pub struct Certify {
+    #[arg(required_unless_present_any = ["wallet", "books"])]
+    fund: Option<String>,
+    /// Any address, in place of a fund
+    #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["fund", "books"])]
+    wallet: Option<String>,
+    /// A certified block, or a date or time with its zone [default: W]
+    #[arg(long)]
+    at: Option<String>,
+    /// Certifies a roll-forward of each token, not the holdings
+    #[arg(long)]
+    statement: bool,
+    /// Where the statement's opening balances stand, in the form of --at [default: before block 0]
+    #[arg(long, requires = "statement")]
+    after: Option<String>,
+    /// Certifies the reconciliation of this books file: of FUND, or else of every fund in it
+    #[arg(long, value_name = "CSV", conflicts_with = "statement")]
+    books: Option<PathBuf>,
+    /// Adds the proof that the log has only been appended to since this certificate
+    #[arg(long, value_name = "EARLIER_CERTIFICATE")]
+    since: Option<PathBuf>,
+    /// Uses an earlier version of the fund list
+    #[arg(long, value_name = "N")]
+    funds_version: Option<u64>,
+    /// Uses an earlier decoder version
+    #[arg(long, value_name = "N")]
+    decoder_version: Option<u64>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Prove {
+    /// Proves that an event is in the chain and in the log
+    Event {
+        block: Height,
+        tx_index: u32,
+        event_index: u32,
+        /// Proves it under this certificate's root [default: the root at W]
+        #[arg(long = "in", value_name = "CERTIFICATE")]
+        within: Option<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Proves that two certificates belong to one append-only log, for `verify --one-log`
+    Link {
+        first: PathBuf,
+        second: PathBuf,
+        #[command(flatten)]
+        output: Output,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Output {
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Also writes a page fit to print
+    #[arg(long, value_name = "PAGE")]
+    html: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Verify {
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// The public key that signs the chain's checkpoints
+    #[arg(long, value_name = "KEY")]
+    chain_key: B256,
+    /// The cluster's public key. If it has had several, repeat this or put commas between
+    #[arg(long = "cluster-key", value_name = "KEY", required = true, value_delimiter = ',')]
+    cluster_keys: Vec<B256>,
+    /// Also recomputes each report from a Corvid endpoint, which need not be trusted
+    #[arg(long, value_name = "URL")]
+    replay: Option<Url>,
+    /// Also checks that all the files belong to one append-only log
+    #[arg(long)]
+    one_log: bool,
+    /// Writes the file's page, if it is accepted
+    #[arg(long, value_name = "PAGE")]
+    html: Option<PathBuf>,
+}
+
+impl Evidence {
+    pub async fn run(self, options: Options) -> Result<ExitCode> {
+        match self {
+            Self::Certify(certify) => certify.run(&options).await?,
+            Self::Prove(prove) => prove.run(&options).await?,
+            Self::Verify(verify) => return verify.run(options.format).await,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Certify {
+    async fn run(self, options: &Options) -> Result<()> {
+        let since = self.since.as_deref().map(head_of).transpose()?;
+        let call = match &self.books {
+            Some(books) => Call::post("certificate", read(books)?),
+            None => Call::get("certificate").with("kind", self.statement.then_some("statement")),
+        };
+        let call =
+            call.with("fund", self.fund).with("wallet", self.wallet).with("at", self.at).with("after", self.after);
+        let call = call.with("funds_version", self.funds_version).with("decoder_version", self.decoder_version);
+        self.output.fetch(options, call, since, None).await
+    }
+}
+
+impl Prove {
+    async fn run(self, options: &Options) -> Result<()> {
+        let call = |what| Call::new(Method::GET, &["proof", what]);
+        match self {
+            Self::Event { block, tx_index, event_index, within, output } => {
+                let call = call("event").with("block", Some(block)).with("tx_index", Some(tx_index));
+                let log = within.as_deref().map(head_of).transpose()?;
+                output.fetch(options, call.with("event_index", Some(event_index)), None, log).await
+            }
+            Self::Link { first, second, output } => {
+                let mut heads = [head_of(&first)?, head_of(&second)?];
+                heads.sort_by_key(|head| head.size);
+                output.fetch(options, call("link"), Some(heads[0]), Some(heads[1])).await
+            }
+        }
+    }
+}
+
+impl Output {
+    /// Asks for a file under the root `log` and extending `since`, where those are given, and saves it.
+    async fn fetch(self, options: &Options, call: Call, since: Option<Head>, log: Option<Head>) -> Result<()> {
+        let call = call.with("since", since.map(|head| head.size)).with("log_size", log.map(|head| head.size));
+        let file = options.connect()?.send(&call).await?.bytes().await?;
+        let document = Document::parse(&file).context("the node sent a wrong file")?;
+        let keys = Keys { chain: document.chain_key, cluster: vec![document.cluster_key] };
+        let signed = evidence::verify(&file, &keys).context("the node sent a wrong file")?;
+        for (wanted, given) in [(since, document.since.as_ref().map(|since| since.head())), (log, Some(document.log))] {
+            if let Some(Head { size, root }) = wanted.filter(|&wanted| Some(wanted) != given) {
+                bail!(
+                    "the certificate is not of this cluster's log: its first {size} blocks do not have the root {root}"
+                );
+            }
+        }
+        let verdict = signed.verdict(None);
+        write(&self.out, &file)?;
+        self.html.map(|path| write(&path, signed.page(&verdict).as_bytes())).transpose()?;
+        let (path, Document { chain_key, cluster_key, .. }) = (self.out.display(), document);
+        if options.format == Format::Json {
+            let summary = json!({"file": path.to_string(), "title": verdict.title, "digest": signed.digest()});
+            return Ok(writeln!(std::io::stdout(), "{summary}")?);
+        }
+        let command = format!("ledgerproof verify {path} --chain-key {chain_key} --cluster-key {cluster_key}");
+        Ok(writeln!(
+            std::io::stdout(),
+            "{}\nWrote {path}. Anyone who has the two keys can check it:\n  {command}",
+            verdict.title
+        )?)
+    }
+}
+
+/// Why `verify` does not accept its files.
+enum Failure {
+    Rejected(String),
+    /// The check could not be made.
+    Error(anyhow::Error),
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+impl Verify {
+    async fn run(self, format: Format) -> Result<ExitCode> {
+        ensure!(self.html.is_none() || self.files.len() == 1, "--html draws one file at a time");
+        match (self.check().await, format) {
+            (Ok((verdicts, log)), Format::Json) => {
+                writeln!(std::io::stdout(), "{}", json!({"accepted": true, "files": verdicts, "one_log": log}))?;
+            }
+            (Ok((verdicts, log)), _) => self.print(&verdicts, log)?,
+            (Err(Failure::Error(error)), _) => return Err(error),
+            (Err(Failure::Rejected(reason)), _) => {
+                eprintln!("REJECTED: {reason}");
+                if format == Format::Json {
+                    // A closed pipe must not turn a rejection into a success.
+                    writeln!(std::io::stdout(), "{}", json!({"accepted": false, "reason": reason})).ok();
+                }
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    async fn check(&self) -> Result<(Vec<Verdict>, Option<Head>), Failure> {
+        let keys = Keys { chain: self.chain_key, cluster: self.cluster_keys.clone() };
+        let (mut files, mut verdicts) = (Vec::new(), Vec::new());
+        for path in &self.files {
+            let reject = |reason: Rejection| Failure::Rejected(format!("{}: {reason}", path.display()));
+            let signed = evidence::verify(&read_limited(path)?, &keys).map_err(reject)?;
+            let replayed = self.replay(&signed).await.map_err(|error| match error {
+                ReplayError::Rejected(reason) => reject(reason),
+                ReplayError::Source(..) => Failure::Error(error.into()),
+            })?;
+            verdicts.push(signed.verdict(replayed.as_ref()));
+            files.push(signed);
+        }
+        let log = self.one_log.then(|| evidence::check_one_log(&files)).transpose();
+        let log = log.map_err(|Rejection(reason)| Failure::Rejected(reason))?;
+        if let Some(path) = &self.html {
+            write(path, files[0].page(&verdicts[0]).as_bytes())?;
+        }
+        Ok((verdicts, log))
+    }
+
+    async fn replay(&self, signed: &Signed) -> Result<Option<Replayed>, ReplayError> {
+        let (Some(url), Claim::Certificate(bound, report)) = (&self.replay, signed.claim()) else { return Ok(None) };
+        let bar = indicatif::ProgressBar::new(bound.block + 1).with_finish(indicatif::ProgressFinish::AndClear);
+        evidence::replay(bound, report, url.as_str(), crate::cores(), |done| bar.set_position(done.blocks))
+            .await
+            .map(Some)
+    }
+
+    fn print(&self, verdicts: &[Verdict], log: Option<Head>) -> std::io::Result<()> {
+        let mut out = std::io::stdout().lock();
+        for (path, Verdict { title, proved, attested }) in self.files.iter().zip(verdicts) {
+            writeln!(out, "ACCEPTED: {}: {title}", path.display())?;
+            for (heading, lines) in [("It proves", proved), ("It only attests, on the cluster's word", attested)] {
+                writeln!(out, "{heading}:\n  - {}", lines.join("\n  - "))?;
+            }
+        }
+        log.map_or(Ok(()), |Head { size, root }| {
+            writeln!(out, "All belong to one append-only log, of {size} blocks with the root {root}.")
+        })
+    }
+}
+
+/// Reads just enough of an oversized file to have it refused.
+fn read_limited(path: &Path) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let done = std::fs::File::open(path).and_then(|file| file.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
+    done.map(|_| bytes).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn head_of(path: &Path) -> Result<Head> {
+    Ok(Document::parse(&read_limited(path)?).with_context(|| format!("{} is no certificate", path.display()))?.log)
+}
+
+fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+    std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+}

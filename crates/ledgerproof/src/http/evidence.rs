@@ -1,0 +1,210 @@
+//! Certificates and proofs. They are given for certified blocks only, and noted in the query log like any answer.
+
+mod notary;
+mod report;
+
+use super::App;
+use super::answers::{Question, as_of, logged, with_file};
+use super::error::{ApiError, Result};
+use super::request::{Body, Caller, Params};
+use crate::node::Node;
+use axum::Extension;
+use axum::extract::State;
+use axum::http::Uri;
+use axum::response::Response;
+use corvid::{Address, Height};
+use evidence::Event;
+use notary::{Content, Form, Format, Notary};
+use query::{Ask, At, Bound};
+use serde::Deserialize;
+use std::sync::Arc;
+use tokio::task::block_in_place;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+type Office = Extension<Arc<Notary>>;
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new()
+        .routes(routes!(certify, certify_books))
+        .routes(routes!(prove_event))
+        .routes(routes!(prove_link))
+        .layer(Extension(Arc::new(Notary::default())))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Order {
+    /// The fund. With books, every fund in them by default.
+    fund: Option<String>,
+    /// Any address, in place of a fund.
+    #[param(value_type = Option<String>)]
+    wallet: Option<Address>,
+    /// By default, holdings. Not with books.
+    #[param(inline)]
+    kind: Option<Kind>,
+    /// The bound: a block, or a date or time with its zone. By default, W.
+    at: Option<String>,
+    /// For a statement: where the opening balances stand, in the form of `at`. By default, before block 0.
+    after: Option<String>,
+    funds_version: Option<u64>,
+    decoder_version: Option<u64>,
+    /// How many blocks of the log the signed root covers. By default, W + 1.
+    log_size: Option<u64>,
+    /// An earlier file's `log.size`, to add the proof that this log extends that one.
+    since: Option<u64>,
+    #[serde(default)]
+    #[param(inline)]
+    format: Format,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Holdings,
+    Statement,
+}
+
+impl Order {
+    fn split(self) -> Result<(Question, Option<Kind>, Form)> {
+        let Self { fund, wallet, kind, at, after, funds_version, decoder_version, log_size, since, format } = self;
+        if after.is_some() && kind != Some(Kind::Statement) {
+            return Err(ApiError::invalid("only a statement has an `after`"));
+        }
+        let question = Question { fund, wallet, at, after, funds_version, decoder_version, ..Question::default() };
+        Ok((question, kind, Form { log_size, since, format }))
+    }
+}
+
+/// A certificate of holdings or of a statement.
+#[utoipa::path(get, path = "/v1/certificate", params(Order), responses(
+    (status = OK, body = Object, description = "The signed file that docs/certificates.md specifies, or its page."),
+    ApiError,
+))]
+async fn certify(
+    State(node): App,
+    Extension(notary): Office,
+    caller: Caller,
+    uri: Uri,
+    Params(order): Params<Order>,
+) -> Result<Response> {
+    logged(&node, &caller, uri.to_string(), async {
+        let (question, kind, form) = order.split()?;
+        let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+        let report = if kind == Some(Kind::Statement) {
+            let first = question.first_block(&node, &caller).await?;
+            let statement = node.holdings.statement(&as_of(&bound), &subject, first).await?;
+            block_in_place(|| report::of_statement(&bound, subject, statement))
+        } else {
+            let balances = node.holdings.holdings(&as_of(&bound), &subject).await?;
+            block_in_place(|| report::of_holdings(&bound, subject, balances))
+        };
+        notary.issue(&*node.store, &bound, Content::Report(report), form).await
+    })
+    .await
+}
+
+/// A certificate of a reconciliation.
+#[utoipa::path(post, path = "/v1/certificate", params(Order),
+    request_body(content = String, content_type = "text/csv", description = "`fund`, `token` and `amount`."),
+    responses((status = OK, body = Object, description = "The signed file, or its page."), ApiError),
+)]
+async fn certify_books(
+    State(node): App,
+    Extension(notary): Office,
+    caller: Caller,
+    uri: Uri,
+    Params(order): Params<Order>,
+    Body(file): Body,
+) -> Result<Response> {
+    logged(&node, &caller, with_file(uri, &file), async {
+        let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {
+            return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
+        };
+        let mut books = block_in_place(|| holdings::import::books(&file))?;
+        if let Some(fund) = &question.fund {
+            books.funds = [(fund.clone(), books.funds.remove(fund).unwrap_or_default())].into();
+        }
+        books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?;
+        let bound = question.bound(&node, &caller).await?;
+        let mut result = node.holdings.reconcile(&as_of(&bound), books.clone(), question.fund.as_deref()).await?;
+        result.not_in_books.retain(|fund| caller.user.may_see(fund));
+        let report = block_in_place(|| report::of_reconciliation(&bound, &file, books, result));
+        notary.issue(&*node.store, &bound, Content::Report(report), form).await
+    })
+    .await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct EventOrder {
+    block: Height,
+    tx_index: u32,
+    event_index: u32,
+    /// A certificate's `log.size`, to prove the event under that certificate's root. By default, W + 1.
+    log_size: Option<u64>,
+    #[serde(default)]
+    #[param(inline)]
+    format: Format,
+}
+
+/// The proof that an event is in the chain and in the log.
+#[utoipa::path(get, path = "/v1/proof/event", params(EventOrder), responses(
+    (status = OK, body = Object, description = "The signed file, or its page."),
+    ApiError,
+))]
+async fn prove_event(
+    State(node): App,
+    Extension(notary): Office,
+    caller: Caller,
+    uri: Uri,
+    Params(EventOrder { block, tx_index, event_index, log_size, format }): Params<EventOrder>,
+) -> Result<Response> {
+    logged(&node, &caller, uri.to_string(), async {
+        let bound = certified(&node, &caller, Some(block)).await?;
+        let body = notary.body(&*node.store, &bound).await?;
+        let absent =
+            || ApiError::not_found(format!("block {block} has no event {event_index} in transaction {tx_index}"));
+        let event = Event::find(body.into(), tx_index, event_index).ok_or_else(absent)?;
+        notary.issue(&*node.store, &bound, Content::Event(event), Form { log_size, since: None, format }).await
+    })
+    .await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct LinkOrder {
+    /// The earlier file's `log.size`.
+    since: u64,
+    /// The later file's. By default, W + 1.
+    log_size: Option<u64>,
+}
+
+/// The proof that the log at one size extends the log at another.
+#[utoipa::path(get, path = "/v1/proof/link", params(LinkOrder), responses(
+    (status = OK, body = Object, description = "The signed file."),
+    ApiError,
+))]
+async fn prove_link(
+    State(node): App,
+    Extension(notary): Office,
+    caller: Caller,
+    uri: Uri,
+    Params(LinkOrder { since, log_size }): Params<LinkOrder>,
+) -> Result<Response> {
+    logged(&node, &caller, uri.to_string(), async {
+        let bound = certified(&node, &caller, log_size.and_then(|size| size.checked_sub(1))).await?;
+        let form = Form { log_size, since: Some(since), format: Format::Json };
+        notary.issue(&*node.store, &bound, Content::Link, form).await
+    })
+    .await
+}
+
+/// The bound at `block`, or else at W.
+async fn certified(node: &Node, caller: &Caller, block: Option<Height>) -> Result<Bound> {
+    let ask = Ask { at: block.map(At::Block), ..Ask::default() };
+    Ok(Bound::resolve(caller.view.clone(), &*node.store, ask).await?)
+}

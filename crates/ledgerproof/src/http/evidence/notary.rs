@@ -1,0 +1,145 @@
+//! Reads the records that a file's proofs need, and signs it.
+
+use crate::http::error::{ApiError, Result};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{Html, IntoResponse, Response};
+use bytes::Bytes;
+use corvid::{Checkpoint, Header, Height, Span};
+use evidence::{Draft, Event, IssueError, ProofError, Prover, Report};
+use futures::future::try_join_all;
+use ledger::State;
+use query::{Bound, QueryError, Stamp};
+use segment::Reader;
+use serde::Deserialize;
+use store::Store;
+use tokio::sync::Semaphore;
+use tokio::task::block_in_place;
+
+/// Files being made at once. Each may hold a whole segment, or several times its own size, in memory.
+const FILES_AT_ONCE: usize = 4;
+
+#[derive(Clone, Copy, Default, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Format {
+    #[default]
+    Json,
+    /// The page to print.
+    Html,
+}
+
+/// What a client may choose of any file.
+pub struct Form {
+    pub log_size: Option<u64>,
+    pub since: Option<u64>,
+    pub format: Format,
+}
+
+pub enum Content {
+    Report(Report),
+    Event(Event),
+    Link,
+}
+
+pub struct Notary {
+    prover: Prover,
+    turns: Semaphore,
+}
+
+impl Default for Notary {
+    fn default() -> Self {
+        Self { prover: Prover::default(), turns: Semaphore::new(FILES_AT_ONCE) }
+    }
+}
+
+impl Notary {
+    /// Ties `content` to the chain and the log at `bound`, which must be certified.
+    pub async fn issue(
+        &self,
+        store: &dyn Store,
+        bound: &Bound,
+        content: Content,
+        form: Form,
+    ) -> Result<(Stamp, Response)> {
+        assert!(bound.certified, "nothing provisional is ever signed");
+        let (view, block, end) = (&*bound.view, bound.block, bound.view.log.certified_end());
+        let size = form.log_size.unwrap_or(end);
+        if size.max(form.since.unwrap_or(0)) > end {
+            return Err(QueryError::PastWatermark(format!("the certified log has only {end} blocks")).into());
+        }
+        let _turn = self.turns.acquire().await;
+        let edges = [block + 1, size].into_iter().chain(form.since).filter_map(|end| end.checked_sub(1));
+        let (pages, (headers, checkpoint)) = futures::try_join!(pages(store, view, edges), path(store, view, block))?;
+        let response = block_in_place(|| {
+            let tree = self.prover.tree(&view.log, size, &pages)?;
+            let tie = Some(evidence::Bound::new(&headers, checkpoint, tree.inclusion(block)?));
+            let (bound, report, event) = match content {
+                Content::Report(report) => (tie, Some(report), None),
+                Content::Event(event) => (tie, None, Some(event)),
+                Content::Link => (None, None, None),
+            };
+            let (chain, log) = (view.chain.expect("a bound has a chain"), tree.head()?);
+            let since = form.since.map(|size| tree.since(size)).transpose()?;
+            let (file, signed) = Draft { chain, log, since, bound, report, event }.issue(&view.access.signing_key)?;
+            Ok::<_, ApiError>(match form.format {
+                Format::Json => ([(CONTENT_TYPE, "application/json")], file).into_response(),
+                Format::Html => Html(signed.page(&signed.verdict(None))).into_response(),
+            })
+        })?;
+        Ok((bound.stamp(), response))
+    }
+
+    /// The body of the bound's block, rebuilt from the stored events.
+    pub async fn body(&self, store: &dyn Store, bound: &Bound) -> Result<Bytes> {
+        let _turn = self.turns.acquire().await;
+        let segment = bound.view.log.segment_at(bound.block).expect("a bound is stored");
+        let (blocks, _) = Reader::new(store, &bound.view, segment).blocks().await.map_err(ApiError::unavailable)?;
+        Ok(blocks[(bound.block - segment.span().start) as usize].body.clone())
+    }
+}
+
+async fn records(store: &dyn Store, view: &State, span: Span) -> Result<Vec<segment::Record>> {
+    let reads = view.log.segments_in(span).map(|segment| Reader::new(store, view, segment).records(span));
+    Ok(try_join_all(reads).await.map_err(ApiError::unavailable)?.into_iter().flatten().collect())
+}
+
+/// The headers of the segments that hold `blocks`, in order.
+async fn pages(store: &dyn Store, view: &State, blocks: impl Iterator<Item = Height>) -> Result<Vec<Header>> {
+    let spans: std::collections::BTreeSet<Span> =
+        blocks.filter_map(|block| view.log.segment_at(block)).map(|segment| segment.span()).collect();
+    let pages = try_join_all(spans.into_iter().map(|span| records(store, view, span))).await?;
+    Ok(pages.into_iter().flatten().map(|record| record.header).collect())
+}
+
+/// The headers from `block` through the first block with a checkpoint, and that checkpoint.
+async fn path(store: &dyn Store, view: &State, block: Height) -> Result<(Vec<Header>, Checkpoint)> {
+    let (mut headers, mut start) = (Vec::new(), block);
+    while start < view.log.certified_end() {
+        let span = Span::new(start, (start + 1).next_multiple_of(corvid::CHECKPOINT_INTERVAL));
+        let records = records(store, view, span).await?;
+        headers.extend(records.iter().map(|record| record.header));
+        let stored = records.last().and_then(|record| record.checkpoint);
+        if let Some(checkpoint) = view.log.checkpoints.get(&span.last()).copied().or(stored) {
+            return Ok((headers, checkpoint));
+        }
+        start = span.end;
+    }
+    Err(ApiError::unavailable(format!("no undisputed checkpoint is stored above block {block}")))
+}
+
+impl From<ProofError> for ApiError {
+    fn from(error: ProofError) -> Self {
+        match error {
+            ProofError::Invalid(_) => Self::invalid(error),
+            ProofError::NoRecord(_) => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<IssueError> for ApiError {
+    fn from(error: IssueError) -> Self {
+        match error {
+            IssueError::TooLarge => Self::invalid(error),
+            IssueError::Unsound(_) => Self::unavailable(error),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Copies an answer into the certificate's own types, field by field, so that a change to answers cannot change the
+//! signed format.
+
+use corvid::B256;
+use evidence::{
+    Amount, Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, MAX_NUMBER, Report, Undecoded, Wallet,
+};
+use holdings::{Balances, Reconciliation, Statement, Subject, import::Books};
+use query::Bound;
+use sha2::{Digest, Sha256};
+
+pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Report {
+    let row = |row: holdings::Holding| Holding {
+        token: row.token,
+        amount: amount(row.amount),
+        symbol: row.label.symbol,
+        decimals: row.label.decimals,
+        undecoded: row.undecoded,
+    };
+    let rows = balances.holdings.into_iter().map(row).collect();
+    report(bound, [subject], Answer::Holdings { rows }, balances.undecoded)
+}
+
+pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Report {
+    let row = |row: holdings::StatementLine| Line {
+        token: row.token,
+        opening: amount(row.opening),
+        inflow: amount(row.inflow),
+        outflow: amount(row.outflow),
+        joined: amount(row.joined),
+        left: amount(row.left),
+        closing: amount(row.closing),
+        internal: amount(row.internal),
+        symbol: row.label.symbol,
+        decimals: row.label.decimals,
+        undecoded: row.undecoded,
+    };
+    let (from_block, rows) = (statement.from_block, statement.lines.into_iter().map(row).collect());
+    report(bound, [subject], Answer::Statement { from_block, rows }, statement.undecoded)
+}
+
+/// `books` are those of the funds that were compared, as read from `file`.
+pub fn of_reconciliation(bound: &Bound, file: &[u8], books: Books, result: Reconciliation) -> Report {
+    let row = |row: holdings::Break| Break {
+        fund: row.fund,
+        token: row.token,
+        kind: match row.kind {
+            holdings::BreakKind::Differs => BreakKind::Differs,
+            holdings::BreakKind::OnlyInBooks => BreakKind::OnlyInBooks,
+            holdings::BreakKind::OnlyOnChain => BreakKind::OnlyOnChain,
+        },
+        books: amount(row.books),
+        chain: amount(row.chain),
+        difference: amount(row.difference),
+        symbol: row.label.symbol,
+        decimals: row.label.decimals,
+        undecoded: row.undecoded,
+    };
+    let entries = books.funds.iter().flat_map(|(fund, balances)| {
+        balances.iter().map(|&(token, booked)| BookEntry { fund: fund.clone(), token, amount: amount(booked) })
+    });
+    let answer = Answer::Reconciliation {
+        books_sha256: B256::new(Sha256::digest(file).into()),
+        matched: result.matched,
+        rows: result.breaks.into_iter().map(row).collect(),
+        not_in_books: result.not_in_books,
+        books: entries.collect(),
+    };
+    report(bound, books.funds.into_keys().map(Subject::Fund), answer, result.undecoded)
+}
+
+fn report(
+    bound: &Bound,
+    subjects: impl IntoIterator<Item = Subject>,
+    answer: Answer,
+    undecoded: holdings::Undecoded,
+) -> Report {
+    let funds = subjects.into_iter().map(|subject| fund(bound, subject)).collect();
+    let undecoded = Undecoded { wallet_events: undecoded.wallet_events, tokens: undecoded.tokens };
+    Report::new(answer, funds, undecoded, bound.funds_version.0, bound.decoder_version.0)
+}
+
+fn fund(bound: &Bound, subject: Subject) -> Fund {
+    match subject {
+        Subject::Wallet(wallet) => Fund { name: None, wallets: vec![Wallet { wallet, from_block: 0, to_block: None }] },
+        Subject::Fund(name) => {
+            let (_, holds) = bound.view.funds.get(&name, bound.funds_version).expect("the fund has been answered for");
+            // No chain reaches such heights, so lowering one changes no balance.
+            let wallets = holds.iter().map(|hold| Wallet {
+                wallet: hold.wallet,
+                from_block: hold.from_block.min(MAX_NUMBER),
+                to_block: hold.to_block.map(|block| block.min(MAX_NUMBER)),
+            });
+            Fund { name: Some(name), wallets: wallets.collect() }
+        }
+    }
+}
+
+fn amount(amount: holdings::Amount) -> Amount {
+    amount.to_string().parse().expect("320 bits are fewer than 100 digits")
+}
