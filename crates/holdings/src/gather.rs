@@ -11,26 +11,28 @@ use corvid::Span;
 use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use ledger::{File, FileId, Ledger, State, View};
+use ledger::{File, FileId, Ledger, State, Task, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use store::Store;
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
 
 /// Files that one question reads at once.
 const READS_AT_ONCE: usize = 32;
 
-/// A scan of more segments than this is long: it waits its turn, and outlives the request that started it.
+/// A scan of more segments than this is long. It is left to the patches if they are coming. Otherwise it waits its turn,
+/// and outlives the request that started it.
 const SHORT_SCAN_SEGMENTS: usize = 16;
 
 /// Long scans that one node runs at once. Each keeps the whole cluster busy.
 const LONG_SCANS_AT_ONCE: usize = 2;
 
-/// With more segments than this to scan, counted for each fund, a question waits for the patches that are on their way.
-const WORTH_WAITING_FOR: usize = 512;
+/// If no job on the index has been under way for this long, no patch is coming.
+const FOLDING_STALL: Duration = Duration::from_secs(1);
 
-/// If no fold has changed for this long, no patch is on its way.
-const FOLDING_STALL: Duration = Duration::from_secs(2);
+/// How often a question that waits for patches looks for them.
+const PATCH_POLL: Duration = Duration::from_millis(50);
 
 /// How long a question waits for patches, or for a long scan, before it is told that the answer is not ready.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -156,19 +158,17 @@ impl Gatherer {
     }
 
     async fn steps_once_patched(&self, order: &mut Order) -> Result<Steps, HoldingsError> {
-        let mut may_wait = true;
+        let mut last_progress = Instant::now();
         loop {
-            if let Some(steps) = self.steps(order, may_wait)? {
+            if let Some(steps) = self.steps(order, last_progress.elapsed() < FOLDING_STALL)? {
                 return Ok(steps);
             }
-            let mut view = self.ledger.view();
-            let index = view.index.clone();
-            let folded = async {
-                while view.index == index {
-                    view = self.ledger.view_after(view.revision).await;
-                }
-            };
-            may_wait = timeout(FOLDING_STALL, folded).await.is_ok();
+            let before = self.ledger.view().index.clone();
+            tokio::time::sleep(PATCH_POLL).await;
+            let view = self.ledger.view();
+            if view.index != before || view.leases.iter().any(|lease| matches!(lease.task, Task::Index(_))) {
+                last_progress = Instant::now();
+            }
             order.move_to(view);
         }
     }
@@ -201,7 +201,7 @@ impl Gatherer {
                         }
                     }
                 }
-                if awaited > WORTH_WAITING_FOR {
+                if awaited > SHORT_SCAN_SEGMENTS {
                     return Ok(None);
                 }
             }
