@@ -6,7 +6,7 @@ use clap::Parser;
 use corvid_sim::{Profile, Simulator};
 use futures::future::BoxFuture;
 use ingest::{Class, Config, Cpu, Ingest, Parts, Sizes};
-use ledger::{Command, Genesis, Ledger, LocalLedger, NodeInfo, Roles};
+use ledger::{Abi, Command, Genesis, Ledger, LocalLedger, NodeInfo, Roles, State, View};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use std::path::PathBuf;
@@ -34,10 +34,11 @@ struct Options {
     range_blocks: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Spent {
     fetching: Duration,
     sealing: Duration,
+    upkeep: Duration,
     /// By the clock, summed over the workers.
     busy: Duration,
     first_seal: Option<Instant>,
@@ -61,17 +62,20 @@ impl Cpu for Metered {
     }
 
     fn compute(&self, class: Class, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
-        if class != Class::Backfill {
-            return self.0.compute(class, job);
-        }
         let spent = self.1.clone();
         let metered = move || {
             let (before, started) = (thread_cpu(), Instant::now());
-            spent.lock().first_seal.get_or_insert(started);
             job();
             let mut spent = spent.lock();
-            spent.sealing += thread_cpu() - before;
-            spent.busy += started.elapsed();
+            match class {
+                Class::Tip => {}
+                Class::Upkeep => spent.upkeep += thread_cpu() - before,
+                Class::Backfill => {
+                    spent.sealing += thread_cpu() - before;
+                    spent.busy += started.elapsed();
+                    spent.first_seal = Some(spent.first_seal.map_or(started, |first| first.min(started)));
+                }
+            }
         };
         self.0.compute(class, Box::new(metered))
     }
@@ -89,6 +93,14 @@ fn backfill_cpu() -> anyhow::Result<Duration> {
     Ok(Duration::from_nanos(nanos))
 }
 
+async fn until(ledger: &LocalLedger, holds: impl Fn(&State) -> bool) -> View {
+    let mut view = ledger.view();
+    while !holds(&view) {
+        view = ledger.view_after(view.revision).await;
+    }
+    view
+}
+
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let Options { dir, events, workers, compress, range_events, least_range_events, range_blocks } = Options::parse();
@@ -104,20 +116,18 @@ async fn main() -> anyhow::Result<()> {
     let sources = vec![format!("http://{address}").parse()?];
     let config = Config { sources, workers, watch_checkpoints: true, compress: Some(compress) };
     let parts = Parts::new(config, ledger.clone(), store::MemoryStore::new(ledger.clone()))?;
-    let spent = Arc::<Mutex<Spent>>::default();
+    let meter = Arc::<Mutex<Spent>>::default();
     let sizes = Sizes { range_events, least_range_events, range_blocks, ..parts.sizes };
-    let ingest = Ingest::new(Parts { cpu: Arc::new(Metered(parts.cpu, spent.clone())), sizes, ..parts });
+    let ingest = Ingest::new(Parts { cpu: Arc::new(Metered(parts.cpu, meter.clone())), sizes, ..parts });
 
     let started = Instant::now();
     ingest.tasks().into_iter().for_each(|task| drop(tokio::spawn(task)));
-    let mut view = ledger.view();
-    while view.log.watermark_end() < blocks {
-        view = ledger.view_after(view.revision).await;
-    }
-    let (seconds, all, spent) = (started.elapsed().as_secs_f64(), backfill_cpu()?, spent.lock());
+    let view = until(&ledger, |view| view.log.watermark_end() >= blocks).await;
+    let (seconds, all, spent) = (started.elapsed().as_secs_f64(), backfill_cpu()?, *meter.lock());
     let each = |cpu: Duration| cpu.as_nanos() / u128::from(view.log.stored_events);
     println!(
-        "{seconds:.2} s, first seal at {:.0?}, workers {:.0}% busy, {} segments, {:.1} B/event; ns/event: sealing {}, fetching {}, sockets {}",
+        "{seconds:.2} s, first seal at {:.0?}, workers {:.0}% busy, {} segments, {:.1} B/event; \
+         ns/event: sealing {}, fetching {}, sockets {}",
         spent.first_seal.map(|first| first - started).unwrap_or_default(),
         100.0 * spent.busy.as_secs_f64() / seconds / workers as f64,
         view.log.segments.range(..blocks).count(),
@@ -126,5 +136,10 @@ async fn main() -> anyhow::Result<()> {
         each(spent.fetching),
         each(all.saturating_sub(spent.sealing + spent.fetching)),
     );
+
+    let ((name, json), started) = (sim.abis().remove(0), Instant::now());
+    ledger.apply(Command::AddAbi(Abi { name, json: json.into() }))?;
+    until(&ledger, |view| view.decoders.active == view.decoders.newest()).await;
+    println!("a new decoder took over in {:.2?}, at {} ns/event", started.elapsed(), each(meter.lock().upkeep));
     std::process::exit(0)
 }

@@ -6,12 +6,16 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use reqwest::{Client, Response, StatusCode, Url, redirect};
 use std::net::IpAddr;
+use std::pin::pin;
 use std::time::Duration;
 use store::Priority;
 use tokio::time::{Instant, timeout_at};
 
 /// How long a reply may be silent. A long poll is silent for one second.
 const SILENCE: Duration = Duration::from_secs(2);
+
+/// A time-out that is noticed this late shows that the node was paused or starved, and says nothing of the endpoint.
+const LATE_TIMER: Duration = Duration::from_millis(200);
 
 /// The slowest that a chunk may arrive, in bytes a second, so that a drip cannot hold a worker.
 const LEAST_RATE: f64 = 64_000.0;
@@ -55,7 +59,7 @@ impl Endpoint for HttpEndpoint {
         let client = if priority == Priority::Tip { &self.tip } else { &self.bulk };
         let sending = client.get(format!("{}{}", self.base, request.path())).send();
         let opening = async move {
-            let response = timeout_at(Instant::now() + SILENCE, sending).await.map_err(|_| SourceError::Silent)?;
+            let response = before(&mut (Instant::now() + SILENCE), sending).await?;
             let response = response.map_err(|_| SourceError::Unreachable)?;
             match response.status() {
                 StatusCode::OK => Ok(stream::try_unfold((response, Decoder::default()), next_frames)),
@@ -67,6 +71,17 @@ impl Endpoint for HttpEndpoint {
     }
 }
 
+/// Waits for the endpoint until `deadline`, which moves on if this thread was not running to hear it.
+async fn before<T>(deadline: &mut Instant, waiting: impl Future<Output = T>) -> Result<T, SourceError> {
+    let mut waiting = pin!(waiting);
+    loop {
+        match timeout_at(*deadline, &mut waiting).await {
+            Err(_) if deadline.elapsed() > LATE_TIMER => *deadline = Instant::now() + SILENCE,
+            result => return result.map_err(|_| SourceError::Silent),
+        }
+    }
+}
+
 type Reading = (Response, Decoder);
 
 /// Reads until at least one chunk is whole.
@@ -74,7 +89,7 @@ async fn next_frames((mut response, mut decoder): Reading) -> Result<Option<(Vec
     let mut deadline = Instant::now() + SILENCE;
     let mut frames = Vec::new();
     while frames.is_empty() {
-        let bytes = timeout_at(deadline, response.chunk()).await.map_err(|_| SourceError::Silent)?;
+        let bytes = before(&mut deadline, response.chunk()).await?;
         let Some(bytes) = bytes.map_err(|_| SourceError::CutShort)? else {
             return decoder.finish().map(|()| None).map_err(|_| SourceError::CutShort);
         };

@@ -55,9 +55,30 @@ enum Undone {
     Unpublished(#[from] Unpublished),
 }
 
+/// A chore's failures in a row.
+struct Failure {
+    count: u32,
+    retry: Instant,
+    /// What the operator should know.
+    problem: Option<String>,
+}
+
+impl Failure {
+    fn new(chore: Chore, error: &Undone, count: u32) -> Self {
+        let (longest, problem) = match error {
+            Undone::TooLarge => (RETRY_LATE, None),
+            Undone::Unsound(error) => (RETRY_LATE, Some(error.to_string())),
+            Undone::Unserved => (RETRY_SOON, Some(format!("blocks {} cannot be restored: {error}", chore.span()))),
+            _ => (RETRY_SOON, None),
+        };
+        let pause = (PAUSE / 8).saturating_mul(2u32.saturating_pow(count)).min(longest);
+        Self { count, retry: Instant::now() + pause, problem }
+    }
+}
+
 pub(crate) async fn run(ingest: Arc<Ingest>) {
     let mut stranded = BTreeMap::new();
-    let mut failed = BTreeMap::<Chore, (u32, Instant)>::new();
+    let mut failed = BTreeMap::<Chore, Failure>::new();
     let mut last_busy = Instant::now();
     loop {
         let view = ingest.view_where(|view| can_commit(view) && view.log.conflict.is_none()).await;
@@ -68,7 +89,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         let planner = Planner { view: &view, sizes: &ingest.sizes, lost: &lost, is_quiet: last_busy.elapsed() > QUIET };
         let mut chores = planner.chores_of(ingest.name());
         failed.retain(|chore, _| chores.binary_search(chore).is_ok());
-        chores.retain(|chore| failed.get(chore).is_none_or(|(_, retry)| *retry <= Instant::now()));
+        chores.retain(|chore| failed.get(chore).is_none_or(|failure| failure.retry <= Instant::now()));
         let pause = PAUSE * (1 + view.log.segments.len() / SEGMENTS_PER_PAUSE) as u32;
         let news = |view: &State| (view.log.frontier, view.decoders.active, view.decoders.newest());
         let (seen, planned) = (news(&view), Instant::now());
@@ -84,13 +105,11 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         while let Some((chore, result)) = doing.next().await {
             if let Err(error) = result {
                 tracing::info!(?chore, %error, "a chore was left undone");
-                let (failures, retry) = failed.entry(chore).or_insert((0, planned));
-                let longest =
-                    if matches!(error, Undone::TooLarge | Undone::Unsound(_)) { RETRY_LATE } else { RETRY_SOON };
-                *retry = Instant::now() + (PAUSE / 4).saturating_mul(2u32.saturating_pow(*failures)).min(longest);
-                *failures += 1;
+                let count = failed.get(&chore).map_or(0, |failure| failure.count);
+                failed.insert(chore, Failure::new(chore, &error, count + 1));
             }
         }
+        ingest.ledger.vitals().set_problem("upkeep", failed.values().find_map(|failure| failure.problem.clone()));
         timeout(pause.saturating_sub(planned.elapsed()), ingest.view_where(|view| news(view) != seen)).await.ok();
     }
 }
@@ -110,13 +129,16 @@ fn lost_files(view: &State, stranded: &mut BTreeMap<FileId, Instant>) -> BTreeSe
 }
 
 impl Ingest {
-    async fn perform(self: &Arc<Self>, chore: Chore) -> Result<(), Undone> {
+    async fn perform(self: &Arc<Self>, mut chore: Chore) -> Result<(), Undone> {
         let (view, span) = (self.ledger.view(), chore.span());
         if !view.log.is_settled_run(span) {
             return Err(Undone::Overtaken);
         }
         if let Chore::Decode(version, _) = chore {
-            return self.decode(view, version, span).await;
+            match self.decode(view.clone(), version, span).await {
+                Err(Undone::Unsound(SealError::Damaged(_))) => chore = Chore::Restore(span),
+                result => return result,
+            }
         }
         let versions: BTreeSet<_> = view.log.segments_in(span).flat_map(|it| it.decodings.keys().copied()).collect();
         let versions: Arc<[DecoderVersion]> = versions.into_iter().collect();
@@ -207,11 +229,7 @@ impl Ingest {
             let decoder = self.decoder(&view, version);
             let decoding =
                 self.cpu.computed(Class::Upkeep, move || segment::redecode(&segment.summary, &events, &*decoder));
-            let outcomes = decoding.await.inspect_err(|_| {
-                let problem = format!("decoder version {version} fails on some stored events: see this node's log");
-                self.ledger.vitals().set_problem("decoder", Some(problem));
-            });
-            decoded.push((start, outcomes?));
+            decoded.push((start, decoding.await?));
         }
         self.replace(view, Chore::Decode(version, span), |files| {
             Work::Decode(decoded.iter().map(|(start, it)| (*start, it.decoding(files.add(&it.file)))).collect())
