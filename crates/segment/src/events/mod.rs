@@ -25,14 +25,15 @@ const BYTES: usize = 8;
 /// The words of an event that can be addresses. Later ones never are.
 const ADDRESS_SLOTS: usize = u32::BITS as usize;
 
-/// Whether an event's nth word is stored as an address.
+/// Whether the word in `slot` of an event with this many topics is stored as an address.
 ///
 /// In `topic1` and `topic2` any well-padded word is, so a transfer's parties always are. Elsewhere, one that fits 128
 /// bits is more likely an amount.
 #[inline]
-pub fn is_address(slot: usize, word: &Word) -> bool {
-    let high = u128::from_be_bytes(*word.first_chunk().expect("a word has two halves"));
-    (high >> 32 == 0) & ((slot < 2) | (high != 0)) & (slot < ADDRESS_SLOTS)
+pub fn is_address(topics: usize, slot: usize, word: &Word) -> bool {
+    let high = u128::from_be_bytes(word.as_chunks().0[0]);
+    let is_party = (slot < 2) & (slot + 1 < topics);
+    (high >> 32 == 0) & (is_party | (high != 0)) & (slot < ADDRESS_SLOTS)
 }
 
 /// All of an event's layout. A segment has a few hundred, so an event's is a short ID.

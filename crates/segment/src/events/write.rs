@@ -99,7 +99,7 @@ impl EventsWriter {
         let last = (!tail.is_empty()).then(|| padded(tail));
         let mut addresses = 0;
         for (slot, word) in topics.iter().chain(data).chain(&last).enumerate() {
-            if is_address(slot, word) {
+            if is_address(event.topics.len(), slot, word) {
                 addresses |= 1 << slot;
                 self.addresses.push(word.last_chunk().expect("an address fits a word"));
             } else {

@@ -6,6 +6,7 @@ use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, is_address};
 use crate::pages::File;
 use crate::table::Source;
 use crate::{Damage, ReadError};
+use corvid::body::MAX_TOPICS;
 use foldhash::HashSet;
 use std::sync::Arc;
 
@@ -29,11 +30,11 @@ impl Wanted {
             Source::Contract => return Some(CONTRACT),
             Source::Topic(0, _) => return Some(SHAPE),
             Source::Topic(nth, _) => nth - 1,
-            // Counted as after three topics. With fewer, the word is an address all the more.
-            Source::Field { hops, at, .. } if hops.is_empty() => 3 + at / WORD,
+            // Counted as after three topics. With fewer, its slot is lower, which rules no address out.
+            Source::Field { hops, at, .. } if hops.is_empty() => MAX_TOPICS - 1 + at / WORD,
             _ => return None,
         };
-        self.values.iter().all(|value| is_address(slot, value)).then_some(ADDRESS)
+        self.values.iter().all(|value| is_address(MAX_TOPICS, slot, value)).then_some(ADDRESS)
     }
 
     /// Looks the values up, adding what it reads to `dictionaries`. Gives `None` if IDs cannot tell.

@@ -83,6 +83,13 @@ async fn simulated_blocks_and_checkpoints() {
 }
 
 #[test]
+fn small_numbers_in_data_stay_out_of_the_address_dictionary() {
+    let sync = |n: u64| chain::log("Sync(uint112,uint112)", &[], &[chain::word(n), chain::word(n << 16)]);
+    let sealed = seal(&blocks(&[vec![(0..10_000).map(sync).collect()]]), &[], &[decoder(&[]).unwrap()]).unwrap();
+    assert!(sealed.events.len() < 10 * 10_000, "{} bytes", sealed.events.len());
+}
+
+#[test]
 fn blocks_that_make_no_segment_are_refused() {
     let decoders = [decoder(&[]).unwrap()];
     let linked = blocks(&[vec![], vec![], vec![]]);
