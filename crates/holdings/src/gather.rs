@@ -28,8 +28,9 @@ const SHORT_SCAN_SEGMENTS: usize = 16;
 /// Long scans that one node runs at once. Each keeps the whole cluster busy.
 const LONG_SCANS_AT_ONCE: usize = 2;
 
-/// If no job on the index has been under way for this long, no patch is coming.
-const FOLDING_STALL: Duration = Duration::from_secs(1);
+/// No patch is coming if no job on the index has been under way for the first time, or none has ended for the second.
+const FOLDING_IDLE: Duration = Duration::from_secs(1);
+const FOLDING_STUCK: Duration = Duration::from_secs(4);
 
 /// How often a question that waits for patches looks for them.
 const PATCH_POLL: Duration = Duration::from_millis(50);
@@ -158,16 +159,19 @@ impl Gatherer {
     }
 
     async fn steps_once_patched(&self, order: &mut Order) -> Result<Steps, HoldingsError> {
-        let mut last_progress = Instant::now();
+        let [mut last_job, mut last_fold] = [Instant::now(); 2];
         loop {
-            if let Some(steps) = self.steps(order, last_progress.elapsed() < FOLDING_STALL)? {
+            let may_wait = last_job.elapsed() < FOLDING_IDLE && last_fold.elapsed() < FOLDING_STUCK;
+            if let Some(steps) = self.steps(order, may_wait)? {
                 return Ok(steps);
             }
             let before = self.ledger.view().index.clone();
             tokio::time::sleep(PATCH_POLL).await;
             let view = self.ledger.view();
-            if view.index != before || view.leases.iter().any(|lease| matches!(lease.task, Task::Index(_))) {
-                last_progress = Instant::now();
+            if view.index != before {
+                [last_job, last_fold] = [Instant::now(); 2];
+            } else if view.leases.iter().any(|lease| matches!(lease.task, Task::Index(_))) {
+                last_job = Instant::now();
             }
             order.move_to(view);
         }
