@@ -167,15 +167,23 @@ impl Asker {
 
     async fn watch_sources(&self, sources: &[Rpc]) {
         for source in sources.iter().cycle() {
-            if let Ok(Ok(block)) = tokio::time::timeout(SOURCE_TIMEOUT, source.settled()).await {
-                match self.seen.settled.fetch_max(block, Relaxed) {
-                    0 => self.seen.first_settled.store(block, Relaxed),
-                    earlier if earlier < block => self.recorder.push(Entry::Published { block, at: now() }),
-                    _ => {}
-                }
-            }
+            // A source that is down or silent is passed over.
+            let _ = tokio::time::timeout(SOURCE_TIMEOUT, self.watch(source)).await;
             tokio::time::sleep(WATCH_INTERVAL).await;
         }
+    }
+
+    /// Dates a new checkpoint by its age at the source, so that a watcher that is slow to see it hides no lag.
+    async fn watch(&self, source: &Rpc) -> Result<()> {
+        let (known, block) = (self.seen.settled.load(Relaxed), source.settled().await?);
+        if known == 0 {
+            self.seen.first_settled.store(block, Relaxed);
+        } else if known < block {
+            let asked = now();
+            self.recorder.push(Entry::Published { block, at: asked - source.age_of_checkpoint(block).await? });
+        }
+        self.seen.settled.fetch_max(block, Relaxed);
+        Ok(())
     }
 
     /// While W is behind, asks the nodes in turn for the next checkpoint, without waiting for a silent one.

@@ -1,6 +1,6 @@
 //! Child processes that never outlive the harness.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -133,7 +133,11 @@ pub fn signal(pid: u32, name: &str) -> Result<()> {
 /// Runs a command to its end and returns what it printed. A failure is an error that quotes its complaint.
 pub fn run(command: &mut Command) -> Result<String> {
     let output = command.stdin(Stdio::null()).output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    if !output.status.success() {
+        return Err(
+            anyhow!("{}", String::from_utf8_lossy(&output.stderr).trim()).context(format!("{command:?} failed"))
+        );
+    }
     Ok(String::from_utf8(output.stdout)?)
 }
 

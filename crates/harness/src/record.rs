@@ -33,7 +33,7 @@ pub fn now() -> Time {
 pub enum Entry {
     Version(u32),
     Exchange(Exchange),
-    /// The first sight of a checkpoint at the source.
+    /// The source published a checkpoint.
     Published {
         block: u64,
         at: Time,

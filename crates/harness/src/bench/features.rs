@@ -91,7 +91,8 @@ async fn median(mut attempt: impl AsyncFnMut() -> Result<()>) -> String {
     for _ in 0..TRIES {
         let started = Instant::now();
         if let Err(error) = attempt().await {
-            eprintln!("{error:#}");
+            // The rest of the error would quote the command, credentials and all.
+            eprintln!("{}", error.root_cause());
             return "failed".into();
         }
         times.push(started.elapsed());

@@ -81,7 +81,7 @@ pub enum Action {
     Wipe,
     /// Killed, and started again on the disk as it was when the fault began.
     OlderDisk,
-    /// One bit flips in each of this many files.
+    /// This many bits flip on its disk. At the end it restarts, so that it reads even the files that only a start reads.
     FlipBits(usize),
     FullDisk,
     /// A doomed branch of this depth.

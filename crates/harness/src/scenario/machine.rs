@@ -71,15 +71,19 @@ pub fn wipe(dir: &Path) -> Result<()> {
     run(Command::new("find").arg(dir).args(["-mindepth", "1", "-delete"])).map(drop)
 }
 
-/// Flips one bit in each of up to `count` files, whatever they hold, and returns their names.
-pub fn flip_bits(dir: &Path, count: usize, rng: &mut StdRng) -> Result<Vec<String>> {
+/// Flips up to `count` bits, and returns how many. Each top folder is as likely to be hit as any other, or the few
+/// files of the ledger would hide among the many of the store.
+pub fn flip_bits(dir: &Path, count: usize, rng: &mut StdRng) -> Result<usize> {
     // The node deletes files meanwhile, so `find` may complain and a listed file may be gone.
     let listing = Command::new("find").arg(dir).args(["-type", "f", "-size", "+0", "-printf", "%P\n"]).output()?;
-    let names: Vec<_> = String::from_utf8(listing.stdout)?.lines().map(str::to_owned).collect();
-    let mut flipped = Vec::new();
-    for name in names.choose_multiple(rng, count) {
+    let listing = String::from_utf8(listing.stdout)?;
+    let names: Vec<_> = listing.lines().collect();
+    let folders: Vec<_> = names.chunk_by(|a, b| a.split('/').next() == b.split('/').next()).collect();
+    let mut flipped = 0;
+    for _ in 0..count {
+        let Some(name) = folders.choose(rng).and_then(|folder| folder.choose(rng)) else { break };
         match flip_bit(&dir.join(name), rng) {
-            Ok(()) => flipped.push(name.clone()),
+            Ok(()) => flipped += 1,
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {}
             Err(error) => return Err(error.into()),
         }

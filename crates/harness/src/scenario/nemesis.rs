@@ -163,10 +163,12 @@ impl<'a> Nemesis<'a> {
                 sleep(lasts).await;
                 machine::set_clock(&clock_file(dir), 0)?;
             }
-            Action::FlipBits(files) => {
-                let flipped = machine::flip_bits(dir, files, &mut rng)?;
+            Action::FlipBits(bits) => {
+                let flipped = machine::flip_bits(dir, bits, &mut rng)?;
                 sleep(lasts).await;
-                return Ok(format!(" in {} files", flipped.len()));
+                process.kill();
+                process.start()?;
+                return Ok(format!(", {flipped} flipped"));
             }
             Action::FullDisk => {
                 block_in_place(|| machine::fill(dir))?;
