@@ -100,12 +100,15 @@ async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
     let middle = Span::single(span.start + span.len() / 2);
     let token = transfers.contracts[transfers.rows[transfers.rows.len() / 2].token as usize].into_word();
     let of_token = AnyOf { columns: columns(&all, &["token"]), values: vec![token] };
+    let hashes = reader.tx_hashes(&[transfers.rows[transfers.rows.len() / 2].position]).await?;
+    let of_tx = AnyOf { columns: columns(&all, &["tx_hash"]), values: hashes };
     for (name, scan) in [
         ("scan events", whole(decoder, "events")),
         ("scan transfers", all.clone()),
         ("scan transfers: token, amount", only(&["token", "amount"])),
         ("scan transfers: count", only(&[])),
         ("scan transfers of one token", Scan { filters: vec![of_token], ..all.clone() }),
+        ("scan transfers of one transaction", Scan { filters: vec![of_tx], ..all.clone() }),
         ("scan events of one block", Scan { span: middle, ..whole(decoder, "events") }),
     ] {
         time(name, events, async || stored.count(scan.clone()).await).await?;
@@ -113,8 +116,10 @@ async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
     let step = (transfers.rows.len() / 100).max(1);
     let party = |row: &segment::Transfer| transfers.accounts[row.recipient as usize];
     let present: Vec<Address> = transfers.rows.iter().step_by(step).map(party).collect();
+    let many: Vec<Address> = transfers.accounts.iter().copied().step_by(10).collect();
     for (name, wallets) in [
         ("all transfers for the index", None),
+        ("transfers of a tenth of the wallets", Some(&many[..])),
         ("transfers of 100 wallets", Some(&present[..])),
         ("transfers of 1 wallet", Some(&present[present.len() / 2..][..1])),
         ("transfers of 1 absent wallet", Some(&[Address::repeat_byte(0x77)][..])),

@@ -15,7 +15,7 @@ use crate::decode::types::{WORD, Word};
 
 const TX_INDEX: usize = 1;
 const TX_EVENTS: usize = 2;
-const TX_HASH: usize = 3;
+pub const TX_HASH: usize = 3;
 pub const CONTRACT: usize = 4;
 pub const SHAPE: usize = 5;
 pub const ADDRESS: usize = 6;

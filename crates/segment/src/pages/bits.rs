@@ -1,5 +1,8 @@
 //! Parquet's varints and bit-packing.
 
+/// A group of eight values of up to 32 bits, and room to load eight bytes from anywhere in it.
+const WINDOW_BYTES: usize = 40;
+
 pub fn put_varint(mut value: usize, out: &mut Vec<u8>) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);
@@ -46,13 +49,20 @@ pub fn unpack(mut bytes: &[u8], count: usize) -> Option<Vec<u32>> {
         return None;
     }
     let mask = (1u64 << width) - 1;
-    let value = |nth: usize| {
-        let bit = nth.wrapping_mul(width);
-        let rest = &bytes[bit / 8..];
-        let window = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
-        (u64::from_le_bytes(window) >> (bit % 8) & mask) as u32
-    };
-    Some((0..count).map(value).collect())
+    let mut values = vec![[0; 8]; groups];
+    for (nth, group) in values.iter_mut().enumerate() {
+        // With one window for all eight, no value needs a bounds check.
+        let (rest, last) = (&bytes[nth * width..], std::cell::OnceCell::new());
+        let window: &[u8; WINDOW_BYTES] = rest.first_chunk().unwrap_or_else(|| last.get_or_init(|| padded(rest)));
+        for (lane, value) in group.iter_mut().enumerate() {
+            let bit = lane.wrapping_mul(width) % 256;
+            let bytes = window[bit / 8..].first_chunk().expect("the window has room");
+            *value = (u64::from_le_bytes(*bytes) >> (bit % 8) & mask) as u32;
+        }
+    }
+    let mut values = values.into_flattened();
+    values.truncate(count);
+    Some(values)
 }
 
 /// At most `N` bytes, with zeros after them.

@@ -100,6 +100,11 @@ impl<'a, const N: usize> Entries<'a, N> {
     pub fn find(&self, piece: usize, entry: &[u8; N]) -> Option<u32> {
         Some((piece * PIECE_ENTRIES + self.pieces.get(piece)?.binary_search(entry).ok()?) as u32)
     }
+
+    /// Each entry at hand, with its ID.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &'a [u8; N])> {
+        (0..).step_by(PIECE_ENTRIES).zip(&self.pieces).flat_map(|(first, &piece)| (first..).zip(piece))
+    }
 }
 
 impl File {

@@ -6,7 +6,7 @@
 use super::fetch::{Remote, blocking};
 use super::sieve::{Sieve, Wanted};
 use crate::decode::Code;
-use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, Unpacked, Unpacker};
+use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, TX_HASH, Unpacked, Unpacker};
 use crate::pages::{Content, File};
 use crate::{Damage, Decoder, Outcome, ReadError, Reader, outcomes};
 use corvid::{Span, body::Event};
@@ -97,16 +97,18 @@ impl<'a> Search<'a> {
         let mut pages: Vec<_> = events.directory().pages_in(query.span).collect();
         let mut dictionaries = events.head.clone();
         events.pieces(&mut dictionaries, SHAPE, 0..events.head.dictionary(SHAPE)?.pieces()).await?;
-        let shapes = Shapes::read(&dictionaries)?;
+        let file = dictionaries.clone();
+        let shapes = blocking(move || Shapes::read(&file)).await?;
         let mut sieves = Vec::new();
-        for wanted in &query.wanted {
-            let Some(sieve) = wanted.sieve(&events, &mut dictionaries, &shapes).await? else { continue };
-            sieve.add_to(&mut query.needs);
-            let file = events.pages(pages.iter().copied(), &sieve.columns()).await?;
-            let sieve = Arc::new(sieve);
-            sieves.push(sieve.clone());
-            let keep = move |page| sieve.passes_page(&file, page).map(|passes| passes.then_some(page)).transpose();
-            pages = blocking(move || pages.into_iter().filter_map(keep).collect()).await?;
+        for wanted in std::mem::take(&mut query.wanted) {
+            if wanted.is_by_tx_hash() {
+                pages = narrow(&events, pages, &[TX_HASH], move |file, page| wanted.has_tx_hash_in(file, page)).await?;
+            } else if let Some(sieve) = wanted.sieve(&events, &mut dictionaries, &shapes).await?.map(Arc::new) {
+                sieve.add_to(&mut query.needs);
+                sieves.push(sieve.clone());
+                pages =
+                    narrow(&events, pages, &sieve.columns(), move |file, page| sieve.passes_page(file, page)).await?;
+            }
         }
         // A table's rows are the same in every later version, so any of their outcomes will do for it.
         let version = query.decoder.version();
@@ -132,12 +134,12 @@ impl<'a> Search<'a> {
             return Ok(None);
         }
         let (plan, needs) = (self.plan.clone(), self.plan.query.needs);
-        let narrow = self.events.pages(step.iter().copied(), &needs.index_columns()).await?;
+        let ids = self.events.pages(step.iter().copied(), &needs.index_columns()).await?;
         let outcomes = match &self.outcomes {
             Some(file) => Some(file.pages(step.iter().copied(), &[outcomes::OUTCOME]).await?),
             None => None,
         };
-        let (pages, pieces) = blocking(move || plan.pick_all(&narrow, outcomes.as_ref(), step)).await?;
+        let (pages, pieces) = blocking(move || plan.pick_all(&ids, outcomes.as_ref(), step)).await?;
         for (column, marks) in [CONTRACT, ADDRESS].into_iter().zip(pieces) {
             self.events.pieces(&mut self.dictionaries, column, (0..marks.len()).filter(|&piece| marks[piece])).await?;
         }
@@ -147,28 +149,43 @@ impl<'a> Search<'a> {
     }
 }
 
+/// Those of `pages` that pass a test of some of their columns.
+async fn narrow(
+    events: &Remote<'_>,
+    pages: Vec<usize>,
+    columns: &[usize],
+    passes: impl Fn(&File, usize) -> Result<bool, Damage> + Send + 'static,
+) -> Result<Vec<usize>, ReadError> {
+    if pages.is_empty() || columns.is_empty() {
+        return Ok(Vec::new());
+    }
+    let file = events.pages(pages.iter().copied(), columns).await?;
+    let keep = move |page| passes(&file, page).map(|passes| passes.then_some(page)).transpose();
+    blocking(move || pages.into_iter().filter_map(keep).collect()).await
+}
+
 impl Plan {
     /// The pages in which any event is picked, and the pieces of the contract and address dictionaries that they use.
     fn pick_all(
         &self,
-        narrow: &File,
+        ids: &File,
         outcomes: Option<&File>,
         step: Vec<usize>,
     ) -> Result<(Vec<Picked>, [Vec<bool>; 2]), Damage> {
-        let marks = |column| narrow.dictionary(column).map(|dictionary| vec![false; dictionary.pieces()]);
+        let marks = |column| ids.dictionary(column).map(|dictionary| vec![false; dictionary.pieces()]);
         let (mut pages, mut contracts, mut addresses) = (Vec::new(), marks(CONTRACT)?, marks(ADDRESS)?);
         for page in step {
-            let picked = self.pick(narrow, outcomes, page)?;
+            let picked = self.pick(ids, outcomes, page)?;
             picked.index.mark_pieces(&self.shapes, &picked.numbers, &mut contracts, &mut addresses);
             pages.extend((!picked.numbers.is_empty()).then_some(picked));
         }
         Ok((pages, [contracts, addresses]))
     }
 
-    fn pick(&self, narrow: &File, outcomes: Option<&File>, page: usize) -> Result<Picked, Damage> {
-        let index = Index::read(narrow, &self.shapes, page, self.query.needs)?;
+    fn pick(&self, ids: &File, outcomes: Option<&File>, page: usize) -> Result<Picked, Damage> {
+        let index = Index::read(ids, &self.shapes, page, self.query.needs)?;
         let outcomes = outcomes.map(|file| outcomes::read(file, page)).transpose()?.unwrap_or_default();
-        let mut flags = vec![true; narrow.directory.pages[page].cut.events as usize];
+        let mut flags = vec![true; ids.directory.pages[page].cut.events as usize];
         flags.iter_mut().zip(&outcomes).for_each(|(flag, &outcome)| *flag = self.query.keep.takes(outcome));
         self.sieves.iter().for_each(|sieve| sieve.sift(&index, &mut flags));
         // Events of all kinds are mixed at random, so this loop has no branch.

@@ -1,14 +1,18 @@
 //! Filters as sets of dictionary IDs, which rule out a segment, a page or an event before any value is read.
 
-use super::fetch::Remote;
+use super::fetch::{Remote, blocking};
 use crate::decode::types::{WORD, Word, address};
-use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, is_address};
+use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, TX_HASH, is_address};
 use crate::pages::File;
 use crate::table::Source;
 use crate::{Damage, ReadError};
 use corvid::body::MAX_TOPICS;
 use foldhash::HashSet;
+use std::collections::BTreeSet;
 use std::sync::Arc;
+
+/// One binary search of a dictionary costs about as much as testing this many entries in turn.
+const SEARCH_COST: usize = 128;
 
 /// Wants the events that have one of `values` in one of `sources`.
 #[derive(Clone)]
@@ -24,6 +28,15 @@ pub struct Sieve {
 }
 
 impl Wanted {
+    /// Whether it can rule out pages by their transaction hashes, which have no dictionary.
+    pub fn is_by_tx_hash(&self) -> bool {
+        self.sources == [Source::TxHash]
+    }
+
+    pub fn has_tx_hash_in(&self, file: &File, page: usize) -> Result<bool, Damage> {
+        Ok(file.fixed_list(page, TX_HASH)?.values.iter().any(|hash| self.values.contains(hash)))
+    }
+
     /// The column that holds `source` as an ID whenever it has one of the values.
     fn column(&self, source: &Source) -> Option<usize> {
         let slot = match source {
@@ -44,7 +57,7 @@ impl Wanted {
         dictionaries: &mut File,
         shapes: &Shapes,
     ) -> Result<Option<Sieve>, ReadError> {
-        let columns: Option<std::collections::BTreeSet<_>> = self.sources.iter().map(|it| self.column(it)).collect();
+        let columns: Option<BTreeSet<_>> = self.sources.iter().map(|it| self.column(it)).collect();
         let Some(columns) = columns else { return Ok(None) };
         let mut sets = Vec::new();
         for column in columns {
@@ -62,7 +75,7 @@ impl Wanted {
                 };
                 events.pieces(dictionaries, column, pieces.into_iter()).await?;
                 let (file, values) = (dictionaries.clone(), self.values.clone());
-                super::fetch::blocking(move || look_up(&file, column, &values)).await?
+                blocking(move || look_up(&file, column, &values)).await?
             };
             if let Some(&last) = ids.iter().max() {
                 let mut bits = vec![0; last as usize / 64 + 2];
@@ -74,9 +87,15 @@ impl Wanted {
     }
 }
 
+/// The IDs of `values`, whose pieces of the dictionary are at hand.
 fn look_up(file: &File, column: usize, values: &HashSet<Word>) -> Result<Vec<u32>, Damage> {
     let (dictionary, entries) = (file.dictionary(column)?, file.entries(column)?);
-    Ok(values.iter().filter_map(address).filter_map(|it| entries.find(dictionary.piece_of(it), it)).collect())
+    let values = values.iter().filter_map(address);
+    if values.clone().count() * SEARCH_COST < entries.len {
+        return Ok(values.filter_map(|value| entries.find(dictionary.piece_of(value), value)).collect());
+    }
+    let values: HashSet<_> = values.copied().collect();
+    Ok(entries.iter().filter(|(_, entry)| values.contains(*entry)).map(|(id, _)| id).collect())
 }
 
 /// The last word is zero, and stands for all higher IDs.
