@@ -81,4 +81,5 @@ answer: 19,000 rows and 1.7 MB of JSON at 100M events. No index makes that flat.
 - Scans of stray wallets are kept in one node's memory, and not stored.
 - Undecoded events are counted with the ABIs of the time. Recounting them for each decoder version would mean indexing
   everything again after every `abi add`. The error is on the safe side: a warning that stays.
-- A patch is rewritten whole by each import. After a late import of all funds, that is the whole index.
+- A patch is rewritten whole by each import, so imports cost more as corrections pile up, until half of the funds have
+  changed and everything is indexed anew.

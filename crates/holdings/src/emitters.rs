@@ -6,6 +6,7 @@ use crate::plan::Detail;
 use crate::{AsOf, HoldingsError, compute, section};
 use corvid::{Address, Height, Span};
 use foldhash::HashMap;
+use ledger::{Ledger, View};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -43,15 +44,28 @@ impl Emitted {
 impl Emitters {
     pub async fn at(&self, gatherer: &Arc<Gatherer>, as_of: &AsOf) -> Result<Emitted, HoldingsError> {
         let certified_end = as_of.view.log.watermark_end().min(as_of.block + 1);
-        let known = self.known_through(gatherer, as_of, certified_end).await?;
-        let above_watermark = Arc::new(firsts(gatherer, as_of, Span::new(certified_end, as_of.block + 1)).await?);
+        let known = self.known_through(gatherer, &as_of.view, certified_end).await?;
+        let above_watermark = Arc::new(firsts(gatherer, &as_of.view, Span::new(certified_end, as_of.block + 1)).await?);
         Ok(Emitted { known, above_watermark, block: as_of.block })
+    }
+
+    /// Reads all of history's once after a restart, so that the first questions do not have to.
+    pub async fn warm_up(&self, gatherer: &Arc<Gatherer>, ledger: &dyn Ledger) {
+        let mut view = ledger.view();
+        while view.chain.is_none() || ledger.vitals().incarnation().0 == 0 {
+            view = ledger.view_after(view.revision).await;
+        }
+        if view.nodes.get(ledger.vitals().node()).is_some_and(|node| node.info.roles.query)
+            && let Err(error) = self.known_through(gatherer, &view, view.log.watermark_end()).await
+        {
+            tracing::debug!(%error, "the undecoded events are left to the first question");
+        }
     }
 
     async fn known_through(
         &self,
         gatherer: &Arc<Gatherer>,
-        as_of: &AsOf,
+        view: &View,
         end: Height,
     ) -> Result<Arc<Known>, HoldingsError> {
         let enough = || Some(self.known.lock().clone()).filter(|known| known.end >= end);
@@ -63,7 +77,7 @@ impl Emitters {
             return Ok(known);
         }
         let old = self.known.lock().clone();
-        let mut firsts = firsts(gatherer, as_of, Span::new(old.end, end)).await?;
+        let mut firsts = firsts(gatherer, view, Span::new(old.end, end)).await?;
         let known = compute(move || {
             firsts.extend(&old.firsts);
             Arc::new(Known { end, firsts })
@@ -74,12 +88,12 @@ impl Emitters {
     }
 }
 
-async fn firsts(gatherer: &Arc<Gatherer>, as_of: &AsOf, span: Span) -> Result<Firsts, HoldingsError> {
+async fn firsts(gatherer: &Arc<Gatherer>, view: &View, span: Span) -> Result<Firsts, HoldingsError> {
     if span.is_empty() {
         return Ok(Firsts::default());
     }
-    let definition = gatherer.define(&as_of.view, vec![Name::Emitters]).await.remove(0);
-    let pieces = gatherer.pieces(&as_of.view, &definition, span, Detail::SUMS).await?;
+    let definition = gatherer.define(view, vec![Name::Emitters]).await.remove(0);
+    let pieces = gatherer.pieces(view, &definition, span, Detail::SUMS).await?;
     compute(move || {
         let mut firsts = Firsts::default();
         section::merge(&pieces, |contract, postings| {

@@ -3,11 +3,16 @@
 use crate::definition::whole_registry;
 use crate::plan::surviving;
 use corvid::{Height, Span, ends_on_checkpoint};
+use itertools::Itertools;
 use ledger::index::{Cohort, Fold, IndexTask, LEVELS, Part};
-use ledger::{FundsVersion, NodeName, Segment, State};
+use ledger::{Funds, FundsVersion, NodeName, Segment, State};
 
 /// The spans that one fold sums. A look-up reads fewer than this many files from each level.
 const FAN_IN: usize = 8;
+
+/// Files that lack this many funds, and half of all, are written anew. A patch of them would be as large as the index,
+/// and every later import would write it again.
+const TOO_MANY_TO_PATCH: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Job {
@@ -45,7 +50,7 @@ pub fn backlog(view: &State) -> u64 {
 
 /// Every job whose inputs are ready, lowest level first.
 pub fn jobs(view: &State) -> Vec<Job> {
-    let mut schedule = Schedule { view, jobs: Vec::new() };
+    let mut schedule = Schedule { view, oldest_to_patch: oldest_to_patch(&view.funds), jobs: Vec::new() };
     schedule.mend_segments();
     (0..LEVELS).for_each(|level| schedule.fold(level));
     let mut jobs = schedule.jobs;
@@ -60,22 +65,30 @@ pub fn jobs(view: &State) -> Vec<Job> {
     jobs
 }
 
+/// The oldest version of the registry that lacks few enough of today's funds.
+fn oldest_to_patch(funds: &Funds) -> FundsVersion {
+    let dates = funds.iter(funds.version).filter_map(|(name, _)| Some(funds.get(name, funds.version)?.0));
+    let dates: Vec<FundsVersion> = dates.sorted_unstable().collect();
+    dates.iter().nth_back(TOO_MANY_TO_PATCH.max(dates.len() / 2) - 1).copied().unwrap_or_default()
+}
+
 struct Schedule<'a> {
     view: &'a State,
+    oldest_to_patch: FundsVersion,
     jobs: Vec<Job>,
 }
 
 impl Schedule<'_> {
-    /// Replaces lost files, and those that lack a fund and are too few to be folded and patched.
+    /// Replaces files that are lost or lack most funds, and those that lack any and are too few to be folded and patched.
     fn mend_segments(&mut self) {
         let view = self.view;
         let end = view.log.watermark_end();
         let folded_end = view.index.levels[0].get_max().map_or(0, |(_, fold)| fold.span.end);
         let loose_start = self.cut(0, Span::new(folded_end, end), false).last().map_or(folded_end, |span| span.end);
         for segment in view.log.segments_in(Span::new(0, end)).filter(|segment| segment.span().end <= end) {
-            let is_current = |funds| funds == view.funds.version || segment.span().end <= loose_start;
+            let oldest = if segment.span().end <= loose_start { self.oldest_to_patch } else { view.funds.version };
             let index = segment.index.as_ref().filter(|index| surviving(view, index.file).is_some());
-            if !index.is_some_and(|index| is_current(index.funds)) && surviving(view, segment.events).is_some() {
+            if !index.is_some_and(|index| index.funds >= oldest) && surviving(view, segment.events).is_some() {
                 self.jobs.push(Job::Segment(segment.span()));
             }
         }
@@ -120,14 +133,18 @@ impl Schedule<'_> {
     }
 
     /// A base of the lowest level takes only the funds that all of its segments' files have. A patch adds the rest.
-    fn add_base(&mut self, level: usize, span: Span) {
+    fn base_cohort(&self, level: usize, span: Span) -> Cohort {
         let mut cohort = whole_registry(self.view.funds.version);
         if level == 0 {
             let version = |segment: &Segment| segment.index.as_ref().map_or(FundsVersion(0), |index| index.funds);
             let oldest = self.view.log.segments_in(span).map(|segment| version(segment)).min();
             cohort.since.end = oldest.unwrap_or_default().next();
         }
-        self.jobs.push(Job::Base { level, span, cohort });
+        cohort
+    }
+
+    fn add_base(&mut self, level: usize, span: Span) {
+        self.jobs.push(Job::Base { level, span, cohort: self.base_cohort(level, span) });
     }
 
     fn refresh(&mut self, level: usize, fold: &Fold) {
@@ -135,7 +152,9 @@ impl Schedule<'_> {
         let is_whole = |part: &Part| part.file_ids().all(|file| surviving(self.view, file).is_some());
         let since = fold.base.cohort.since.end..version.next();
         let is_patched = fold.patch.as_ref().is_some_and(|patch| patch.cohort.at == version && is_whole(patch));
-        if !is_whole(&fold.base) {
+        let is_outdated =
+            since.start <= self.oldest_to_patch && self.base_cohort(level, fold.span).since.end > since.start;
+        if is_outdated || !is_whole(&fold.base) {
             self.add_base(level, fold.span);
         } else if !since.is_empty() && !is_patched {
             self.jobs.push(Job::Patch { level, span: fold.span, cohort: Cohort { at: version, since } });

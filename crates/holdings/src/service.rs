@@ -55,14 +55,17 @@ impl Holdings {
             async move { gatherer.scanner.serve(scan).await }
         });
         if config.folds {
-            tokio::spawn(Folder { ledger, store: store.clone(), gatherer: gatherer.clone() }.run());
+            tokio::spawn(Folder { ledger: ledger.clone(), store: store.clone(), gatherer: gatherer.clone() }.run());
         }
-        Arc::new(Self {
+        let holdings = Arc::new(Self {
             store,
             gatherer,
             emitters: Emitters::default(),
             openings: Openings::new(config.cache_bytes / 4),
-        })
+        });
+        let this = holdings.clone();
+        tokio::spawn(async move { this.emitters.warm_up(&this.gatherer, &*ledger).await });
+        holdings
     }
 
     pub async fn holdings(&self, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {

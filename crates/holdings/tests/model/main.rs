@@ -257,11 +257,23 @@ async fn a_long_scan_is_not_ready_until_it_is_whole() {
 async fn a_whole_registry_imported_late_reconciles_whether_or_not_folding_runs() {
     for folds in [true, false] {
         let mut trial = Trial::new(104, folds).await;
-        trial.world.backfill(40).await;
+        trial.world.backfill(70).await;
+        if folds {
+            trial.world.until_folded().await;
+        }
         let names: Vec<String> = (0..70).map(|nth| format!("fund {nth}")).collect();
         trial.import(&names.iter().map(String::as_str).collect::<Vec<_>>());
-        let as_of = trial.world.as_of(40 * 64 - 2, FundsVersion(1));
+        let as_of = trial.world.as_of(70 * 64 - 2, FundsVersion(1));
         trial.check_reconciliation(&as_of, &naive::transfers(&trial.world.blocks)).await;
+        if folds {
+            trial.world.until_folded().await;
+            let levels = trial.world.view().index.levels.clone();
+            assert!(
+                levels.iter().flat_map(|level| level.values()).all(|fold| fold.patch.is_none()),
+                "it is indexed anew"
+            );
+            trial.check().await;
+        }
     }
 }
 
