@@ -1,0 +1,36 @@
+# Following the tip
+
+## One step, with no memory
+
+The obvious follower keeps its head, applies each new block, and walks back on a mismatch. It needs separate paths for a
+fork, a branch that returns, a hole, a checkpoint that contradicts a stored block, and a takeover. I wrote one step
+instead: read each endpoint's hashes from the frontier up, choose a branch, and commit whatever makes the ledger equal
+it. A new owner starts exactly as the old one would have gone on.
+
+Head notices only wake the step. The headers say what the branch is, which costs one more round trip a block and makes
+lost, repeated, reordered and phantom notices harmless with no code for any of them. That round trip does not delay W: a
+checkpoint comes 30 blocks after the block that it signs, and the watchers report it without the owner.
+
+## Endpoints that disagree
+
+Two replicas on different branches hear of each block at slightly different moments, so "longest wins" changes sides
+again and again. Rollbacks during one 30-block fork on one of two endpoints, three runs each
+(`endpoints_on_different_branches_do_not_make_the_tip_flap`):
+
+| Lead needed to leave the stored branch | Rollbacks |
+|---|---|
+| 1 block | 12, 12, 15 |
+| 4 blocks | 1, 1, 0 |
+
+The cost is that provisional answers may stay on a doomed branch for as long as one endpoint keeps it alive. Certified
+answers cannot: a branch that a checkpoint contradicts is never chosen.
+
+## What I missed
+
+Upkeep restores only settled segments. The simulation destroyed a file of an unsettled one, and it stayed lost until its
+checkpoint came, which on a chain that has stopped is never. The owner now treats such a segment as an orphan.
+
+A node that was stopped for 5 s woke to find its time-outs expired, and told the status that the source was silent. I saw
+that only on the real cluster, since the simulation has no HTTP. A time-out that fires late now starts again.
+
+On a three-node cluster with 200 ms blocks, another node owned the tip 1.8 s after its owner was stopped.
