@@ -21,8 +21,8 @@ raw event, three runs each, on a heavily loaded machine.
 ## The choice
 
 Derived. Storing would nearly double both the bytes and the cost of sealing, and pass the aim of 70 bytes by itself.
-Full scans are three times slower, as the prototype said: we had expected our own format to close that gap, and it only
-made both sides of the comparison quicker. But holdings come from the index, and an analyst's scan nearly always names a
+Full scans are three times slower, as the prototype said: we had expected our own format to close that gap, and it did
+not, since every address is a cache miss in the dictionary. But holdings come from the index, and an analyst's scan nearly always names a
 token, a wallet or a span. There the raw dictionaries win: one token's transfers take 2 ns a raw event.
 
 Two things came free. A new decoder version writes 1.5 bytes an event, not 41. And since a later version never changes a

@@ -33,9 +33,10 @@ bytes and 40 ns for a scan, at least on this loaded machine.
 
 Two ways between them were considered and not built. The library's low-level column writers want a reference-counted
 object for each fixed-width value and hash it again for their own dictionary, which is the work that B avoids. Opaque
-blobs inside Parquet would have been less code than B, but Parquet in name only. In B, pyarrow and DuckDB read the same
-values from all three files, real addresses and hashes, and a test rebuilds every block with the library's reader from
-the documentation alone. The price is about 600 lines of container, and that an outside tool sees lists, not events.
+blobs inside Parquet would have been less code than B, but Parquet in name only. In B, pyarrow and DuckDB read all three
+files, with real addresses and hashes (they agreed on the first 300 rows, which is all we compared), and a test rebuilds
+every block with the library's reader by the documented rules.
+The price is about 600 lines of container, and that an outside tool sees lists, not events.
 
 ## Where the bytes are
 
@@ -74,6 +75,9 @@ Nearly empty blocks cost about 3.7 µs and 410 bytes each, at two events to a bl
 - **Then cache misses were.** But one tip block, which fits the cache, still costs 368 ns. The cost is spread out: the
   dictionaries about a fifth, unpacking about a fifth, the hash a tenth, and no other part more.
 - One codegen unit gave 2%, and no overflow checks 5% more (479, 470, 448 ns). The checks stay.
+
+After the last tuning (unpacking IDs eight at a time, and one pass over the dictionary for large sets of wallets), the
+best runs were 356 ns to seal and 48 ns to scan `transfers`, with the hash at 53 ns.
 
 Reading back could compare the rebuilt body with the verified one instead of hashing it, and save a tenth. We keep the
 hash: it also catches memory that went bad after verification. It is the first hash that can go, so `seal` takes

@@ -32,6 +32,9 @@ const BUILT_IN: [(&str, &str); 5] = [
 /// Tables that do not come from segments. No event may take their names.
 const RESERVED: [&str; 6] = ["books", "funds", "gaps", "query_log", "tokens", "users"];
 
+/// The column that SQL adds to every table of events. No field may take its name.
+const RESERVED_COLUMN: &str = "block_time";
+
 /// Decoders kept ready: the active one, the newest, and a few older ones that queries name.
 const CACHED_DECODERS: usize = 16;
 
@@ -102,6 +105,7 @@ impl Decoder {
         rule.is_shadowed = self.candidates(&rule.topic0).any(|(_, known)| known.topic_count() == rule.topic_count());
         let number = self.rules.len() as u32;
         let mut names = Names::default();
+        names.take(&[RESERVED_COLUMN]);
         let mut fields = Table::provenance(emitter);
         fields.extend(rule.fields.iter().cloned());
         fields.iter_mut().for_each(|field| field.name = names.take(&[&field.name]));

@@ -105,14 +105,18 @@ async fn a_later_abi_takes_only_what_is_left() {
     let abis = [
         abi(&["Transfer(address indexed from, address indexed to, uint256 value)", "Swap(uint256 amount0In)"]),
         abi(&["Transfer(address indexed from, address to, uint256 indexed value)", "Swap(int256)", "Swap(bool)"]),
-        abi(&["Events(uint8 block, uint8 _block, uint8 txHash)", "Funds()", "Hidden(uint256) anonymous"]),
+        abi(&[
+            "Events(uint8 block, uint8 _block, uint8 txHash, uint8 blockTime)",
+            "Funds()",
+            "Hidden(uint256) anonymous",
+        ]),
     ];
     let decoder = decoder(&abis.each_ref().map(String::as_str)).unwrap();
     let names: Vec<_> = decoder.tables()[9..].iter().map(|table| table.name.as_str()).collect();
     assert_eq!(names, ["swap", "transfer", "abi1_swap", "abi1_swap_2", "abi2_events", "abi2_funds"]);
     assert_eq!(decoder.table("swap").unwrap().column("amount0_in"), Some(5));
     let names: Vec<_> = decoder.table("abi2_events").unwrap().columns[5..].iter().map(|it| it.name.as_str()).collect();
-    assert_eq!(names, ["block_2", "block_3", "tx_hash_2"]);
+    assert_eq!(names, ["block_2", "block_3", "tx_hash_2", "block_time_2"]);
     let fits_both = log(TRANSFER, &[account(1), word(5)], &[account(2)]);
     let fits_the_later = log(TRANSFER, &[account(1), [0xff; 32]], &[account(2)]);
     let logs = [fits_both, fits_the_later];
