@@ -1,7 +1,7 @@
 //! Arithmetic that is exact or fails.
 
 use super::convert::{convert, strict_cast};
-use super::number::{self, MAX_PLACES, Number};
+use super::number::{self, MAX_PLACES, Number, POWERS_OF_TEN, Small};
 use super::{NUMERIC, numbers};
 use crate::{QueryError, error::invalid};
 use bigdecimal::num_bigint::BigInt;
@@ -76,8 +76,8 @@ impl Operation {
                 return Ok(());
             }
             let (a, b) = (Number::read(left.value(a))?, Number::read(right.value(b))?);
-            match a.to_i128().zip(b.to_i128()).and_then(|(a, b)| self.on_small(a, b)) {
-                Some(small) => number::write_i128(small, out),
+            match a.to_small().zip(b.to_small()).and_then(|(a, b)| self.on_small(a, b)) {
+                Some(small) => small.write(out),
                 None => number::write_decimal(&self.on_any(a.to_decimal(), b.to_decimal())?, out)?,
             }
             Ok(())
@@ -95,7 +95,7 @@ impl Operation {
         };
         let operation = if self == Self::Divide { Self::Div } else { self };
         let one = |a: i64, b: i64| -> Result<i64, QueryError> {
-            let result = match operation.on_small(a.into(), b.into()) {
+            let result = match operation.on_whole(a.into(), b.into()) {
                 Some(small) => small.to_i64(),
                 None => operation.on_any(a.into(), b.into())?.to_i64(),
             };
@@ -106,7 +106,24 @@ impl Operation {
     }
 
     /// The fast path. `None` leaves the case to [`Self::on_any`].
-    fn on_small(self, a: i128, b: i128) -> Option<i128> {
+    fn on_small(self, a: Small, b: Small) -> Option<Small> {
+        let (digits, places) = match self {
+            Self::Multiply => (a.digits.checked_mul(b.digits)?, a.places + b.places),
+            Self::Divide => {
+                (a.digits, (a.places + POWERS_OF_TEN.binary_search(&b.digits).ok()?).checked_sub(b.places)?)
+            }
+            _ if a.places == 0 && b.places == 0 => (self.on_whole(a.digits, b.digits)?, 0),
+            Self::Add | Self::Subtract => {
+                let places = a.places.max(b.places);
+                let aligned = |small: Small| small.digits.checked_mul(POWERS_OF_TEN[places - small.places]);
+                (self.on_whole(aligned(a)?, aligned(b)?)?, places)
+            }
+            _ => return None,
+        };
+        (places < POWERS_OF_TEN.len()).then_some(Small { digits, places })
+    }
+
+    fn on_whole(self, a: i128, b: i128) -> Option<i128> {
         match self {
             Self::Add => a.checked_add(b),
             Self::Subtract => a.checked_sub(b),
@@ -180,4 +197,38 @@ fn divide_to(a: &BigDecimal, b: &BigDecimal, places: i64) -> (BigDecimal, bool) 
     let quotient = &a / &b;
     let is_whole = &quotient * b == a;
     (BigDecimal::new(quotient, places), is_whole)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Operation::*, *};
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn the_fast_path_agrees_with_the_general_one() {
+        let mut rng = StdRng::seed_from_u64(2);
+        let mut operand = || {
+            let digits = if rng.random_bool(0.2) {
+                POWERS_OF_TEN[rng.random_range(0..39)]
+            } else {
+                rng.random::<i128>() >> rng.random_range(0..128)
+            };
+            let value = BigDecimal::new(digits.into(), if rng.random() { 0 } else { rng.random_range(0..45) });
+            let mut bytes = Vec::new();
+            number::write_decimal(&value, &mut bytes).unwrap();
+            (Number::read(&bytes).unwrap().to_small(), value)
+        };
+        let mut compared = 0;
+        for operation in [Add, Subtract, Multiply, Divide, Remainder, Div, Abs, Sign].repeat(3000) {
+            let ((a, any_a), (b, any_b)) = (operand(), operand());
+            if let Some(small) = a.zip(b).and_then(|(a, b)| operation.on_small(a, b)) {
+                let (mut fast, mut general) = (Vec::new(), Vec::new());
+                small.write(&mut fast);
+                number::write_decimal(&operation.on_any(any_a.clone(), any_b.clone()).unwrap(), &mut general).unwrap();
+                assert_eq!(fast, general, "{any_a} {operation:?} {any_b}");
+                compared += 1;
+            }
+        }
+        assert!(compared > 5000);
+    }
 }

@@ -48,6 +48,23 @@ impl<'a> Number<'a> {
         self.to_be_bytes().map(i128::from_be_bytes)
     }
 
+    /// The fraction in units of `places` places, if it has no more than that. `places` is at most 38.
+    pub fn fraction_in(self, places: usize) -> Option<i128> {
+        let padding = POWERS_OF_TEN[places.checked_sub(self.fraction.len())?];
+        Some(self.fraction.iter().fold(0, |digits, digit| digits * 10 + i128::from(digit - b'0')) * padding)
+    }
+
+    pub fn to_small(self) -> Option<Small> {
+        let (floor, places) = (Self { fraction: &[], ..self }.to_i128()?, self.fraction.len());
+        if places == 0 {
+            return Some(Small { digits: floor, places });
+        }
+        Some(Small {
+            digits: floor.checked_mul(*POWERS_OF_TEN.get(places)?)?.checked_add(self.fraction_in(places)?)?,
+            places,
+        })
+    }
+
     pub fn to_decimal(self) -> BigDecimal {
         let floor = BigDecimal::from(BigInt::from_signed_bytes_be(&[&[sign_byte(self.negative)], self.floor].concat()));
         match BigInt::parse_bytes(self.fraction, 10) {
@@ -62,6 +79,37 @@ impl<'a> Number<'a> {
             Some(small) => write!(out, "{small}").expect("a vector takes any write"),
             None => out.extend(self.to_decimal().to_plain_string().bytes()),
         }
+    }
+}
+
+/// A number that needs no allocation: `digits`, of which the last `places` are after the point.
+#[derive(Clone, Copy)]
+pub(crate) struct Small {
+    pub digits: i128,
+    /// An index into [`POWERS_OF_TEN`].
+    pub places: usize,
+}
+
+/// All that fit.
+pub(crate) const POWERS_OF_TEN: [i128; 39] = {
+    let (mut powers, mut nth) = ([1; 39], 1);
+    while nth < powers.len() {
+        powers[nth] = powers[nth - 1] * 10;
+        nth += 1;
+    }
+    powers
+};
+
+impl Small {
+    pub fn write(self, out: &mut Vec<u8>) {
+        if self.places == 0 {
+            return write_i128(self.digits, out);
+        }
+        let unit = POWERS_OF_TEN[self.places];
+        write_i128(self.digits.div_euclid(unit), out);
+        let start = out.len();
+        write!(out, "{:01$}", self.digits.rem_euclid(unit), self.places).expect("a vector takes any write");
+        out.truncate(start + out[start..].iter().rposition(|&digit| digit != b'0').map_or(0, |last| last + 1));
     }
 }
 

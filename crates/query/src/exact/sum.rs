@@ -19,6 +19,9 @@ use std::{collections::HashMap, sync::Arc};
 /// Two's complement with 64 bits to spare above a `uint256`, so that no count of rows that fits an `i64` can wrap it.
 type Wide = Uint<320, 5>;
 
+/// What an amount in whole tokens has. No count of such fractions that fits an `i64` can overflow an `i128`.
+const PLACES: usize = 18;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Summing {
     Sum,
@@ -97,8 +100,9 @@ impl Output {
 
 #[derive(Clone, Debug, Default)]
 struct Total {
-    /// The whole numbers of up to 256 bits, which is nearly all of them.
+    /// Floors of up to 256 bits and fractions of up to [`PLACES`], which is nearly all of them.
     wide: Wide,
+    fractions: i128,
     rest: Option<Box<BigDecimal>>,
     count: i64,
 }
@@ -109,9 +113,14 @@ impl Total {
     fn add(&mut self, bytes: &[u8], count: i64) -> Result<(), QueryError> {
         let number = Number::read(bytes)?;
         self.count += count;
-        match number.to_be_bytes::<40>().filter(|_| number.floor.len() <= 32).map(Wide::from_be_bytes) {
-            Some(wide) if count < 0 => self.wide = self.wide.wrapping_sub(wide),
-            Some(wide) => self.wide = self.wide.wrapping_add(wide),
+        let floor = Number { fraction: &[], ..number }.to_be_bytes::<40>().filter(|_| number.floor.len() <= 32);
+        match floor.map(Wide::from_be_bytes).zip(number.fraction_in(PLACES)) {
+            Some((floor, fraction)) if count < 0 => {
+                (self.wide, self.fractions) = (self.wide.wrapping_sub(floor), self.fractions - fraction)
+            }
+            Some((floor, fraction)) => {
+                (self.wide, self.fractions) = (self.wide.wrapping_add(floor), self.fractions + fraction)
+            }
             None => **self.rest.get_or_insert_default() += number.to_decimal() * count.signum(),
         }
         Ok(())
@@ -123,10 +132,12 @@ impl Total {
         }
         let start = out.len();
         number::write_whole(self.wide.bit(Wide::BITS - 1), &self.wide.to_be_bytes::<40>(), out);
-        if self.rest.is_none() && summing == Summing::Sum {
+        if self.rest.is_none() && self.fractions == 0 && summing == Summing::Sum {
             return Ok(());
         }
-        let sum = Number::read(&out.split_off(start))?.to_decimal() + *self.rest.clone().unwrap_or_default();
+        let fractions = BigDecimal::new(self.fractions.into(), PLACES as i64);
+        let sum =
+            Number::read(&out.split_off(start))?.to_decimal() + fractions + *self.rest.clone().unwrap_or_default();
         number::write_decimal(&if summing == Summing::Sum { sum } else { divide(&sum, &self.count.into()) }, out)
     }
 }

@@ -63,10 +63,13 @@ pub(crate) struct Piece {
 }
 
 impl Piece {
-    /// A piece is reversed whole, so a query that wants only the newest rows reads a short end of it first.
-    fn end_first(self) -> impl Iterator<Item = Self> {
-        let cut = self.span.last() - self.span.len() / 32;
-        let spans = [Span::new(cut, self.span.end), Span::new(self.span.start, cut)];
+    /// Splits off the few blocks that are read first, for a query that may want no more.
+    fn short_part_first(self, is_reversed: bool) -> impl Iterator<Item = Self> {
+        let (Span { start, end }, short) = (self.span, self.span.len().div_ceil(32));
+        let spans = match is_reversed {
+            true => [Span::new(end - short, end), Span::new(start, end - short)],
+            false => [Span::new(start, start + short), Span::new(start + short, end)],
+        };
         spans.into_iter().filter(|span| !span.is_empty()).map(move |span| Self { span, ..self.clone() })
     }
 
@@ -183,11 +186,12 @@ impl ScanExec {
     /// The pieces of one partition, in the order in which they are read.
     pub fn pieces_of(&self, partition: usize) -> Vec<Piece> {
         let mine = self.pieces.iter().skip(partition).step_by(self.properties.partitioning.partition_count()).cloned();
-        match (self.reading.order, self.wanted) {
-            (Some(Order::Reversed), Some(_)) => mine.rev().flat_map(Piece::end_first).collect(),
-            (Some(Order::Reversed), None) => mine.rev().collect(),
-            _ => mine.collect(),
+        let is_reversed = self.reading.order == Some(Order::Reversed);
+        let mut mine: Vec<Piece> = if is_reversed { mine.rev().collect() } else { mine.collect() };
+        if let Some(first) = mine.first().filter(|_| self.wanted.is_some()).cloned() {
+            mine.splice(..1, first.short_part_first(is_reversed));
         }
+        mine
     }
 
     fn read_all(&self, pieces: Vec<Piece>) -> BoxStream<'static, Result<RecordBatch, QueryError>> {

@@ -42,6 +42,8 @@ async fn sums_pass_256_bits() {
         ("select sum(distinct amount), avg(distinct -amount) from m group by token", "MAX -MAX"),
         ("select sum(amount) filter (where block > 12), count(*) from m group by token", "2MAX 3"),
         ("select sum(amount * 2) - sum(amount + 1) + 3 from m", "3MAX"),
+        ("select sum(amount / 1e18) * 1e18, sum(-amount / 1e25) * 1e25 from e", &format!("{total} -{total}")),
+        ("select sum(block * -0.3) over (order by block rows 1 preceding) from m order by block desc", "-8.1"),
         ("select sum(amount) over () from m", "3MAX"),
         ("select sum(amount) over (order by block) from m order by block desc", "3MAX"),
         ("select sum(amount) over (order by block rows 1 preceding) from m order by block desc", "2MAX"),

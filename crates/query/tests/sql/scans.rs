@@ -115,3 +115,13 @@ async fn joins_and_subqueries_narrow_the_scans_beside_them() {
         assert_eq!(scattered.rows(&sql).await, here.rows(&sql).await, "{sql}");
     }
 }
+
+#[tokio::test]
+async fn counts_from_the_ledger_equal_counts_of_the_rows() {
+    let cluster = Cluster::new().await;
+    for table in ["blocks", "tx_counts", "events", "undecoded", "transfers"] {
+        let count =
+            async |what| cluster.rows(&format!("select {what} from {table} where block between 40 and 500")).await;
+        assert_eq!(count("count(*)").await, count("sum(block * 0 + 1)").await, "{table}");
+    }
+}
