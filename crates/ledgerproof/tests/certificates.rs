@@ -1,0 +1,226 @@
+//! Certificates from real clusters, made and checked with the command line.
+
+use anyhow::{Result, ensure};
+use harness::chain::{Chain, Site};
+use harness::client::Client;
+use harness::cluster::{Cluster, NodeSpec};
+use harness::wait::until;
+use serde_json::{Value, json};
+use std::path::Path;
+use std::process::Command;
+use tempfile::TempDir;
+
+/// A short history, and a light tip with a checkpoint every 3.2 s.
+const PROFILE: &str = "
+    history_blocks = 1280
+    history_events = 60_000
+    block_time_ms = 50
+    tip_events = [10, 50]
+    funds = 12
+";
+
+struct World {
+    cluster: Cluster,
+    chain: Chain,
+    site: Site,
+    _dir: TempDir,
+}
+
+impl World {
+    async fn start() -> Result<Self> {
+        let dir = tempfile::tempdir()?;
+        let site = Site::new(Path::new(env!("CARGO_BIN_EXE_ledgerproof")), dir.path())?;
+        let chain = Chain::prepare(&site, site.write("profile.toml", PROFILE)?, "127.0.0.1", 1)?;
+        chain.start().await?;
+        let cluster = start_cluster(&site, &chain, "workers=1")?;
+        cluster.certified(chain.history_end()).await?;
+        Ok(Self { cluster, chain, site, _dir: dir })
+    }
+
+    fn client(&self) -> &Client {
+        &self.cluster.clients[0]
+    }
+
+    /// Runs a command line, which must end with `status`, and gives all that it printed.
+    fn run(&self, status: i32, line: &str) -> Result<String> {
+        let mut command = Command::new(&self.site.binary);
+        command.current_dir(&self.site.dir).args(line.split(' '));
+        command.env("LEDGERPROOF_URL", self.client().url()).env("LEDGERPROOF_TOKEN", &self.cluster.manifest.token);
+        let output = command.output()?;
+        let printed = String::from_utf8([output.stdout, output.stderr].concat())?;
+        ensure!(output.status.code() == Some(status), "`{line}` ended with {}: {printed}", output.status);
+        Ok(printed)
+    }
+
+    fn says(&self, status: i32, line: &str, expected: &str) -> Result<()> {
+        let printed = self.run(status, line)?;
+        ensure!(printed.contains(expected), "`{line}` did not say {expected:?}: {printed}");
+        Ok(())
+    }
+
+    /// The options of `verify` that name the chain's key and all of the cluster's.
+    async fn keys(&self) -> Result<String> {
+        let listed = self.client().get("/v1/keys", &[]).await?.ok()?["cluster_keys"].take();
+        let cluster: Vec<String> = serde_json::from_value(listed)?;
+        Ok(format!(
+            "--chain-key {} --cluster-key {}",
+            self.chain.description.chain_key,
+            cluster.join(" --cluster-key ")
+        ))
+    }
+
+    fn read(&self, name: &str) -> Result<Value> {
+        Ok(serde_json::from_slice(&std::fs::read(self.site.dir.join(name))?)?)
+    }
+
+    /// Registers a fund of the busiest wallets, which join, leave and come back.
+    async fn add_restless_fund(&self) -> Result<()> {
+        let sql = "SELECT recipient FROM transfers WHERE block < 1280 GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 30";
+        let wallets: Vec<[String; 1]> = serde_json::from_value(self.client().rows(sql).await?)?;
+        let holds = wallets.iter().zip(0..).map(|([wallet], nth)| {
+            format!("restless,{wallet},{},{}\nrestless,{wallet},{},\n", nth * 30, 1000 + nth * 7, 1100 + nth * 10)
+        });
+        self.site.write("funds.csv", &format!("fund,wallet,from_block,to_block\n{}", holds.collect::<String>()))?;
+        self.run(0, "funds import funds.csv").map(drop)
+    }
+}
+
+fn start_cluster(site: &Site, chain: &Chain, options: &str) -> Result<Cluster> {
+    let cluster = Cluster::init(site, chain, &vec![NodeSpec::on_loopback(options); 3])?;
+    cluster.start().map(|()| cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_kind_of_report_is_verified_and_replayed_with_the_cluster_gone() -> Result<()> {
+    let world = World::start().await?;
+    world.add_restless_fund().await?;
+    world.run(0, "certify fund-0001 --at 1200 --out holdings.json --html holdings.html")?;
+    let mut certificate = world.read("holdings.json")?;
+    let answer = world.client().get("/v1/holdings?fund=fund-0001&at=1200", &[]).await?.ok()?;
+    let rows = answer["holdings"].as_array().unwrap();
+    assert!(rows.len() > 3 && certificate["report"]["answer"]["holdings"]["rows"] == answer["holdings"]);
+    assert_eq!(certificate["report"]["undecoded"], answer["undecoded"]);
+    let token = rows[0]["token"].as_str().unwrap();
+    assert!(std::fs::read_to_string(world.site.dir.join("holdings.html"))?.contains(token));
+
+    let line = |row: &Value| format!("fund-0001,{},{}\n", row["token"], row["amount"]);
+    let agreeing: String = rows[2..].iter().map(line).collect();
+    world
+        .site
+        .write("books.csv", &format!("fund,token,amount\nfund-0001,{token},1\n{agreeing}fund-0012,{token},5\n"))?;
+    world.says(0, "certify --books books.csv --at 1200 --out books.json", "Reconciliation of 2 funds")?;
+    world.run(0, "certify fund-0002 --books books.csv --at 63 --out absent.json")?;
+    world.run(0, "certify restless --statement --after 599 --at 1250 --out statement.json")?;
+    world.run(0, "certify restless --statement --at 0 --out first.json")?;
+    let wallet = certificate["report"]["funds"][0]["wallets"][0]["wallet"].as_str().unwrap();
+    world.run(0, &format!("certify --wallet {wallet} --out wallet.json"))?;
+    let lines = world.read("statement.json")?["report"]["answer"]["statement"]["rows"].take();
+    for column in ["opening", "in", "out", "joined", "left", "internal"] {
+        assert!(lines.as_array().unwrap().iter().any(|line| line[column] != "0"), "nothing is under {column}");
+    }
+
+    let keys = world.keys().await?;
+    world.cluster.kill()?;
+    let all = format!("verify holdings.json books.json absent.json statement.json first.json wallet.json {keys}");
+    world.says(0, &all, "`ledgerproof verify --replay` proves or refutes this")?;
+    let replayed = world.run(0, &format!("{all} --replay {}", world.chain.rpc().url()))?;
+    assert_eq!(replayed.matches("they were recomputed").count(), 6);
+
+    certificate["report"]["answer"]["holdings"]["rows"].as_array_mut().unwrap().remove(1);
+    world.site.write("short.json", &certificate.to_string())?;
+    world.says(1, &format!("verify short.json {keys}"), "a row was removed")?;
+    let chain_key = &world.chain.description.chain_key;
+    world.says(
+        1,
+        &format!("verify books.json --chain-key {chain_key} --cluster-key {chain_key}"),
+        "another cluster key",
+    )?;
+    world.says(2, &format!("verify nowhere.json {keys}"), "cannot read")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_from_before_and_after_a_new_key_belong_to_one_log() -> Result<()> {
+    let world = World::start().await?;
+    world.run(0, "certify fund-0003 --out early.json")?;
+    let (old_keys, size) = (world.keys().await?, world.read("early.json")?["log"]["size"].as_u64().unwrap());
+    world.run(0, "keys rotate")?;
+    world.cluster.certified(size + 64).await?;
+    world.run(0, &format!("certify fund-0004 --at {} --out late.json", size + 3))?;
+    world.run(0, "certify fund-0004 --since early.json --out since.json")?;
+    world.run(0, "prove link late.json early.json --out link.json")?;
+    let sql = "SELECT block, tx_index, event_index, tx_hash FROM events WHERE block BETWEEN 1000 AND 1100 LIMIT 1";
+    let event = world.client().rows(sql).await?[0].take();
+    world.run(0, &format!("prove event {} {} {} --in early.json --out event.json", event[0], event[1], event[2]))?;
+    assert_eq!(world.read("event.json")?["event"]["tx_hash"], event[3]);
+    world.says(2, "prove event 1000 99999 0 --out none.json", "not_found")?;
+
+    let mut foreign = world.read("early.json")?;
+    foreign["log"]["root"] = foreign["bound"]["block_hash"].clone();
+    world.site.write("foreign.json", &foreign.to_string())?;
+    world.says(2, "certify fund-0004 --since foreign.json --out none.json", "not of this cluster's log")?;
+
+    let keys = world.keys().await?;
+    world.cluster.kill()?;
+    world.says(1, &format!("verify late.json {old_keys}"), "another cluster key")?;
+    world.says(1, &format!("verify --one-log early.json late.json {keys}"), "nothing here links")?;
+    world.says(0, &format!("verify --one-log early.json late.json link.json {keys}"), "one append-only log")?;
+    world.says(0, &format!("verify --one-log early.json since.json event.json {keys}"), "one append-only log")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_certified_blocks_and_permitted_funds_are_signed_and_every_request_is_logged() -> Result<()> {
+    let world = World::start().await?;
+    let user: Value = serde_json::from_str(&world.run(0, "users add ann --fund fund-0002 --format json")?)?;
+    let ann = world.client().with_token(user["token"].as_str().unwrap());
+    let cases = [
+        ("certificate?fund=fund-0002&format=html", ""),
+        ("certificate?fund=fund-0001", "forbidden"),
+        ("certificate?fund=fund-0002&at=9000000", "past_watermark"),
+        ("certificate?fund=fund-0002&since=9000000", "past_watermark"),
+        ("certificate?fund=fund-0002&at=100&log_size=64", "invalid"),
+        ("certificate?fund=fund-0002&after=5", "invalid"),
+        ("proof/event?block=9000000&tx_index=0&event_index=0", "past_watermark"),
+        ("proof/link?since=0", "invalid"),
+        ("proof/link?since=128&log_size=64", "invalid"),
+        ("proof/link?since=1&log_size=0", "invalid"),
+    ];
+    for (path, code) in cases {
+        let reply = ann.get(&format!("/v1/{path}"), &[]).await?;
+        assert_eq!((reply.error_code(), reply.status == 200), (code, code.is_empty()), "{path}");
+    }
+    assert_eq!(ann.get("/v1/certificate?fund=fund-0002&provisional=true", &[]).await?.error_code(), "invalid");
+    let books = format!("fund,token,amount\nfund-0001,0x{0},1\nfund-0002,0x{0},1\n", "ab".repeat(20)).into_bytes();
+    assert_eq!(ann.upload("/v1/certificate", &[], books.clone()).await?.error_code(), "forbidden");
+    let own = ann.upload("/v1/certificate?fund=fund-0002", &[], books).await?.ok()?.to_string();
+    assert!(own.contains("fund-0002") && !own.contains("fund-0001") && !own.contains("fund-0003"));
+    until("the query log", || async {
+        let log = world.run(0, "log --user ann --format json")?;
+        ensure!(cases.iter().all(|(path, _)| log.contains(path)), "{log}");
+        Ok(())
+    })
+    .await
+}
+
+/// The first cluster stores the tip block by block. The second starts later, and backfills the same blocks as ranges.
+#[tokio::test(flavor = "multi_thread")]
+async fn clusters_with_different_range_borders_sign_the_same_root() -> Result<()> {
+    let world = World::start().await?;
+    world.cluster.certified(world.chain.rpc().settled().await? + 128).await?;
+    let watermark = world.client().get("/v1/watermark", &[]).await?.ok()?;
+    let size = watermark["block"].as_u64().unwrap() + 1;
+    let path = format!("/v1/certificate?fund=fund-0001&at={}&since=1000&log_size={size}", size - 70);
+    let mut first = world.client().get(&path, &[]).await?.ok()?;
+    assert_eq!(first["log"], json!({"size": size, "root": watermark["root"]}));
+    world.cluster.kill()?;
+
+    let dir = tempfile::tempdir()?;
+    let site = Site::new(&world.site.binary, dir.path())?;
+    let other = start_cluster(&site, &world.chain, "workers=3")?;
+    other.certified(size).await?;
+    let mut second = other.clients[0].get(&path, &[]).await?.ok()?;
+    for own in ["cluster_key", "signature"] {
+        assert_ne!(first[own].take(), second[own].take());
+    }
+    assert_eq!(first, second);
+    Ok(())
+}
