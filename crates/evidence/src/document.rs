@@ -1,12 +1,12 @@
 //! The one file format, which holds a certificate, an event's proof or a link between two sizes of the log.
 
+use crate::canonical::Members;
 use crate::rejection::Rejection;
 use crate::{Keys, MAX_FILE_BYTES, Report, canonical};
 use alloy_primitives::{Bytes, FixedBytes};
 use corvid::{Address, B256, B512, Chain, Checkpoint, Header, Height, Millis, body};
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Format {
@@ -128,6 +128,22 @@ impl Document {
         canonical::parse(file).map(|(document, _)| document)
     }
 
+    /// The keys that the file names. Passing [`verify`](crate::verify) with these shows nothing about who made it.
+    pub fn own_keys(&self) -> Keys {
+        Keys { chain: self.chain_key, cluster: vec![self.cluster_key] }
+    }
+
+    fn signed(self, key: &SigningKey) -> Result<Self, Rejection> {
+        let signature = key.sign(&message(digest(canonical::of(&self)?)));
+        Ok(Self { signature: signature.to_bytes().into(), ..self })
+    }
+
+    fn write(&self) -> Result<Vec<u8>, IssueError> {
+        let mut file = serde_json::to_vec_pretty(self).expect("every key is a string");
+        file.push(b'\n');
+        if file.len() <= MAX_FILE_BYTES { Ok(file) } else { Err(IssueError::TooLarge) }
+    }
+
     pub fn claim(&self) -> Result<Claim<'_>, Rejection> {
         match (&self.bound, &self.report, &self.event, &self.since) {
             (Some(bound), Some(report), None, _) => Ok(Claim::Certificate(bound, report)),
@@ -139,9 +155,8 @@ impl Document {
 }
 
 /// The hash of a file's JSON without its signature.
-pub(crate) fn digest(mut document: Value) -> B256 {
-    document.as_object_mut().map(|members| members.remove("signature"));
-    canonical::hash(document)
+pub(crate) fn digest(document: Members) -> B256 {
+    document.without("signature").hash()
 }
 
 /// What the cluster signs.
@@ -170,36 +185,26 @@ pub enum IssueError {
 }
 
 impl Draft {
-    /// Signs with an Ed25519 secret, whatever the draft says.
-    pub fn sign(self, secret: &B256) -> Document {
-        let (key, Self { chain, log, since, bound, report, event }) = (SigningKey::from_bytes(&secret.0), self);
-        let (chain_id, chain_key) = (chain.id.to_string(), chain.key);
-        let (cluster_key, signature) = (key.verifying_key().to_bytes().into(), B512::ZERO);
-        let unsigned = Document {
-            format: Format::V1,
-            chain_id,
-            chain_key,
-            cluster_key,
-            log,
-            since,
-            report,
-            event,
-            bound,
-            signature,
-        };
-        let signature = key.sign(&message(digest(canonical::to_value(&unsigned))));
-        Document { signature: signature.to_bytes().into(), ..unsigned }
+    fn unsigned(self, key: &SigningKey) -> Document {
+        let Self { chain: Chain { id, key: chain_key }, log, since, bound, report, event } = self;
+        let (format, chain_id, cluster_key) = (Format::V1, id.to_string(), key.verifying_key().to_bytes().into());
+        Document { format, chain_id, chain_key, cluster_key, log, since, report, event, bound, signature: B512::ZERO }
+    }
+
+    /// Signs with an Ed25519 secret, whether or not the draft is true.
+    pub fn sign(self, secret: &B256) -> Result<Document, Rejection> {
+        let key = SigningKey::from_bytes(&secret.0);
+        self.unsigned(&key).signed(&key)
     }
 
     /// Signs, and checks the file as its reader will, so that a cluster never hands out one that would be rejected.
     pub fn issue(self, secret: &B256) -> Result<(Vec<u8>, Signed), IssueError> {
-        let document = self.sign(secret);
-        let keys = Keys { chain: document.chain_key, cluster: vec![document.cluster_key] };
-        let mut file = serde_json::to_vec_pretty(&{ document }).expect("every key is a string");
-        file.push(b'\n');
-        if file.len() > MAX_FILE_BYTES {
-            return Err(IssueError::TooLarge);
-        }
+        let key = SigningKey::from_bytes(&secret.0);
+        let document = self.unsigned(&key);
+        // Signing takes several times the file's size in memory, and does not change that size.
+        document.write()?;
+        let keys = document.own_keys();
+        let file = document.signed(&key)?.write()?;
         let signed = crate::verify(&file, &keys)?;
         Ok((file, signed))
     }

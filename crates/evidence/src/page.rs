@@ -37,7 +37,7 @@ impl Signed {
                     h2 { "Only attested by the cluster" }
                     ul { @for line in &verdict.attested { li { (line) } } }
                     @match self.claim() {
-                        Claim::Certificate(_, report) => (rows(report)) ,
+                        Claim::Certificate(_, report) => (rows(report)),
                         Claim::Event(_, event) => (fields(event)),
                         Claim::Link(_) => {}
                     }
@@ -54,21 +54,23 @@ fn rows(report: &Report) -> Markup {
             Answer::Holdings { rows } => {
                 h2 { "Holdings: " (rows.len()) }
                 (table(&["Token"], &["Amount"], rows.iter().map(|row| html! {
-                    (token(row.token, &row.symbol, row.decimals, row.undecoded)) (amounts([&row.amount]))
+                    td { (token(row.token, &row.symbol, row.decimals, row.undecoded)) } (amounts([&row.amount]))
                 })))
             }
             Answer::Statement { rows, .. } => {
                 h2 { "Tokens: " (rows.len()) }
                 @let columns = ["Opening", "In", "Out", "Joined", "Left", "Closing", "Internal"];
-                (table(&["Token"], &columns, rows.iter().map(|row| html! {
-                    (token(row.token, &row.symbol, row.decimals, row.undecoded)) (amounts(row.amounts()))
-                })))
+                // The token has a line to itself, or seven amounts would each be broken over several.
+                (table(&[], &columns, rows.iter().flat_map(|row| [
+                    html! { td.caption colspan="7" { (token(row.token, &row.symbol, row.decimals, row.undecoded)) } },
+                    amounts(row.amounts()),
+                ])))
             }
             Answer::Reconciliation { rows, matched, .. } => {
                 h2 { "Breaks: " (rows.len()) ". Balances that agree: " (matched) }
                 (table(&["Fund", "Token", "Break"], &["Books", "Chain", "Difference"], rows.iter().map(|row| html! {
                     td { (row.fund) }
-                    (token(row.token, &row.symbol, row.decimals, row.undecoded))
+                    td { (token(row.token, &row.symbol, row.decimals, row.undecoded)) }
                     td { (words(row.kind)) }
                     (amounts([&row.books, &row.chain, &row.difference]))
                 })))
@@ -83,13 +85,16 @@ fn wallets(funds: &[Fund]) -> Markup {
     let all = || funds.iter().flat_map(|fund| fund.wallets.iter().map(move |wallet| (fund, wallet)));
     html! {
         h2 { "Wallets: " (all().count()) }
-        (table(&["Fund", "Wallet"], &["From block", "Until before"], all().take(PRINTED_WALLETS).map(|(fund, held)| html! {
+        @let printed = all().take(PRINTED_WALLETS);
+        (table(&["Fund", "Wallet"], &["From block", "Until before"], printed.map(|(fund, held)| html! {
             td { (fund.name.as_deref().unwrap_or_default()) }
             td { (format!("{:#x}", held.wallet)) }
             td.number { (held.from_block) }
             td.number { @if let Some(block) = held.to_block { (block) } }
         })))
-        @if all().count() > PRINTED_WALLETS { p { "These are the first " (PRINTED_WALLETS) ". The file lists them all." } }
+        @if all().count() > PRINTED_WALLETS {
+            p { "These are the first " (PRINTED_WALLETS) ". The file lists them all." }
+        }
     }
 }
 
@@ -114,12 +119,10 @@ fn table(texts: &[&str], numbers: &[&str], rows: impl Iterator<Item = Markup>) -
 
 fn token(address: Address, symbol: &Option<String>, decimals: Option<u8>, undecoded: bool) -> Markup {
     html! {
-        td {
-            (format!("{address:#x}"))
-            @if let Some(symbol) = symbol { " " bdi { b { (symbol) } } }
-            @if let Some(decimals) = decimals { " (" (decimals) " decimals)" }
-            @if undecoded { " †" }
-        }
+        (format!("{address:#x}"))
+        @if let Some(symbol) = symbol { " " bdi { b { (symbol) } } }
+        @if let Some(decimals) = decimals { " (" (decimals) " decimals)" }
+        @if undecoded { " †" }
     }
 }
 

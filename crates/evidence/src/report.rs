@@ -1,5 +1,6 @@
 //! What a certificate reports, and the checks that need nothing but the report.
 
+use crate::canonical::Canonical;
 use crate::rejection::{Rejection, require};
 use crate::{Amount, canonical};
 use corvid::{Address, B256, Height};
@@ -12,7 +13,7 @@ pub struct Report {
     pub funds_version: u64,
     pub decoder_version: u64,
     pub undecoded: Undecoded,
-    /// With `rows_hash`, it lets a verifier say what happened to the rows. The signature alone could only say "changed".
+    /// With `rows_hash`, it lets a verifier say what happened to the rows. The signature alone could not.
     pub row_count: u64,
     pub rows_hash: B256,
     pub answer: Answer,
@@ -148,11 +149,12 @@ impl Answer {
     }
 
     fn rows_hash(&self) -> B256 {
-        canonical::hash(match self {
-            Self::Holdings { rows } => canonical::to_value(rows),
-            Self::Statement { rows, .. } => canonical::to_value(rows),
-            Self::Reconciliation { rows, .. } => canonical::to_value(rows),
-        })
+        let rows: Result<Canonical, _> = match self {
+            Self::Holdings { rows } => canonical::of(rows),
+            Self::Statement { rows, .. } => canonical::of(rows),
+            Self::Reconciliation { rows, .. } => canonical::of(rows),
+        };
+        rows.expect("rows have no large numbers").hash()
     }
 
     /// The first row that does not add up.

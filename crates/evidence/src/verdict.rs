@@ -21,7 +21,8 @@ impl Signed {
         if let Some(Bound { block, block_hash, checkpoint, .. }) = &self.document.bound {
             let (chain, height) = (&self.document.chain_id, checkpoint.height);
             proved.push(format!(
-                "Block {block} of chain {chain} has the hash {block_hash}: it links to checkpoint {height}, which the chain key signed."
+                "Block {block} of chain {chain} has the hash {block_hash}: it links to checkpoint {height}, \
+                 which the chain key signed."
             ));
             proved.push(format!(
                 "That block is in the cluster's log of {} blocks, whose root is {}.",
@@ -39,12 +40,13 @@ impl Signed {
                 let complete = "The rows are right, and leave out no ERC-20 transfer of the listed wallets";
                 match replayed {
                     Some(Replayed { blocks, events }) => proved.push(format!(
-                        "{complete}: they were recomputed from all {events} events of {blocks} blocks, each checked against the chain's commitments."
+                        "{complete}: they were recomputed from all {events} events of {blocks} blocks, each \
+                         checked against the chain's commitments."
                     )),
                     None => attested.push(format!("{complete}. `ledgerproof verify --replay` proves or refutes this.")),
                 }
                 attested.extend(beyond_replay(report));
-                format!("{} at block {} ({})", subject(report), bound.block, time(bound))
+                format!("{} block {} ({})", subject(report), bound.block, time(bound))
             }
             Claim::Event(bound, event) => {
                 let place =
@@ -66,22 +68,28 @@ fn beyond_replay(report: &Report) -> Vec<String> {
     let Report { funds_version, decoder_version, undecoded, .. } = report;
     let mut attested = Vec::new();
     if report.funds.iter().any(|fund| fund.name.is_some()) {
-        attested.push(format!("The listed wallets are those in version {funds_version} of the fund list. No chain shows who owns a wallet."));
+        attested.push(format!(
+            "The listed wallets are those in version {funds_version} of the fund list. No chain shows \
+             who owns a wallet."
+        ));
     }
     if let Answer::Reconciliation { books_sha256, not_in_books, .. } = &report.answer {
         attested.push(format!(
-            "The listed books come from the file whose SHA-256 is {books_sha256:x}. Registered funds that it omits: {}.",
+            "The listed books come from the file whose SHA-256 is {books_sha256:x}. Registered funds \
+             that it omits: {}.",
             not_in_books.len()
         ));
     }
     attested.push(format!(
-        "Under decoder version {decoder_version}, {} undecoded events name these wallets, and {} of these tokens have emitted some. Such events are in no balance.",
+        "Events that decoder version {decoder_version} cannot read are in no balance. Those that name these \
+         wallets: {}. Tokens here that have emitted any: {}.",
         undecoded.wallet_events, undecoded.tokens
     ));
     attested.push("Token symbols and decimals are from the cluster's list, and enter no sum.".into());
     attested
 }
 
+/// The title, up to its bound.
 fn subject(report: &Report) -> String {
     let owner = match &report.funds[..] {
         [fund] => match (&fund.name, &fund.wallets[..]) {
@@ -92,9 +100,9 @@ fn subject(report: &Report) -> String {
         funds => format!("{} funds", funds.len()),
     };
     match &report.answer {
-        Answer::Holdings { .. } => format!("Holdings of {owner}"),
-        Answer::Statement { from_block, .. } => format!("Statement of {owner} from block {from_block}, closing"),
-        Answer::Reconciliation { rows, .. } => format!("Reconciliation of {owner} (breaks: {})", rows.len()),
+        Answer::Holdings { .. } => format!("Holdings of {owner} at"),
+        Answer::Statement { from_block, .. } => format!("Statement of {owner} from block {from_block} through"),
+        Answer::Reconciliation { rows, .. } => format!("Reconciliation of {owner} (breaks: {}) at", rows.len()),
     }
 }
 

@@ -80,7 +80,7 @@ fn check_event(event: &Event, header: &Header) -> Result<(), Rejection> {
     Ok(())
 }
 
-/// Checks that every file's log is a beginning of the longest one, by the consistency proofs among them. Gives that one.
+/// Checks that every file's log is a beginning of the longest one, by the proofs among them. Gives that one.
 pub fn check_one_log(files: &[Signed]) -> Result<Head, Rejection> {
     let mut documents: Vec<&Document> = files.iter().map(Signed::document).collect();
     documents.sort_by_key(|document| Reverse(document.log.size));

@@ -38,7 +38,10 @@ fn wallet(nth: u8) -> Address {
 }
 
 fn extra_events() -> String {
-    let event = |block: Height, token: Address, from: B256, to: u8, amount: U256| json!({"block": block, "address": token, "topics": [TRANSFER, from, wallet(to).into_word()], "data": B256::from(amount)});
+    let event = |block: Height, token: Address, from: B256, to: u8, amount: U256| {
+        let topics = json!([TRANSFER, from, wallet(to).into_word()]);
+        json!({"block": block, "address": token, "topics": topics, "data": B256::from(amount)})
+    };
     let gold = [(10, 4, 1, 1000), (20, 4, 2, 200), (99, 4, 3, 30), (100, 1, 4, 4), (119, 1, 2, 50), (120, 2, 1, 6)];
     let gold = gold.into_iter().chain([(200, 3, 1, 7), (BOUND, 4, 2, 80_000), (BOUND + 1, 4, 1, 900_000)]);
     let gold =
@@ -144,5 +147,5 @@ impl World {
 
 /// Signs even a false draft.
 pub fn file(draft: Draft) -> Vec<u8> {
-    serde_json::to_vec_pretty(&draft.sign(&SECRET)).unwrap()
+    serde_json::to_vec_pretty(&draft.sign(&SECRET).unwrap()).unwrap()
 }

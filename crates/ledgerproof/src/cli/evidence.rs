@@ -157,8 +157,7 @@ impl Output {
         let call = call.with("since", since.map(|head| head.size)).with("log_size", log.map(|head| head.size));
         let file = options.connect()?.send(&call).await?.bytes().await?;
         let document = Document::parse(&file).context("the node sent a wrong file")?;
-        let keys = Keys { chain: document.chain_key, cluster: vec![document.cluster_key] };
-        let signed = evidence::verify(&file, &keys).context("the node sent a wrong file")?;
+        let signed = evidence::verify(&file, &document.own_keys()).context("the node sent a wrong file")?;
         for (wanted, given) in [(since, document.since.as_ref().map(|since| since.head())), (log, Some(document.log))] {
             if let Some(Head { size, root }) = wanted.filter(|&wanted| Some(wanted) != given) {
                 bail!(
