@@ -31,3 +31,8 @@ A profile gave 15% of the backfill threads' time to the kernel zeroing pages, so
 and refaulting the raw buffers. With purging off (`MIMALLOC_PURGE_DELAY=-1`), sealing and fetching took 779 and 773 against
 883 and 756 with it on: no difference that this machine could show. The example keeps every stored file in memory, which
 accounts for some of the fresh pages. Ranges of 250,000 events made no difference either (779 and 779), and cost 1.4 bytes an event.
+
+With many short-lived workers it is the problem. In a profile of 63 processes sharing 12M events, zeroing the 10.7 GB that
+they touched was a third of all samples, and half of that was outside the backfill threads. One run each gave 39.5
+CPU-seconds as is, 31.2 without huge pages (`MIMALLOC_ALLOW_THP=0`) and 30.1 with a purge delay of 10 s. But two like
+runs on three nodes differed as much (28.2 and 35.4), so I changed nothing.
