@@ -1,6 +1,6 @@
 //! Drives five members with nothing but a catalogue, and times commits, reads, snapshots, fail-over and restarts.
 //!
-//! `cargo bench -p consensus -- [SEGMENTS] [WORKERS]`. The default is ten times the catalogue of the full chain.
+//! `cargo bench -p consensus -- [SEGMENTS] [WORKERS] [MIRRORS]`. The default is ten times the full chain's catalogue.
 
 #[allow(dead_code)]
 #[path = "../tests/cluster/rig.rs"]
@@ -11,7 +11,7 @@ use ed25519_dalek::SigningKey;
 use futures::stream::{self, StreamExt};
 use ledger::{Command, DecoderVersion, Decoding, File, FundsVersion, Genesis, Grant, Ledger, LedgerError, Ownership};
 use ledger::{Replica, Segment, Summary, Task, Work, index::SegmentIndex, merkle};
-use rig::{Cluster, eventually};
+use rig::Cluster;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -155,9 +155,10 @@ fn main() {
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
     let (segments, workers) = (numbers.next().unwrap_or(200_000), numbers.next().unwrap_or(32));
     let mut cluster = Cluster::running(MEMBERS);
-    let mirror = cluster.add(false);
-    cluster.start(mirror);
-    eventually("registration", || (cluster.read(mirror).nodes.iter().count() > MEMBERS).then_some(()));
+    let mirrors: Vec<usize> = (0..numbers.next().unwrap_or(1).max(1)).map(|_| cluster.add(false)).collect();
+    mirrors.iter().for_each(|&mirror| cluster.start(mirror));
+    cluster.await_registered();
+    let mirror = mirrors[0];
 
     fill(&cluster, mirror, segments, workers as usize);
     time_quiet_calls(&cluster, mirror);

@@ -4,8 +4,9 @@ use crate::duties::{Answer, Ask, encode};
 use crate::{Consensus, transport::timeout_for};
 use async_trait::async_trait;
 use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Revision, View, Vitals};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 /// The largest encoded command: a fund list of about a million wallets.
@@ -17,11 +18,15 @@ const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a client waits to hear that the state cannot be confirmed. It outlasts one election.
 const READ_PATIENCE: Duration = Duration::from_secs(4);
 
-/// The pause before the same leader is asked again, or the next member is asked who leads.
+/// The pause before the same leader is asked again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The wait for one member to say who leads.
-const INQUIRY_TIMEOUT: Duration = Duration::from_millis(300);
+/// The wait for the answer to a heartbeat, or to asking who leads. Giving up closes the connection, and hundreds of
+/// nodes that keep opening new ones leave a slow member no time for anything but handshakes.
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Heartbeats that may await their answers at once, so that one stuck connection does not silence the node.
+const HEARTBEATS_IN_FLIGHT: usize = 2;
 
 /// The pause before a node registers again. Two processes under one name would otherwise flood the log.
 const REGISTER_INTERVAL: Duration = Duration::from_secs(1);
@@ -129,30 +134,40 @@ impl Consensus {
         }
     }
 
+    /// While the leader is in doubt, asks the members in turn who leads, each one question at a time.
     pub(crate) async fn find_leader(self: Arc<Self>) {
+        let mut inquiries = BTreeMap::new();
         for turn in usize::from(rand::random::<u16>()).. {
             if !self.post.leader.is_answering() {
+                inquiries.retain(|_, inquiry: &mut JoinHandle<()>| !inquiry.is_finished());
                 let members = self.member_addresses();
                 if let Some(address) = members.get(turn % members.len().max(1)) {
-                    timeout(INQUIRY_TIMEOUT, self.ask(address, &Ask::WhoLeads)).await.ok();
+                    inquiries.entry(address.clone()).or_insert_with(|| self.ask_in_background(address, Ask::WhoLeads));
                 }
             }
-            sleep(RETRY_INTERVAL).await;
+            sleep(2 * RETRY_INTERVAL).await;
         }
     }
 
-    /// Heartbeats do not wait for one another, so one lost connection does not silence the node.
     pub(crate) async fn send_heartbeats(self: Arc<Self>) {
+        let mut in_flight: Vec<JoinHandle<()>> = Vec::new();
         loop {
             let lead = self.post.leader.newest();
             let heartbeat = self.post.vitals.heartbeat(self.post.replica.oldest_view());
             let beat = Ask::Beat(heartbeat, self.post.incumbent().map(|incumbent| incumbent.id));
-            if let Some(address) = lead.as_ref().map(|lead| lead.seat.address.clone()) {
-                let this = self.clone();
-                tokio::spawn(async move { timeout(timeout_for(0), this.ask(&address, &beat)).await.is_ok() });
+            in_flight.retain(|sent| !sent.is_finished());
+            if let Some(lead) = lead.as_ref().filter(|_| in_flight.len() < HEARTBEATS_IN_FLIGHT) {
+                in_flight.push(self.ask_in_background(&lead.seat.address, beat));
             }
-            timeout(HEARTBEAT_INTERVAL, self.post.leader.changed_from(&lead)).await.ok();
+            if timeout(HEARTBEAT_INTERVAL, self.post.leader.changed_from(&lead)).await.is_ok() {
+                in_flight.clear();
+            }
         }
+    }
+
+    fn ask_in_background(self: &Arc<Self>, address: &str, ask: Ask) -> JoinHandle<()> {
+        let (this, address) = (self.clone(), address.to_owned());
+        tokio::spawn(async move { _ = timeout(BACKGROUND_TIMEOUT, this.ask(&address, &ask)).await })
     }
 
     /// Registers this process, and again if a late request of an earlier one displaces it.

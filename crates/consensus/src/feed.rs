@@ -18,6 +18,10 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(150);
 /// Silence after which a mirror turns to the next member.
 const PATIENCE: Duration = Duration::from_millis(700);
 
+/// Each silence doubles a mirror's patience, up to this, so that busy members are not buried in handshakes.
+/// Each message takes a tenth off again.
+const MAX_PATIENCE: Duration = Duration::from_secs(6);
+
 /// The least time between two batches. Under load it saves each of hundreds of mirrors a message per commit.
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -133,13 +137,14 @@ fn in_pieces(bytes: Bytes, ending: Ending) -> BoxStream<'static, (Bytes, Ending)
 impl Consensus {
     /// Keeps the view fresh whenever Raft does not: always on a node without the ledger role.
     pub(crate) async fn mirror(self: Arc<Self>) {
+        let mut patience = PATIENCE;
         loop {
             let mut members = self.member_addresses();
             members.shuffle(&mut rand::rng());
             for turn in 0..2 * members.len() {
                 let (address, takes_snapshot) = (&members[turn % members.len()], turn >= members.len());
                 if self.needs_feed() {
-                    match self.follow(address, takes_snapshot).await {
+                    match self.follow(address, takes_snapshot, &mut patience).await {
                         Ok(true) => break,
                         Ok(false) => {}
                         Err(error) => tracing::debug!(address, error, "the ledger's feed broke"),
@@ -155,14 +160,22 @@ impl Consensus {
     }
 
     /// Follows one member until it stops or is not needed. Returns whether it brought anything.
-    async fn follow(&self, address: &str, takes_snapshot: bool) -> Result<bool, Box<dyn Error + Send + Sync>> {
+    async fn follow(
+        &self,
+        address: &str,
+        takes_snapshot: bool,
+        patience: &mut Duration,
+    ) -> Result<bool, Box<dyn Error + Send + Sync>> {
         let replica = &self.post.replica;
         let mut state = State::clone(&replica.view());
         let seen = state.revision;
-        let mut pieces = self.post.peers.stream(address, &Follow { seen, takes_snapshot }, PATIENCE);
+        let mut pieces = self.post.peers.stream(address, &Follow { seen, takes_snapshot }, 2 * MAX_PATIENCE);
         let mut whole = Vec::new();
-        while let Some(piece) = pieces.next().await.filter(|_| self.needs_feed()) {
+        while self.needs_feed() {
+            let next = timeout(*patience, pieces.next()).await;
+            let Some(piece) = next.inspect_err(|_| *patience = MAX_PATIENCE.min(2 * *patience))? else { break };
             let (bytes, ending) = piece?;
+            *patience = PATIENCE.max(patience.mul_f32(0.9));
             whole.extend_from_slice(&bytes);
             match ending {
                 Ending::More => {}

@@ -138,10 +138,14 @@ impl Post {
     async fn run(self: &Arc<Self>, folder: &Folder) -> io::Result<std::convert::Infallible> {
         let (incumbent, machine) = self.open(folder).await?;
         *self.phase.lock() = Phase::Open(incumbent.clone());
-        let is_new = incumbent.standing().membership.get_node(&incumbent.id).is_none();
-        self.vitals.set_problem(PROBLEM_KEY, is_new.then(|| "its ledger member is joining".into()));
         let mut hearing = Hearing::new(incumbent.standing());
+        let report_if_new = |hearing: &Hearing| {
+            let is_new = hearing.membership().get_node(&incumbent.id).is_none();
+            self.vitals.set_problem(PROBLEM_KEY, is_new.then(|| "its ledger member is joining".into()));
+        };
+        report_if_new(&hearing);
         self.await_answers(folder, &incumbent, &mut hearing).await?;
+        report_if_new(&hearing);
         *incumbent.floor.lock() = hearing.floor().flatten();
         // Saved as not yet won, or Raft would first sit out that leader's lease, which no read here relies on.
         incumbent

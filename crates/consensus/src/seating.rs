@@ -25,7 +25,8 @@ pub fn is_seated(metrics: &Metrics) -> bool {
         return false;
     };
     let is_only_one = membership.nodes().filter(|(_, seat)| seat.name == own.name).count() == 1;
-    is_only_one && (voters.contains(&metrics.id) || voters.len() == MAX_VOTERS)
+    let is_newest = metrics.membership_config == metrics.committed_membership_config;
+    is_newest && is_only_one && (voters.contains(&metrics.id) || voters.len() == MAX_VOTERS)
 }
 
 pub fn next_change(
