@@ -20,13 +20,10 @@ pub const MAX_PAGE_ROWS: usize = 10_000;
 /// The most segments whose legs are fetched at once. The number starts at one and doubles, so a busy fund reads few.
 const MAX_WINDOW_SEGMENTS: usize = 32;
 
-/// The most stretches of events that one page reads. A page of a quiet fund is cut short there, to bound its time.
-const MAX_PAGE_STRETCHES: usize = 256;
+/// The most segments whose events one page reads. A page of a quiet fund is cut short there, to bound its time.
+const MAX_PAGE_SEGMENTS: usize = 256;
 
-/// Blocks with transfers are read as one stretch unless more than this fraction of their segment lies between them.
-const STRETCH_GAP_DIVISOR: u64 = 16;
-
-const STRETCHES_AT_ONCE: usize = 8;
+const SEGMENTS_AT_ONCE: usize = 8;
 
 /// What the index says of the blocks that a page may reach.
 #[derive(Default)]
@@ -124,7 +121,7 @@ impl Holdings {
         let mut width = 1;
         while outline.span.end < end
             && !outline.cut_after(limit)
-            && stretches(as_of, &outline).len() < MAX_PAGE_STRETCHES
+            && active_segments(as_of, &outline).len() < MAX_PAGE_SEGMENTS
         {
             // Sums keep their first block, so a quiet stretch of any length is crossed in one step.
             let ahead = self.pieces(as_of, definition, Span::new(outline.span.end, end)).await?;
@@ -150,10 +147,10 @@ impl Holdings {
         count: usize,
     ) -> Result<Vec<Movement>, HoldingsError> {
         let wallets: Vec<Address> = definition.stakes.iter().map(|stake| stake.wallet).dedup().collect();
-        let reads: Vec<_> = (stretches(as_of, &outline).into_iter())
+        let reads: Vec<_> = (active_segments(as_of, &outline).into_iter())
             .map(|(segment, span)| self.transfers(as_of, definition, &wallets, outline.token, segment, span).boxed())
             .collect();
-        let transfers: Vec<Movement> = stream::iter(reads).buffered(STRETCHES_AT_ONCE).try_concat().boxed().await?;
+        let transfers: Vec<Movement> = stream::iter(reads).buffered(SEGMENTS_AT_ONCE).try_concat().boxed().await?;
         if transfers.len() != outline.transfers.values().sum::<usize>() {
             let span = outline.span;
             return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
@@ -214,14 +211,12 @@ impl Holdings {
     }
 }
 
-/// The spans to read for the outline's transfers, each within one segment.
-fn stretches<'a>(as_of: &'a AsOf, outline: &Outline) -> Vec<(&'a Segment, Span)> {
-    let is_near =
-        |segment: Span, end, block| segment.contains(block) && block - end <= segment.len() / STRETCH_GAP_DIVISOR;
+/// The segments in which the outline has transfers, each with the blocks from the first of them through the last.
+fn active_segments<'a>(as_of: &'a AsOf, outline: &Outline) -> Vec<(&'a Segment, Span)> {
     let mut active = Vec::<(&Segment, Span)>::new();
     for &block in outline.transfers.keys() {
         match active.last_mut() {
-            Some((segment, span)) if is_near(segment.span(), span.end, block) => span.end = block + 1,
+            Some((segment, span)) if segment.span().contains(block) => span.end = block + 1,
             _ => active.extend(as_of.view.log.segment_at(block).map(|segment| (&**segment, Span::single(block)))),
         }
     }

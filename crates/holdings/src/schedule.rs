@@ -88,7 +88,7 @@ impl Schedule<'_> {
         for segment in view.log.segments_in(Span::new(0, end)).filter(|segment| segment.span().end <= end) {
             let oldest = if segment.span().end <= loose_start { self.oldest_to_patch } else { view.funds.version };
             let index = segment.index.as_ref().filter(|index| surviving(view, index.file).is_some());
-            if !index.is_some_and(|index| index.funds >= oldest) && surviving(view, segment.events).is_some() {
+            if index.is_none_or(|index| index.funds < oldest) && surviving(view, segment.events).is_some() {
                 self.jobs.push(Job::Segment(segment.span()));
             }
         }
