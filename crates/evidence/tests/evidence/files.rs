@@ -3,6 +3,7 @@
 use crate::forgeries::{changed, reformatted, signed_again};
 use crate::log::{Log, headers};
 use crate::world::{BLOCKS, SECRET, WORLD, file, holdings};
+use alloy_primitives::b256;
 use corvid::B256;
 use evidence::{Draft, Keys, MAX_FILE_BYTES, Signed, check_one_log, verify};
 use proptest::{collection::vec, prelude::*};
@@ -26,6 +27,15 @@ fn reformatting_keeps_a_file_valid_and_its_digest_the_same() {
             assert_eq!(accepted(&same).digest(), accepted(file).digest(), "{what}");
         }
     }
+}
+
+/// A cluster wrote this file. Every later version must accept it, so never write it again.
+#[test]
+fn a_certificate_of_the_first_format_stays_valid() {
+    let chain = b256!("7fa56efe5ecc596c0d5cb9a91813e51b391957d8073055200711c6a592965da8");
+    let cluster = vec![b256!("e0972c8bd96327ef5c5df598a3c66c79a244632c1b698ba9cf72e5d57e0bd7be")];
+    let signed = verify(include_bytes!("statement-v1.json"), &Keys { chain, cluster }).unwrap();
+    assert_eq!(signed.digest(), b256!("39a0de0611ee8640740245c1d341bad89e22c63258394b4b1712a56554876569"));
 }
 
 #[test]
