@@ -16,7 +16,7 @@ before the question was sent. A `past_watermark` refusal and an unbounded answer
 **Provisional answers are judged too**, whenever the block that they name turns out to be canonical. An orphan left behind
 by a rollback would show there first.
 
-**Balances by fund, not by wallet.** A transfer counts for a fund from the later of its block and the day the wallet joined,
+**Balances by fund, not by wallet.** A transfer counts for a fund from the later of its own block and the one at which the wallet joined,
 and is taken out again when the wallet leaves. A fund's holdings are then one binary search per token, however many wallets
 it has, which made it affordable to check every answer at 7,689 questions a second.
 
