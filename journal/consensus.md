@@ -50,6 +50,33 @@ openraft can make a leader without a quorum fall silent so that others take over
 disks on one machine as a lost quorum. The leader instead hands over when most voters' heartbeats stop arriving, which also
 covers a leader that can call the others and cannot be called.
 
+## Ten times the catalogue
+
+`cargo bench -p consensus`: five members and a mirror in one process, on 8 cores of a machine with a load near 100, and 32
+workers committing 200,000 segments of four files. One run:
+
+| Figure | Result |
+|---|---|
+| Commit, first and last tenth | p50 9.8 and 11.2 ms, p99 25 and 36 ms; 1,510 and 1,269 a second |
+| A lone request; a confirmed read | 1.7 to 2.9 ms; 0.15 to 0.28 ms |
+| Snapshot | 150 MB, encoded in 0.29 s, synced in 0.06 s |
+| A 20 MB request | 0.24 s, with no election |
+| Total restart; a wiped member voting; a new mirror | 1.4 s; 3.5 s; 1.2 s |
+
+The first run took 5.0 s to restart. Two things changed together: the benchmark took the product's allocator, and a starting
+member stopped sitting out its last leader's lease.
+
+## 400 mirrors
+
+With 400 mirrors started at once on the same 8 cores, registration had not finished after 100 s. The profile was nearly all TLS
+handshakes. A call that timed out after 0.3 s closed its connection, and the next one cost the busy member another handshake.
+Background calls now wait 5 s and are limited in number, and a mirror's patience grows with each silence. All 400 then registered,
+the cluster committed 65 to 197 segments a second, and a paused leader cost 1.5 s.
+
+Two things stayed slow. A total restart took 13.2 s with P-384 keys, and 3.8 s in a trial with Ed25519. And a 20 MB request,
+sent 400 times and applied 405 times on those cores, took 12 to 14 s and cost the leader its place four times: nothing paces the
+feed.
+
 ## What turned out wrong
 
 - **A wiped member looked healed too early.** It replays the log from the start, so for a moment its membership lists its
@@ -62,6 +89,10 @@ covers a leader that can call the others and cannot be called.
   request read and hashed the whole file on the task that applies entries. The file is now read only once the member answers.
 - **Raft's heartbeats are answered while the disk hangs**, so they do not show that a member is current. A follower now also
   looks at how long its sync has been running.
+- **A leader whose calls arrive but whose answers are lost** could hold off an election for as long as its open connections
+  lasted. Found by reading, and not reproduced. It now resigns after 0.8 s without a quorum.
+- **The format version was the one stored byte without a checksum.** The fault harness flipped a bit in it, and the node never
+  started again. The version is now in a file's name.
 - **A way for the operator to refound a cluster from one survivor** was planned and dropped. Entries lost with the majority
   would be replaced by others under the same epochs, and file names contain epochs. Restoring into a new cluster is the only
   way out.

@@ -8,7 +8,8 @@ use std::{fs, io};
 /// The layout of the folder and the encoding of everything in it, the ledger's state and requests included.
 const FORMAT_VERSION: &str = "1";
 
-const FORMAT: &str = "format";
+/// The version is in the name of an empty file, where no flipped bit can turn it into another.
+const FORMAT_PREFIX: &str = "format-";
 const FOUNDER: &str = "founder";
 const TRUSTED: &str = "trusted";
 const DATA: &str = "raft";
@@ -34,7 +35,7 @@ pub fn mark_founder(dir: &Path) -> Result<(), StartError> {
 /// The operator's word that `dir` is not an older copy. It holds for one start, present or next, if that
 /// finds too few members to confirm the disk.
 pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
-    if !dir.join(FORMAT).exists() {
+    if !dir.join(DATA).exists() {
         return Err(StartError::Empty { dir: dir.into() });
     }
     Folder::open(dir)?.mark(TRUSTED)
@@ -46,15 +47,16 @@ pub struct Folder(PathBuf);
 impl Folder {
     pub fn open(dir: &Path) -> Result<Self, StartError> {
         let failed = |cause| StartError::Io { dir: dir.into(), cause };
-        let format = dir.join(FORMAT);
-        if !format.try_exists().map_err(failed)? {
-            durable::create_dir(dir).map_err(failed)?;
-            durable::write(&format, FORMAT_VERSION.as_bytes()).map_err(failed)?;
+        durable::create_dir(dir).map_err(failed)?;
+        let folder = Self(dir.into());
+        for entry in fs::read_dir(dir).map_err(failed)? {
+            match entry.map_err(failed)?.file_name().to_string_lossy().strip_prefix(FORMAT_PREFIX) {
+                Some(FORMAT_VERSION) => return Ok(folder),
+                Some(found) => return Err(StartError::Format { dir: dir.into(), found: found.into() }),
+                None => {}
+            }
         }
-        match String::from_utf8_lossy(&fs::read(format).map_err(failed)?).trim() {
-            FORMAT_VERSION => Ok(Self(dir.into())),
-            found => Err(StartError::Format { dir: dir.into(), found: found.into() }),
-        }
+        folder.mark(&format!("{FORMAT_PREFIX}{FORMAT_VERSION}")).map(|()| folder)
     }
 
     /// Where the log and the snapshot are.

@@ -160,7 +160,7 @@ fn a_damaged_log_is_set_aside_and_its_member_rejoins() {
 fn a_folder_of_another_format_or_with_no_ledger_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     assert!(matches!(consensus::trust_disk(dir.path()), Err(StartError::Empty { .. })));
-    fs::write(dir.path().join("format"), "99").unwrap();
+    fs::write(dir.path().join("format-99"), "").unwrap();
     assert!(matches!(consensus::mark_founder(dir.path()), Err(StartError::Format { found, .. }) if found == "99"));
 }
 
