@@ -58,6 +58,8 @@ which is corrected twice drops out of the patch, and is scanned if anyone asks f
 |---|---|---|
 | Index in token order, and look accounts up in a sorted table in place of a hash map (`399cc49`) | 96 ns an event | 49 |
 | Keep large funds' net balances at fold borders in memory (`27c70d9`), p99 at 40M events | 7.0 ms | 4.2 |
+| A new fund's first question waits for the patches, in place of scanning beside them (`156f697`): 33,334 wallets, 100M events, three nodes. The segment reader's search for many wallets got faster between the two runs as well | 9.0 s, 40 CPU-s | 2.9 s, 12 CPU-s |
+| Read only the stretches of a segment that have a quiet fund's movements (`156f697`), 587 rows. **Reverted** (`d0a03ac`): each read opens the segment's dictionaries again | 2.8 CPU-s | 3.9 |
 
 The estimate for indexing had been about 30 ns, from counting instructions. The profile had no hot spot: the time was
 cache misses, since postings were sorted by fund and then fetched their transfers at random.
@@ -67,6 +69,12 @@ The simulator first drew tokens independently of accounts. At full size that wou
 thousands of wallets, or with a hot key, still holds nearly every token, and its look-up is bound by the size of the
 answer: 19,000 rows and 1.7 MB of JSON at 100M events. No index makes that flat.
 
+To see whether the number of files matters, the comparison was run once with 22,000 segments, as many as the full chain
+has, but only 11M events. They made 3,140 folds on four levels. Look-ups took 0.23 ms at p50 and 3.5 ms at p99, against
+0.19 and 3.2 with 10M events in 18 segments. That is in memory: it shows that planning and merging stay flat, and says
+nothing of the network. One walk of that catalogue for work took 11 ms, and all folding 82 CPU-seconds, which would be
+7 ns an event on the full chain.
+
 ## Mistakes
 
 - The first version assumed that a contract with an undecoded event is among the segment's token contracts, and panicked
@@ -75,6 +83,9 @@ answer: 19,000 rows and 1.7 MB of JSON at 100M events. No index makes that flat.
   the end, some 5 GB for a giant; it now sums as it goes. A reconciliation after a late import of every fund would have
   scanned history once for each batch of 64; it now waits for the patches while they keep coming. And every node walked
   the whole catalogue ten times a second to look for folds; it now rests 200 times as long as the walk took.
+- Patches were first the only answer to an import. A cluster that gets its funds after backfill would then have kept the
+  whole index in them, and rewritten it for every correction. An import of most funds now indexes everything anew
+  (`7ae5f0f`).
 
 ## Left undone
 

@@ -21,15 +21,17 @@ use tokio::time::{Instant, timeout};
 /// Files that one question reads at once.
 const READS_AT_ONCE: usize = 32;
 
-/// A scan of more segments than this is long. It is left to the patches if they are coming. Otherwise it waits its turn,
-/// and outlives the request that started it.
+/// A scan of more segments than this is long. It is left to the patches if they are coming. Otherwise it waits its
+/// turn, and outlives the request that started it.
 const SHORT_SCAN_SEGMENTS: usize = 16;
 
 /// Long scans that one node runs at once. Each keeps the whole cluster busy.
 const LONG_SCANS_AT_ONCE: usize = 2;
 
-/// No patch is coming if no job on the index has been under way for the first time, or none has ended for the second.
+/// No patch is coming if no job on the index has been under way for this long.
 const FOLDING_IDLE: Duration = Duration::from_secs(1);
+
+/// Nor if jobs run, but no fold has changed for this long.
 const FOLDING_STUCK: Duration = Duration::from_secs(4);
 
 /// How often a question that waits for patches looks for them.

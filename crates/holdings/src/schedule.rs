@@ -6,6 +6,7 @@ use corvid::{Height, Span, ends_on_checkpoint};
 use itertools::Itertools;
 use ledger::index::{Cohort, Fold, IndexTask, LEVELS, Part};
 use ledger::{Funds, FundsVersion, NodeName, Segment, State};
+use std::collections::BTreeSet;
 
 /// The spans that one fold sums. A look-up reads fewer than this many files from each level.
 const FAN_IN: usize = 8;
@@ -34,12 +35,13 @@ impl Job {
         let start = self.task().span().start;
         let works = |node: &&ledger::Node| node.info.roles.worker && node.health.up;
         let events = view.log.segment_at(start).and_then(|segment| view.files.get(segment.events));
-        let holders = events.into_iter().flat_map(|file| &file.copies).filter_map(|copy| view.nodes.get(&copy.node));
+        let mut holders =
+            events.into_iter().flat_map(|file| &file.copies).filter_map(|copy| view.nodes.get(&copy.node));
         let any = || {
             let workers = view.nodes.iter().filter(works).count();
             view.nodes.iter().filter(works).nth((start / corvid::CHECKPOINT_INTERVAL) as usize % workers.max(1))
         };
-        holders.into_iter().find(works).or_else(any).map(|node| &node.info.name)
+        holders.find(works).or_else(any).map(|node| &node.info.name)
     }
 }
 
@@ -55,7 +57,7 @@ pub fn jobs(view: &State) -> Vec<Job> {
     (0..LEVELS).for_each(|level| schedule.fold(level));
     let mut jobs = schedule.jobs;
     // A job waits for any other that is still making its inputs.
-    let mut below = std::collections::BTreeSet::<Height>::new();
+    let mut below = BTreeSet::<Height>::new();
     jobs.retain(|job| {
         let span = job.task().span();
         let is_ready = below.range(span.heights()).next().is_none();
@@ -79,7 +81,7 @@ struct Schedule<'a> {
 }
 
 impl Schedule<'_> {
-    /// Replaces files that are lost or lack most funds, and those that lack any and are too few to be folded and patched.
+    /// Replaces files that are lost or lack most funds. Those that no fold can take yet are replaced if they lack any.
     fn mend_segments(&mut self) {
         let view = self.view;
         let end = view.log.watermark_end();
