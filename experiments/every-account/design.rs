@@ -1,8 +1,8 @@
 //! The design that lost: index every account, so that the registry plays no part until a question is asked.
 //!
 //! A file has a run of rows for each account, in address order, cut into pages that a sparse directory finds. A
-//! segment's file has a row for each leg, and a fold's has one for each token. To be generous, tokens are 4-byte numbers
-//! from a dictionary that costs nothing, folds keep only net sums, and nothing is read back, cached or sent anywhere.
+//! segment's file has a row for each leg, and a fold's has one for each token. To be generous, tokens are 4-byte
+//! numbers from a dictionary that costs nothing, folds keep only net sums, and nothing is read back or sent anywhere.
 
 use alloy_primitives::{Address, Signed};
 use corvid::Height;
