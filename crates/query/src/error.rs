@@ -78,20 +78,20 @@ impl From<QueryError> for DataFusionError {
 impl From<DataFusionError> for QueryError {
     fn from(error: DataFusionError) -> Self {
         let mut causes = std::iter::successors(Some(&error as &(dyn Error + 'static)), |&cause| cause.source());
-        if let Some(ours) = causes.find_map(|cause| cause.downcast_ref::<Self>()) {
-            return ours.clone();
-        }
-        match error.find_root() {
-            DataFusionError::ResourcesExhausted(_) => {
-                Self::Limit("the query needs more memory than is free for queries: narrow it, or ask again".into())
+        let message = match (causes.find_map(|cause| cause.downcast_ref::<Self>()), error.find_root()) {
+            (Some(Self::Invalid(message)), _) => message.clone(),
+            (Some(ours), _) => return ours.clone(),
+            (None, DataFusionError::ResourcesExhausted(_)) => {
+                return Self::Limit(
+                    "the query needs more memory than is free for queries: narrow it, or ask again".into(),
+                );
             }
-            root @ (DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_)) => {
-                Self::Unavailable(root.strip_backtrace())
+            (None, root @ (DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_))) => {
+                return Self::Unavailable(root.strip_backtrace());
             }
-            root => Self::Invalid(
-                (TYPE_NAMES.iter()).fold(root.strip_backtrace(), |text, (arrow, sql)| text.replace(arrow, sql)),
-            ),
-        }
+            (None, root) => root.strip_backtrace(),
+        };
+        Self::Invalid(TYPE_NAMES.iter().fold(message, |message, (arrow, sql)| message.replace(arrow, sql)))
     }
 }
 

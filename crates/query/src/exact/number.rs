@@ -10,7 +10,7 @@ use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, Zero};
 use std::io::Write;
 
-/// The first byte of a number whose floor is zero. Larger floors count up from it, and negative ones down from below it.
+/// The first byte of a number whose floor is zero. Larger floors count up from it, and negative ones down.
 const ZERO: u8 = 0x80;
 /// What the first byte can count: about 305 digits, or the product of three `uint256` with room to spare.
 const MAX_FLOOR_BYTES: usize = 127;

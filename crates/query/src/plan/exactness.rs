@@ -5,6 +5,7 @@
 //! answer.
 
 use super::functions::Deferred;
+use super::membership::{Place, with_unknowns};
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
@@ -26,27 +27,49 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use std::sync::Arc;
 
 pub(crate) fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let exact_node = |plan: LogicalPlan| {
-        let schema = merge_schema(&plan.inputs());
-        let names = NamePreserver::new(&plan);
-        let plan = plan.map_expressions(|expr| {
-            let name = names.save(&expr);
-            let exact = expr.transform_up(|expr| exact_expr(expr, &schema).map(Transformed::yes))?;
-            Ok(exact.update_data(|expr| name.restore(expr)))
-        })?;
-        let plan = match plan.data {
-            LogicalPlan::Union(union) => exact_union(union)?,
-            LogicalPlan::Join(mut join) => {
-                join.on.iter_mut().try_for_each(|(left, right)| {
-                    exact_join_keys(left, join.left.schema(), right, join.right.schema())
-                })?;
-                LogicalPlan::Join(join)
+    exact_plan(plan, &[]).map(|plan| plan.data)
+}
+
+/// `outer` has the final columns of the enclosing queries, the innermost last.
+fn exact_plan(plan: LogicalPlan, outer: &[&DFSchema]) -> Result<Transformed<LogicalPlan>> {
+    let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
+    let plan = plan.map_children(|input| {
+        // A lateral subquery sees the left side of its join.
+        let input = exact_plan(input, &[outer, left.as_deref().as_slice()].concat())?;
+        left = is_join.then(|| input.data.schema().clone());
+        Ok(input)
+    })?;
+    let schema = merge_schema(&plan.data.inputs());
+    let plan = plan.data.map_subqueries(|subquery| exact_plan(subquery, &[outer, &[&schema]].concat()))?.data;
+    let names = NamePreserver::new(&plan);
+    let plan = plan.map_expressions(|expr| {
+        let name = names.save(&expr);
+        let exact = expr.transform_up(|expr| exact_expr(retyped(expr, outer), &schema).map(Transformed::yes))?;
+        Ok(exact.update_data(|expr| name.restore(expr)))
+    })?;
+    let plan = match plan.data {
+        LogicalPlan::Union(union) => exact_union(union)?,
+        LogicalPlan::Filter(mut filter) => {
+            filter.predicate = with_unknowns(filter.predicate, Place::Required, &schema)?;
+            LogicalPlan::Filter(filter)
+        }
+        LogicalPlan::Join(mut join) => {
+            for (left, right) in &mut join.on {
+                exact_join_keys(left, join.left.schema(), right, join.right.schema())?;
             }
-            other => other,
-        };
-        plan.recompute_schema().map(Transformed::yes)
+            join.filter = join.filter.map(|filter| with_unknowns(filter, Place::Alternative, &schema)).transpose()?;
+            LogicalPlan::Join(join)
+        }
+        other => other,
     };
-    Ok(plan.transform_up_with_subqueries(exact_node)?.data)
+    plan.recompute_schema().map(Transformed::yes)
+}
+
+/// A reference to an enclosing query carries the type that its column had when it was planned.
+fn retyped(expr: Expr, outer: &[&DFSchema]) -> Expr {
+    let Expr::OuterReferenceColumn(planned, column) = expr else { return expr };
+    let field = outer.iter().rev().find_map(|schema| schema.field_from_column(&column).ok());
+    Expr::OuterReferenceColumn(field.cloned().unwrap_or(planned), column)
 }
 
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
@@ -67,7 +90,7 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     plan.apply_with_subqueries(check_node).map(drop)
 }
 
-fn holds_ours(data_type: &DataType) -> bool {
+pub(crate) fn holds_ours(data_type: &DataType) -> bool {
     use DataType::*;
     match data_type {
         List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => holds_ours(item.data_type()),

@@ -3,7 +3,7 @@
 //! The planner's idea of a type is provisional: it gives a CASE or a UNION the type of its first branch. So functions
 //! and operators are only noted here, and [`super::exactness`] picks their final form.
 
-use super::exactness::{coerce, is_constant, unify};
+use super::exactness::{coerce, holds_ours, is_constant, unify};
 use crate::error::invalid;
 use crate::exact::arithmetic::Operation;
 use crate::exact::function::Exact;
@@ -38,10 +38,11 @@ const WITHHELD: [&str; 10] = [
 ];
 /// These pick one of their arguments, so all must have one type.
 const CHOOSERS: [&str; 5] = ["coalesce", "nullif", "nvl", "greatest", "least"];
-/// These hold or move values without reading them, as do those whose name starts with `array_`.
-const CONTAINERS: [&str; 7] = ["make_array", "struct", "named_struct", "get_field", "nvl2", "map", "arrow_typeof"];
+/// These hold or move values without reading them, as do those that start with `array_`, but for [`LIST_TO_TEXT`].
+const CONTAINERS: [&str; 7] = ["make_array", "struct", "named_struct", "get_field", "nvl2", "cardinality", "empty"];
+const LIST_TO_TEXT: &str = "array_to_string";
 /// These read an address, a hash or bytes as bytes. All others get the hex text.
-const BYTE_READERS: [&str; 6] = ["encode", "md5", "sha256", "sha512", "digest", "octet_length"];
+const BYTE_READERS: [&str; 5] = ["encode", "md5", "sha256", "sha512", "digest"];
 
 /// DataFusion's scalar functions and ours, each deferred.
 pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
@@ -91,6 +92,10 @@ impl Deferred {
                 Ok(Exact::Apply(Operation::Subtract).call(vec![lit(0i64), args.remove(0)]))
             }
             (Self::Negate, [_]) => Ok(Expr::Negative(Box::new(args.remove(0)))),
+            (Self::Function(function), [_]) if function.name() == "octet_length" && is_hex(&types[0]) => {
+                let characters = function.call(adapt(function, args, &types, schema)?);
+                Ok(cast(characters, DataType::Int64) / lit(2i64) - lit(1i64))
+            }
             (Self::Function(function), _) => Ok(function.call(adapt(function, args, &types, schema)?)),
             (Self::Operation(operation), [_, _]) if let Some(operator) = operator_of(*operation) => {
                 if types.iter().any(DataType::is_floating) {
@@ -147,7 +152,10 @@ fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: 
     let name = function.name();
     if CHOOSERS.contains(&name) || name == "make_array" {
         unify(args.iter_mut().collect(), schema)?;
-    } else if !CONTAINERS.contains(&name) && !name.starts_with("array_") {
+    } else if name == LIST_TO_TEXT || !(CONTAINERS.contains(&name) || name.starts_with("array_")) {
+        if let Some(nested) = types.iter().find(|data_type| data_type.is_nested() && holds_ours(data_type)) {
+            return invalid!("{name} cannot read a {nested}: cast its items to text first");
+        }
         let is_maths = MATHS.iter().any(|maths| maths.name() == name) || name == "to_timestamp";
         for (arg, data_type) in args.iter_mut().zip(types).filter(|(_, data_type)| is_ours(data_type)) {
             let wanted = match is_hex(data_type) {

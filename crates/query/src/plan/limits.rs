@@ -202,6 +202,8 @@ impl Checker {
             combinations = combinations.iter().flat_map(extend).take(MAX_COMBINATIONS).collect();
             Ok(TreeNodeRecursion::Continue)
         });
+        // The shared column of a full join.
+        let is_coalesce = matches!(expr, Expr::ScalarFunction(call) if call.func.name() == "coalesce");
         let origin = |operands: Vec<Origin>| {
             let with = |probe: usize| {
                 let mut operands = operands.iter().map(|operand| match operand {
@@ -214,7 +216,7 @@ impl Checker {
             let mut varying = (0..operands.len()).filter(|&nth| matches!(operands[nth], Origin::Chain(_)));
             match (varying.next(), varying.next()) {
                 (None, _) if !expr.is_volatile_node() => Some(Origin::Constant(with(0)?)),
-                (Some(nth), None) if is_steady(expr, nth) => {
+                (Some(nth), other) if is_steady(expr, nth) && (other.is_none() || is_coalesce) => {
                     Some(Origin::Chain(Box::new([with(0)?, with(1)?, with(2)?])))
                 }
                 _ => None,

@@ -17,11 +17,11 @@ pub(crate) fn shown(name: &str) -> &str {
     name.split(SEPARATOR).next().unwrap_or(name)
 }
 
-fn normalized(ident: &Ident) -> String {
+pub(super) fn normalized(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
 }
 
-fn name_of(expr: &Expr) -> Option<String> {
+pub(super) fn name_of(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Identifier(ident) => Some(normalized(ident)),
         Expr::CompoundIdentifier(path) => path.last().map(normalized),

@@ -2,8 +2,8 @@
 
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator as Op, CastKind, DataType, ExactNumberInfo, Expr, LimitClause, Query, SetExpr, Statement,
-    UnaryOperator, Value, Values, VisitMut, VisitorMut,
+    BinaryOperator as Op, CastKind, DataType, ExactNumberInfo, Expr, Fetch, LimitClause, Query, SetExpr, SetOperator,
+    SetQuantifier, Statement, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
@@ -76,7 +76,19 @@ impl VisitorMut for Preparer<'_> {
         flow(select.into.is_none().then_some(()).ok_or_else(read_only))
     }
 
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
+        flow(
+            check_set_operations(&query.body)
+                .and_then(|()| super::using::resolve(&mut query.body, query.order_by.as_mut())),
+        )
+    }
+
+    fn pre_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
+        flow(super::using::check_nested(relation))
+    }
+
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
+        fetch_as_limit(query);
         if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
             for count in limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value)) {
                 if matches!(count, Expr::Value(value) if matches!(value.value, Value::SingleQuotedString(_))) {
@@ -85,9 +97,7 @@ impl VisitorMut for Preparer<'_> {
             }
         }
         super::names::name_sort_keys(query);
-        if let SetExpr::Values(values) = &mut *query.body {
-            widen_values(values);
-        }
+        widen_values(&mut query.body);
         ControlFlow::Continue(())
     }
 
@@ -184,8 +194,32 @@ fn places_of(data_type: &DataType) -> Option<i64> {
     }
 }
 
+/// DataFusion runs these as an anti-join and a semi-join, which get the number of repeats wrong.
+fn check_set_operations(body: &SetExpr) -> Result<(), QueryError> {
+    match body {
+        SetExpr::SetOperation { op, set_quantifier: SetQuantifier::All, .. } if *op != SetOperator::Union => {
+            invalid!("{op} ALL is not supported: leave out ALL, or compare counts with GROUP BY")
+        }
+        SetExpr::SetOperation { left, right, .. } => {
+            check_set_operations(left).and_then(|()| check_set_operations(right))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// DataFusion has no `FETCH FIRST`.
+fn fetch_as_limit(query: &mut Query) {
+    if let Some(Fetch { with_ties: false, percent: false, quantity }) = &query.fetch {
+        let none = LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
+        if let LimitClause::LimitOffset { limit: limit @ None, .. } = query.limit_clause.get_or_insert(none) {
+            *limit = Some(quantity.clone().unwrap_or_else(|| number("1".into())));
+            query.fetch = None;
+        }
+    }
+}
+
 /// Makes a whole column of `VALUES` NUMERIC if one of its cells is.
-fn widen_values(values: &mut Values) {
+fn widen_values(body: &mut SetExpr) {
     fn is_numeric(cell: &Expr) -> bool {
         match cell {
             Expr::Cast { data_type, .. } => exact_number_info(data_type).is_some(),
@@ -193,10 +227,17 @@ fn widen_values(values: &mut Values) {
                 matches!(op, Op::Plus | Op::Minus | Op::Multiply | Op::Divide)
                     && (is_numeric(left) || is_numeric(right))
             }
-            Expr::Function(call) => call.name.to_string() == super::functions::NEGATE,
+            Expr::Function(call) => [super::functions::NEGATE, "power"].contains(&&*call.name.to_string()),
             _ => false,
         }
     }
+    let values = match body {
+        SetExpr::Values(values) => values,
+        SetExpr::SetOperation { left, right, .. } => {
+            return [left, right].into_iter().for_each(|side| widen_values(side));
+        }
+        _ => return,
+    };
     for column in 0..values.rows.first().map_or(0, |row| row.len()) {
         if values.rows.iter().any(|row| row.get(column).is_some_and(is_numeric)) {
             for cell in values.rows.iter_mut().filter_map(|row| row.get_mut(column)) {

@@ -14,7 +14,7 @@ use futures::stream::BoxStream;
 /// Dropping it cancels the query. If the stream ends without an error, the answer is whole.
 pub struct Answer {
     pub bound: Stamp,
-    /// Compare their types with [`crate::NUMERIC`], [`crate::ADDRESS`] and [`crate::HASH`], and read those with [`text`].
+    /// Tell [`crate::NUMERIC`], [`crate::ADDRESS`] and [`crate::HASH`] by their types, and read them with [`text`].
     pub columns: SchemaRef,
     pub batches: BoxStream<'static, Result<RecordBatch, QueryError>>,
     pub(crate) threads: tokio::runtime::Handle,

@@ -71,6 +71,7 @@ async fn limits_past_the_watermark_are_refused_in_every_form() {
         "(select token from approvals group by token having max(block) >= N)",
         "(select count(*) filter (where block <= N) from blocks)",
         "(with p as (select N as last) select 1 from blocks, p where block <= last)",
+        "blocks full join transfers using (block) where block <= N",
         "blocks join (values (N)) v(block) using (block)",
         "blocks b left join gaps g on g.block = b.block and b.block <= N",
         "gaps where exists (select 1 from blocks where blocks.block = N)",

@@ -34,10 +34,7 @@ async fn addresses_and_hashes_read_as_hex_everywhere() {
             format!("{hash} true"),
         ),
         first("sender, sender::text, sender || '', concat(sender)", [ALICE; 4].join(" ")),
-        first(
-            "substr(sender, 1, 5), left(sender, 4), length(sender), octet_length(sender::text)",
-            "0xa11 0xa1 42 42".into(),
-        ),
+        first("substr(sender, 1, 5), left(sender, 4), length(sender), octet_length(sender)", "0xa11 0xa1 42 20".into()),
         first(
             &format!("coalesce(null, sender, '{BOB}'), case when block < 0 then '{BOB}' else sender end"),
             [ALICE; 2].join(" "),

@@ -160,6 +160,13 @@ async fn numbers_meet_other_types_without_loss() {
         ("select distinct amount % 3 from e order by amount % 3 desc", "2"),
         ("select sum from (select sum(amount), sum(1) from m)", "3MAX"),
         ("select *, x from (select 1 as x)", "1 1"),
+        (
+            "select count(*) from (select case when block = 0 then 0 else amount end x from e) a where exists (select 1 from blocks where block = a.x)",
+            "1",
+        ),
+        ("select array_to_string(array_agg(amount), ',') from m", "!cast its items"),
+        ("select 1 union all values (3), (4.5) order by 1 desc offset 0 fetch first row only", "4.5"),
+        ("select amount from m except all select MAX", "!not supported"),
         ("select 0 intersect select amount from e", "0"),
         ("select sum(x) from (values (1), (MAX), (-1.0)) v(x)", "MAX"),
         ("select array_agg(amount), string_agg(amount, '+') from m where block = 12", r#"["MAX"] MAX"#),

@@ -30,3 +30,18 @@ select left(recipient, 3), count(*), sum(abs(amount - $N)), max(greatest(amount,
 select tx_hash, count(*), sum(amount) from transfers where block between $A and $B group by tx_hash having count(distinct token) > 1 and sum(amount) > $N order by 3, 1;
 with recursive hop(wallet, depth) as (select recipient, 1 from transfers where sender = $W and token = $T union select t.recipient, depth + 1 from hop join transfers t on t.sender = hop.wallet where depth < 3 and t.token = $T) select depth, count(*) from hop group by 1 order by 1;
 select token, count(*) from transfers where (token, recipient) in (($T, $W), ($W, $T)) or (token = $T and block = $B) group by 1 order by 1;
+select block, count(*), sum(amount) from transfers join blocks using (block) where block between $A and $B and token = $T group by block order by block;
+select token, i.total, o.total from (select token, sum(amount) total from transfers where recipient = $W group by 1) i full join (select token, sum(amount) total from transfers where block = $B group by 1) o using (token) where token <> $W order by token;
+select * from (select token, count(*) a from transfers where recipient = $W group by 1) i full join (select token, sum(amount) b from transfers where block = $B group by 1) o using (token) order by token;
+select block, committed_events, max from (select * from (select block, committed_events from blocks where block >= $B) z left join (select block, max(amount) from transfers where token = $T group by 1) a using (block)) j order by block limit 30;
+select block, count(amount) from (select * from transfers where token = $T) t right join blocks using (block) where block >= $B group by block having max(block) % 2 = 0 order by -block limit 30;
+select block, a, b, c from (select block, count(*) a from transfers where token = $T group by 1) x full join (select block, count(*) b from transfers where recipient = $W group by 1) y using (block) full join (select block, count(*) c from events where block >= $B group by 1) z using (block) order by 1;
+select count(*), count(amount), max(block) from events left join transfers using (block, tx_index, event_index) join blocks using (block) where block <= $B and tx_index < 5;
+select token, (select count(*) from transfers u where u.token = t.token and u.block < $B), (select coalesce(max(amount), -1) from transfers u where u.token = t.token and u.recipient = $W) from (select distinct token from transfers where block >= $A) t order by 1 limit 40;
+select count(*) from events where (topic2 not in (select topic3 from events where block = $B)) is not false and block >= $A;
+select count(*) from events where tx_index = 0 or topic2 not in (select topic1 from events where block = $B and topic1 is not null);
+select count(*) from events where tx_index = 0 or topic1 not in (select topic3 from events where block >= $A);
+select count(*) from events e where block >= $A and topic1 not in (select topic2 from events f where f.block = e.block);
+select count(*), count(amount), count(committed_events) from events left join transfers using (block, tx_index, event_index) left join blocks using (block) where block >= $A;
+select count(*) from events where not (tx_index > 0 and topic2 in (select topic2 from events where block = $B)) and (topic3 in (select topic1 from events where block = $A)) is null;
+select count(*) from events where not topic2 in (select topic1 from events where block = $B and topic1 is not null) and (tx_index = 0 or topic1 <> all (select topic2 from events where block = $B));

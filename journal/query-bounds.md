@@ -1,0 +1,37 @@
+# Bounding a query
+
+## The problem
+
+Cutting every table at the bound is easy. The danger is the query that asks for more and looks answered: a sum
+`where block <= 600` with W at 511 is a true sum of the wrong range. Such a limit must be refused, however it is written.
+
+## Where to look for limits
+
+The obvious place is the filters that DataFusion pushes down to a scan. It was not used, because they are not all
+there: a limit stops above a `LIMIT`, a window or the kept side of an outer join, and `HAVING max(block) >= ...` and
+`FILTER (WHERE ...)` never go down. Whether a query is refused would depend on the optimiser's version.
+
+So the check runs before optimisation, and traces each side of every comparison down the plan to a block or time
+column, or to constants. Matching on shapes (`block + 1`, `time::date`, `date_trunc`) would need algebra for each.
+Instead the traced expression is evaluated at W, just after W, and far beyond, which shows its direction:
+
+- an upper limit is refused if it admits the first value after W;
+- a lower limit is refused if it does not admit W itself.
+
+That one rule also refuses `time::date = today`, as it should: the next millisecond is still today. The only list
+kept by hand is of the functions that never change direction. The test writes 39 forms of limit, each at W and one
+step past it. One form was missed at first: the shared column of a full join is a `coalesce` of two block columns.
+
+## Decisions at the edges
+
+- **`at` below W, with a larger constant.** The rows end at `at`, and only a constant past W is refused. The client
+  named both, the answer names its block, and the same request never gives two different answers as W moves.
+- **Provisional, with `at` beyond the linked blocks.** Refused. An answer for another block than the one asked for is
+  easy to misread. A constant in provisional SQL is not refused, since the answer names where it ends.
+- **A time equal to W's.** Refused in `at`, which needs a later certified block. Allowed in SQL, where `time <= T`
+  for W's own time is no limit past W.
+- **Nothing certified yet.** The first design made a bound a condition of every query. But a gap in the first 64
+  blocks keeps W empty, which is just when `select * from gaps` is wanted. So a missing bound fails only the scans
+  that need it.
+- **The bound in a CSV file.** A comment line breaks most readers, and a column of values repeats a hundred bytes a row
+  and vanishes with an empty answer. It is the heading of an empty last column.
