@@ -153,6 +153,9 @@ impl Latency {
 
 impl fmt::Display for Latency {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.0.is_empty() {
+            return write!(f, "none asked");
+        }
         let [median, p99, worst] = [0.5, 0.99, 1.0].map(|share| self.quantile(share) * 1e3);
         let (asked, failed) = (self.0.len(), self.0.iter().filter(|wait| wait.is_infinite()).count());
         write!(f, "p50 {median:.1} ms, p99 {p99:.1} ms, worst {worst:.1} ms ({asked} asked, {failed} failed)")
