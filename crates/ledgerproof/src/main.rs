@@ -5,6 +5,7 @@ mod cli;
 mod demo;
 mod http;
 mod node;
+mod postgres;
 mod query_log;
 mod setup;
 

@@ -70,6 +70,7 @@ async fn serve(config: Config, workers: usize) -> Result<()> {
     let credentials = Credentials::load(&config.keys)?;
     let peer_listener = listen((config.bind, config.peer_port()).into()).await?;
     let http_listener = listen((config.bind, config.port).into()).await?;
+    let postgres_listener = crate::postgres::bind(&config).await?;
     let client_credentials = Credentials::load(config.client_keys.as_ref().unwrap_or(&config.keys))?;
     let tls = config.uses_tls().then(|| client_credentials.server_config()).transpose()?;
 
@@ -79,7 +80,8 @@ async fn serve(config: Config, workers: usize) -> Result<()> {
     tracing::info!(node = config.name, http = config.http_url(), workers, "started");
 
     let router = crate::http::router(node.clone(), config.info().roles.query);
-    tokio::try_join!(crate::http::serve(router, http_listener, tls), found_ledger(&config, &node.ledger))?;
+    let postgres = crate::postgres::serve(&node, postgres_listener, tls.clone());
+    tokio::try_join!(crate::http::serve(router, http_listener, tls), postgres, found_ledger(&config, &node.ledger))?;
     Ok(())
 }
 

@@ -1,0 +1,27 @@
+//! The PostgreSQL interface of a query node.
+
+use crate::node::{Node, listen};
+use crate::setup::Config;
+use anyhow::Result;
+
+/// Listens at once, so that a port which is taken stops the node before it starts anything.
+pub async fn bind(config: &Config) -> Result<Option<tokio::net::TcpListener>> {
+    if !config.info().roles.query {
+        return Ok(None);
+    }
+    listen((config.bind, config.postgres_port()).into()).await.map(Some)
+}
+
+pub async fn serve(
+    node: &Node,
+    listener: Option<tokio::net::TcpListener>,
+    tls: Option<rustls::ServerConfig>,
+) -> Result<()> {
+    let Some(listener) = listener else { return Ok(()) };
+    let log = node.query_log.clone();
+    let record: Box<pg::Record> = Box::new(move |user, statement, outcome| {
+        log.record(user, format!("postgres: {statement}"), outcome).map_err(|error| format!("{error:#}"))
+    });
+    Ok(pg::serve(pg::Config { ledger: node.ledger.clone(), engine: node.engine.clone(), tls, record }, listener)
+        .await?)
+}

@@ -1,0 +1,88 @@
+//! PostgreSQL's system functions and casts, each defined as an expression in which `$1` is the first argument.
+
+use crate::cells::TYPES;
+use crate::settings::SERVER_VERSION;
+use datafusion::sql::sqlparser::ast::{Expr, Value, visit_expressions_mut};
+use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
+use std::ops::ControlFlow;
+
+/// These give the name of the user. Plain `user` is left out, since it would silently hide a column of that name.
+pub const USER: [&str; 3] = ["current_user", "session_user", "current_role"];
+
+pub fn is_keyword(name: &str) -> bool {
+    USER.contains(&name) || matches!(name, "current_schema" | "current_catalog")
+}
+
+/// No definition uses its argument twice, or nested calls would double in size at each level.
+pub fn definition(name: &str) -> Option<String> {
+    let fixed = match name {
+        "version" => return Some(format!("'PostgreSQL {SERVER_VERSION} (LedgerProof {})'", env!("CARGO_PKG_VERSION"))),
+        "format_type" => {
+            let cases: Vec<_> =
+                TYPES.iter().map(|(kind, name, _)| format!("WHEN {} THEN '{name}'", kind.oid())).collect();
+            return Some(format!("CASE CAST($1 AS bigint) {} END", cases.join(" ")));
+        }
+        // The caller supplies these.
+        "current_setting" | "current_schemas" | "pg_backend_pid" => "$1",
+        _ if USER.contains(&name) => "$1",
+        "current_database" | "current_catalog" | "pg_get_userbyid" => "'ledgerproof'",
+        "current_schema" => "'public'",
+        "pg_encoding_to_char" | "pg_client_encoding" | "getdatabaseencoding" => "'UTF8'",
+        "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible" => "true",
+        "has_table_privilege" | "has_schema_privilege" | "has_database_privilege" | "has_column_privilege" => "true",
+        "has_any_column_privilege" | "pg_has_role" => "true",
+        "pg_is_in_recovery" | "pg_is_other_temp_schema" => "false",
+        "pg_my_temp_schema" => "0",
+        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_database_size" | "pg_indexes_size" => {
+            "CAST(NULL AS bigint)"
+        }
+        "obj_description"
+        | "col_description"
+        | "shobj_description"
+        | "pg_size_pretty"
+        | "pg_get_expr"
+        | "pg_get_partkeydef"
+        | "pg_get_viewdef"
+        | "pg_get_serial_sequence"
+        | "pg_get_constraintdef"
+        | "pg_get_indexdef"
+        | "pg_tablespace_location" => "CAST(NULL AS text)",
+        "quote_ident" => r#"regexp_replace(replace($1, '"', '""'), '^([^a-z_].*|.*[^a-z0-9_].*)$', '"\1"')"#,
+        "to_regtype" => "(SELECT max(type_oid) FROM pg_catalog.base_types WHERE $1 IN (type_name, sql_name))",
+        "to_regclass" => {
+            r#"(SELECT max(table_oid) FROM pg_catalog.base_columns
+                WHERE replace($1, '"', '') IN (table_name, 'public.' || table_name, CAST(table_oid AS text)))"#
+        }
+        _ => return None,
+    };
+    Some(fixed.into())
+}
+
+/// A cast to one of the catalogue's types. A `reg` type turns a written name into an OID, and a column of OIDs into names.
+pub fn cast(to: &str, is_written: bool) -> Option<String> {
+    let fixed = match (to, is_written) {
+        ("regclass", true) => return definition("to_regclass"),
+        ("regtype", true) => return definition("to_regtype"),
+        ("regtype", false) => return definition("format_type"),
+        ("regclass", false) => "(SELECT max(table_name) FROM pg_catalog.base_columns WHERE table_oid = $1)",
+        ("regnamespace", true) => "CASE $1 WHEN 'public' THEN 2200 WHEN 'pg_catalog' THEN 11 END",
+        ("regnamespace", false) => "CASE $1 WHEN 2200 THEN 'public' WHEN 11 THEN 'pg_catalog' END",
+        ("oid" | "pg_catalog.int2" | "pg_catalog.int4" | "pg_catalog.int8", _) => "CAST($1 AS bigint)",
+        ("name" | "regproc" | "\"char\"" | "pg_catalog.text" | "pg_catalog.varchar", _) => "CAST($1 AS text)",
+        _ => return cast(to.strip_prefix("pg_catalog.")?, is_written),
+    };
+    Some(fixed.into())
+}
+
+pub fn expand(definition: &str, mut argument: Option<Expr>) -> Expr {
+    let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(definition).and_then(|mut parser| parser.parse_expr());
+    let mut expanded = parsed.expect("definitions are constants that parse");
+    _ = visit_expressions_mut(&mut expanded, |expr| match expr {
+        Expr::Value(value) if matches!(value.value, Value::Placeholder(_)) => {
+            *expr = argument.take().unwrap_or(Expr::value(Value::Null));
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    expanded
+}

@@ -1,0 +1,301 @@
+//! The walk over a statement that replaces what only PostgreSQL knows.
+
+use super::{SCHEMA, empty, functions};
+use crate::error::{Error, Result};
+use crate::params::split_array;
+use crate::server::Seat;
+use crate::settings::Settings;
+use crate::statement::name_of;
+use datafusion::sql::sqlparser::ast::{
+    Array, BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
+    Select, SelectItem, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, Visitor, VisitorMut,
+};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::ControlFlow;
+use std::sync::LazyLock;
+
+const INFORMATION_SCHEMA: &str = "information_schema";
+/// Each becomes a subquery of many columns, so a short statement could grow past the engine's limits on size.
+const MAX_SYSTEM_TABLES: usize = 100;
+
+static VIEWS: LazyLock<HashMap<String, Box<Query>>> = LazyLock::new(|| {
+    let view = |statement| match statement {
+        Statement::CreateView(view) => (view.name.to_string(), view.query),
+        _ => unreachable!("views.sql holds only views"),
+    };
+    query::parse(include_str!("views.sql")).expect("views.sql parses").into_iter().map(view).collect()
+});
+
+pub struct Rewritten {
+    /// The statement needs [`super::install`].
+    pub reads_catalog: bool,
+    /// Only a statement that asks about nothing but the catalogue or the connection has none.
+    pub has_bound: bool,
+}
+
+pub fn rewrite(statement: &mut Statement, seat: &Seat, settings: &Settings) -> Result<Rewritten> {
+    let mut survey = Survey::default();
+    _ = Visit::visit(statement, &mut survey);
+    if survey.system_tables > MAX_SYSTEM_TABLES {
+        return Err(Error::limit(format_args!("a statement may read {MAX_SYSTEM_TABLES} system tables")));
+    }
+    let mut rewriter = Rewriter { survey: &survey, seat, settings, reads_catalog: survey.system_tables > 0 };
+    if let ControlFlow::Break(error) = VisitMut::visit(statement, &mut rewriter) {
+        return Err(error);
+    }
+    Ok(Rewritten { reads_catalog: rewriter.reads_catalog, has_bound: survey.reads_data || !rewriter.reads_catalog })
+}
+
+/// The schema and the name of a system table.
+fn system_table(name: &ObjectName) -> Option<(&'static str, String)> {
+    let mut parts = name.0.iter().rev().filter_map(|part| part.as_ident()).map(name_of);
+    match (parts.next()?, parts.next().as_deref()) {
+        (table, Some(INFORMATION_SCHEMA)) => Some((INFORMATION_SCHEMA, table)),
+        (table, Some(SCHEMA)) if table.starts_with("pg_") => Some((SCHEMA, table)),
+        (table, None) if VIEWS.contains_key(&format!("{SCHEMA}.{table}")) || empty::is_listed(SCHEMA, &table) => {
+            Some((SCHEMA, table))
+        }
+        _ => None,
+    }
+}
+
+/// What must be known of the whole statement before any of it is rewritten.
+#[derive(Default)]
+struct Survey {
+    system_tables: usize,
+    reads_data: bool,
+    /// Each name that `WITH` defines hides a system table.
+    defined: HashSet<String>,
+    /// Each `table.column`. An empty table has the columns that it is asked for.
+    columns: BTreeSet<(String, String)>,
+}
+
+impl Survey {
+    fn system_table(&self, name: &ObjectName) -> Option<(&'static str, String)> {
+        system_table(name).filter(|(_, table)| name.0.len() > 1 || !self.defined.contains(table))
+    }
+}
+
+impl Visitor for Survey {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        self.defined
+            .extend(query.with.iter().flat_map(|with| &with.cte_tables).map(|table| name_of(&table.alias.name)));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+        match factor {
+            TableFactor::Table { name, .. } if self.system_table(name).is_some() => self.system_tables += 1,
+            TableFactor::Table { name, args: Some(_), .. }
+                if unqualified(name).is_some_and(|name| name != "holdings") => {}
+            TableFactor::Table { .. } | TableFactor::Function { .. } => self.reads_data = true,
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if let Expr::CompoundIdentifier(path) = expr
+            && let [.., table, column] = &path[..]
+        {
+            self.columns.insert((name_of(table), name_of(column)));
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+struct Rewriter<'a> {
+    survey: &'a Survey,
+    seat: &'a Seat,
+    settings: &'a Settings,
+    reads_catalog: bool,
+}
+
+fn flow(result: Result<()>) -> ControlFlow<Error> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+impl VisitorMut for Rewriter<'_> {
+    type Break = Error;
+
+    /// A column keeps the name of the function that it was written with.
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        let mut taken = HashSet::new();
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && let Some(name) = called(expr).filter(|name| functions::definition(name).is_some())
+                && taken.insert(name.clone())
+            {
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        if self.survey.system_tables > 0 {
+            empty::fold_select(select);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        if self.survey.system_tables > 0 {
+            empty::fold_query(query);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        flow(self.replace_table(factor))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        simplify_syntax(expr);
+        if self.survey.system_tables > 0 {
+            empty::fold_expr(expr);
+        }
+        flow(self.replace_call(expr))
+    }
+}
+
+impl Rewriter<'_> {
+    fn replace_table(&self, factor: &mut TableFactor) -> Result<()> {
+        let TableFactor::Table { name, alias, .. } = factor else { return Ok(()) };
+        let Some((schema, table)) = self.survey.system_table(name) else {
+            drop_schema(name);
+            return Ok(());
+        };
+        let unaliased = || TableAlias { explicit: true, name: Ident::new(&table), columns: Vec::new(), at: None };
+        let alias = alias.take().unwrap_or_else(unaliased);
+        let subquery = match VIEWS.get(&format!("{schema}.{table}")) {
+            Some(view) => view.clone(),
+            None if empty::is_listed(schema, &table) => {
+                let asked = self.survey.columns.iter().filter(|(of, _)| *of == name_of(&alias.name));
+                Box::new(empty::table(asked.map(|(_, column)| column.clone())))
+            }
+            None => return Err(Error::invalid("42P01", format_args!("there is no table {schema}.{table} here"))),
+        };
+        *factor = TableFactor::Derived { lateral: false, subquery, alias: Some(alias), sample: None };
+        Ok(())
+    }
+
+    fn replace_call(&mut self, expr: &mut Expr) -> Result<()> {
+        let (definition, argument) = if let Expr::Cast { expr: operand, data_type, .. } = expr {
+            let Some(definition) = functions::cast(&data_type.to_string().to_lowercase(), is_written(operand)) else {
+                return Ok(());
+            };
+            (definition, Some((**operand).clone()))
+        } else if let Some((definition, name)) =
+            called(expr).and_then(|name| Some((functions::definition(&name)?, name)))
+        {
+            (definition, self.argument(&name, first_argument(expr))?)
+        } else {
+            return Ok(());
+        };
+        self.reads_catalog = true;
+        *expr = functions::expand(&definition, argument);
+        Ok(())
+    }
+
+    /// What stands for `$1` in a function's definition.
+    fn argument(&self, function: &str, given: Option<&Expr>) -> Result<Option<Expr>> {
+        let constant = given.and_then(|given| if let Expr::Value(value) = given { Some(&value.value) } else { None });
+        Ok(Some(match (function, constant) {
+            ("current_setting", Some(Value::SingleQuotedString(name))) => quoted(self.settings.get(name)?.1),
+            ("current_setting", _) => return Err(Error::unsupported("current_setting of anything but a literal")),
+            ("current_schemas", Some(Value::Boolean(false))) => array(vec![quoted(query::SCHEMA)]),
+            ("current_schemas", _) => array(vec![quoted(SCHEMA), quoted(query::SCHEMA)]),
+            ("pg_backend_pid", _) => Expr::value(Value::Number(self.seat.key.0.to_string(), false)),
+            _ if functions::USER.contains(&function) => quoted(&self.seat.name),
+            _ => return Ok(given.cloned()),
+        }))
+    }
+}
+
+fn quoted(text: &str) -> Expr {
+    Expr::value(Value::SingleQuotedString(text.into()))
+}
+
+fn array(elem: Vec<Expr>) -> Expr {
+    Expr::Array(Array { elem, named: true })
+}
+
+fn is_written(expr: &Expr) -> bool {
+    match expr {
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => is_written(expr),
+        Expr::Value(value) => !matches!(value.value, Value::Number(..)),
+        _ => false,
+    }
+}
+
+/// A name that stands alone or in `pg_catalog`.
+fn unqualified(name: &ObjectName) -> Option<String> {
+    match &name.0[..] {
+        [name] => name.as_ident().map(name_of),
+        [schema, name] if name_of(schema.as_ident()?) == SCHEMA => name.as_ident().map(name_of),
+        _ => None,
+    }
+}
+
+fn drop_schema(name: &mut ObjectName) {
+    if name.0.len() == 2 && unqualified(name).is_some() {
+        name.0.remove(0);
+    }
+}
+
+/// The function that `expr` calls.
+fn called(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Function(call) => unqualified(&call.name),
+        Expr::Identifier(word) if word.quote_style.is_none() => {
+            Some(name_of(word)).filter(|name| functions::is_keyword(name))
+        }
+        _ => None,
+    }
+}
+
+fn first_argument(call: &Expr) -> Option<&Expr> {
+    let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = call else { return None };
+    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = list.args.first()? { Some(first) } else { None }
+}
+
+/// Spells PostgreSQL's notation in the way that the engine reads.
+fn simplify_syntax(expr: &mut Expr) {
+    match expr {
+        Expr::Function(call) => drop_schema(&mut call.name),
+        Expr::CompoundIdentifier(path)
+            if path.len() > 2 && [SCHEMA, INFORMATION_SCHEMA].contains(&&*name_of(&path[0])) =>
+        {
+            path.remove(0);
+        }
+        Expr::Collate { expr: inner, collation }
+            if matches!(unqualified(collation).as_deref(), Some("default" | "C")) =>
+        {
+            *expr = (**inner).clone();
+        }
+        Expr::BinaryOp { op, .. } => {
+            if let BinaryOperator::PGCustomBinaryOperator(path) = op {
+                match path.last().map(String::as_str) {
+                    Some("~") => *op = BinaryOperator::PGRegexMatch,
+                    Some("!~") => *op = BinaryOperator::PGRegexNotMatch,
+                    Some("=") => *op = BinaryOperator::Eq,
+                    _ => {}
+                }
+            }
+        }
+        Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
+            let list = if let Expr::Cast { expr, .. } = &**right { expr } else { &*right };
+            if let Expr::Value(value) = &**list
+                && let Value::SingleQuotedString(text) = &value.value
+                && let Some(items) = split_array(text)
+            {
+                **right =
+                    array(items.iter().map(|item| item.as_deref().map_or(Expr::value(Value::Null), quoted)).collect());
+            }
+        }
+        _ => {}
+    }
+}

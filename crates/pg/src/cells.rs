@@ -1,0 +1,137 @@
+//! The PostgreSQL type of each column, and its values in text or binary.
+
+use crate::error::{Error, Result};
+use crate::{numeric, wire};
+use arrayvec::ArrayVec;
+use bytes::BufMut;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, StringArray};
+use datafusion::arrow::compute::{CastOptions, cast_with_options};
+use datafusion::arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+};
+use pgwire::api::Type;
+use std::io::Write;
+use std::sync::Arc;
+
+/// PostgreSQL counts from the year 2000.
+pub const EPOCH_DAYS: i32 = 10_957;
+pub const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
+
+/// Every type that a column can have, with its name in SQL and its size. The last stands in for all others.
+pub const TYPES: [(Type, &str, i16); 11] = [
+    (Type::BOOL, "boolean", 1),
+    (Type::INT8, "bigint", 8),
+    (Type::NUMERIC, "numeric", -1),
+    (Type::FLOAT8, "double precision", 8),
+    (Type::JSON, "json", -1),
+    (Type::TIMESTAMPTZ, "timestamp with time zone", 8),
+    (Type::TIMESTAMP, "timestamp without time zone", 8),
+    (Type::DATE, "date", 4),
+    (Type::TIME, "time without time zone", 8),
+    (Type::INTERVAL, "interval", 16),
+    (Type::TEXT, "text", -1),
+];
+
+/// The row of [`TYPES`] for a column. Addresses, hashes and bytes are text, so that they read as on every interface.
+pub fn type_of(data_type: &DataType) -> (Type, &'static str, i16) {
+    let (name, [others @ .., text]) = (query::type_name(data_type), TYPES);
+    others.into_iter().find(|(kind, sql_name, _)| kind.name() == name || *sql_name == name).unwrap_or(text)
+}
+
+/// `kind` is what the client was promised. A statement's parameters can make the column's own type differ from it.
+pub fn cells(column: &ArrayRef, kind: &Type, is_binary: bool) -> Result<BinaryArray> {
+    match (kind, is_binary) {
+        (&Type::BOOL, _) => {
+            let cell = |value| if is_binary { [u8::from(value)] } else { *if value { b"t" } else { b"f" } };
+            Ok(cast(column, &DataType::Boolean)?.as_boolean().iter().map(|value| value.map(cell)).collect())
+        }
+        (&Type::INT8, true) => each::<Int64Type>(column, |value, out| out.put_i64(value)),
+        (&Type::NUMERIC, true) => Ok(written(text(column)?.iter(), |text, out| numeric::encode(text.as_bytes(), out))),
+        (&Type::FLOAT8, true) => each::<Float64Type>(column, |value, out| out.put_f64(value)),
+        (&Type::FLOAT8, false) => each::<Float64Type>(column, write_float),
+        (&Type::DATE, true) => each::<Date32Type>(column, |days, out| out.put_i32(days.saturating_sub(EPOCH_DAYS))),
+        (&Type::DATE, false) => Ok(text(&cast(column, &DataType::Date32)?)?.into()),
+        (&Type::TIME, true) => each::<Time64MicrosecondType>(column, |micros, out| out.put_i64(micros)),
+        (&Type::INTERVAL, _) => {
+            each::<IntervalMonthDayNanoType>(column, |span, out| write_interval(span, is_binary, out))
+        }
+        (&Type::TIMESTAMPTZ | &Type::TIMESTAMP, _) => timestamps(column, *kind == Type::TIMESTAMPTZ, is_binary),
+        _ => Ok(text(column)?.into()),
+    }
+}
+
+fn text(column: &ArrayRef) -> Result<StringArray> {
+    let text = query::text(column)?;
+    if !text.value_data().contains(&0) {
+        return Ok(text);
+    }
+    Ok(text.iter().map(|cell| cell.map(wire::without_nul)).collect())
+}
+
+/// Fails rather than lose a value.
+fn cast(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let is_inexact = *column.data_type() == query::NUMERIC || (column.data_type().is_floating() && to.is_integer());
+    let column = if is_inexact { Arc::new(query::text(column)?) } else { column.clone() };
+    Ok(cast_with_options(&column, to, &CastOptions { safe: false, ..CastOptions::default() })?)
+}
+
+fn written<T>(values: impl Iterator<Item = Option<T>>, mut write: impl FnMut(T, &mut Vec<u8>)) -> BinaryArray {
+    let (mut cells, mut cell) = (BinaryBuilder::with_capacity(values.size_hint().0, 0), Vec::new());
+    for value in values {
+        cell.clear();
+        cells.append_option(value.map(|value| write(value, &mut cell)).and(Some(&cell)));
+    }
+    cells.finish()
+}
+
+fn each<T: ArrowPrimitiveType>(column: &ArrayRef, write: impl FnMut(T::Native, &mut Vec<u8>)) -> Result<BinaryArray> {
+    Ok(written(cast(column, &T::DATA_TYPE)?.as_primitive::<T>().iter(), write))
+}
+
+fn write_float(value: f64, out: &mut Vec<u8>) {
+    let text = format!("{value:?}");
+    out.extend(text.strip_suffix(".0").unwrap_or(&text).replace("inf", "Infinity").bytes());
+}
+
+fn write_interval(
+    IntervalMonthDayNano { months, days, nanoseconds }: IntervalMonthDayNano,
+    is_binary: bool,
+    out: &mut Vec<u8>,
+) {
+    let micros = nanoseconds / 1000;
+    if is_binary {
+        out.put_i64(micros);
+        out.put_i32(days);
+        return out.put_i32(months);
+    }
+    let counts = [(months, "mon"), (days, "day")].into_iter().filter(|(count, _)| *count != 0);
+    let mut parts: Vec<_> =
+        counts.map(|(count, unit)| format!("{count} {unit}{}", if count == 1 { "" } else { "s" })).collect();
+    if micros != 0 || parts.is_empty() {
+        let (sign, seconds) = (if micros < 0 { "-" } else { "" }, micros.abs() / 1_000_000);
+        let fraction = format!(".{:06}", micros.abs() % 1_000_000);
+        let fraction = fraction.trim_end_matches('0').trim_end_matches('.');
+        parts.push(format!("{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60));
+    }
+    out.extend(parts.join(" ").bytes());
+}
+
+fn timestamps(column: &ArrayRef, has_zone: bool, is_binary: bool) -> Result<BinaryArray> {
+    let column = cast(column, &DataType::Timestamp(TimeUnit::Microsecond, has_zone.then(|| "+00:00".into())))?;
+    let column = column.as_primitive::<TimestampMicrosecondType>();
+    if is_binary {
+        return Ok(written(column.iter(), |micros, out| out.put_i64(micros.saturating_sub(EPOCH_MICROS))));
+    }
+    // The events of one block share its time, so most rows repeat the one before.
+    let (mut cells, mut last, mut text) = (BinaryBuilder::new(), None, ArrayVec::<u8, 40>::new());
+    for micros in column {
+        if let Some(micros) = micros.filter(|&micros| last.replace(micros) != Some(micros)) {
+            let time = jiff::Timestamp::from_microsecond(micros).map_err(|error| Error::invalid("22008", error))?;
+            text.clear();
+            write!(text, "{}{}", time.strftime("%Y-%m-%d %H:%M:%S%.f"), if has_zone { "+00" } else { "" })?;
+        }
+        cells.append_option(micros.and(Some(&text)));
+    }
+    Ok(cells.finish())
+}

@@ -1,0 +1,288 @@
+//! Answers one client's messages, in the simple and the extended protocol.
+
+use crate::error::{Error, Result};
+use crate::execute::{Cursor, Started};
+use crate::params::{self, Parameter};
+use crate::rows::{self, Columns};
+use crate::server::Seat;
+use crate::settings::{REPORTED, Settings};
+use crate::statement::{self, Statement};
+use crate::transaction::Transaction;
+use crate::wire::{Bind, Formats, MAX_MESSAGE_BYTES, Reader, Request, Target, Writer};
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
+use pgwire::messages::response::{ReadyForQuery, TransactionStatus as Status};
+use pgwire::messages::startup::ParameterStatus;
+use query::Param;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Drivers keep a few hundred.
+const MAX_PREPARED: usize = 2000;
+/// Of all the SQL that one connection has prepared.
+const MAX_PREPARED_BYTES: usize = 16 << 20;
+/// Portals on one connection, and likewise cursors. Each may hold a running query.
+pub const MAX_OPEN: usize = 32;
+
+pub struct Prepared {
+    sql: Arc<str>,
+    statement: Statement,
+    parameters: Vec<Parameter>,
+    /// What the client was told that the statement gives.
+    columns: Option<Columns>,
+}
+
+/// A statement with its values.
+pub struct Portal {
+    /// As the query log shows it.
+    pub request: Arc<str>,
+    pub formats: Formats,
+    pub promised: Option<Columns>,
+    pub stage: Stage,
+}
+
+pub enum Stage {
+    Bound(Statement, Vec<Param>),
+    Started(Started),
+}
+
+pub struct Connection {
+    pub seat: Seat,
+    pub writer: Writer,
+    pub transaction: Transaction,
+    pub prepared: HashMap<String, Prepared>,
+    pub portals: HashMap<String, Portal>,
+    pub cursors: HashMap<String, Cursor>,
+    /// What to log if the present message fails.
+    pub request: Option<Arc<str>>,
+}
+
+impl Connection {
+    pub fn new(seat: Seat, settings: Settings, writer: Writer) -> Self {
+        let (prepared, portals, cursors) = Default::default();
+        Self { seat, writer, transaction: Transaction::new(settings), prepared, portals, cursors, request: None }
+    }
+
+    pub async fn run(mut self, reader: Reader) {
+        if let Err(error) = self.converse(reader).await {
+            self.writer.close(error).await;
+        }
+    }
+
+    async fn converse(&mut self, mut reader: Reader) -> Result<()> {
+        for name in REPORTED {
+            self.writer.send(ParameterStatus::new(name.into(), self.transaction.settings().get(name)?.1.into()))?;
+        }
+        self.ready().await?;
+        // After an error in the extended protocol, everything up to the next Sync is skipped.
+        let mut is_skipping = false;
+        loop {
+            let frame = tokio::select! {
+                frame = reader.next(MAX_MESSAGE_BYTES) => frame?,
+                never = self.transaction.expire() => match never {},
+            };
+            let is_simple = frame.tag == b'Q';
+            let outcome = match frame.decode() {
+                Ok(Request::Terminate) => return Ok(()),
+                Ok(Request::Sync) => {
+                    is_skipping = false;
+                    self.ready().await?;
+                    continue;
+                }
+                Err(error) if error.is_fatal => Err(error),
+                _ if is_skipping => continue,
+                Ok(request) => self.interruptibly(request, &mut reader).await,
+                Err(error) => Err(error),
+            };
+            let request = self.request.take();
+            if let Err(error) = outcome {
+                self.fail(error, request).await?;
+                is_skipping = !is_simple;
+            }
+            if is_simple { self.ready().await? } else { self.writer.flush_if_full().await? }
+        }
+    }
+
+    async fn interruptibly(&mut self, request: Request, reader: &mut Reader) -> Result<()> {
+        let (cancel, timeout) = (self.seat.cancel.clone(), self.transaction.settings().timeout);
+        let cancelled = |why| Err(Error::new("57014", "cancelled", format_args!("canceling statement due to {why}")));
+        tokio::select! {
+            biased;
+            () = cancel.notified() => cancelled("user request"),
+            outcome = self.answer(request) => outcome,
+            () = tokio::time::sleep(timeout.unwrap_or(Duration::MAX)), if timeout.is_some() => cancelled("statement timeout"),
+            gone = reader.closed() => Err(gone),
+        }
+    }
+
+    async fn fail(&mut self, error: Error, request: Option<Arc<str>>) -> Result<()> {
+        if let Some(request) = request
+            && let Err(unrecorded) = self.record(&request, Err(error.message.clone()))
+        {
+            tracing::warn!(error = unrecorded.message, "a failed statement is not in the query log");
+        }
+        if error.is_fatal {
+            return Err(error);
+        }
+        self.transaction.fail();
+        self.writer.error(&error)?;
+        self.writer.flush().await
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        if self.transaction.status == Status::Idle {
+            self.end(true);
+        }
+        self.writer.send(ReadyForQuery::new(self.transaction.status))?;
+        self.writer.flush().await
+    }
+
+    /// Ends the transaction, and returns whether it committed.
+    pub fn end(&mut self, commit: bool) -> bool {
+        self.portals.clear();
+        self.cursors.retain(|_, cursor| cursor.is_held);
+        self.transaction.end(commit)
+    }
+
+    async fn answer(&mut self, request: Request) -> Result<()> {
+        match request {
+            Request::Query(sql) => self.query(sql.into()).await,
+            Request::Parse { name, sql, types } => self.parse(name, sql.into(), &types),
+            Request::Bind(bind) => self.bind(bind),
+            Request::Describe(Target::Statement(name)) => self.describe_statement(&name).await,
+            Request::Describe(Target::Portal(name)) => {
+                let portal = self.take_portal(&name)?;
+                let portal = self.describe_portal(portal).await?;
+                self.portals.insert(name, portal);
+                Ok(())
+            }
+            Request::Execute { portal: name, max_rows } => {
+                let portal = self.take_portal(&name)?;
+                let portal = self.execute(portal, max_rows).await?;
+                self.portals.extend(portal.map(|portal| (name, portal)));
+                Ok(())
+            }
+            Request::Close(target) => {
+                match target {
+                    Target::Statement(name) => drop(self.prepared.remove(&name)),
+                    Target::Portal(name) => drop(self.portals.remove(&name)),
+                }
+                self.writer.send(CloseComplete::new())
+            }
+            Request::Flush => self.writer.flush().await,
+            Request::Password(_) | Request::Sync | Request::Terminate => {
+                Err(Error::protocol("a stray message").fatal())
+            }
+        }
+    }
+
+    async fn query(&mut self, sql: Arc<str>) -> Result<()> {
+        self.request = Some(sql.clone());
+        let mut statements = statement::parse(&sql)?;
+        if statements.is_empty() {
+            statements.push((String::new(), Ok(Statement::Empty)));
+        }
+        for (text, statement) in statements {
+            let request = self.request.insert(text.into()).clone();
+            let stage = Stage::Bound(statement?, Vec::new());
+            let portal = self.start(Portal { request, formats: Formats::default(), promised: None, stage }).await?;
+            if let Some(columns) = self.columns_of(&portal)? {
+                self.writer.send(rows::description(&columns, &portal.formats))?;
+            }
+            self.execute(portal, None).await?;
+            self.writer.flush_if_full().await?;
+        }
+        Ok(())
+    }
+
+    fn parse(&mut self, name: String, sql: Arc<str>, types: &[u32]) -> Result<()> {
+        self.request = Some(sql.clone());
+        self.prepared.remove("");
+        let bytes = || self.prepared.iter().map(|(name, prepared)| name.len() + prepared.sql.len()).sum::<usize>();
+        if self.prepared.contains_key(&name) {
+            return Err(Error::invalid("42P05", format_args!("the statement {name:?} is prepared already")));
+        } else if !name.is_empty() && (self.prepared.len() >= MAX_PREPARED || bytes() > MAX_PREPARED_BYTES) {
+            return Err(Error::limit("this connection has too many prepared statements: close some"));
+        }
+        let mut statements = statement::parse(&sql)?;
+        let mut statement = statements.pop().map_or(Ok(Statement::Empty), |(_, statement)| statement)?;
+        if !statements.is_empty() {
+            return Err(Error::invalid("42601", "only one statement can be prepared at a time"));
+        }
+        let query = match &mut statement {
+            Statement::Query(query) | Statement::Declare { query, .. } => Some(&mut **query),
+            _ => None,
+        };
+        let parameters = params::declare(query, types);
+        self.prepared.insert(name, Prepared { sql, statement, parameters, columns: None });
+        self.writer.send(ParseComplete::new())
+    }
+
+    fn bind(&mut self, Bind { portal, statement, formats, values, result_formats }: Bind) -> Result<()> {
+        let prepared = self.prepared.get(&statement).ok_or_else(|| not_prepared(&statement))?;
+        self.request = Some(prepared.sql.clone());
+        self.portals.remove("");
+        if self.portals.contains_key(&portal) {
+            return Err(Error::invalid("42P03", format_args!("the portal {portal:?} exists already")));
+        } else if !portal.is_empty() && self.portals.len() >= MAX_OPEN {
+            return Err(Error::limit(format_args!("a connection may have {MAX_OPEN} portals open")));
+        }
+        let values = params::decode(&prepared.parameters, &formats, values)?;
+        let request =
+            if values.is_empty() { prepared.sql.clone() } else { format!("{} -- {values:?}", prepared.sql).into() };
+        let (promised, stage) = (prepared.columns.clone(), Stage::Bound(prepared.statement.clone(), values));
+        self.portals.insert(portal, Portal { request, formats: result_formats, promised, stage });
+        self.writer.send(BindComplete::new())
+    }
+
+    fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        // A cursor is a portal too, and psycopg describes it as one.
+        let of_cursor = || self.cursors.get(name).map(|cursor| cursor.portal(name));
+        let portal = self.portals.remove(name).or_else(of_cursor);
+        let portal = portal.ok_or_else(|| Error::invalid("34000", format_args!("there is no portal {name:?}")))?;
+        self.request = Some(portal.request.clone());
+        Ok(portal)
+    }
+
+    /// Starts the portal's query, so that it is planned only once.
+    async fn describe_portal(&mut self, portal: Portal) -> Result<Portal> {
+        let portal = self.start(portal).await?;
+        let columns = self.columns_of(&portal)?;
+        self.describe_rows(columns, &portal.formats)?;
+        Ok(portal)
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<()> {
+        let prepared = self.prepared.get(name).ok_or_else(|| not_prepared(name))?;
+        let (mut statement, mut parameters) = (prepared.statement.clone(), prepared.parameters.clone());
+        self.request = Some(prepared.sql.clone());
+        let (mut planned, mut columns) = (Vec::new(), self.fixed_columns(&statement)?);
+        let gives_rows = matches!(statement, Statement::Query(_));
+        if let Statement::Query(query) | Statement::Declare { query, .. } = &mut statement {
+            params::stand_in(query, &parameters);
+            let description = self.describe_query((**query).clone()).await?;
+            (planned, columns) =
+                (description.parameters, Some(rows::columns(&description.columns)?).filter(|_| gives_rows));
+        }
+        let infer = |(nth, parameter): (usize, &mut Parameter)| {
+            parameter.infer(planned.get(nth).and_then(Option::as_ref)).oid()
+        };
+        self.writer.send(ParameterDescription::new(parameters.iter_mut().enumerate().map(infer).collect()))?;
+        if let Some(prepared) = self.prepared.get_mut(name) {
+            (prepared.parameters, prepared.columns) = (parameters, columns.clone());
+        }
+        self.describe_rows(columns, &Formats::default())
+    }
+
+    fn describe_rows(&mut self, columns: Option<Columns>, formats: &Formats) -> Result<()> {
+        match columns {
+            Some(columns) => self.writer.send(rows::description(&columns, formats)),
+            None => self.writer.send(NoData::new()),
+        }
+    }
+}
+
+pub fn not_prepared(name: &str) -> Error {
+    Error::invalid("26000", format_args!("there is no prepared statement {name:?}"))
+}

@@ -1,0 +1,106 @@
+//! Errors as PostgreSQL's clients expect them: a SQLSTATE, and a message that starts with our stable code.
+
+use datafusion::arrow::error::ArrowError;
+use datafusion::error::DataFusionError;
+use query::QueryError;
+use std::fmt::Display;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The SQLSTATE of each kind of invalid statement, by words in the engine's message. The first match counts.
+const INVALID_STATES: [(&str, &str); 10] = [
+    ("sql parser error", "42601"),
+    ("' not found", "42P01"),
+    ("No field named", "42703"),
+    ("Ambiguous reference", "42702"),
+    ("Invalid function", "42883"),
+    ("by zero", "22012"),
+    ("does not fit", "22003"),
+    ("not implemented", "0A000"),
+    ("Error during planning", "42000"),
+    ("Schema error", "42000"),
+];
+
+#[derive(Clone, Debug)]
+pub struct Error {
+    pub state: &'static str,
+    pub message: String,
+    /// The connection ends after it.
+    pub is_fatal: bool,
+}
+
+impl Error {
+    pub fn new(state: &'static str, code: &str, message: impl Display) -> Self {
+        Self { state, message: format!("{code}: {message}"), is_fatal: false }
+    }
+
+    pub fn invalid(state: &'static str, message: impl Display) -> Self {
+        Self::new(state, "invalid", message)
+    }
+
+    pub fn unsupported(what: impl Display) -> Self {
+        Self::invalid("0A000", format_args!("{what} is not supported"))
+    }
+
+    pub fn limit(message: impl Display) -> Self {
+        Self::new("54000", "limit", message)
+    }
+
+    pub fn protocol(message: impl Display) -> Self {
+        Self::invalid("08P01", message)
+    }
+
+    pub fn read_only() -> Self {
+        Self::new("25006", "forbidden", "SQL is read-only here, and cannot name a file")
+    }
+
+    pub fn fatal(self) -> Self {
+        Self { is_fatal: true, ..self }
+    }
+}
+
+impl From<QueryError> for Error {
+    fn from(error: QueryError) -> Self {
+        let state = match &error {
+            QueryError::PastWatermark(_) => "55000",
+            QueryError::Forbidden(message) if message.contains("read-only") => "25006",
+            QueryError::Forbidden(_) => "42501",
+            QueryError::Unavailable(_) => "57P03",
+            QueryError::Limit(_) => "54000",
+            QueryError::Invalid(message) => {
+                INVALID_STATES.iter().find(|(words, _)| message.contains(words)).map_or("22000", |(_, state)| state)
+            }
+        };
+        Self::new(state, error.code(), &error)
+    }
+}
+
+impl From<ledger::LedgerError> for Error {
+    fn from(error: ledger::LedgerError) -> Self {
+        QueryError::from(error).into()
+    }
+}
+
+impl From<DataFusionError> for Error {
+    fn from(error: DataFusionError) -> Self {
+        QueryError::from(error).into()
+    }
+}
+
+impl From<ArrowError> for Error {
+    fn from(error: ArrowError) -> Self {
+        QueryError::from(error).into()
+    }
+}
+
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::new("XX000", "unavailable", error)
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::new("08006", "unavailable", error).fatal()
+    }
+}

@@ -1,0 +1,250 @@
+//! Carries out statements. Each is in the query log before any of its answer is sent.
+
+use crate::catalog::{self, Rewritten};
+use crate::connection::{Connection, MAX_OPEN, Portal, Stage, not_prepared};
+use crate::error::{Error, Result};
+use crate::rows::{Columns, Rows};
+use crate::statement::Statement;
+use crate::transaction::describe;
+use crate::wire::Formats;
+use datafusion::sql::sqlparser::ast::Statement as Ast;
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::{EmptyQueryResponse, TransactionStatus as Status};
+use query::{Description, Param, QueryError, Session, Stamp};
+
+/// A statement whose rows are on their way.
+pub struct Started {
+    rows: Rows,
+    /// Until the client has been told it.
+    bound: Option<Stamp>,
+}
+
+pub struct Cursor {
+    rows: Rows,
+    bound: Option<Stamp>,
+    /// It outlives its transaction.
+    pub is_held: bool,
+}
+
+impl Cursor {
+    pub fn portal(&self, name: &str) -> Portal {
+        let stage = Stage::Bound(Statement::Fetch { cursor: name.into(), count: None }, Vec::new());
+        Portal { request: format!("FETCH ALL FROM {name}").into(), formats: Formats::default(), promised: None, stage }
+    }
+}
+
+fn no_cursor(name: &str) -> Error {
+    Error::invalid("34000", format_args!("there is no cursor {name:?}"))
+}
+
+impl Connection {
+    pub fn record(&self, request: &str, outcome: Result<Option<&Stamp>, String>) -> Result<()> {
+        Ok((self.seat.server.record)(&self.seat.name, request.into(), outcome).map_err(QueryError::Unavailable)?)
+    }
+
+    fn check_not_failed(&self) -> Result<()> {
+        let failed = || Error::invalid("25P02", "the transaction has failed, and takes nothing but ROLLBACK");
+        (self.transaction.status != Status::Error).then_some(()).ok_or_else(failed)
+    }
+
+    /// Starts the portal's statement, if it is a query or `SHOW`.
+    pub async fn start(&mut self, mut portal: Portal) -> Result<Portal> {
+        let mut started = match portal.stage {
+            Stage::Bound(Statement::Query(query), params) => self.run_query(*query, params, &portal.request).await?,
+            Stage::Bound(Statement::Show(name), _) => {
+                self.check_not_failed()?;
+                let rows = self.show(&name)?;
+                self.record(&portal.request, Ok(None))?;
+                Started { rows, bound: None }
+            }
+            _ => return Ok(portal),
+        };
+        if let Some(promised) = portal.promised.take() {
+            let names = |columns: &Columns| columns.iter().map(|column| column.name.clone()).collect::<Vec<_>>();
+            if names(&promised) != names(&started.rows.columns) {
+                return Err(Error::invalid("0A000", "cached plan must not change result type"));
+            }
+            started.rows.columns = promised;
+        }
+        portal.stage = Stage::Started(started);
+        Ok(portal)
+    }
+
+    pub fn columns_of(&self, portal: &Portal) -> Result<Option<Columns>> {
+        match &portal.stage {
+            Stage::Started(started) => Ok(Some(started.rows.columns.clone())),
+            Stage::Bound(statement, _) => self.fixed_columns(statement),
+        }
+    }
+
+    /// The columns of a statement that needs no planning.
+    pub fn fixed_columns(&self, statement: &Statement) -> Result<Option<Columns>> {
+        Ok(match statement {
+            Statement::Show(name) => Some(self.show(name)?.columns),
+            Statement::Fetch { cursor, .. } => self.cursors.get(cursor).map(|cursor| cursor.rows.columns.clone()),
+            _ => None,
+        })
+    }
+
+    fn show(&self, name: &str) -> Result<Rows> {
+        let settings = self.transaction.settings();
+        if name == "all" {
+            let (names, values) = settings.all().unzip();
+            return Rows::of_text([("name", names), ("setting", values)]);
+        }
+        let (name, value) = settings.get(name)?;
+        Rows::of_text([(name, vec![value])])
+    }
+
+    /// The session to run `query` in, and whether its answer has a bound. `query` is made fit for the engine.
+    async fn session(&mut self, query: &mut Ast, is_run: bool) -> Result<(Session, bool)> {
+        self.check_not_failed()?;
+        let Rewritten { reads_catalog, has_bound } = catalog::rewrite(query, &self.seat, self.transaction.settings())?;
+        let snapshot = match has_bound && is_run {
+            true => self.transaction.snapshot(&self.seat).await?,
+            false => self.transaction.schema_snapshot(&self.seat).await?,
+        };
+        let session = self.seat.server.engine.session(snapshot, &self.seat.user(&self.seat.server.ledger.view())?);
+        if reads_catalog {
+            catalog::install(&session, self.transaction.settings())?;
+        }
+        Ok((session, has_bound))
+    }
+
+    pub async fn describe_query(&mut self, mut query: Ast) -> Result<Description> {
+        Ok(self.session(&mut query, false).await?.0.describe(query).await?)
+    }
+
+    async fn run_query(&mut self, mut query: Ast, params: Vec<Param>, request: &str) -> Result<Started> {
+        let (session, has_bound) = self.session(&mut query, true).await?;
+        let answer = session.run(query, params).await?;
+        let (bound, rows) = (has_bound.then_some(answer.bound), Rows::new(answer)?);
+        self.record(request, Ok(bound.as_ref()))?;
+        Ok(Started { rows, bound })
+    }
+
+    fn announce(&mut self, bound: Option<Stamp>) -> Result<()> {
+        let bound = bound.filter(|_| self.transaction.settings().wants_notices());
+        bound.map_or(Ok(()), |bound| self.writer.notice("NOTICE", "00000", &describe(&bound)))
+    }
+
+    /// Returns the portal if it may have more rows.
+    pub async fn execute(&mut self, portal: Portal, max_rows: Option<usize>) -> Result<Option<Portal>> {
+        self.seat.user(&self.seat.server.ledger.view())?;
+        let mut portal = self.start(portal).await?;
+        match portal.stage {
+            Stage::Started(ref mut started) => {
+                self.check_not_failed()?;
+                self.announce(started.bound.take())?;
+                let count = started.rows.send(&portal.formats, max_rows, &mut self.writer).await?;
+                if Some(count) == max_rows {
+                    self.writer.send(PortalSuspended::new())?;
+                } else {
+                    self.writer.complete(format!("SELECT {count}"))?;
+                }
+                Ok(Some(portal))
+            }
+            Stage::Bound(Statement::Empty, _) => self.writer.send(EmptyQueryResponse::new()).map(|()| None),
+            Stage::Bound(statement, params) => {
+                if !matches!(statement, Statement::End { .. } | Statement::RollBackTo(_)) {
+                    self.check_not_failed()?;
+                }
+                let tag = self.carry_out(statement, params, &portal.request, &portal.formats).await?;
+                self.writer.complete(tag).map(|()| None)
+            }
+        }
+    }
+
+    /// Returns the statement's tag.
+    async fn carry_out(
+        &mut self,
+        statement: Statement,
+        params: Vec<Param>,
+        request: &str,
+        formats: &Formats,
+    ) -> Result<String> {
+        match statement {
+            Statement::Copy(query, delimited) => {
+                let Started { rows, bound } = self.run_query(*query, params, request).await?;
+                self.announce(bound)?;
+                Ok(format!("COPY {}", rows.copy(delimited, &mut self.writer).await?))
+            }
+            Statement::Declare { cursor, query, is_held } => {
+                if self.cursors.contains_key(&cursor) {
+                    return Err(Error::invalid("42P03", format_args!("the cursor {cursor:?} exists already")));
+                } else if self.cursors.len() >= MAX_OPEN {
+                    return Err(Error::limit(format_args!("a connection may have {MAX_OPEN} cursors open")));
+                } else if !is_held {
+                    self.transaction.check_explicit("a cursor without WITH HOLD")?;
+                }
+                let Started { rows, bound } = self.run_query(*query, params, request).await?;
+                self.announce(bound)?;
+                self.cursors.insert(cursor, Cursor { rows, bound, is_held });
+                Ok("DECLARE CURSOR".into())
+            }
+            Statement::Fetch { cursor: name, count } => {
+                // It is out of the map while it runs, so a fetch that fails cannot be followed by one that skips rows.
+                let mut cursor = self.cursors.remove(&name).ok_or_else(|| no_cursor(&name))?;
+                self.record(request, Ok(cursor.bound.as_ref()))?;
+                let count = cursor.rows.send(formats, count, &mut self.writer).await?;
+                self.cursors.insert(name, cursor);
+                Ok(format!("FETCH {count}"))
+            }
+            other => {
+                let tag = self.change_state(other)?;
+                self.record(request, Ok(None))?;
+                Ok(tag.into())
+            }
+        }
+    }
+
+    fn change_state(&mut self, statement: Statement) -> Result<&'static str> {
+        let transaction = &mut self.transaction;
+        match statement {
+            Statement::Set { name, value, is_local, tag } => {
+                transaction.set(&name, value.as_deref(), is_local)?;
+                if is_local && transaction.status == Status::Idle {
+                    self.writer.notice("WARNING", "25P01", "SET LOCAL lasts only for a transaction: BEGIN first")?;
+                }
+                Ok(tag)
+            }
+            Statement::ResetAll => transaction.reset_all().map(|()| "RESET"),
+            Statement::Begin => {
+                transaction.begin();
+                Ok("BEGIN")
+            }
+            Statement::End { commit, chain } => {
+                let has_committed = self.end(commit);
+                if chain {
+                    self.transaction.begin();
+                }
+                Ok(if has_committed { "COMMIT" } else { "ROLLBACK" })
+            }
+            Statement::Savepoint(name) => transaction.save(&name).map(|()| "SAVEPOINT"),
+            Statement::Release(name) => transaction.release(&name).map(|()| "RELEASE"),
+            Statement::RollBackTo(name) => transaction.roll_back_to(&name).map(|()| "ROLLBACK"),
+            Statement::Close(Some(name)) => {
+                self.cursors.remove(&name).map(|_| "CLOSE CURSOR").ok_or_else(|| no_cursor(&name))
+            }
+            Statement::Close(None) => {
+                self.cursors.clear();
+                Ok("CLOSE CURSOR ALL")
+            }
+            Statement::Deallocate(Some(name)) => {
+                self.prepared.remove(&name).map(|_| "DEALLOCATE").ok_or_else(|| not_prepared(&name))
+            }
+            Statement::Deallocate(None) => {
+                self.prepared.retain(|name, _| name.is_empty());
+                Ok("DEALLOCATE ALL")
+            }
+            Statement::DiscardAll => {
+                transaction.reset_all()?;
+                self.prepared.retain(|name, _| name.is_empty());
+                self.cursors.clear();
+                Ok("DISCARD ALL")
+            }
+            Statement::Granted(tag) => Ok(tag),
+            _ => Err(Error::unsupported("this statement")),
+        }
+    }
+}

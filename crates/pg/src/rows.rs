@@ -1,0 +1,211 @@
+//! Streams an answer to the client, no faster than it reads.
+
+use crate::cells::{cells, type_of};
+use crate::error::{Error, Result};
+use crate::wire::{Formats, Writer, without_nul};
+use bytes::{BufMut, BytesMut};
+use datafusion::arrow::array::{Array, ArrayRef, BinaryArray, RecordBatch, StringArray};
+use datafusion::arrow::datatypes::Schema;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use pgwire::api::Type;
+use pgwire::messages::copy::{CopyDone, CopyOutResponse};
+use pgwire::messages::data::{FieldDescription, RowDescription};
+use query::{Answer, QueryError};
+use std::sync::Arc;
+
+/// PostgreSQL's own limit.
+const MAX_COLUMNS: usize = 1664;
+/// Batches that are being encoded while an earlier one is sent.
+const BATCHES_AHEAD: usize = 4;
+/// A smaller batch is encoded sooner than it is handed to another thread.
+const INLINE_ROWS: usize = 256;
+
+#[derive(Clone)]
+pub struct Column {
+    pub name: String,
+    pub kind: Type,
+    size: i16,
+}
+
+pub type Columns = Arc<[Column]>;
+
+pub fn columns(schema: &Schema) -> Result<Columns> {
+    if schema.fields().len() > MAX_COLUMNS {
+        return Err(Error::limit(format_args!("an answer may have at most {MAX_COLUMNS} columns")));
+    }
+    let types = schema.fields().iter().map(|field| (without_nul(field.name()), type_of(field.data_type())));
+    Ok(types.map(|(name, (kind, _, size))| Column { name, kind, size }).collect())
+}
+
+pub fn description(columns: &[Column], formats: &Formats) -> RowDescription {
+    let field = |(nth, Column { name, kind, size }): (usize, &Column)| {
+        FieldDescription::new(name.clone(), 0, 0, kind.oid(), *size, -1, formats.is_binary(nth).into())
+    };
+    RowDescription::new(columns.iter().enumerate().map(field).collect())
+}
+
+/// How `COPY` writes its lines.
+#[derive(Clone)]
+pub struct Delimited {
+    pub is_csv: bool,
+    pub has_header: bool,
+    pub delimiter: u8,
+    pub null: String,
+}
+
+#[derive(Clone)]
+enum Layout {
+    Rows(Formats),
+    Lines(Delimited),
+}
+
+/// What is left of an answer. Dropping it cancels the query.
+pub struct Rows {
+    pub columns: Columns,
+    batches: BoxStream<'static, Result<RecordBatch, QueryError>>,
+    /// The part of a batch that a row limit cut off.
+    rest: Option<RecordBatch>,
+}
+
+impl Rows {
+    pub fn new(answer: Answer) -> Result<Self> {
+        Ok(Self { columns: columns(&answer.columns)?, batches: answer.batches.fuse().boxed(), rest: None })
+    }
+
+    /// Rows of text, given by column.
+    pub fn of_text<const N: usize>(named: [(&str, Vec<&str>); N]) -> Result<Self> {
+        let batch = RecordBatch::try_from_iter(
+            named.map(|(name, cells)| (name, Arc::new(StringArray::from(cells)) as ArrayRef)),
+        )?;
+        Ok(Self { columns: columns(&batch.schema())?, batches: stream::empty().boxed(), rest: Some(batch) })
+    }
+
+    /// Returns how many rows it sent. After an error, some rows may be lost, so the rest must be dropped.
+    pub async fn send(&mut self, formats: &Formats, limit: Option<usize>, writer: &mut Writer) -> Result<usize> {
+        formats.check(self.columns.len())?;
+        self.stream(Layout::Rows(formats.clone()), limit.unwrap_or(usize::MAX), writer).await
+    }
+
+    pub async fn copy(mut self, delimited: Delimited, writer: &mut Writer) -> Result<usize> {
+        writer.send(CopyOutResponse::new(0, self.columns.len() as i16, vec![0; self.columns.len()]))?;
+        if delimited.has_header {
+            let names = self.columns.iter().map(|column| (BinaryArray::from_vec(vec![column.name.as_bytes()]), true));
+            let mut header = BytesMut::new();
+            message(b'd', &mut header, |out| delimited.write_line(&names.collect::<Vec<_>>(), 0, out));
+            writer.send_encoded(header);
+        }
+        let count = self.stream(Layout::Lines(delimited), usize::MAX, writer).await?;
+        writer.send(CopyDone::new())?;
+        Ok(count)
+    }
+
+    async fn stream(&mut self, layout: Layout, limit: usize, writer: &mut Writer) -> Result<usize> {
+        let (columns, mut count) = (self.columns.clone(), 0);
+        let batches = stream::try_unfold((self, limit), |(rows, left)| async move {
+            Ok::<_, Error>(
+                rows.take(left)
+                    .await?
+                    .map(|batch| (left - batch.num_rows(), batch))
+                    .map(|(left, batch)| (batch, (rows, left))),
+            )
+        });
+        let encoded = batches.map_ok(|batch| {
+            let (rows, columns, layout) = (batch.num_rows(), columns.clone(), layout.clone());
+            let work = async move { Ok::<_, Error>((rows, encode(&batch, &columns, &layout)?)) };
+            async move { if rows <= INLINE_ROWS { work.await } else { tokio::spawn(work).await? } }
+        });
+        let mut encoded = encoded.try_buffered(BATCHES_AHEAD).boxed();
+        while let Some((rows, messages)) = encoded.try_next().await? {
+            count += rows;
+            writer.send_encoded(messages);
+            writer.flush_if_full().await?;
+        }
+        Ok(count)
+    }
+
+    async fn take(&mut self, most: usize) -> Result<Option<RecordBatch>> {
+        if most > 0 && self.rest.is_none() {
+            self.rest = self.batches.try_next().await?;
+        }
+        let Some(batch) = self.rest.take_if(|_| most > 0) else { return Ok(None) };
+        let rows = batch.num_rows().min(most);
+        self.rest = Some(batch.slice(rows, batch.num_rows() - rows)).filter(|rest| rest.num_rows() > 0);
+        Ok(Some(batch.slice(0, rows)))
+    }
+}
+
+fn encode(batch: &RecordBatch, columns: &[Column], layout: &Layout) -> Result<BytesMut> {
+    let column = |(nth, (array, column)): (usize, (&ArrayRef, &Column))| {
+        let is_binary = matches!(layout, Layout::Rows(formats) if formats.is_binary(nth));
+        let is_free_text = matches!(query::type_name(array.data_type()), "text" | "json");
+        Ok((cells(array, &column.kind, is_binary)?, is_free_text))
+    };
+    let cells = batch.columns().iter().zip(columns).enumerate().map(column).collect::<Result<Vec<_>>>()?;
+    let size = |(cells, _): &(BinaryArray, bool)| cells.value_data().len() + 4 * cells.len();
+    let mut out = BytesMut::with_capacity(cells.iter().map(size).sum::<usize>() + 7 * batch.num_rows());
+    for row in 0..batch.num_rows() {
+        match layout {
+            Layout::Rows(_) => message(b'D', &mut out, |out| write_row(&cells, row, out)),
+            Layout::Lines(delimited) => message(b'd', &mut out, |out| delimited.write_line(&cells, row, out)),
+        }
+    }
+    Ok(out)
+}
+
+/// Writes a message in place. pgwire would allocate and copy each row.
+fn message(tag: u8, out: &mut BytesMut, body: impl FnOnce(&mut BytesMut)) {
+    out.extend_from_slice(&[tag, 0, 0, 0, 0]);
+    let start = out.len() - 4;
+    body(out);
+    let length = (out.len() - start) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+}
+
+fn write_row(columns: &[(BinaryArray, bool)], row: usize, out: &mut BytesMut) {
+    out.put_u16(columns.len() as u16);
+    for (cells, _) in columns {
+        let cell = cells.value(row);
+        out.extend_from_slice(&if cells.is_valid(row) { cell.len() as i32 } else { -1 }.to_be_bytes());
+        out.extend_from_slice(if cells.is_valid(row) { cell } else { &[] });
+    }
+}
+
+impl Delimited {
+    /// Each column comes with whether it may hold any text. The others never hold a delimiter.
+    fn write_line(&self, columns: &[(BinaryArray, bool)], row: usize, out: &mut BytesMut) {
+        for (nth, (cells, is_free_text)) in columns.iter().enumerate() {
+            if nth > 0 {
+                out.put_u8(self.delimiter);
+            }
+            match (cells.is_valid(row), is_free_text, self.is_csv) {
+                (false, ..) => out.extend_from_slice(self.null.as_bytes()),
+                (true, false, _) => out.extend_from_slice(cells.value(row)),
+                (true, true, true) => {
+                    self.write_quoted(&query::defused(&String::from_utf8_lossy(cells.value(row))), out)
+                }
+                (true, true, false) => self.write_escaped(cells.value(row), out),
+            }
+        }
+        out.put_u8(b'\n');
+    }
+
+    fn write_quoted(&self, cell: &str, out: &mut BytesMut) {
+        if cell == self.null || cell == "\\." || cell.contains([char::from(self.delimiter), '"', '\n', '\r']) {
+            out.extend_from_slice(format!("\"{}\"", cell.replace('"', "\"\"")).as_bytes());
+        } else {
+            out.extend_from_slice(cell.as_bytes());
+        }
+    }
+
+    fn write_escaped(&self, cell: &[u8], out: &mut BytesMut) {
+        for &byte in cell {
+            match byte {
+                b'\n' => out.extend_from_slice(b"\\n"),
+                b'\r' => out.extend_from_slice(b"\\r"),
+                b'\t' => out.extend_from_slice(b"\\t"),
+                _ if byte == b'\\' || byte == self.delimiter => out.extend_from_slice(&[b'\\', byte]),
+                _ => out.put_u8(byte),
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Accepts connections: TLS, the password, and requests to cancel.
+
+use crate::connection::Connection;
+use crate::error::{Error, Result};
+use crate::settings::Settings;
+use crate::wire::{self, MAX_STARTUP_BYTES, Reader, Request, Writer};
+use bytes::{Buf, Bytes};
+use ledger::{Ledger, State, User};
+use parking_lot::Mutex;
+use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
+use query::{Engine, Stamp};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::TlsAcceptor;
+
+/// Signed-in connections on one node: a few for each of 300 analysts, should every other node be down.
+pub const MAX_CONNECTIONS: usize = 1000;
+/// Connections that have not signed in yet. Further ones wait to be accepted.
+const MAX_HANDSHAKES: usize = 1000;
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(15);
+/// Parsing and encoding run on threads of their own, so that they never delay heartbeats.
+const MAX_THREADS: usize = 8;
+/// The deepest statement that parses is cloned and dropped on the stack.
+const STACK_BYTES: usize = 256 << 20;
+/// After a failed accept, which usually means that the process is out of files.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+const PROTOCOL_MAJOR: u32 = 3;
+const CANCEL_REQUEST: u32 = 80_877_102;
+const TLS_REQUEST: u32 = 80_877_103;
+const GSS_REQUEST: u32 = 80_877_104;
+
+/// Notes a user's statement with its bound or its error. If that fails, the statement gets no answer.
+pub type Record = dyn Fn(&str, String, Result<Option<&Stamp>, String>) -> Result<(), String> + Send + Sync;
+
+pub struct Config {
+    pub ledger: Arc<dyn Ledger>,
+    pub engine: Arc<Engine>,
+    /// When it is given, no client may sign in without it.
+    pub tls: Option<rustls::ServerConfig>,
+    pub record: Box<Record>,
+}
+
+pub struct Server {
+    pub ledger: Arc<dyn Ledger>,
+    pub engine: Arc<Engine>,
+    pub record: Box<Record>,
+    /// The node's runtime. Whatever may dial a peer runs there.
+    pub home: Handle,
+    tls: Option<TlsAcceptor>,
+    /// How to interrupt each signed-in connection, by its process ID and secret.
+    seats: Mutex<HashMap<(i32, i32), Arc<Notify>>>,
+}
+
+/// Serves until the future is dropped.
+pub async fn serve(Config { ledger, engine, tls, record }: Config, listener: TcpListener) -> std::io::Result<()> {
+    let tls = tls.map(|tls| TlsAcceptor::from(Arc::new(tls)));
+    let server = Arc::new(Server { ledger, engine, record, home: Handle::current(), tls, seats: Mutex::default() });
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+    let mut builder = Builder::new_multi_thread();
+    let runtime = builder.worker_threads(threads).thread_name("postgres").thread_stack_size(STACK_BYTES).enable_all();
+    let (runtime, listener) = (runtime.build()?, listener.into_std()?);
+    let (_running, stopped) = tokio::sync::oneshot::channel::<()>();
+    let accepting = runtime.spawn(server.accept(listener));
+    std::thread::Builder::new().spawn(move || runtime.block_on(stopped))?;
+    accepting.await?
+}
+
+trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+
+/// A client's first message after it has settled on encryption.
+struct Startup {
+    code: u32,
+    body: Bytes,
+    is_encrypted: bool,
+}
+
+/// One of the [`MAX_CONNECTIONS`], and who holds it.
+pub struct Seat {
+    pub server: Arc<Server>,
+    pub name: String,
+    pub cancel: Arc<Notify>,
+    pub key: (i32, i32),
+    token: String,
+}
+
+impl Seat {
+    /// The user with today's rights, unless the token has been revoked.
+    pub fn user(&self, state: &State) -> Result<User> {
+        let user = state.access.authenticate(&self.token).filter(|user| user.name == self.name);
+        let refusal = || Error::new("28P01", "unauthorized", "the user or the token is unknown or revoked").fatal();
+        user.cloned().ok_or_else(refusal)
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.server.seats.lock().remove(&self.key);
+    }
+}
+
+impl Server {
+    async fn accept(self: Arc<Self>, listener: std::net::TcpListener) -> std::io::Result<()> {
+        let (listener, handshakes) = (TcpListener::from_std(listener)?, Arc::new(Semaphore::new(MAX_HANDSHAKES)));
+        while let Ok(handshake) = handshakes.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((socket, _)) => drop(tokio::spawn(self.clone().attend(socket, handshake))),
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a PostgreSQL connection");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn attend(self: Arc<Self>, socket: TcpStream, handshake: OwnedSemaphorePermit) {
+        let deadline = tokio::time::Instant::now() + HANDSHAKE_LIMIT;
+        let Ok(Ok((socket, mut startup))) = tokio::time::timeout_at(deadline, self.negotiate(socket)).await else {
+            return;
+        };
+        if startup.code == CANCEL_REQUEST {
+            let key = startup.body.try_get_i32().ok().zip(startup.body.try_get_i32().ok());
+            if let Some(cancel) = key.and_then(|key| self.seats.lock().get(&key).cloned()) {
+                cancel.notify_waiters();
+            }
+            return;
+        }
+        let (reader, writer) = tokio::io::split(socket);
+        let (mut reader, mut writer) = (Reader::new(reader), Writer::new(writer));
+        let signed_in = tokio::time::timeout_at(deadline, self.sign_in(startup, &mut reader, &mut writer)).await;
+        drop(handshake);
+        match signed_in.unwrap_or_else(|late| Err(std::io::Error::from(late).into())) {
+            Ok((seat, settings)) => Connection::new(seat, settings, writer).run(reader).await,
+            Err(error) => writer.close(error).await,
+        }
+    }
+
+    /// Reads no byte ahead, so that nothing sent in the clear can pass for encrypted.
+    async fn negotiate(&self, socket: TcpStream) -> Result<(Box<dyn Socket>, Startup)> {
+        socket.set_nodelay(true)?;
+        let (mut socket, mut is_encrypted): (Box<dyn Socket>, _) = (Box::new(socket), false);
+        loop {
+            let mut body = vec![0; wire::body_size(socket.read_u32().await?, MAX_STARTUP_BYTES)?];
+            socket.read_exact(&mut body).await?;
+            let mut body = Bytes::from(body);
+            match (body.try_get_u32()?, &self.tls) {
+                (TLS_REQUEST, Some(tls)) if !is_encrypted => {
+                    socket.write_u8(b'S').await?;
+                    (socket, is_encrypted) = (Box::new(tls.accept(socket).await?), true);
+                }
+                (TLS_REQUEST | GSS_REQUEST, _) => socket.write_u8(b'N').await?,
+                (code, _) => return Ok((socket, Startup { code, body, is_encrypted })),
+            }
+        }
+    }
+
+    async fn sign_in(
+        self: Arc<Self>,
+        Startup { code, mut body, is_encrypted }: Startup,
+        reader: &mut Reader,
+        writer: &mut Writer,
+    ) -> Result<(Seat, Settings)> {
+        if code >> 16 != PROTOCOL_MAJOR {
+            return Err(Error::unsupported(format_args!("version {} of the protocol", code >> 16)));
+        } else if self.tls.is_some() && !is_encrypted {
+            return Err(Error::new("28000", "unauthorized", "this node requires TLS: use sslmode=verify-full"));
+        }
+        let mut parameters = Vec::new();
+        while body.len() > 1 {
+            parameters.push((wire::string(&mut body)?, wire::string(&mut body)?));
+        }
+        let extensions: Vec<_> =
+            parameters.extract_if(.., |(name, _)| name.starts_with("_pq_.")).map(|(name, _)| name).collect();
+        if code != PROTOCOL_MAJOR << 16 || !extensions.is_empty() {
+            writer.send(NegotiateProtocolVersion::new((PROTOCOL_MAJOR << 16) as i32, extensions))?;
+        }
+
+        writer.send(Authentication::CleartextPassword)?;
+        writer.flush().await?;
+        let Request::Password(token) = reader.next(MAX_STARTUP_BYTES).await?.decode()? else {
+            return Err(Error::protocol("a password is needed"));
+        };
+        let name = parameters.iter().find(|(name, _)| name == "user").map(|(_, user)| user.clone()).unwrap_or_default();
+        let key = (rand::random_range(1..i32::MAX), rand::random());
+        let seat = Seat { server: self.clone(), name, token, key, cancel: Arc::default() };
+        seat.user(&*self.confirmed_view().await?)?;
+        let settings = Settings::at_startup(&parameters)?;
+        self.take(&seat)?;
+        writer.send(Authentication::Ok)?;
+        writer.send(BackendKeyData::new(key.0, SecretKey::I32(key.1)))?;
+        Ok((seat, settings))
+    }
+
+    fn take(&self, seat: &Seat) -> Result<()> {
+        let mut seats = self.seats.lock();
+        if seats.len() >= MAX_CONNECTIONS {
+            return Err(Error::new("53300", "limit", format_args!("this node has {MAX_CONNECTIONS} connections")));
+        }
+        seats.insert(seat.key, seat.cancel.clone());
+        Ok(())
+    }
+
+    pub async fn confirmed_view(&self) -> Result<ledger::View> {
+        let ledger = self.ledger.clone();
+        let view = self.home.spawn(async move { ledger.confirmed_view().await }).await??;
+        let early = || query::QueryError::Unavailable("this node has not reached the ledger yet".into()).into();
+        view.chain.map(|_| view).ok_or_else(early)
+    }
+}

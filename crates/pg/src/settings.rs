@@ -1,0 +1,195 @@
+//! What `SET`, `SHOW` and `RESET` work on. None of it reaches DataFusion's own settings.
+
+use crate::error::{Error, Result};
+use ledger::{DecoderVersion, FundsVersion};
+use query::Ask;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The version of PostgreSQL whose catalogue we imitate.
+pub const SERVER_VERSION: &str = "14.0";
+
+/// Of one value, so that savepoints stay small.
+const MAX_VALUE_BYTES: usize = 256;
+
+const AT: &str = "ledgerproof.at";
+const PROVISIONAL: &str = "ledgerproof.provisional";
+const FUNDS_VERSION: &str = "ledgerproof.funds_version";
+const DECODER_VERSION: &str = "ledgerproof.decoder_version";
+const TIMEOUT: &str = "statement_timeout";
+const MESSAGES: &str = "client_min_messages";
+
+#[derive(Clone, Copy)]
+enum Change {
+    /// The value is kept and shown.
+    Any,
+    /// These spellings are taken. Any other would change what answers mean, so it is refused.
+    Only(&'static [&'static str]),
+    /// Any value is taken, and the setting stays as it is.
+    Ignored,
+}
+
+use Change::{Any, Ignored, Only};
+
+const UTC: Change = Only(&["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00:00", "local"]);
+
+/// Each setting's name, its default, and how it may be changed.
+const SETTINGS: &[(&str, &str, Change)] = &[
+    (AT, "", Any),
+    (PROVISIONAL, "off", Any),
+    (FUNDS_VERSION, "", Any),
+    (DECODER_VERSION, "", Any),
+    (TIMEOUT, "0", Any),
+    (MESSAGES, "notice", Any),
+    ("application_name", "", Any),
+    ("bytea_output", "hex", Ignored),
+    ("client_encoding", "UTF8", Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
+    ("DateStyle", "ISO, MDY", Ignored),
+    ("default_transaction_isolation", "repeatable read", Ignored),
+    ("default_transaction_read_only", "on", Ignored),
+    ("extra_float_digits", "1", Any),
+    ("idle_in_transaction_session_timeout", "0", Ignored),
+    ("integer_datetimes", "on", Only(&[])),
+    ("IntervalStyle", "postgres", Ignored),
+    ("is_superuser", "off", Only(&[])),
+    ("jit", "off", Ignored),
+    ("lc_collate", "C", Only(&[])),
+    ("lc_ctype", "C", Only(&[])),
+    ("lc_messages", "C", Ignored),
+    ("lock_timeout", "0", Ignored),
+    ("max_identifier_length", "63", Only(&[])),
+    ("max_index_keys", "32", Only(&[])),
+    ("search_path", "public", Ignored),
+    ("server_encoding", "UTF8", Only(&[])),
+    ("server_version", SERVER_VERSION, Only(&[])),
+    ("server_version_num", "140000", Only(&[])),
+    ("standard_conforming_strings", "on", Only(&["on", "true"])),
+    ("TimeZone", "UTC", UTC),
+    ("transaction_isolation", "repeatable read", Ignored),
+    ("transaction_read_only", "on", Ignored),
+];
+
+/// What a client is told as it connects.
+pub const REPORTED: [&str; 9] = [
+    "client_encoding",
+    "DateStyle",
+    "integer_datetimes",
+    "IntervalStyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+#[derive(Clone, Default)]
+pub struct Settings {
+    values: BTreeMap<&'static str, String>,
+    pub ask: Ask,
+    pub timeout: Option<Duration>,
+}
+
+fn find(name: &str) -> Result<(&'static str, &'static str, Change)> {
+    let lower = name.to_lowercase();
+    let wanted = match lower.strip_prefix("ledgerproof.").unwrap_or(&lower) {
+        "at" | "block" => AT,
+        "provisional" => PROVISIONAL,
+        "funds_version" => FUNDS_VERSION,
+        "decoder_version" => DECODER_VERSION,
+        "time zone" => "TimeZone",
+        "transaction isolation level" => "transaction_isolation",
+        _ => name,
+    };
+    let found = SETTINGS.iter().find(|(name, ..)| name.eq_ignore_ascii_case(wanted)).copied();
+    found.ok_or_else(|| Error::invalid("42704", format_args!("there is no setting {name:?}: see SHOW ALL")))
+}
+
+pub fn boolean(text: &str) -> Option<bool> {
+    match text.trim().to_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Some(true),
+        "off" | "false" | "f" | "no" | "n" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+/// Milliseconds, unless a unit is given.
+fn duration(text: &str) -> Option<Duration> {
+    let with_unit = || text.parse::<jiff::SignedDuration>().ok()?.try_into().ok();
+    text.parse().map(Duration::from_millis).ok().or_else(with_unit)
+}
+
+impl Settings {
+    /// Drivers send their machine's zone and encoding unasked, so those are let pass: the client is told ours.
+    pub fn at_startup(parameters: &[(String, String)]) -> Result<Self> {
+        let mut settings = Self::default();
+        for (name, value) in parameters {
+            match name.as_str() {
+                "database" if value != query::CATALOG => {
+                    let message = format_args!("there is no database {value:?}: connect to {}", query::CATALOG);
+                    return Err(Error::invalid("3D000", message));
+                }
+                "user" | "database" => {}
+                "options" => settings.set_options(value)?,
+                _ if matches!(find(name)?, ("TimeZone" | "client_encoding", ..)) => {}
+                _ => settings.set(name, value)?,
+            }
+        }
+        Ok(settings)
+    }
+
+    /// Takes `-c name=value` and `--name=value`, with a backslash before any space in a value.
+    fn set_options(&mut self, options: &str) -> Result<()> {
+        for option in options.replace("\\ ", "\0").split_whitespace().filter(|&option| option != "-c") {
+            let pair = option.strip_prefix("--").or(option.strip_prefix("-c")).unwrap_or(option).split_once('=');
+            let (name, value) = pair.ok_or_else(|| Error::invalid("42601", "options are written -c name=value"))?;
+            self.set(name, &value.replace('\0', " "))?;
+        }
+        Ok(())
+    }
+
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let (name, default, change) = find(name)?;
+        let wrong = |why: &str| Error::invalid("22023", format_args!("{name} cannot be {value:?}: {why}"));
+        match change {
+            Only(spellings) if !spellings.contains(&value.to_lowercase().as_str()) && value != default => {
+                return Err(wrong(&format!("it is always {default}")));
+            }
+            Only(_) | Ignored => return Ok(()),
+            Any if value.len() > MAX_VALUE_BYTES => return Err(wrong("that is too long")),
+            Any => {}
+        }
+        let given = Some(value).filter(|value| !value.is_empty());
+        let version = || given.map(str::parse).transpose().map_err(|_| wrong("it is a number"));
+        let mut shown = value;
+        match name {
+            AT => self.ask.at = given.map(str::parse).transpose().map_err(|error| wrong(&format!("{error}")))?,
+            PROVISIONAL => {
+                self.ask.provisional = boolean(value).ok_or_else(|| wrong("it is on or off"))?;
+                shown = if self.ask.provisional { "on" } else { "off" };
+            }
+            FUNDS_VERSION => self.ask.funds_version = version()?.map(FundsVersion),
+            DECODER_VERSION => self.ask.decoder_version = version()?.map(DecoderVersion),
+            TIMEOUT => {
+                let timeout = duration(value).ok_or_else(|| wrong("write milliseconds, or a time such as '30s'"))?;
+                self.timeout = Some(timeout).filter(|timeout| !timeout.is_zero());
+            }
+            _ => {}
+        }
+        self.values.insert(name, shown.into());
+        Ok(())
+    }
+
+    /// The setting's proper name, and its value.
+    pub fn get(&self, name: &str) -> Result<(&'static str, &str)> {
+        let (name, default, _) = find(name)?;
+        Ok((name, self.values.get(name).map_or(default, String::as_str)))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        SETTINGS.iter().filter_map(|(name, ..)| self.get(name).ok())
+    }
+
+    pub fn wants_notices(&self) -> bool {
+        !self.values.get(MESSAGES).is_some_and(|level| matches!(level.to_lowercase().as_str(), "warning" | "error"))
+    }
+}

@@ -1,0 +1,206 @@
+//! A connection's transaction: its state, the settings that it can roll back, and its one bound.
+//!
+//! Statements outside `BEGIN` form an implicit transaction that lasts until the client is told that we are ready.
+
+use crate::error::{Error, Result};
+use crate::server::Seat;
+use crate::settings::Settings;
+use pgwire::messages::response::TransactionStatus as Status;
+use query::{Ask, At, Snapshot, Stamp};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// How long a transaction keeps a view of the ledger, and so its files. Later it finds its block in a newer view.
+const VIEW_LIFETIME: Duration = Duration::from_secs(60);
+const MAX_SAVEPOINTS: usize = 1000;
+const MAX_NAME_BYTES: usize = 256;
+
+/// `SET LOCAL` changes only `now`.
+#[derive(Clone)]
+struct Scoped {
+    now: Settings,
+    after_commit: Settings,
+}
+
+pub struct Transaction {
+    pub status: Status,
+    /// What `RESET` returns to.
+    initial: Settings,
+    committed: Settings,
+    settings: Scoped,
+    savepoints: Vec<(String, Scoped)>,
+    /// Fixed by the first query.
+    bound: Option<Stamp>,
+    view: Option<(Snapshot, Instant)>,
+}
+
+impl Transaction {
+    pub fn new(initial: Settings) -> Self {
+        Self {
+            status: Status::Idle,
+            committed: initial.clone(),
+            settings: Scoped { now: initial.clone(), after_commit: initial.clone() },
+            initial,
+            savepoints: Vec::new(),
+            bound: None,
+            view: None,
+        }
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings.now
+    }
+
+    /// With no value, resets.
+    pub fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        let (mut settings, value) = (self.settings.clone(), value.unwrap_or(self.initial.get(name)?.1));
+        settings.now.set(name, value)?;
+        if !is_local {
+            settings.after_commit.set(name, value)?;
+        }
+        self.adopt(settings)
+    }
+
+    pub fn reset_all(&mut self) -> Result<()> {
+        self.adopt(Scoped { now: self.initial.clone(), after_commit: self.initial.clone() })
+    }
+
+    fn adopt(&mut self, settings: Scoped) -> Result<()> {
+        if settings.now.ask != self.settings.now.ask {
+            if self.bound.is_some() && self.status != Status::Idle {
+                let message = "this transaction has its bound already: COMMIT or ROLLBACK, and then SET";
+                return Err(Error::invalid("25001", message));
+            }
+            self.unpin();
+        }
+        self.settings = settings;
+        Ok(())
+    }
+
+    fn unpin(&mut self) {
+        (self.bound, self.view) = (None, None);
+    }
+
+    /// Earlier statements of the same message do not fix the new transaction's bound.
+    pub fn begin(&mut self) {
+        if self.status == Status::Idle {
+            self.unpin();
+        }
+        self.status = Status::Transaction;
+    }
+
+    /// Returns whether it committed.
+    pub fn end(&mut self, commit: bool) -> bool {
+        let commits = commit && self.status != Status::Error;
+        if commits {
+            self.committed = self.settings.after_commit.clone();
+        }
+        self.settings = Scoped { now: self.committed.clone(), after_commit: self.committed.clone() };
+        self.status = Status::Idle;
+        self.savepoints.clear();
+        self.unpin();
+        commits
+    }
+
+    pub fn fail(&mut self) {
+        match self.status {
+            Status::Idle => drop(self.end(false)),
+            _ => self.status = Status::Error,
+        }
+    }
+
+    pub fn save(&mut self, name: &str) -> Result<()> {
+        self.check_explicit("SAVEPOINT")?;
+        if self.savepoints.len() >= MAX_SAVEPOINTS || name.len() > MAX_NAME_BYTES {
+            let message = format_args!("a transaction may have {MAX_SAVEPOINTS} savepoints of {MAX_NAME_BYTES} bytes");
+            return Err(Error::limit(message));
+        }
+        self.savepoints.push((name.into(), self.settings.clone()));
+        Ok(())
+    }
+
+    pub fn release(&mut self, name: &str) -> Result<()> {
+        let nth = self.savepoint(name)?;
+        self.savepoints.truncate(nth);
+        Ok(())
+    }
+
+    /// A bound that was fixed under a `SET` which is now undone goes with it.
+    pub fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let nth = self.savepoint(name)?;
+        self.savepoints.truncate(nth + 1);
+        let undone = std::mem::replace(&mut self.settings, self.savepoints[nth].1.clone());
+        if undone.now.ask != self.settings.now.ask {
+            self.unpin();
+        }
+        self.status = Status::Transaction;
+        Ok(())
+    }
+
+    fn savepoint(&self, name: &str) -> Result<usize> {
+        self.check_explicit("a savepoint")?;
+        let nth = self.savepoints.iter().rposition(|(saved, _)| saved == name);
+        nth.ok_or_else(|| Error::invalid("3B001", format_args!("there is no savepoint {name:?}")))
+    }
+
+    pub fn check_explicit(&self, what: &str) -> Result<()> {
+        let outside = || Error::invalid("25P01", format_args!("{what} needs a transaction: BEGIN first"));
+        (self.status != Status::Idle).then_some(()).ok_or_else(outside)
+    }
+
+    /// The transaction's snapshot. On return, this node's ledger is as new as any when the call began.
+    pub async fn snapshot(&mut self, seat: &Seat) -> Result<Snapshot> {
+        if let Some((snapshot, _)) = self.view.as_ref().filter(|(_, expiry)| Instant::now() < *expiry) {
+            seat.server.confirmed_view().await?;
+            return Ok(snapshot.clone());
+        }
+        let ask = self.settings.now.ask;
+        let again = |bound: Stamp| Ask {
+            at: bound.block.map(At::Block),
+            funds_version: Some(bound.funds_version),
+            decoder_version: Some(bound.decoder_version),
+            ..ask
+        };
+        let snapshot = pin(seat, self.bound.map_or(ask, again)).await?;
+        if *self.bound.get_or_insert(snapshot.stamp) != snapshot.stamp {
+            return Err(Error::new("40001", "unavailable", "this transaction's bound is gone: start another"));
+        }
+        self.view = Some((snapshot.clone(), Instant::now() + VIEW_LIFETIME));
+        Ok(snapshot)
+    }
+
+    /// A snapshot for looking at the tables' shapes. It fixes no bound, and works whatever block is asked for.
+    pub async fn schema_snapshot(&self, seat: &Seat) -> Result<Snapshot> {
+        let decoder_version = self.bound.map(|bound| bound.decoder_version).or(self.settings.now.ask.decoder_version);
+        pin(seat, Ask { decoder_version, ..Ask::default() }).await
+    }
+
+    /// Lets go of the view when its time is up. It never returns.
+    pub async fn expire(&mut self) -> std::convert::Infallible {
+        if let Some((_, expiry)) = self.view {
+            tokio::time::sleep_until(expiry).await;
+            self.view = None;
+        }
+        std::future::pending().await
+    }
+}
+
+async fn pin(seat: &Seat, ask: Ask) -> Result<Snapshot> {
+    let engine = seat.server.engine.clone();
+    let pinned = seat.server.home.spawn(async move { engine.pin(ask).await }).await?;
+    // A revoked user learns nothing from why a bound was refused.
+    seat.user(&seat.server.ledger.view())?;
+    Ok(pinned?)
+}
+
+/// The notice that goes with each answer.
+pub fn describe(bound: &Stamp) -> String {
+    let Stamp { funds_version, decoder_version, .. } = bound;
+    let standing = if bound.certified { "certified" } else { "provisional, NOT certified," };
+    let block = match (bound.block, bound.block_hash, bound.time) {
+        (Some(block), Some(hash), Some(time)) => format!("{standing} through block {block} ({hash}, {time})"),
+        (Some(block), Some(hash), None) => format!("{standing} through block {block} ({hash})"),
+        _ => "no block is certified yet".into(),
+    };
+    format!("{block}; funds version {funds_version}, decoder version {decoder_version}")
+}
