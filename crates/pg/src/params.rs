@@ -73,6 +73,14 @@ pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
             _ => {}
         }
     });
+    // The planner infers no type for these.
+    if let Statement::Query(query) = query
+        && let Some(ast::LimitClause::LimitOffset { limit, offset, .. }) = &query.limit_clause
+    {
+        for nth in limit.iter().chain(offset.iter().map(|offset| &offset.value)).filter_map(position) {
+            parameters[nth].kind.get_or_insert(Type::INT8);
+        }
+    }
     parameters
 }
 
@@ -130,8 +138,18 @@ fn from_text(text: &str, kind: &Type) -> Result<Param> {
             Param::Number(text.trim().parse::<i64>().map_err(|_| wrong())?.to_string())
         }
         (&Type::NUMERIC, _) => Param::Number(text.trim().into()),
+        (&Type::INTERVAL, _) => Param::Text(text.split(' ').map(spell_clock).collect::<Vec<_>>().join(" ")),
         _ => Param::Text(text.into()),
     })
+}
+
+/// Drivers write part of an interval as `-1:02:03`, which the engine reads only in words.
+fn spell_clock(part: &str) -> String {
+    let (sign, clock) = part.strip_prefix('-').map_or(("", part), |clock| ("-", clock));
+    match clock.split(':').collect::<Vec<_>>()[..] {
+        [hours, minutes, seconds] => format!("{sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds"),
+        _ => part.into(),
+    }
 }
 
 /// The items of `{a,"b c",NULL}`, unless it has more dimensions than one.

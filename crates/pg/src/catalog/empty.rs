@@ -6,7 +6,7 @@
 use crate::statement::name_of;
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
-    Statement, TableFactor, TableWithJoins, Value, visit_expressions_mut,
+    Statement, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
 };
 use std::collections::HashSet;
 use std::ops::ControlFlow;
@@ -130,19 +130,48 @@ pub fn fold_select(select: &mut Select) {
 
 /// Replaces each aggregate with its value over no rows, and returns whether there was one.
 fn total_nothing(items: &mut Vec<SelectItem>) -> bool {
-    let mut found = false;
-    _ = visit_expressions_mut(items, |expr| {
+    let mut totals = Totals::default();
+    _ = items.visit(&mut totals);
+    totals.found
+}
+
+#[derive(Default)]
+struct Totals {
+    /// An aggregate in a subquery belongs to that.
+    subqueries: usize,
+    found: bool,
+}
+
+impl VisitorMut for Totals {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subqueries += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subqueries -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         if let Expr::Function(call) = expr
             && let name = call.name.to_string().to_lowercase()
             && AGGREGATES.contains(&name.as_str())
             && call.over.is_none()
+            && self.subqueries == 0
         {
             *expr = Expr::value(if name == "count" { Value::Number("0".into(), false) } else { Value::Null });
-            found = true;
+            self.found = true;
         }
-        ControlFlow::<()>::Continue(())
-    });
-    found
+        ControlFlow::Continue(())
+    }
+}
+
+/// Whether `select` gives a row for each that it reads.
+pub fn is_ungrouped(select: &Select) -> bool {
+    select.group_by == no_groups() && !total_nothing(&mut select.projection.clone())
 }
 
 pub fn fold_query(query: &mut Query) {

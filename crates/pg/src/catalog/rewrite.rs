@@ -8,7 +8,7 @@ use crate::settings::Settings;
 use crate::statement::name_of;
 use datafusion::sql::sqlparser::ast::{
     Array, BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
-    Select, SelectItem, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, Visitor, VisitorMut,
+    Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, Visitor, VisitorMut,
 };
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::ControlFlow;
@@ -156,6 +156,9 @@ impl VisitorMut for Rewriter<'_> {
         simplify_syntax(expr);
         if self.survey.system_tables > 0 {
             empty::fold_expr(expr);
+            if !self.survey.reads_data {
+                simplify_lookup(expr);
+            }
         }
         flow(self.replace_call(expr))
     }
@@ -295,6 +298,36 @@ fn simplify_syntax(expr: &mut Expr) {
                 **right =
                     array(items.iter().map(|item| item.as_deref().map_or(Expr::value(Value::Null), quoted)).collect());
             }
+        }
+        _ => {}
+    }
+}
+
+/// Rewrites that are right for how clients read the catalogue, though not for all SQL.
+fn simplify_lookup(expr: &mut Expr) {
+    match expr {
+        // It finds a row by its key. DataFusion plans a correlated subquery only if an aggregate shows that.
+        Expr::Subquery(query) if query.limit_clause.is_none() && query.order_by.is_none() => {
+            if let SetExpr::Select(select) = &mut *query.body
+                && empty::is_ungrouped(select)
+                && let [SelectItem::UnnamedExpr(only) | SelectItem::ExprWithAlias { expr: only, .. }] =
+                    &mut select.projection[..]
+            {
+                *only = functions::expand("max($1)", Some(only.clone()));
+            }
+        }
+        // JDBC counts the search path in a place where DataFusion takes only a literal.
+        Expr::Function(call) if call.name.to_string() == "array_upper" => {
+            if let Some(Expr::Array(array)) = first_argument(expr) {
+                *expr = Expr::value(Value::Number(array.elem.len().to_string(), false));
+            }
+        }
+        // SQLAlchemy escapes with a slash, and DataFusion only with a backslash.
+        Expr::Like { pattern, escape_char, .. }
+            if escape_char.as_ref().is_some_and(|mark| mark.to_string() == "'/'") =>
+        {
+            **pattern = functions::expand(r"replace(replace($1, '/_', '\_'), '/%', '\%')", Some((**pattern).clone()));
+            *escape_char = None;
         }
         _ => {}
     }

@@ -1,0 +1,362 @@
+//! The PostgreSQL interface of real node processes.
+//!
+//! The ignored tests need psql, Python with psycopg 3, pandas and SQLAlchemy, and Java with the JDBC driver:
+//! `docs/postgres.md` lists the packages.
+
+#[expect(dead_code, reason = "these tests need no load and no judge")]
+#[path = "end_to_end/world.rs"]
+mod world;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt};
+use harness::wait::{require, until};
+use serde_json::{Value, json};
+use std::time::{Duration, SystemTime};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::process::Command;
+use tokio::sync::mpsc;
+use tokio_postgres::types::{FromSql, Type};
+use tokio_postgres::{AsyncMessage, Client, Config, NoTls, SimpleQueryMessage};
+use world::{SMALL_CHAIN, THREE_NODES, World};
+
+/// Within the chain's history.
+const BLOCK: u64 = 500;
+const LARGEST: &str = "115792089237316195423570985008687907853269984665640564039457584007913129639935";
+const ENDLESS: &str = "SELECT count(*) FROM events a, events b, events c WHERE a.block + b.block <> c.block";
+
+async fn certified_world() -> Result<World> {
+    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
+    world.cluster.start()?;
+    world.cluster.certified(world.chain.history_end() - 1).await?;
+    Ok(world)
+}
+
+fn url(world: &World) -> &str {
+    &world.cluster.manifest.nodes[0].pg
+}
+
+struct Session {
+    client: Client,
+    notices: mpsc::UnboundedReceiver<String>,
+}
+
+impl Session {
+    async fn open(config: &Config) -> Result<Self, tokio_postgres::Error> {
+        let (client, mut connection) = config.connect(NoTls).await?;
+        let (sender, notices) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Some(Ok(AsyncMessage::Notice(notice))) =
+                std::future::poll_fn(|cx| connection.poll_message(cx)).await
+            {
+                _ = sender.send(notice.message().to_owned());
+            }
+        });
+        Ok(Self { client, notices })
+    }
+
+    async fn of_admin(world: &World) -> Result<Self> {
+        Ok(Self::open(&url(world).parse()?).await?)
+    }
+
+    /// Every row of every statement in `sql`, with its cells joined by `|`.
+    async fn rows(&self, sql: &str) -> Result<Vec<String>> {
+        let line = |message| match message {
+            SimpleQueryMessage::Row(row) => {
+                Some((0..row.len()).map(|nth| row.get(nth).unwrap_or("null")).collect::<Vec<_>>().join("|"))
+            }
+            _ => None,
+        };
+        Ok(self.client.simple_query(sql).await.context(sql.to_owned())?.into_iter().filter_map(line).collect())
+    }
+
+    async fn refusal(&self, sql: &str) -> String {
+        state_and_message(self.client.simple_query(sql).await.err().unwrap_or_else(|| panic!("{sql} was not refused")))
+    }
+}
+
+fn state_and_message(error: tokio_postgres::Error) -> String {
+    error
+        .as_db_error()
+        .map_or_else(|| error.to_string(), |error| format!("{} {}", error.code().code(), error.message()))
+}
+
+#[track_caller]
+fn assert_starts(text: &str, start: &str) {
+    assert!(text.starts_with(start), "{text:?} does not start with {start:?}");
+}
+
+/// A binary NUMERIC as its 16-bit words.
+#[derive(Debug, PartialEq)]
+struct Words(Vec<u16>);
+
+impl FromSql<'_> for Words {
+    fn from_sql(_: &Type, raw: &[u8]) -> Result<Self, Box<dyn std::error::Error + Sync + Send>> {
+        Ok(Self(raw.as_chunks().0.iter().map(|&word| u16::from_be_bytes(word)).collect()))
+    }
+
+    fn accepts(kind: &Type) -> bool {
+        *kind == Type::NUMERIC
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_are_exact_and_equal_those_over_http() -> Result<()> {
+    let world = certified_world().await?;
+    let Session { client, .. } = &Session::of_admin(&world).await?;
+    let session = Session::of_admin(&world).await?;
+    let sql = format!(
+        "SELECT block, tx_hash, sender, amount FROM transfers WHERE block <= {BLOCK} ORDER BY block, tx_index, event_index"
+    );
+    let over_http: Vec<Vec<Value>> = serde_json::from_value(world.client().rows(&sql).await?)?;
+    let line =
+        |row: &Vec<Value>| row.iter().map(|cell| cell.to_string().replace('"', "")).collect::<Vec<_>>().join("|");
+    let wanted: Vec<_> = over_http.iter().map(line).collect();
+    assert!(wanted.len() > 500);
+    assert_eq!(session.rows(&sql).await?, wanted);
+    let copied: Vec<_> =
+        client.copy_out(&format!("COPY ({sql}) TO STDOUT (DELIMITER '|')")).await?.try_collect().await?;
+    assert_eq!(String::from_utf8(copied.concat())?.lines().collect::<Vec<_>>(), wanted);
+
+    assert_eq!(
+        session.rows(&format!("SELECT {LARGEST}, -{LARGEST} - 0.25; ; SELECT chr(0), NULL")).await?,
+        [format!("{LARGEST}|-{LARGEST}.25"), "\u{fffd}|null".into()]
+    );
+    assert!(session.rows(" -- nothing").await?.is_empty() && client.query("", &[]).await?.is_empty());
+    let row = client
+        .query_one(&format!("SELECT {LARGEST}, -12345.678, CAST('2001-09-09 01:46:40Z' AS timestamptz)"), &[])
+        .await?;
+    let digits = format!("00{LARGEST}")
+        .into_bytes()
+        .chunks(4)
+        .map(|digits| Ok(str::from_utf8(digits)?.parse()?))
+        .collect::<Result<Vec<u16>>>()?;
+    assert_eq!(row.get::<_, Words>(0), Words([vec![20, 19, 0, 0], digits].concat()));
+    assert_eq!(row.get::<_, Words>(1), Words(vec![3, 1, 0x4000, 3, 1, 2345, 6780]));
+    assert_eq!(row.get::<_, SystemTime>(2), SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000_000));
+
+    let (block, sender) = (over_http[0][0].as_i64().context("a block")?, over_http[0][2].as_str().context("a sender")?);
+    let lookup =
+        "SELECT DISTINCT sender FROM transfers WHERE block = ANY($1) AND sender = $2 AND block_time > $3 LIMIT $4";
+    let lookup = client.prepare(lookup).await?;
+    assert_eq!(lookup.params(), [Type::INT8_ARRAY, Type::TEXT, Type::TIMESTAMPTZ, Type::INT8]);
+    let row =
+        client.query_one(&lookup, &[&vec![block], &sender.to_uppercase(), &SystemTime::UNIX_EPOCH, &5i64]).await?;
+    assert_eq!(row.get::<_, &str>(0), sender);
+
+    let mut paged = Session::of_admin(&world).await?.client;
+    let transaction = paged.transaction().await?;
+    let portal = transaction.bind("SELECT block FROM blocks WHERE block < $1 ORDER BY block", &[&250i64]).await?;
+    for wanted in [0..100, 100..200, 200..250, 0..0] {
+        let page = transaction.query_portal(&portal, 100).await?;
+        assert_eq!(page.iter().map(|row| row.get(0)).collect::<Vec<i64>>(), wanted.collect::<Vec<_>>());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_answer_names_its_bound_and_a_transaction_has_one() -> Result<()> {
+    const LAST: &str = "SELECT max(block) FROM blocks";
+    let world = certified_world().await?;
+    let mut session = Session::of_admin(&world).await?;
+    assert_eq!(session.rows(&format!("SET block = {BLOCK}; SHOW ledgerproof.at; {LAST}")).await?, ["500", "500"]);
+    assert_starts(&session.notices.try_recv()?, "certified through block 500 (0x");
+    let time = session.rows("SELECT time FROM blocks WHERE block = 77").await?.remove(0);
+    assert_eq!(session.rows(&format!("BEGIN; SET LOCAL at = '{time}'; {LAST}; COMMIT; {LAST}")).await?, ["77", "500"]);
+    assert_eq!(session.rows("BEGIN; SET at = 3; ROLLBACK; SHOW at; RESET at; SHOW at").await?, ["500", ""]);
+
+    let mut session = Session::of_admin(&world).await?;
+    session.rows(&format!("SET provisional = on; {LAST}; RESET ALL")).await?;
+    assert_starts(&session.notices.try_recv()?, "provisional, NOT certified,");
+
+    let first = session.rows(&format!("BEGIN; {LAST}; SAVEPOINT s")).await?;
+    world.cluster.certified(first[0].parse::<u64>()? + 1).await?;
+    assert_starts(&session.refusal("SET at = 3").await, "25001");
+    assert_starts(&session.refusal(LAST).await, "25P02");
+    assert_eq!(session.rows(&format!("ROLLBACK TO s; {LAST}")).await?, first);
+    assert_ne!(session.rows(&format!("COMMIT; {LAST}")).await?, first);
+
+    session.rows("SET at = 999999999").await?;
+    assert_starts(&session.refusal(LAST).await, "55000 past_watermark: ");
+    assert_eq!(session.rows("SELECT relname FROM pg_class WHERE oid = 'funds'::regclass").await?, ["funds"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mistakes_are_refused_and_the_connection_lives_on() -> Result<()> {
+    let world = certified_world().await?;
+    let (session, file) = (Session::of_admin(&world).await?, world.turn.site.dir.join("out.csv"));
+    let refusals = [
+        ("SELEC 1", "42601 invalid: "),
+        ("SELECT * FROM nothing", "42P01"),
+        ("SELECT nothing FROM blocks", "42703"),
+        ("SELECT 1 / 0", "22012"),
+        ("SELECT * FROM blocks WHERE block > 999999999", "55000 past_watermark: "),
+        ("DELETE FROM blocks", "25006 forbidden: "),
+        ("CREATE TABLE t (n int)", "25006"),
+        ("SELECT 1 INTO t", "25006"),
+        (&format!("COPY blocks TO '{}'", file.display()), "25006"),
+        ("SET datafusion.sql_parser.parse_float_as_decimal = false", "42704"),
+        ("SELECT * FROM information_schema.df_settings", "42P01"),
+        ("SET TIME ZONE 'Asia/Tokyo'", "22023"),
+        ("SET at = 'soon'", "22023"),
+        (&format!("SELECT 1{}", " + 1".repeat(19_000)), "54000 limit: "),
+        (&format!("SELECT '{}'", "x".repeat(5 << 20)), "54000 limit: "),
+    ];
+    for (sql, start) in refusals {
+        assert_starts(&session.refusal(sql).await, start);
+    }
+    assert!(!file.exists());
+    assert_starts(&state_and_message(session.client.query("SELECT 1; SELECT 2", &[]).await.unwrap_err()), "42601");
+
+    session.rows("SET statement_timeout = '200ms'").await?;
+    assert_starts(&session.refusal(ENDLESS).await, "57014");
+    let session = Session::of_admin(&world).await?;
+    // A request to cancel does nothing if it overtakes its query.
+    let cancel = until("the query to end", || async {
+        session.client.cancel_token().cancel_query(NoTls).await?;
+        require(false, "it still runs")
+    });
+    tokio::select! {
+        refusal = session.refusal(ENDLESS) => assert_starts(&refusal, "57014"),
+        never = cancel => never?,
+    }
+    until("an answer", || async { require(session.rows("SELECT 1").await? == ["1"], "it is wrong") }).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn users_are_checked_limited_and_logged() -> Result<()> {
+    let world = certified_world().await?;
+    let fund = world.chain.funds()?.names().remove(0);
+    let address = format!("{}/v1/users/ana", world.client().url());
+    let user = |method| reqwest::Client::new().request(method, &address).bearer_auth(&world.cluster.manifest.token);
+    let added: Value =
+        user(reqwest::Method::PUT).json(&json!({"role": "analyst", "funds": [fund]})).send().await?.json().await?;
+    let (token, mut config) = (added["token"].as_str().context("a token")?, url(&world).parse::<Config>()?);
+    for (name, password) in [("admin", token), ("ana", "wrong")] {
+        let refusal =
+            Session::open(config.user(name).password(password)).await.err().context("it let a stranger in")?;
+        assert_starts(&state_and_message(refusal), "28P01");
+    }
+
+    let session = Session::open(config.user("ana").password(token)).await?;
+    assert_eq!(session.rows(&format!("BEGIN; SET at = {BLOCK}; SELECT DISTINCT fund FROM funds")).await?, [fund]);
+    session.client.query("SELECT hash FROM blocks WHERE block = $1", &[&123i64]).await?;
+    user(reqwest::Method::DELETE).send().await?.error_for_status()?;
+    assert_starts(&session.refusal("SELECT count(*) FROM blocks").await, "28P01");
+
+    let log = world.client().get("/v1/log", &[]).await?.ok()?;
+    let entry = |words| {
+        let is_it = |entry: &&Value| {
+            entry["user"] == "ana" && entry["request"].as_str().is_some_and(|request| request.contains(words))
+        };
+        log["entries"].as_array().and_then(|entries| entries.iter().find(is_it)).context(words)
+    };
+    assert_eq!((&entry("FROM funds")?["block"], &entry("\"123\"")?["block"]), (&json!(BLOCK), &json!(BLOCK)));
+    assert_starts(entry("count(*)")?["error"].as_str().context("an error")?, "unauthorized");
+    Ok(())
+}
+
+/// Signs in without a driver, sends `bytes`, and returns all that comes back until the server hangs up.
+async fn send_raw(config: &Config, bytes: &[u8]) -> Result<String> {
+    let framed = |body: &[u8]| [&(body.len() as u32 + 4).to_be_bytes(), body].concat();
+    let password = [config.get_password().context("a password")?, b"\0"].concat();
+    let mut socket = TcpStream::connect(("127.0.0.1", config.get_ports()[0])).await?;
+    socket.write_all(&[&framed(b"\0\x03\0\0user\0admin\0\0")[..], b"p", &framed(&password), bytes].concat()).await?;
+    let mut reply = Vec::new();
+    socket.read_to_end(&mut reply).await?;
+    Ok(String::from_utf8_lossy(&reply).into())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_catalogue_and_the_limits_hold_before_any_block_is_certified() -> Result<()> {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
+    world.chain.replicas.iter().for_each(|replica| replica.process.kill());
+    world.cluster.start()?;
+    let session = until("a connection", || Session::of_admin(&world)).await?;
+    let columns = "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'transfers'";
+    assert!(session.rows(columns).await?.contains(&"amount|numeric".into()));
+    assert_eq!(session.rows("SELECT count(*), current_user FROM pg_catalog.pg_index").await?, ["0|admin"]);
+    assert_starts(&session.refusal("SELECT * FROM transfers").await, "57P03 unavailable: ");
+
+    let config: Config = url(&world).parse()?;
+    assert!(send_raw(&config, b"Q\x7f\0\0\0").await?.contains("C54000\0"));
+    let short_bind = b"B\0\0\0\x0e\0\0\0\0\0\x01\0\0\0\x09S\0\0\0\x04X\0\0\0\x04";
+    assert!(send_raw(&config, short_bind).await?.contains("C08P01\0"));
+
+    let (_, most_files) = getrlimit(RLIMIT_NOFILE)?;
+    setrlimit(RLIMIT_NOFILE, most_files, most_files)?;
+    let open = futures::stream::repeat(&config).take(pg::MAX_CONNECTIONS).map(Session::open).buffered(16);
+    let (mut opened, refused): (Vec<_>, Vec<_>) = open.collect::<Vec<_>>().await.into_iter().partition(Result::is_ok);
+    let refused: Vec<_> = refused.into_iter().filter_map(Result::err).map(state_and_message).collect();
+    assert_eq!(refused, [format!("53300 limit: this node has {} connections", pg::MAX_CONNECTIONS)]);
+    opened.pop();
+    until("a free seat", || Session::of_admin(&world)).await.map(drop)
+}
+
+/// What the command printed, on both streams.
+async fn output(command: &mut Command) -> Result<String> {
+    let output = command.kill_on_drop(true).output().await.with_context(|| format!("cannot run {command:?}"))?;
+    let printed = String::from_utf8([output.stdout, output.stderr].concat())?;
+    ensure!(output.status.success(), "{printed}");
+    Ok(printed)
+}
+
+/// Runs one of the programs in `clients/`, which check their own answers.
+async fn run_client(program: &str, arguments: &[&str]) -> Result<()> {
+    let world = certified_world().await?;
+    let total = world.client().rows(&format!("SELECT sum(amount) FROM transfers WHERE block <= {BLOCK}")).await?;
+    let mut command = Command::new(program);
+    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients")).args(arguments);
+    output(command.args([url(&world), &BLOCK.to_string(), total[0][0].as_str().context("a total")?])).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Python with psycopg, pandas and SQLAlchemy"]
+async fn psycopg_and_pandas_work() -> Result<()> {
+    run_client(&std::env::var("PYTHON").unwrap_or("/usr/bin/python3".into()), &["analyst.py"]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Java and the JDBC driver"]
+async fn jdbc_works() -> Result<()> {
+    run_client("java", &["-cp", "/usr/share/java/postgresql.jar", "Browser.java"]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs psql"]
+async fn psql_works_and_needs_tls_off_loopback() -> Result<()> {
+    let world = World::new(SMALL_CHAIN, &["workers=1"; 4]).await?;
+    // The last node stays on loopback, under an address that does not count as that.
+    let (folder, guarded) = (world.turn.site.dir.join("cluster"), &world.cluster.manifest.nodes[3].pg);
+    let config = std::fs::read_to_string(folder.join("n4.toml"))?;
+    std::fs::write(folder.join("n4.toml"), config.replace("bind = \"127.0.0.1\"", "bind = \"::ffff:127.0.0.1\""))?;
+    world.cluster.start()?;
+    harness::cluster::certified(world.client(), BLOCK).await?;
+
+    let psql = async |url: &str, command| {
+        output(Command::new("psql").args(["-XA", "-v", "ON_ERROR_STOP=1", url, "-c", command])).await
+    };
+    let sessions = [
+        (r"\d", "public|transfers|table|"),
+        (r"\dt+ b*", "public|blocks|table|"),
+        (r"\d transfers", "amount|numeric|"),
+        (r"\d+ blocks", "time|timestamp with time zone|"),
+        (r"\l", "ledgerproof|ledgerproof|UTF8|"),
+        (r"\dn", "public|"),
+        (r"\dT", "(0 rows)"),
+        (r"\copy (SELECT 1 AS n, '=2,3' AS formula) TO STDOUT CSV HEADER", "n,formula\n1,\"'=2,3\"\n"),
+        ("SET at = 500; SELECT max(block) FROM blocks", "NOTICE:  certified through block 500 "),
+    ];
+    for (command, wanted) in sessions {
+        let printed = psql(url(&world), command).await.context(command)?;
+        assert!(printed.contains(wanted), "{command} printed {printed}");
+    }
+
+    let verified = format!("{guarded}?sslmode=verify-full&sslrootcert={}", folder.join("n4.keys/ca.pem").display());
+    until("a connection over TLS", || psql(&verified, "SELECT 1")).await?;
+    let refusal = psql(&format!("{guarded}?sslmode=disable"), "SELECT 1").await.unwrap_err();
+    assert!(refusal.to_string().contains("requires TLS"), "{refusal}");
+    Ok(())
+}
