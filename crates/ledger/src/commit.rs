@@ -145,9 +145,10 @@ impl State {
         gaps: Vec<Gap>,
     ) -> Result<Vec<FileId>, Refusal> {
         let unsettled = Span::new(self.log.frontier, Height::MAX);
-        let mut orphans = Vec::new();
+        let (mut orphans, mut removed) = (Vec::new(), Vec::new());
         if let Some(from) = rollback_from {
             require!(unsettled.contains(from), "block {from} is settled and cannot be rolled back");
+            removed.extend(self.log.segments_in(Span::new(from, Height::MAX)).cloned());
             orphans = self.log.remove_segments(Span::new(from, Height::MAX));
             self.log.clear_gaps(Span::new(from, Height::MAX));
         }
@@ -164,6 +165,7 @@ impl State {
             self.log.insert_segment(segment)?;
         }
         self.log.report_gaps(gaps, unsettled)?;
+        self.forks.note(&removed, &self.log);
         Ok(orphans)
     }
 

@@ -3,7 +3,7 @@
 use crate::command::require;
 use crate::index::Index;
 use crate::{
-    Access, Command, Decoders, Epoch, FileId, Files, Funds, Genesis, IngestLog, Lease, Leases, NodeName, Nodes,
+    Access, Command, Decoders, Epoch, FileId, Files, Forks, Funds, Genesis, IngestLog, Lease, Leases, NodeName, Nodes,
     Outcome, Refusal, Request, Revision, Task, Token,
 };
 use corvid::{Address, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
@@ -25,6 +25,7 @@ pub struct State {
     /// The ID of the request that founded it. A restored cluster reuses epochs, so stores tell their folders by this.
     pub cluster: u128,
     pub log: IngestLog,
+    pub forks: Forks,
     pub leases: Leases,
     pub files: Files,
     pub nodes: Nodes,

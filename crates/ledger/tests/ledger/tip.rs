@@ -91,3 +91,14 @@ fn a_tip_two_checkpoints_behind_is_fenced_and_backfill_takes_each_block_once() {
     assert_eq!((ledger.state.log.stored_events, ledger.state.files.all().len()), (3200, 12));
     assert_eq!(ledger.state.log.watermark.unwrap().tree, branch.tree(320));
 }
+
+#[test]
+fn a_fork_is_remembered_but_blocks_stored_again_are_not() {
+    let (mut ledger, owner) = at_tip();
+    let (branch, orphans) = (ledger.branch.clone(), ledger.branch.fork_at(140));
+    ledger.commit(&owner, owner.tip(&orphans, None, &[span(128, 140), span(140, 145), span(145, 150)])).unwrap();
+    ledger.commit(&owner, owner.tip(&branch, Some(128), &[span(128, 140), span(140, 151)])).unwrap();
+    ledger.commit(&owner, owner.tip(&branch, Some(140), &[span(140, 151)])).unwrap();
+    let forks: Vec<_> = ledger.state.forks.iter().map(|fork| (fork.orphaned, fork.events)).collect();
+    assert_eq!(forks, [(span(140, 150), 110)]);
+}

@@ -1,0 +1,46 @@
+//! The latest forks, kept for people to look at. No answer depends on them.
+
+use crate::{IngestLog, Segment};
+use corvid::{B256, Millis, Span};
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Forks kept: a screenful, and so a few kilobytes of every snapshot.
+const REMEMBERED_FORKS: usize = 32;
+
+/// Blocks that the tip owner had stored, and rolled back.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fork {
+    pub orphaned: Span,
+    pub events: u64,
+    /// The hash and the time of the last orphaned block.
+    pub head_hash: B256,
+    pub head_time: Millis,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Forks(Vector<Fork>);
+
+impl Forks {
+    /// Newest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Fork> {
+        self.0.iter()
+    }
+
+    /// Notes a rollback, given the log after its commit. Blocks that the commit stored again were not orphaned.
+    pub(crate) fn note(&mut self, removed: &[Arc<Segment>], log: &IngestLog) {
+        let is_back = |segment: &Segment| log.hash_before(segment.span().end) == Some(segment.summary.last_hash);
+        let orphans = &removed[removed.iter().rposition(|segment| is_back(segment)).map_or(0, |nth| nth + 1)..];
+        let (Some(first), Some(last)) = (orphans.first(), orphans.last()) else { return };
+        self.0.push_front(Fork {
+            orphaned: Span::new(first.span().start, last.span().end),
+            events: orphans.iter().map(|segment| segment.summary.stored_events).sum(),
+            head_hash: last.summary.last_hash,
+            head_time: last.summary.last_time,
+        });
+        if self.0.len() > REMEMBERED_FORKS {
+            self.0.pop_back();
+        }
+    }
+}
