@@ -32,8 +32,8 @@ exercise client TLS as well. Proxies were not built.
 - **Faults at random moments miss the worst lag.** With a checkpoint every 3.8 s, a 1 s outage usually falls between two.
   `before_checkpoint` strikes three blocks before a publication. The guess that the tip owner's 2 s time-out would then show
   was wrong: the worst of 52 checkpoints on three nodes was 1.23 s, under a partitioned leader.
-- **Overlapping partitions undid each other.** `ip rule del` with no port deleted another fault's rule that had one. Each kind
-  of rule now has its own priority.
+- **Overlapping partitions undid each other.** `ip rule del` with no port deleted another fault's rule that had one. A priority
+  for each kind of rule then made a second cut of the same flow fail as a duplicate. Each rule now has its own.
 - **The fork test failed its own checker.** It withheld events to hold ranges open and did not record that, so the gaps counted
   as invented. It was the first sign that the gap check works on a real record.
 
@@ -43,7 +43,8 @@ The first 322 faults broke no promise. That said as much about the faults as abo
 drawn evenly from the whole disk, nearly all of them the store's, and the node was not restarted, so files that only a start reads
 were never tried. After drawing a top folder first and restarting the node, two of the next three scenarios failed. The
 ledger's format marker was one byte with no checksum, so a flipped bit read as another version ("holds a ledger of format 0"),
-and the node refused to start until someone repaired it by hand. No answer was wrong.
+and the node refused to start until someone repaired it by hand. No answer was wrong. The version now stands in a
+file's name, and both scenarios pass unchanged.
 
 With 400 worker processes on one busy machine, 40 of them paused for 20 s, 55 commits were fenced and every answer was
 right, but 30M events cost 411 CPU-seconds, where three nodes took 25 for 20M. The cost was per process, not per event.

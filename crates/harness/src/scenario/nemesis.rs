@@ -1,7 +1,7 @@
 //! Carries out a scenario's faults, and undoes each when its time is up.
 
 use super::file::{Action, Aim, Lane};
-use super::network::Flow;
+use super::network::{Cut, Flow};
 use super::{clock_file, machine};
 use crate::chain::Chain;
 use crate::cluster::{Cluster, Node};
@@ -180,9 +180,9 @@ impl<'a> Nemesis<'a> {
             }
             _ => {
                 let flows = self.flows(action, victim, &mut rng);
-                block_in_place(|| flows.iter().try_for_each(|flow| flow.drop_packets()))?;
+                let cuts = block_in_place(|| flows.into_iter().map(Flow::cut).collect::<Result<Vec<_>>>())?;
                 sleep(lasts).await;
-                block_in_place(|| flows.iter().try_for_each(|flow| flow.restore()))?;
+                block_in_place(|| cuts.into_iter().try_for_each(Cut::mend))?;
             }
         }
         Ok(String::new())

@@ -6,9 +6,13 @@
 use crate::process::run;
 use anyhow::{Result, ensure};
 use std::process::Command;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 /// Node addresses share one /24.
 pub const MAX_NODES: usize = 200;
+
+/// Rule priorities from 1 up to this come before the routing table, which has 32,766.
+const PRIORITIES: u16 = 32_765;
 
 pub const ROUTER: &str = "10.77.0.1";
 
@@ -51,19 +55,25 @@ pub struct Flow {
     pub port: Option<u16>,
 }
 
+/// A rule that drops a flow. Its priority is its own, so overlapping faults can cut one flow and end separately.
+#[derive(Debug)]
+pub struct Cut {
+    priority: u16,
+}
+
 impl Flow {
-    pub fn drop_packets(self) -> Result<()> {
-        self.rule("add")
+    pub fn cut(self) -> Result<Cut> {
+        static CUTS: AtomicU16 = AtomicU16::new(0);
+        let priority = 1 + CUTS.fetch_add(1, Ordering::Relaxed) % PRIORITIES;
+        let port = self.port.map(|port| format!("ipproto tcp dport {port}")).unwrap_or_default();
+        ip(&format!("rule add priority {priority} iif to{} to {} {port} blackhole", self.from, address(self.to)))?;
+        Ok(Cut { priority })
     }
+}
 
-    pub fn restore(self) -> Result<()> {
-        self.rule("del")
-    }
-
-    /// `ip rule del` without a port also matches a rule with one, so each kind of rule has its own priority.
-    fn rule(self, verb: &str) -> Result<()> {
-        let port = self.port.map_or("priority 1".into(), |port| format!("priority 2 ipproto tcp dport {port}"));
-        ip(&format!("rule {verb} iif to{} to {} {port} blackhole", self.from, address(self.to))).map(drop)
+impl Cut {
+    pub fn mend(self) -> Result<()> {
+        ip(&format!("rule del priority {}", self.priority)).map(drop)
     }
 }
 
