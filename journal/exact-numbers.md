@@ -55,10 +55,19 @@ as an analyst would write them and by comparing with PostgreSQL:
 |---|---|---|
 | `full join ... using (token)` | NULL for tokens on the right only: the very rows that a reconciliation looks for | The name is replaced with what it stands for |
 | `a or x not in (select ...)`, with NULLs | 5,919 rows where PostgreSQL has 847 | Rewritten with counts, to stay unknown |
+| `x < any (...) and not x >= all (...)` | No rows where PostgreSQL has 932 | Rewritten with `min`, `max` and counts |
 | `except all`, `intersect all` | 0 and 3 rows for {1,1,1} and {1} | Refused |
 | `a is distinct from b or c` | Parsed as `a is distinct from (b or c)` | Regrouped |
 | `time >= '...33.802001Z'` | The literal cut to milliseconds, and one block too many | Times have microseconds |
 | `array_to_string` of amounts | An empty string | Refused |
 
+Two remain. `ROLLUP` over no rows gives no grand total, and `not (x in (a) and x in (b))` is simplified to true even
+where `x` is NULL.
+
 One was ours. The planner gives a `CASE` the type of its first branch, and a correlated subquery kept that stale type
 for its outer column, so a join compared integers with numbers. Outer references are now typed again.
+
+Operators as function calls have a cost too: DataFusion works out a call's type and name again at each level, so 100
+additions took 0.4 s to plan and 200 took 3.3 s, unoptimised. And a depth check that ran during the rewrite came too
+late, since naming the columns had already cloned the tree: 19,000 terms overflowed the stack and ended the node. The
+size of a statement is now checked as part of parsing it.

@@ -1,6 +1,6 @@
 //! Plans and runs one user's statements at one bound.
 
-use crate::plan::{exactness, limits::Checker, names, narrowing::narrow, syntax};
+use crate::plan::{exactness, limits::Checker, names, narrowing::narrow, size, syntax};
 use crate::scatter::Scattering;
 use crate::tables::{Tables, registries::HoldingsFunction, scan::work};
 use crate::threads::{forward, produce_on, run_on};
@@ -162,6 +162,7 @@ impl Session {
         };
         syntax::prepare(&mut statement, params)?;
         let plan = self.state.statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
+        size::check_plan(&plan)?;
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)

@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::{sync::mpsc, task::JoinSet};
 
 /// Plans are walked recursively. Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 64 << 20;
+pub(crate) const STACK_BYTES: usize = 64 << 20;
 
 /// A runtime whose threads have a lower priority than the rest of the node.
 pub(crate) struct Threads {

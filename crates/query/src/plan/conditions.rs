@@ -1,6 +1,6 @@
 //! Conditions that DataFusion cannot read, or that its parser misreads, rewritten as ones that it can.
 
-use super::syntax::MAX_DEPTH;
+use super::size::MAX_DEPTH;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{BinaryOperator as Op, Expr, UnaryOperator, Value};
 

@@ -12,5 +12,6 @@ pub(crate) mod limits;
 mod membership;
 pub(crate) mod names;
 pub(crate) mod narrowing;
+pub(crate) mod size;
 pub(crate) mod syntax;
 mod using;

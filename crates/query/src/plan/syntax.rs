@@ -13,8 +13,8 @@ use std::ops::ControlFlow;
 const MAX_SQL_BYTES: usize = 4 << 20;
 /// Names, keywords and operators. Each can deepen the tree, which is walked and dropped on the stack.
 const MAX_WORDS: usize = 20_000;
-/// Of one expression. Planning time grows with the square of it.
-pub(super) const MAX_DEPTH: usize = 500;
+/// A statement with no more than this is shallow enough for any thread's stack.
+const FEW_WORDS: usize = 500;
 
 /// The value of a `$1` parameter.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,7 +28,7 @@ pub enum Param {
     List(Vec<Param>),
 }
 
-/// Parses any number of statements.
+/// Parses any number of statements, and refuses those too deep to handle safely.
 pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
     if text.len() > MAX_SQL_BYTES {
         return Err(QueryError::Limit(format!("SQL may have at most {MAX_SQL_BYTES} bytes")));
@@ -39,21 +39,35 @@ pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
         use Token::*;
         matches!(token, Whitespace(_) | Comma | LParen | RParen | Number(..) | SingleQuotedString(_) | Placeholder(_))
     };
-    if tokens.iter().filter(|token| !is_flat(&token.token)).count() > MAX_WORDS {
+    let words = tokens.iter().filter(|token| !is_flat(&token.token)).count();
+    if words > MAX_WORDS {
         return Err(QueryError::Limit(format!("SQL may have at most {MAX_WORDS} names, keywords and operators")));
     }
-    let statements = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_statements();
-    statements.map_err(|error| QueryError::Invalid(error.to_string()))
+    let parse = || {
+        let statements = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_statements();
+        let statements = statements.map_err(|error| QueryError::Invalid(error.to_string()))?;
+        statements.iter().try_for_each(super::size::check_statement).map(|()| statements)
+    };
+    if words <= FEW_WORDS {
+        return parse();
+    }
+    // Even dropping a refused tree takes a deep stack.
+    std::thread::scope(|scope| {
+        let parser = std::thread::Builder::new().stack_size(crate::threads::STACK_BYTES).spawn_scoped(scope, parse);
+        parser
+            .ok()
+            .and_then(|parser| parser.join().ok())
+            .ok_or_else(|| QueryError::Unavailable("the parser could not run".into()))?
+    })
 }
 
 /// Refuses all but queries, fills in `params` if they are given, and keeps every literal exact.
 pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
-    statement.visit(&mut Preparer { params, depth: 0 }).break_value().map_or(Ok(()), Err)
+    statement.visit(&mut Preparer { params }).break_value().map_or(Ok(()), Err)
 }
 
 struct Preparer<'a> {
     params: Option<&'a [Param]>,
-    depth: usize,
 }
 
 fn flow(result: Result<(), QueryError>) -> ControlFlow<QueryError> {
@@ -101,16 +115,7 @@ impl VisitorMut for Preparer<'_> {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<QueryError> {
-        self.depth += 1;
-        if self.depth > MAX_DEPTH {
-            return ControlFlow::Break(QueryError::Limit(format!("an expression may be at most {MAX_DEPTH} deep")));
-        }
-        ControlFlow::Continue(())
-    }
-
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<QueryError> {
-        self.depth -= 1;
         let written = std::mem::replace(expr, Expr::value(Value::Null));
         flow(self.rewrite(written).map(|rewritten| *expr = rewritten))
     }

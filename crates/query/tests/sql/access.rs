@@ -73,11 +73,19 @@ async fn oversized_questions_and_answers_are_refused() {
         "select * from events".into(),
         "select count(a.data = b.data) from events a join events b using (tx_hash)".into(),
         format!("select 1{}", " + 1".repeat(1000)),
+        format!("select 1{}", " + 1".repeat(19_000)),
+        format!("select 1{}", " union select 1".repeat(9000)),
+        format!("select 1 from funds{}", ", funds".repeat(9000)),
+        (1..14).fold("with t0 as (select 1)".into(), |sql: String, n| {
+            format!("{sql}, t{n} as (select * from t{0} union select * from t{0})", n - 1)
+        }) + " select * from t13",
         format!("select 1{}", " + 1".repeat(500_000)),
         format!("select '{}'", "x".repeat(5 << 20)),
     ] {
         assert_eq!(cluster.outcome(&sql, Ask::default()).await, "limit", "{sql:.80}");
     }
+    assert_eq!(query::parse(&format!("select 1{}", " + 1".repeat(19_000))).unwrap_err().code(), "limit");
+    assert_eq!(cluster.outcome(&format!("select 1{}", " + 1".repeat(120)), Ask::default()).await, "ok");
     let nested = format!("select {}1{}", "(".repeat(5000), ")".repeat(5000));
     assert_eq!(cluster.outcome(&nested, Ask::default()).await, "invalid");
 }

@@ -1,0 +1,96 @@
+//! Limits on a statement's shape. Its tree is cloned, walked and dropped on the stack, so one too deep would end the node.
+
+use crate::QueryError;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::sqlparser::ast::{Expr, Query, SetExpr, Statement, TableFactor, Visit, Visitor};
+use std::ops::ControlFlow;
+
+/// Of expressions and set operations together.
+pub(super) const MAX_DEPTH: usize = 500;
+/// Each one that is joined deepens the plan.
+const MAX_RELATIONS: usize = 1000;
+/// A CTE is planned again wherever it is named, so a short statement can have a vast plan.
+const MAX_PLAN_NODES: usize = 10_000;
+
+pub(super) fn check_statement(statement: &Statement) -> Result<(), QueryError> {
+    match statement.visit(&mut Gauge::default()) {
+        ControlFlow::Continue(()) => Ok(()),
+        ControlFlow::Break(()) => {
+            Err(QueryError::Limit(format!("a statement may be {MAX_DEPTH} deep, and name {MAX_RELATIONS} tables")))
+        }
+    }
+}
+
+pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<(), QueryError> {
+    let mut nodes = 0;
+    plan.apply_with_subqueries(|_| {
+        nodes += 1;
+        if nodes > MAX_PLAN_NODES {
+            return Err(QueryError::Limit(format!("a plan may have {MAX_PLAN_NODES} steps")).into());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(())
+}
+
+#[derive(Default)]
+struct Gauge {
+    depth: usize,
+    relations: usize,
+}
+
+impl Gauge {
+    fn deepen(&mut self, levels: usize) -> ControlFlow<()> {
+        self.depth += levels;
+        if self.depth > MAX_DEPTH || self.relations > MAX_RELATIONS {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+}
+
+/// Arithmetic is planned as nested calls, whose cost grows with the cube of their depth.
+fn levels(expr: &Expr) -> usize {
+    use datafusion::sql::sqlparser::ast::BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
+    if matches!(expr, Expr::BinaryOp { op: Plus | Minus | Multiply | Divide | Modulo, .. }) { 4 } else { 1 }
+}
+
+fn set_operations(query: &Query) -> usize {
+    let (mut count, mut open) = (0, vec![&*query.body]);
+    while let Some(body) = open.pop() {
+        if let SetExpr::SetOperation { left, right, .. } = body {
+            count += 1;
+            open.extend([&**left, &**right]);
+        }
+    }
+    count
+}
+
+impl Visitor for Gauge {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        self.deepen(set_operations(query))
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        self.depth -= set_operations(query);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<()> {
+        self.relations += 1;
+        self.deepen(0)
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.deepen(levels(expr))
+    }
+
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.depth -= levels(expr);
+        ControlFlow::Continue(())
+    }
+}
