@@ -144,6 +144,8 @@ async fn answers_are_exact_and_equal_those_over_http() -> Result<()> {
         client.query_one(&lookup, &[&vec![block], &sender.to_uppercase(), &SystemTime::UNIX_EPOCH, &5i64]).await?;
     assert_eq!(row.get::<_, &str>(0), sender);
 
+    assert_eq!(client.query_one("SELECT $1::int + $2::bigint", &[&1i32, &2i64]).await?.get::<_, i64>(0), 3);
+
     let mut paged = Session::of_admin(&world).await?.client;
     let transaction = paged.transaction().await?;
     let portal = transaction.bind("SELECT block FROM blocks WHERE block < $1 ORDER BY block", &[&250i64]).await?;

@@ -45,6 +45,22 @@ fn cast(expr: &mut Expr, data_type: ast::DataType) {
     *expr = Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr.clone()), data_type, array: false, format: None };
 }
 
+/// The type that `$1::type` gives a parameter. Those left out are taken as text.
+fn written_type(data_type: &ast::DataType) -> Option<Type> {
+    use ast::DataType::*;
+    Some(match data_type {
+        SmallInt(_) | Int2(_) => Type::INT2,
+        Int(_) | Integer(_) | Int4(_) => Type::INT4,
+        BigInt(_) | Int8(_) => Type::INT8,
+        Numeric(_) | Decimal(_) => Type::NUMERIC,
+        DoublePrecision | Float8 => Type::FLOAT8,
+        Bool | Boolean => Type::BOOL,
+        Date => Type::DATE,
+        Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TIMESTAMPTZ,
+        _ => return None,
+    })
+}
+
 /// Finds the parameters. Those whose values will travel as quoted literals are cast to their declared types.
 pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
     let kind = |&oid| Type::from_oid(oid).filter(|kind| *kind != Type::UNKNOWN);
@@ -60,6 +76,11 @@ pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
             if let Some(nth) = position(right) {
                 parameters[nth].is_list = true;
             }
+        }
+        if let Expr::Cast { expr: operand, data_type, .. } = expr
+            && let Some(nth) = position(operand)
+        {
+            parameters[nth].kind = parameters[nth].kind.take().or_else(|| written_type(data_type));
         }
         let Some(nth) = position(expr) else { return };
         parameters.resize(parameters.len().max(nth + 1), Parameter::default());

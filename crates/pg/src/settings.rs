@@ -45,6 +45,7 @@ const SETTINGS: &[(&str, &str, Change)] = &[
     ("bytea_output", "hex", Ignored),
     ("client_encoding", "UTF8", Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
     ("DateStyle", "ISO, MDY", Ignored),
+    ("default_table_access_method", "heap", Only(&[])),
     ("default_transaction_isolation", "repeatable read", Ignored),
     ("default_transaction_read_only", "on", Ignored),
     ("extra_float_digits", "1", Any),

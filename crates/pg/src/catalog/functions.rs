@@ -23,8 +23,9 @@ pub fn definition(name: &str) -> Option<String> {
             return Some(format!("CASE CAST($1 AS bigint) {} END", cases.join(" ")));
         }
         // The caller supplies these.
-        "current_setting" | "current_schemas" | "pg_backend_pid" => "$1",
+        "current_schemas" | "pg_backend_pid" => "$1",
         _ if USER.contains(&name) => "$1",
+        "current_setting" => "(SELECT max(setting) FROM pg_catalog.base_settings WHERE lower(name) = lower($1))",
         "current_database" | "current_catalog" | "pg_get_userbyid" => "'ledgerproof'",
         "current_schema" => "'public'",
         "pg_encoding_to_char" | "pg_client_encoding" | "getdatabaseencoding" => "'UTF8'",
@@ -46,6 +47,7 @@ pub fn definition(name: &str) -> Option<String> {
         | "pg_get_serial_sequence"
         | "pg_get_constraintdef"
         | "pg_get_indexdef"
+        | "pg_advisory_unlock_all"
         | "pg_tablespace_location" => "CAST(NULL AS text)",
         "quote_ident" => r#"regexp_replace(replace($1, '"', '""'), '^([^a-z_].*|.*[^a-z0-9_].*)$', '"\1"')"#,
         "to_regtype" => "(SELECT max(type_oid) FROM pg_catalog.base_types WHERE $1 IN (type_name, sql_name))",
@@ -69,6 +71,8 @@ pub fn cast(to: &str, is_written: bool) -> Option<String> {
         ("regnamespace", false) => "CASE $1 WHEN 2200 THEN 'public' WHEN 11 THEN 'pg_catalog' END",
         ("oid" | "pg_catalog.int2" | "pg_catalog.int4" | "pg_catalog.int8", _) => "CAST($1 AS bigint)",
         ("name" | "regproc" | "\"char\"" | "pg_catalog.text" | "pg_catalog.varchar", _) => "CAST($1 AS text)",
+        ("pg_catalog.numeric", _) => "CAST($1 AS numeric)",
+        ("pg_catalog.bool", _) => "CAST($1 AS boolean)",
         _ => return cast(to.strip_prefix("pg_catalog.")?, is_written),
     };
     Some(fixed.into())

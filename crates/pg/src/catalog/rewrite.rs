@@ -207,8 +207,7 @@ impl Rewriter<'_> {
     fn argument(&self, function: &str, given: Option<&Expr>) -> Result<Option<Expr>> {
         let constant = given.and_then(|given| if let Expr::Value(value) = given { Some(&value.value) } else { None });
         Ok(Some(match (function, constant) {
-            ("current_setting", Some(Value::SingleQuotedString(name))) => quoted(self.settings.get(name)?.1),
-            ("current_setting", _) => return Err(Error::unsupported("current_setting of anything but a literal")),
+            ("current_setting", Some(Value::SingleQuotedString(name))) => quoted(self.settings.get(name)?.0),
             ("current_schemas", Some(Value::Boolean(false))) => array(vec![quoted(query::SCHEMA)]),
             ("current_schemas", _) => array(vec![quoted(SCHEMA), quoted(query::SCHEMA)]),
             ("pg_backend_pid", _) => Expr::value(Value::Number(self.seat.key.0.to_string(), false)),

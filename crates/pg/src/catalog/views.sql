@@ -43,6 +43,9 @@ SELECT 10 AS oid, 'ledgerproof' AS rolname, false AS rolsuper, true AS rolinheri
     false AS rolcreatedb, false AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit, NULL AS rolvaliduntil,
     false AS rolbypassrls, NULL AS rolconfig;
 
+CREATE VIEW pg_catalog.pg_user AS
+SELECT 'ledgerproof' AS usename, 10 AS usesysid, false AS usecreatedb, false AS usesuper;
+
 CREATE VIEW pg_catalog.pg_settings AS
 SELECT name, setting, NULL AS unit, NULL AS category, NULL AS short_desc, 'user' AS context, 'string' AS vartype
 FROM pg_catalog.base_settings;
