@@ -8,6 +8,7 @@ mod node;
 mod postgres;
 mod query_log;
 mod setup;
+mod sql_holdings;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;

@@ -2,6 +2,7 @@
 
 use crate::query_log::QueryLog;
 use crate::setup::{Backup, Config};
+use crate::sql_holdings::SqlHoldings;
 use anyhow::{Context, Result, ensure};
 use consensus::Consensus;
 use holdings::Holdings;
@@ -102,7 +103,8 @@ fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> 
     let holdings_config = holdings::Config { folds: roles.worker, ..Default::default() };
     let holdings = Holdings::start(holdings_config, ledger.clone(), store.clone(), peers.clone(), routes);
 
-    let engine_config = query::Config::new(config.data.join("spill"));
+    let mut engine_config = query::Config::new(config.data.join("spill"));
+    engine_config.holdings = Some(Arc::new(SqlHoldings(holdings.clone())));
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
 
     let query_log = QueryLog::start(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;

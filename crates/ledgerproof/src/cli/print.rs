@@ -69,7 +69,9 @@ fn csv(reply: &Value, rows: &Rows) -> Result<Vec<u8>> {
     out.write_record(rows.columns.iter().chain(bound.iter().map(|(column, _)| column)))?;
     for row in &rows.rows {
         out.write_record(
-            row.iter().map(|value| inert(text(value))).chain(bound.iter().map(|(_, value)| value.clone())),
+            row.iter()
+                .map(|value| query::defused(&text(value)).into_owned())
+                .chain(bound.iter().map(|(_, value)| value.clone())),
         )?;
     }
     Ok(out.into_inner()?)
@@ -110,9 +112,4 @@ fn printable(text: &str) -> String {
     let mut shown = String::with_capacity(text.len());
     text.chars().for_each(|c| if c.is_control() { shown.extend(c.escape_default()) } else { shown.push(c) });
     shown
-}
-
-/// Nor may a spreadsheet take it for a formula.
-fn inert(text: String) -> String {
-    if text.starts_with(['=', '+', '-', '@', '\t', '\r']) && !is_number(&text) { format!("'{text}") } else { text }
 }

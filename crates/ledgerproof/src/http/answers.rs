@@ -4,12 +4,13 @@ use super::App;
 use super::error::{ApiError, Result};
 use super::request::{Body, Caller, Params};
 use crate::node::Node;
+use crate::sql_holdings::as_of;
 use axum::Json;
 use axum::extract::State;
 use axum::http::{Uri, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use corvid::{Address, Height};
-use holdings::{AsOf, Cursor, Subject};
+use holdings::{Cursor, Subject};
 use ledger::{DecoderVersion, FundsVersion};
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
@@ -88,11 +89,6 @@ impl Question {
         };
         Ok(Bound::resolve(caller.view.clone(), &*node.store, ask).await?)
     }
-}
-
-pub fn as_of(bound: &Bound) -> AsOf {
-    let Bound { block, block_hash, funds_version: funds, decoder_version: decoder, .. } = *bound;
-    AsOf { view: bound.view.clone(), block, block_hash, funds, decoder }
 }
 
 /// Runs `work`, and notes in the query log what it was bounded by, or why it failed.

@@ -4,10 +4,11 @@ mod notary;
 mod report;
 
 use super::App;
-use super::answers::{Question, as_of, logged, with_file};
+use super::answers::{Question, logged, with_file};
 use super::error::{ApiError, Result};
 use super::request::{Body, Caller, Params};
 use crate::node::Node;
+use crate::sql_holdings::as_of;
 use axum::Extension;
 use axum::extract::State;
 use axum::http::Uri;

@@ -93,6 +93,12 @@ async fn a_corrected_fund_and_a_new_abi_leave_earlier_answers_reproducible() -> 
         and recipient <> '0x0000000000000000000000000000000000000000' group by 1 order by count(*) desc limit 1";
     let wallet = cli(admin, &["sql", busy]).await?["rows"][0][0].as_str().context("a wallet")?.to_owned();
 
+    let listed =
+        cli(admin, &["sql", &format!("select token, amount from holdings('{fund}') order by token"), "--at=1200"])
+            .await?;
+    let rows = before["holdings"].as_array().into_iter().flatten().map(|row| json!([row["token"], row["amount"]]));
+    assert_eq!(listed["rows"], rows.collect::<Value>());
+
     let correction = site.write("fix.csv", &format!("\u{feff}Fund;Wallet\r\n\r\n{fund};{wallet}\r\n"))?;
     assert_eq!(cli(admin, &["funds", "import", text(&correction)]).await?["funds_version"], 2);
     let after = cli(admin, &["holdings", &fund, "--at", "1200"]).await?;
