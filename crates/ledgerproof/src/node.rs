@@ -14,13 +14,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use store::Store;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 
 /// How long a process that was just killed may still hold the data folder.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How long a founder leaves it to the leader to found the ledger, so that the registries are usually sent once.
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Connections waiting to be accepted. Hundreds of nodes may call at once, and one that is dropped loses a second.
+const BACKLOG: u32 = 4096;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -63,14 +66,16 @@ fn lock(config: &Config) -> Result<std::fs::File> {
     Ok(folder)
 }
 
-pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+pub fn listen(address: SocketAddr) -> Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).and_then(|()| socket.listen(BACKLOG)).with_context(|| format!("cannot listen on {address}"))
 }
 
 async fn serve(config: Config, workers: usize) -> Result<()> {
     let credentials = Credentials::load(&config.keys)?;
-    let peer_listener = listen((config.bind, config.peer_port()).into()).await?;
-    let http_listener = listen((config.bind, config.port).into()).await?;
+    let peer_listener = listen((config.bind, config.peer_port()).into())?;
+    let http_listener = listen((config.bind, config.port).into())?;
     let postgres_listener = crate::postgres::bind(&config).await?;
     let client_credentials = Credentials::load(config.client_keys.as_ref().unwrap_or(&config.keys))?;
     let tls = config.uses_tls().then(|| client_credentials.server_config()).transpose()?;

@@ -9,7 +9,7 @@ pub async fn bind(config: &Config) -> Result<Option<tokio::net::TcpListener>> {
     if !config.info().roles.query {
         return Ok(None);
     }
-    listen((config.bind, config.postgres_port()).into()).await.map(Some)
+    listen((config.bind, config.postgres_port()).into()).map(Some)
 }
 
 pub async fn serve(
