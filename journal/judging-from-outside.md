@@ -51,3 +51,7 @@ right, but 30M events cost 411 CPU-seconds, where three nodes took 25 for 20M. T
 
 Lag means little on a shared machine. With an unoptimised build and a load average above 200 on 32 cores, two scenarios showed 14 s
 at the same block. Optimised, at a load near 100, they showed 1.6 s and 1.2 s. So passing a limit fails a run only with `--timed`.
+
+After that fix, the long set's 299 faults broke no promise at f37ccc1 (optimised, 32 cores at a load average of 80 to 195). The
+worst lag was 0.46 s healthy and 2.07 s with one node failing, and the slowest return after a total restart took 11.9 s. One scenario
+was run a second time, because the first had stopped on the duplicate rule above.
