@@ -2,6 +2,7 @@
 
 mod admin;
 mod answers;
+mod console;
 mod error;
 mod evidence;
 mod metrics;
@@ -39,7 +40,7 @@ pub fn router(node: Arc<Node>, answers_queries: bool) -> Router {
     if answers_queries {
         routes =
             routes.merge(status::routes()).merge(answers::routes()).merge(registries::routes()).merge(admin::routes());
-        routes = routes.merge(evidence::routes());
+        routes = routes.merge(evidence::routes()).merge(console::routes());
     }
     let (router, mut description) = routes.split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

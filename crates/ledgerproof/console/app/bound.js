@@ -1,0 +1,82 @@
+// Asking for a bound, and the frame that names it around every answer.
+
+import { field, h } from "./dom.js";
+import { count, moment, plural } from "./format.js";
+import { shortHex } from "./values.js";
+
+/**
+ * The fields of a bound, under the names that they have in the address.
+ * @param {URLSearchParams} params
+ * @param {boolean} hasPeriod
+ */
+export function boundFields(params, hasPeriod = false) {
+  /** @type {(name: string, placeholder: string) => HTMLInputElement} */
+  const input = (name, placeholder) => h("input", { name, placeholder, value: params.get(name), autocomplete: "off" });
+  const [after, at] = [input("after", "The beginning"), input("at", "Latest")];
+  const zones = new Set(["UTC", ...Intl.supportedValuesOf("timeZone"), params.get("zone") ?? "UTC"]);
+  const options = [...zones].map((name) => h("option", { selected: name === params.get("zone") }, name));
+  const zone = h("select", {}, ...options);
+  const provisional = h("input", { type: "checkbox", checked: params.has("provisional") });
+  const elements = [
+    hasPeriod && field("After block or YYYY-MM-DD", after),
+    field("At block or YYYY-MM-DD", at),
+    field("Dates end at midnight in", zone),
+    h("label", { class: "check" }, provisional, "Include provisional blocks"),
+  ];
+
+  const typed = () => ({
+    after: after.value.trim(),
+    at: at.value.trim(),
+    zone: zone.value === "UTC" ? "" : zone.value,
+    provisional: provisional.checked,
+  });
+
+  /** @type {(text: string) => string | undefined} Blocks may be typed as they are shown, with commas. */
+  function exact(text) {
+    if (/^\d{1,3}(,\d{3})+$/.test(text)) return text.replaceAll(",", "");
+    return /^\d{4}-\d\d-\d\d$/.test(text) ? `${text} ${zone.value}` : text || undefined;
+  }
+
+  const asked = () => ({ after: exact(typed().after), at: exact(typed().at), provisional: provisional.checked });
+  return { elements, typed, asked };
+}
+
+/** @type {(stamp: Stamp) => Params} Asks for the same bound and versions again. */
+export const pinned = ({ block, funds_version, decoder_version }) => ({ at: block, funds_version, decoder_version });
+
+/** @type {(stamp: Stamp | Answer, ...content: Child[]) => HTMLElement} */
+export function bounded(stamp, ...content) {
+  const { certified, block, time } = stamp;
+  const [kind, verdict] =
+    block === null
+      ? ["unbounded", "No bound"]
+      : certified
+        ? ["certified", "✓ Certified"]
+        : ["provisional", "⚠ Provisional"];
+  const reach = block === null ? "No block is certified yet" : `through block ${count(block)}`;
+  const versions = ` · fund list v${stamp.funds_version} · decoder v${stamp.decoder_version}`;
+  const warning = "Not certified. A fork may still replace these blocks, so do not report these figures.";
+  return h(
+    "section",
+    { class: `answer ${kind}` },
+    h(
+      "header",
+      {},
+      h("p", {}, h("strong", { class: "verdict" }, verdict), " ", h("strong", {}, reach), time && ` · ${moment(time)}`),
+      h("small", {}, shortHex(stamp.block_hash), versions),
+      kind === "provisional" && h("p", { class: "caution" }, warning),
+    ),
+    "undecoded" in stamp && undecodedRemark(stamp.undecoded),
+    ...content,
+    kind === "provisional" && h("footer", {}, "⚠ Provisional, not certified"),
+  );
+}
+
+/** @type {(undecoded: Answer["undecoded"]) => Child} */
+function undecodedRemark({ wallet_events: events, tokens }) {
+  const remarks = [
+    events > 0 && `These wallets are named in ${plural(events, "event")} that no ABI explains.`,
+    tokens > 0 && `† marks ${plural(tokens, "token")} with events that no ABI explains.`,
+  ].filter(Boolean);
+  return remarks.length > 0 && h("p", { class: "remark" }, `${remarks.join(" ")} Such events are in no balance.`);
+}

@@ -1,0 +1,55 @@
+// Saves and prints the certificate of the answer on the screen.
+
+import { get, getFile } from "./api.js";
+import { pinned } from "./bound.js";
+import { addressOf, button, h, save } from "./dom.js";
+import { load, notice } from "./states.js";
+
+/**
+ * @param {Stamp} stamp The answer's bound, which the certificate gets too.
+ * @param {string} kind
+ * @param {{ params: Params, body?: Blob, signal: AbortSignal }} order
+ * @returns {{ buttons: HTMLElement, outcome: HTMLElement }}
+ */
+export function certificateTools(stamp, kind, { params, body, signal: page }) {
+  const outcome = h("div", { class: "outcome" });
+  if (!stamp.certified)
+    return { buttons: h("span", { class: "muted" }, "Provisional answers have no certificate."), outcome };
+  const name = `${params.fund ?? "all-funds"}-${kind}-${stamp.block}.json`.replace(/[^\w.-]+/g, "_");
+  const order = { ...params, ...pinned(stamp) };
+
+  /** @type {{ file: Blob, logSize: number } | undefined} Issued once, so that the page is that of the saved file. */
+  let issued;
+  async function issue(/** @type {AbortSignal} */ signal) {
+    if (issued) return issued;
+    const file = await getFile("certificate", { params: order, body, signal });
+    return (issued = { file, logSize: JSON.parse(await file.text()).log.size });
+  }
+
+  async function download(/** @type {AbortSignal} */ signal) {
+    /** @type {{ chain_key: string, cluster_keys: string[] }} */
+    const keys = await get("keys", { signal });
+    save((await issue(signal)).file, name);
+    const command = `ledgerproof verify ${name} --chain-key ${keys.chain_key} --cluster-key ${keys.cluster_keys.at(-1)}`;
+    const advice = "Anyone can check it with no cluster. They should get the two keys from a source that they trust.";
+    return notice("good", `Saved as ${name}`, advice, h("pre", {}, command));
+  }
+
+  async function print(/** @type {AbortSignal} */ signal) {
+    const asPage = { ...order, log_size: (await issue(signal)).logSize, format: "html" };
+    const printable = await getFile("certificate", { params: asPage, body, signal });
+    const tab = open(addressOf(printable));
+    tab?.addEventListener("load", () => tab.print());
+    if (tab) return null;
+    save(printable, name.replace(/json$/, "html"));
+    return notice("warning", "The browser refused a new tab", "The page was saved instead: open the file to print it.");
+  }
+
+  const buttons = h(
+    "div",
+    { class: "buttons" },
+    button("Download certificate", () => load(outcome, page, download)),
+    button("Print certificate", () => load(outcome, page, print)),
+  );
+  return { buttons, outcome };
+}

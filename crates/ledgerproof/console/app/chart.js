@@ -1,0 +1,125 @@
+// One token's balance over time. Only positions on the screen are rounded, never a balance.
+
+import { get } from "./api.js";
+import { bounded, pinned } from "./bound.js";
+import { field, h, svg } from "./dom.js";
+import { count, day, moment, scaled } from "./format.js";
+import { hrefWith } from "./route.js";
+import { empty, load } from "./states.js";
+import { table } from "./table.js";
+import { amount, bySymbol, symbolOf } from "./values.js";
+
+const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [1080, 320, 84, 1040, 16, 270];
+const QUARTERS = [0, 1, 2, 3, 4];
+
+/** @type {Tab} */
+export function chartTab(panel, { fund, at, after, token, provisional }, page) {
+  load(panel, page, async (signal) => {
+    /** @type {Holdings} */
+    const answer = await get("holdings", { params: { fund, at, provisional }, signal });
+    /** @type {Token[]} */
+    const tokens = bySymbol(answer.holdings);
+    if (token && !tokens.some((held) => held.token === token)) tokens.unshift({ token });
+    if (!tokens.length) return bounded(answer, empty("The fund holds nothing at this block."));
+    const choice = h("select", { class: "wide", change: () => draw() });
+    for (const held of tokens)
+      choice.add(
+        new Option(
+          `${symbolOf(held)}${held.undecoded ? " †" : ""} · ${held.token}`,
+          held.token,
+          false,
+          held.token === token,
+        ),
+      );
+    const [figure, movements] = [h("div"), h("a", {}, "See its movements →")];
+
+    function draw() {
+      const chosen = tokens[choice.selectedIndex];
+      history.replaceState(null, "", hrefWith({ token: chosen.token }));
+      movements.href = hrefWith({ tab: "movements" });
+      load(figure, signal, async (signal) => {
+        const params = { fund, after, provisional, token: chosen.token, ...pinned(answer) };
+        /** @type {Stamp & { points: Point[] }} */
+        const { points, block_hash: hash } = await get("console/balances", { params, signal });
+        if (hash !== answer.block_hash) throw new Error("a fork has replaced this block: choose Show again");
+        return h("div", {}, h("div", { class: "scroll" }, plot(points, chosen)), pointTable(points, chosen));
+      });
+    }
+
+    draw();
+    return bounded(answer, h("div", { class: "toolbar" }, field("Token", choice), movements), figure);
+  });
+}
+
+/**
+ * Round values, about four steps apart, that enclose zero and all amounts.
+ * @type {(amounts: bigint[]) => bigint[]}
+ */
+function gridValues(amounts) {
+  const [low, high] = [amounts.reduce((a, b) => (b < a ? b : a), 0n), amounts.reduce((a, b) => (b > a ? b : a), 0n)];
+  const least = (high - low) / 5n + 1n;
+  const magnitude = 10n ** BigInt(String(least).length - 1);
+  const step = [1n, 2n, 5n].map((factor) => factor * magnitude).find((step) => step >= least) ?? 10n * magnitude;
+  const values = [((low - step + 1n) / step) * step];
+  do values.push(values[values.length - 1] + step);
+  while (values[values.length - 1] < high);
+  return values;
+}
+
+/** @type {(points: Point[], token: Token) => SVGElement} */
+function plot(points, token) {
+  const grid = gridValues(points.map((point) => BigInt(point.amount)));
+  const [low, range] = [grid[0], grid[grid.length - 1] - grid[0]];
+  const y = (/** @type {bigint} */ value) =>
+    BOTTOM - (Number(((value - low) * 10_000n) / range) / 10_000) * (BOTTOM - TOP);
+  const x = (/** @type {number} */ nth) => LEFT + ((RIGHT - LEFT) * nth) / Math.max(points.length - 1, 1);
+  const levels = grid.flatMap((value) => {
+    const number = Number(`${value}e-${token.decimals ?? 0}`);
+    const isExtreme = value !== 0n && Math.abs(Math.log10(Math.abs(number)) - 5) > 9;
+    const label = number.toLocaleString("en-US", {
+      notation: isExtreme ? "scientific" : "compact",
+      maximumSignificantDigits: 3,
+    });
+    return [
+      svg("line", { x1: LEFT, x2: RIGHT, y1: y(value), y2: y(value) }),
+      svg("text", { x: LEFT - 10, y: y(value) + 4, "text-anchor": "end" }, label),
+    ];
+  });
+  const dates = [...new Set(QUARTERS.map((quarter) => Math.round(((points.length - 1) * quarter) / 4)))].flatMap(
+    (nth) => [
+      svg("text", { x: x(nth), y: BOTTOM + 22, "text-anchor": "middle" }, day(points[nth].time)),
+      svg("text", { x: x(nth), y: BOTTOM + 39, "text-anchor": "middle" }, count(points[nth].block)),
+    ],
+  );
+  const dots = points.map(({ block, time, amount }, nth) => {
+    const label = `${scaled(amount, token.decimals).join("")} at block ${count(block)}, ${moment(time)}`;
+    return svg("circle", { cx: x(nth), cy: y(BigInt(amount)), r: 3.5 }, svg("title", {}, label));
+  });
+  const line = points.map((point, nth) => `${x(nth)},${y(BigInt(point.amount))}`).join(" ");
+  return svg(
+    "svg",
+    {
+      class: "chart",
+      viewBox: `0 0 ${WIDTH} ${HEIGHT}`,
+      role: "img",
+      "aria-label": `The balance of ${symbolOf(token)} over time`,
+    },
+    ...levels,
+    ...dates,
+    svg("polygon", { points: `${x(0)},${y(0n)} ${line} ${x(points.length - 1)},${y(0n)}` }),
+    svg("polyline", { points: line }),
+    ...dots,
+  );
+}
+
+/** @type {(points: Point[], token: Token) => HTMLElement} */
+function pointTable(points, token) {
+  /** @type {Column<Point>[]} */
+  const columns = [
+    { title: "Block", cell: (point) => count(point.block) },
+    { title: "Time", cell: (point) => moment(point.time) },
+    { title: "Balance", numeric: true, cell: (point) => h("span", { class: "on-point" }, amount(point.amount, token)) },
+  ];
+  const summary = "Each dot is an exact balance; moves between two dots are not drawn. Show the figures";
+  return h("details", { class: "points" }, h("summary", {}, summary), table("balances", columns, points));
+}

@@ -1,0 +1,86 @@
+// The frame around every page, and the choice of page.
+
+import { get, session } from "./api.js";
+import { clusterPage } from "./cluster.js";
+import { button, fill, h } from "./dom.js";
+import { plural, visible } from "./format.js";
+import { fundPage } from "./fund.js";
+import { fundsPage } from "./funds.js";
+import { gapsPage } from "./gaps.js";
+import { loginPage } from "./login.js";
+import { overviewPage } from "./overview.js";
+import { reconcileAllPage } from "./reconcile.js";
+import { current, href } from "./route.js";
+import { sqlPage } from "./sql.js";
+import { empty } from "./states.js";
+
+/** @type {{ path: string, title: string, draw: Page, under?: string }[]} */
+const PAGES = [
+  { path: "", title: "Overview", draw: overviewPage },
+  { path: "gaps", title: "Gaps", draw: gapsPage },
+  { path: "funds", title: "Funds", draw: fundsPage },
+  { path: "fund", title: "Fund", draw: fundPage, under: "funds" },
+  { path: "reconcile", title: "Reconcile", draw: reconcileAllPage },
+  { path: "sql", title: "SQL", draw: sqlPage },
+  { path: "cluster", title: "Cluster", draw: clusterPage },
+];
+
+let leaving = new AbortController();
+
+/** @type {{ token: string | null, label: string } | undefined} */
+let known;
+
+/** @type {(signal: AbortSignal) => HTMLElement} */
+function userLabel(signal) {
+  const [token, label] = [session.token(), h("span")];
+  if (known?.token === token) return fill(label, known.label);
+  const show = (/** @type {Me} */ { name, role, funds }) => {
+    const rights = funds ? `limited to ${plural(funds.length, "fund")}` : role;
+    known = { token, label: name === rights ? name : `${visible(name)} · ${rights}` };
+    fill(label, known.label);
+  };
+  // Without a quorum there is no name to show, and the page itself says why.
+  get("me", { signal }).then(show, () => {});
+  return label;
+}
+
+/** @type {(active: string | undefined, signal: AbortSignal) => Child[]} */
+function menu(active, signal) {
+  const links = PAGES.filter(({ under }) => !under).map(({ path, title }) =>
+    h("a", { href: href(path), "aria-current": path === active && "page" }, title),
+  );
+  const logOut = button("Log out", () => session.end());
+  return [h("nav", { "aria-label": "Pages" }, ...links), h("div", { class: "user" }, userLabel(signal), logOut)];
+}
+
+function draw() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token && location.hash.startsWith("#token=")) {
+    session.begin(token);
+    history.replaceState(null, "", "/");
+  }
+  leaving.abort();
+  leaving = new AbortController();
+  const [{ page: path, params }, { signal }, isLoggedIn] = [current(), leaving, Boolean(session.token())];
+  const page = PAGES.find((page) => page.path === path);
+  const brand = h(
+    "a",
+    { class: "brand", href: href("") },
+    h("img", { src: "/console/icon.svg", alt: "" }),
+    "LedgerProof",
+  );
+  const main = h("main", { tabindex: -1 });
+  fill(
+    document.body,
+    h("header", { class: "top" }, brand, ...(isLoggedIn ? menu(page?.under ?? page?.path, signal) : [])),
+    main,
+  );
+  document.title = `${isLoggedIn ? (page?.title ?? "Not found") : "Log in"} · LedgerProof`;
+  main.focus({ preventScroll: true });
+  if (!isLoggedIn) loginPage(main);
+  else if (page) page.draw(main, params, signal);
+  else fill(main, empty("There is no such page."));
+}
+
+addEventListener("hashchange", draw);
+draw();

@@ -1,0 +1,133 @@
+// The first screen: how far the record is complete, and what holds it back.
+
+import { get } from "./api.js";
+import { card, figures, h, refresh } from "./dom.js";
+import { count, duration, moment, plural, sentence, span } from "./format.js";
+import { gapLink } from "./gaps.js";
+import { chainMap } from "./map.js";
+import { Progress } from "./progress.js";
+import { href } from "./route.js";
+import { empty, follow, notice } from "./states.js";
+import { table } from "./table.js";
+import { hex, shortHex } from "./values.js";
+
+const FORKS_SHOWN = 8;
+
+/** @type {Page} */
+export function overviewPage(main, _params, page) {
+  const [content, progress] = [h("div", { class: "sections" }), new Progress()];
+  follow(main, content, page, async (signal) => {
+    /** @type {[Status, ChainMap]} */
+    const [status, map] = await Promise.all([get("status", { signal }), get("console/chain", { signal })]);
+    const hasGaps = status.watermark !== null && Boolean(map.totals.missing);
+    /** @type {{ gaps: Gap[] }} */
+    const { gaps } = hasGaps ? await get("gaps", { params: { limit: 1 }, signal }) : { gaps: [] };
+    refresh(
+      content,
+      h("section", { class: "hero" }, ...headline(status), trouble(status, gaps[0])),
+      keyFigures(status, progress.note(status)),
+      card(status.watermark ? "The chain" : "The chain, as this node last knew it", ...chainMap(map)),
+      card("Recent forks", ...forks(map.forks)),
+    );
+  });
+}
+
+/** @type {(status: Status) => Child[]} */
+function headline({ watermark, stalled, ranges_left: ranges }) {
+  const [tone, state] = !watermark
+    ? ["bad", "Unconfirmed"]
+    : stalled
+      ? ["bad", "Stalled"]
+      : ranges || watermark.block === null
+        ? ["busy", "Backfilling"]
+        : ["good", "Following the chain"];
+  /** @type {(title: Child[], lead: string) => Child[]} */
+  const say = (title, lead) => [
+    h("p", { class: `tag ${tone}` }, state),
+    h("h1", {}, ...title),
+    h("p", { class: "lead" }, lead),
+  ];
+  if (!watermark) {
+    return say(
+      ["The watermark cannot be confirmed"],
+      "This node gives no answers until it can. Certificates already issued stay valid.",
+    );
+  }
+  const { block, time, events, block_hash: hash, root, disputed_from: disputed } = watermark;
+  if (block === null || time === null || disputed === 0) {
+    return say(
+      ["No block is certified yet"],
+      "The watermark, W, appears once every block up to a signed checkpoint is stored and checked.",
+    );
+  }
+  const through = (/** @type {number} */ last) => ["Everything through block ", h("b", {}, count(last)), " is here"];
+  if (disputed !== undefined)
+    return say(through(disputed - 1), `Blocks from ${count(disputed)} on are in dispute, and not certified.`);
+  return [
+    ...say(
+      through(block),
+      `That block, W, is dated ${moment(time)}. Each of the ${count(events)} events up to it is stored exactly once, and matches the chain’s signed commitments.`,
+    ),
+    h(
+      "p",
+      { class: "proof" },
+      h("span", {}, "Block hash ", hex(hash ?? "")),
+      h("span", {}, "Log root ", hex(root ?? "")),
+    ),
+  ];
+}
+
+/** @type {(status: Status, gap: Gap | undefined) => Child} */
+function trouble({ stalled, gaps, watermark }, gap) {
+  const link = gap
+    ? h("a", { href: gapLink(gap) }, gaps > 1 ? `See this gap and ${count(gaps - 1)} more →` : "See this gap →")
+    : h("a", { href: href("cluster") }, "See the cluster →");
+  if (stalled) return notice("bad", "W cannot advance", sentence(stalled), link);
+  if (!gap) return null;
+  const isCertified = gap.block <= (watermark?.block ?? -1);
+  const effect = isCertified
+    ? "Questions that need it are refused until it is fetched again."
+    : "W will stop below it unless it closes first.";
+  return notice("warning", `Block ${count(gap.block)} has a gap`, effect, link);
+}
+
+/** @type {(status: Status, pace: ReturnType<Progress["note"]>) => HTMLElement} */
+function keyFigures(status, { rate, secondsLeft }) {
+  const { watermark, ranges_left: ranges, stalled, nodes, under_replicated: short } = status;
+  const settled = watermark?.settled_tip;
+  const timeLeft = stalled ? "Stalled" : secondsLeft === undefined ? "Estimating…" : `${duration(secondsLeft)} left`;
+  const copies = short ? `${plural(short, "file")} short of copies` : "Every file has three copies";
+  return figures(
+    [
+      "Lag",
+      settled == null ? "Unknown" : plural(status.lag_blocks, "block"),
+      settled != null && `behind the settled tip, ${count(settled)}`,
+    ],
+    [
+      "Backfill",
+      !watermark ? "Unknown" : ranges ? timeLeft : settled === null ? "Not started" : "Complete",
+      ranges ? `${plural(ranges, "range")} to go` : `${count(status.stored_events)} events stored`,
+    ],
+    ["Ingest rate", rate === undefined ? "Measuring…" : count(rate), "events a second"],
+    [
+      "Nodes up",
+      watermark ? `${count(nodes.filter((node) => node.up).length)} of ${count(nodes.length)}` : "Unknown",
+      watermark && copies,
+    ],
+  );
+}
+
+/** @type {(all: Fork[]) => Child[]} */
+function forks(all) {
+  if (!all.length) return [empty("No stored block has been orphaned.")];
+  /** @type {Column<Fork>[]} */
+  const columns = [
+    { title: "Orphaned blocks", cell: (fork) => span(fork.block, fork.block + fork.depth - 1) },
+    { title: "Depth", numeric: true, cell: (fork) => count(fork.depth) },
+    { title: "Events removed", numeric: true, cell: (fork) => count(fork.events) },
+    { title: "Orphaned head", cell: (fork) => shortHex(fork.head_hash) },
+    { title: "Its time", cell: (fork) => moment(fork.head_time) },
+  ];
+  const remark = "These blocks were provisional, and were rolled back. No certified answer ever included them.";
+  return [h("p", { class: "muted" }, remark), table("Recent forks", columns, all.slice(0, FORKS_SHOWN))];
+}

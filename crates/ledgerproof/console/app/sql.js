@@ -1,0 +1,100 @@
+// The SQL editor, the list of tables, and exports.
+
+import { get, getFile } from "./api.js";
+import { boundFields, bounded, pinned } from "./bound.js";
+import { button, fill, form, h, save, submitButton } from "./dom.js";
+import { plural, visible } from "./format.js";
+import { cancel, empty, load, notice } from "./states.js";
+import { pagedTable } from "./table.js";
+import { hex, text } from "./values.js";
+
+const EXAMPLE = `select token, count(*) as transfers, sum(amount) as volume
+from transfers
+group by token
+order by transfers desc
+limit 20`;
+
+/** @type {Page} */
+export function sqlPage(main, params, page) {
+  const editor = h("textarea", { "aria-label": "Query", rows: 8, spellcheck: "false", required: true });
+  editor.value = params.get("q") ?? sessionStorage.getItem("sql") ?? EXAMPLE;
+  editor.addEventListener("input", () => sessionStorage.setItem("sql", editor.value));
+  const [bound, schema] = [boundFields(params), h("div")];
+  const result = h("div", {}, empty("Run a query to see its rows here. Ctrl+Enter runs it too."));
+  const stop = button("Cancel", () => (cancel(result), fill(result, empty("The query was cancelled."))));
+  stop.classList.add("while-loading");
+
+  /** @type {(work: (request: Params, signal: AbortSignal) => Promise<Child>) => void} */
+  function submit(work) {
+    const { at, provisional } = bound.asked();
+    const request = { sql: editor.value, at, provisional };
+    load(result, page, (signal) => work(request, signal));
+  }
+
+  const unseen = (/** @type {string} */ format, /** @type {string} */ label) =>
+    button(label, () => submit((request, signal) => exportFile(request, format, signal)));
+  const actions = h("div", { class: "buttons" }, submitButton("Run"), stop);
+  const exports = h("div", { class: "buttons" }, unseen("csv", "Run to CSV"), unseen("parquet", "Run to Parquet"));
+  const query = form(
+    "card editor",
+    () => submit(run),
+    editor,
+    h("div", { class: "controls" }, ...bound.elements),
+    h("div", { class: "toolbar" }, actions, exports),
+  );
+  editor.addEventListener("keydown", ({ key, ctrlKey, metaKey }) => {
+    if (key === "Enter" && (ctrlKey || metaKey)) query.requestSubmit();
+  });
+  const tables = h("aside", { class: "card schema" }, h("h2", {}, "Tables"), schema);
+  fill(main, h("h1", {}, "SQL"), h("div", { class: "workbench" }, query, tables), result);
+  load(schema, page, listTables);
+}
+
+/** @type {(signal: AbortSignal) => Promise<Child>} */
+async function listTables(signal) {
+  /** @type {{ name: string, columns: [name: string, type: string][] }[]} */
+  const tables = await get("console/tables", { signal });
+  const entries = tables.map(({ name, columns }) => {
+    const lines = columns.map(([column, type]) => h("li", {}, h("code", {}, visible(column)), h("small", {}, type)));
+    return h("details", {}, h("summary", {}, h("code", {}, visible(name))), h("ul", {}, ...lines));
+  });
+  return h("div", {}, ...entries);
+}
+
+/** @type {(request: Params, signal: AbortSignal) => Promise<Child>} */
+async function run(request, signal) {
+  const started = performance.now();
+  /** @type {SqlAnswer} */
+  const answer = await get("sql", { body: JSON.stringify(request), signal });
+  const took = `${plural(answer.rows.length, "row")} in ${((performance.now() - started) / 1000).toFixed(2)} s`;
+  /** @type {Column<unknown[]>[]} */
+  const columns = answer.columns.map((name, nth) => ({
+    title: visible(name),
+    numeric: /int|numeric|double|real/.test(answer.types[nth]),
+    cell: (row) => cell(row[nth], answer.types[nth]),
+  }));
+  const outcome = h("div", { class: "outcome" });
+  const again = (/** @type {string} */ format, /** @type {string} */ label) =>
+    button(label, () =>
+      load(outcome, signal, (signal) => exportFile({ ...request, ...pinned(answer) }, format, signal)),
+    );
+  const exports = h("div", { class: "buttons" }, again("csv", "Export CSV"), again("parquet", "Export Parquet"));
+  const tools = h("div", { class: "spread" }, h("span", { class: "muted" }, took), exports);
+  const rows = pagedTable({ name: "result", columns, rows: answer.rows, none: "The query gave no rows.", tools });
+  rows.element.classList.add("result");
+  return bounded(answer, outcome, rows.element);
+}
+
+/** @type {(value: unknown, type: string) => Child} */
+function cell(value, type) {
+  if (value === null) return h("i", { class: "muted" }, "NULL");
+  const written = typeof value === "object" ? JSON.stringify(value) : String(value);
+  return ["address", "hash", "bytea"].includes(type) ? hex(written) : text(written);
+}
+
+/** @type {(request: Params, format: string, signal: AbortSignal) => Promise<Child>} */
+async function exportFile(request, format, signal) {
+  const name = `${request.provisional ? "PROVISIONAL-" : ""}query.${format}`;
+  save(await getFile("sql", { body: JSON.stringify({ ...request, format }), signal }), name);
+  return notice(request.provisional ? "warning" : "good", `Saved as ${name}`, "The file names its bound.");
+}

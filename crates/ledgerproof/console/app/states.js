@@ -1,0 +1,97 @@
+// Loading, empty and failed: what a part of the page shows when it has no answer.
+
+import { ApiError } from "./api.js";
+import { button, fill, h, refresh } from "./dom.js";
+import { sentence } from "./format.js";
+
+const POLL_INTERVAL_MS = 1000;
+
+/** A node that is silent for this long is shown as lost, lest its last reply pass for the present. */
+const POLL_TIMEOUT_MS = 8000;
+
+/** @type {Record<string, string>} */
+const HEADLINES = {
+  forbidden: "You do not have access to this",
+  invalid: "The request was refused",
+  limit: "That is too much at once",
+  past_watermark: "That is not certified yet",
+  unavailable: "The cluster cannot give a right answer now",
+  unknown_fund: "There is no such fund",
+  unreachable: "This node does not answer",
+};
+
+/** @type {(tone: "good" | "warning" | "bad", headline: string, ...details: Child[]) => HTMLElement} */
+export const notice = (tone, headline, ...details) =>
+  h(
+    "div",
+    { class: `notice ${tone}`, role: tone === "bad" ? "alert" : "status" },
+    h("strong", {}, headline),
+    ...details.map((detail) => (typeof detail === "string" ? h("p", {}, detail) : detail)),
+  );
+
+/** @type {(message: string) => HTMLElement} */
+export const empty = (message) => h("p", { class: "empty" }, message);
+
+export const loading = (message = "Loading…") => h("p", { class: "empty loading", role: "status" }, message);
+
+/** @type {(error: unknown, ...more: Child[]) => HTMLElement} */
+export function failure(error, ...more) {
+  const code = error instanceof ApiError ? error.code : "";
+  const message = sentence(error instanceof Error ? error.message : String(error));
+  return notice(code === "past_watermark" ? "warning" : "bad", HEADLINES[code] ?? "That failed", message, ...more);
+}
+
+const pause = () => new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+
+/** @type {WeakMap<Element, AbortController>} */
+const running = new WeakMap();
+
+/** @type {(target: Element) => void} */
+export const cancel = (target) => running.get(target)?.abort();
+
+/**
+ * Shows in `target` what `work` gives, or why it failed. A later load cancels this one, so a slow answer never
+ * stands under a newer question.
+ * @type {(target: Element, page: AbortSignal, work: (signal: AbortSignal) => Promise<Child>) => Promise<void>}
+ */
+export async function load(target, page, work) {
+  cancel(target);
+  const own = new AbortController();
+  running.set(target, own);
+  const signal = AbortSignal.any([page, own.signal]);
+  const show = (/** @type {Child} */ content) => void (signal.aborted || fill(target, content));
+  show(loading());
+  while (!signal.aborted) {
+    try {
+      return show(await work(signal));
+    } catch (error) {
+      const code = error instanceof ApiError ? error.code : "";
+      const mayPass = ["unavailable", "unreachable", "past_watermark"].includes(code);
+      if (code !== "not_ready")
+        return show(failure(error, mayPass && button("Try again", () => load(target, page, work))));
+      show(loading("This fund’s history is still being read. No partial sum is shown: the answer follows by itself."));
+      await pause();
+    }
+  }
+}
+
+/**
+ * Runs `work` every second, to keep `content` current. While it fails, the content is marked as old.
+ * @type {(main: Element, content: HTMLElement, page: AbortSignal, work: (signal: AbortSignal) => Promise<void>) => Promise<void>}
+ */
+export async function follow(main, content, page, work) {
+  const state = h("div", {}, loading());
+  content.hidden = true;
+  fill(main, state, content);
+  for (; !page.aborted; await pause()) {
+    try {
+      await work(AbortSignal.any([page, AbortSignal.timeout(POLL_TIMEOUT_MS)]));
+      content.hidden = false;
+      content.classList.remove("stale");
+      refresh(state);
+    } catch (error) {
+      content.classList.add("stale");
+      refresh(state, failure(error, !content.hidden && "What stands below is its last reply, and may be out of date."));
+    }
+  }
+}

@@ -1,0 +1,54 @@
+// How hashes, tokens and amounts stand in a table.
+
+import { h } from "./dom.js";
+import { byName, scaled, visible } from "./format.js";
+
+/** @type {(text: string) => HTMLElement} */
+export const text = (text) => h("bdi", {}, visible(text));
+
+/** @type {(hex: string) => HTMLElement} */
+export const hex = (hex) => h("code", { class: "hex" }, hex);
+
+/**
+ * Shows both ends. The middle is still there, to be copied or searched for.
+ * @type {(value: string | null, when?: "always" | "when-narrow") => Child}
+ */
+export const shortHex = (value, when = "always") =>
+  value &&
+  h(
+    "code",
+    { class: `hex short ${when}`, title: value },
+    h("span", {}, value.slice(0, 8)),
+    h("span", { class: "elided" }, value.slice(8, -6)),
+    value.slice(-6),
+  );
+
+/** @type {(value: string, token: Token) => HTMLElement} */
+export function amount(value, { decimals }) {
+  const [whole, fraction] = scaled(value, decimals);
+  const attributes = { class: value === "0" ? "amount zero" : "amount", title: `${value} in the smallest unit` };
+  return h("span", attributes, h("span", {}, whole), h("span", { class: "fraction" }, fraction));
+}
+
+/** @type {(token: Token) => string} */
+export const symbolOf = ({ symbol }) => (symbol === undefined ? "Unlisted, in smallest units" : visible(symbol));
+
+/** @type {(token: Token, link?: string) => HTMLElement} */
+export function tokenName(token, link) {
+  const symbol = h("bdi", { class: token.symbol === undefined ? "muted" : "symbol" }, symbolOf(token));
+  const mark = h("abbr", { title: "This token has emitted events that no ABI explains" }, "†");
+  return h("span", {}, link ? h("a", { href: link }, symbol) : symbol, token.undecoded && mark);
+}
+
+/** @type {Column<Token>} Symbols are not unique, so the address always goes with one. */
+export const TOKEN_COLUMN = {
+  title: "Token",
+  cell: (row) => h("span", { class: "stack" }, tokenName(row), shortHex(row.token)),
+};
+
+/** @type {(token: Token) => string} */
+export const tokenWords = ({ token, symbol }) => `${token} ${symbol ?? ""}`;
+
+/** @type {<T extends Token>(tokens: T[]) => T[]} Unlisted tokens come last. */
+export const bySymbol = (tokens) =>
+  tokens.toSorted((a, b) => Number(!a.symbol) - Number(!b.symbol) || byName(a.symbol ?? "", b.symbol ?? ""));

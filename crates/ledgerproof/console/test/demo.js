@@ -1,0 +1,71 @@
+// A real demo cluster, run from the binary that $LEDGERPROOF names.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { setTimeout } from "node:timers/promises";
+
+/** Generous, so that a busy machine passes too. */
+export const PATIENCE_MS = 120_000;
+
+export const BINARY = resolve(
+  process.env.LEDGERPROOF ?? join(import.meta.dirname, "../../../../target/debug/ledgerproof"),
+);
+
+/** @type {(what: string, holds: () => unknown) => Promise<void>} */
+export async function until(what, holds) {
+  const deadline = Date.now() + PATIENCE_MS;
+  while (!(await holds())) {
+    assert.ok(Date.now() < deadline, `gave up waiting until ${what}`);
+    await setTimeout(100);
+  }
+}
+
+/** @type {(url: string, request: RequestInit) => Promise<any>} */
+async function json(url, request) {
+  const response = await fetch(url, request);
+  const text = await response.text();
+  assert.ok(response.ok, `${url}: ${text}`);
+  return text && JSON.parse(text);
+}
+
+export async function startDemo() {
+  const dir = mkdtempSync(join(tmpdir(), "ledgerproof-console-"));
+  const words = [
+    "demo",
+    "--port",
+    "0",
+    "--dir",
+    join(dir, "demo"),
+    "--profile",
+    join(import.meta.dirname, "chain.toml"),
+  ];
+  // Its own home keeps it from becoming the default of the developer's command line.
+  const child = spawn(BINARY, words, { env: { ...process.env, HOME: dir }, stdio: ["pipe", "ignore", "pipe"] });
+  let log = "";
+  child.stderr.on("data", (text) => (log += text));
+  process.on("exit", () => child.kill());
+  await once(child, "spawn");
+  const file = join(dir, "demo/cluster.json");
+  await until("the demo is up", () => (assert.equal(child.exitCode, null, log), existsSync(file)));
+  /** @type {{ corvid: string, token: string, nodes: { name: string, pid: number, http: string }[] }} */
+  const cluster = JSON.parse(readFileSync(file, "utf8"));
+  const [url, headers] = [cluster.nodes[0].http, { authorization: `Bearer ${cluster.token}` }];
+  return {
+    ...cluster,
+    dir,
+    url,
+    /** @type {(path: string, body?: string, method?: string) => Promise<any>} */
+    api: (path, body, method = body ? "POST" : "GET") => json(`${url}/v1/${path}`, { method, headers, body }),
+    /** @type {(call: string, order: object) => Promise<any>} */
+    control: (call, order) =>
+      json(`${cluster.corvid}/control/${call}`, { method: "POST", body: JSON.stringify(order) }),
+    async stop() {
+      if (child.kill()) await once(child, "exit");
+      rmSync(dir, { recursive: true });
+    },
+  };
+}

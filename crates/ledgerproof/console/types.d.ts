@@ -1,0 +1,139 @@
+// The replies that the console reads. Amounts are decimal strings, and never become numbers.
+
+type Child = Node | string | null | undefined | false;
+type Params = Record<string, string | number | boolean | null | undefined>;
+
+/** Fills `main`, and stops its work when `signal` aborts. */
+type Page = (main: HTMLElement, params: URLSearchParams, signal: AbortSignal) => void;
+
+/** What every tab of a fund's page is asked. */
+type Question = { fund: string; at?: string; after?: string; token?: string; provisional?: boolean };
+type Tab = (panel: HTMLElement, question: Question, signal: AbortSignal) => void;
+
+interface Column<Row> {
+  title: string;
+  cell: (row: Row) => Child;
+  numeric?: boolean;
+}
+
+interface Me {
+  name: string;
+  role: string;
+  funds: string[] | null;
+}
+
+interface Stamp {
+  certified: boolean;
+  block: number | null;
+  block_hash: string | null;
+  time: string | null;
+  funds_version: number;
+  decoder_version: number;
+}
+
+interface Watermark {
+  block: number | null;
+  block_hash: string | null;
+  time: string | null;
+  events: number;
+  root: string | null;
+  settled_tip: number | null;
+  disputed_from?: number;
+}
+
+interface ClusterNode {
+  name: string;
+  address: string;
+  zone: string | null;
+  roles: string[];
+  up: boolean;
+  writable: boolean;
+  draining: boolean;
+  voter: boolean;
+  files: number;
+  bytes: number;
+  problems: string[];
+}
+
+interface Lease {
+  epoch: number;
+  holder: string;
+  task: string;
+  from: number | null;
+  to: number | null;
+}
+
+interface Status {
+  node: string;
+  leader: string | null;
+  tip_owner: string | null;
+  stalled: string | null;
+  watermark: Watermark | null;
+  lag_blocks: number;
+  provisional_tip: number | null;
+  under_replicated: number;
+  gaps: number;
+  segments: number;
+  stored_events: number;
+  stored_bytes: number;
+  ranges_left: number;
+  fenced_commits: number;
+  next_decoder: { version: number; decoded_to: number } | null;
+  problems: string[];
+  nodes: ClusterNode[];
+  leases: Lease[];
+}
+
+type BlockState = "certified" | "stored" | "leased" | "waiting" | "missing" | "provisional";
+type Cell = { first: number; last: number; state: BlockState };
+type Fork = { block: number; depth: number; events: number; head_hash: string; head_time: number };
+
+interface ChainMap {
+  totals: Partial<Record<BlockState, number>>;
+  whole: Cell[];
+  tip: Cell[];
+  forks: Fork[];
+}
+
+interface Gap {
+  block: number;
+  last_block: number;
+  tx_index: number | null;
+  event_index: number | null;
+  kind: "missing" | "duplicate" | "unexpected" | "altered";
+  block_hash: string | null;
+  note: string | null;
+}
+
+type Token = { token: string; symbol?: string; decimals?: number; undecoded?: boolean };
+type Answer = Stamp & { undecoded: { wallet_events: number; tokens: number } };
+type Holding = Token & { amount: string };
+type Holdings = Answer & { holdings: Holding[] };
+type Point = { block: number; time: number; amount: string };
+
+type LineField = "opening" | "in" | "out" | "joined" | "left" | "closing" | "internal";
+type Line = Token & Record<LineField, string>;
+type Statement = Answer & { from_block: number; lines: Line[] };
+
+interface Movement extends Token {
+  block: number;
+  tx_index: number | null;
+  event_index: number | null;
+  tx_hash: string | null;
+  kind: "in" | "out" | "internal" | "joined" | "left";
+  sender: string | null;
+  recipient: string | null;
+  amount: string;
+  balance: string;
+}
+
+interface Break extends Token {
+  fund: string;
+  kind: "differs" | "only_in_books" | "only_on_chain";
+  books: string;
+  chain: string;
+  difference: string;
+}
+
+type Reconciliation = Answer & { funds: number; matched: number; breaks: Break[]; not_in_books: string[] };
+type SqlAnswer = Stamp & { columns: string[]; types: string[]; rows: unknown[][] };

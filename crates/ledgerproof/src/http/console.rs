@@ -1,0 +1,97 @@
+//! The console's files, and the calls that only it makes.
+
+mod chart;
+mod map;
+
+use super::App;
+use super::answers::{Question, logged};
+use super::error::{ApiError, Result};
+use super::request::{Caller, Params};
+use crate::node::Node;
+use axum::Json;
+use axum::extract::State;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderMap, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ledger::Ledger;
+use query::Ask;
+use serde::Serialize;
+use sha2::{Digest, Sha256};
+use std::sync::Arc;
+use tokio::task::block_in_place;
+use utoipa::ToSchema;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+macro_rules! files {
+    ($content_type:literal: $($name:literal),*) => {
+        [$((concat!("/console/", $name), $content_type, include_str!(concat!("../../console/app/", $name)))),*]
+    };
+}
+
+/// A certificate's page opens under the console's policy, which must therefore allow its style.
+const CERTIFICATE_STYLE: &str = include_str!("../../../evidence/src/page.css");
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    let policy = format!(
+        "default-src 'none'; script-src 'self'; style-src 'self' 'sha256-{}'; img-src 'self'; connect-src 'self'; \
+         base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'",
+        BASE64_STANDARD.encode(Sha256::digest(CERTIFICATE_STYLE))
+    );
+    let page = [("/", "text/html; charset=utf-8", include_str!("../../console/app/index.html"))];
+    let icon = files!("image/svg+xml": "icon.svg");
+    let styles = files!("text/css; charset=utf-8": "base.css", "parts.css", "figures.css");
+    let scripts = files!("text/javascript; charset=utf-8":
+        "api.js", "bound.js", "certificate.js", "chart.js", "cluster.js", "dom.js", "format.js", "fund.js", "funds.js",
+        "gaps.js", "holdings.js", "login.js", "main.js", "map.js", "movements.js", "overview.js", "progress.js",
+        "reconcile.js", "route.js", "sql.js", "statement.js", "states.js", "table.js", "values.js"
+    );
+    let mut router = OpenApiRouter::new().routes(routes!(chain)).routes(routes!(tables)).routes(routes!(balances));
+    for (path, content_type, text) in page.into_iter().chain(icon).chain(styles).chain(scripts) {
+        let fixed = [(CONTENT_TYPE, content_type), (X_CONTENT_TYPE_OPTIONS, "nosniff"), (CACHE_CONTROL, "no-cache")];
+        router = router.route(path, get((fixed, [(CONTENT_SECURITY_POLICY, policy.clone())], text)));
+    }
+    router
+}
+
+/// The state of every block, in a bounded number of cells, and the latest forks. It is this node's last knowledge.
+#[utoipa::path(get, path = "/v1/console/chain", responses((status = OK, body = map::ChainMap), ApiError))]
+async fn chain(State(node): App, headers: HeaderMap) -> Result<Json<map::ChainMap>> {
+    let Caller { view, .. } = Caller::identify(node.ledger.view(), &headers)?;
+    Ok(Json(block_in_place(|| map::ChainMap::of(&view))))
+}
+
+#[derive(Serialize, ToSchema)]
+struct Table {
+    name: String,
+    /// Each column's name and SQL type.
+    columns: Vec<(String, String)>,
+}
+
+/// The tables that SQL can read.
+#[utoipa::path(get, path = "/v1/console/tables", responses((status = OK, body = Vec<Table>), ApiError))]
+async fn tables(State(node): App, caller: Caller) -> Result<Json<Vec<Table>>> {
+    let session = node.engine.session(node.engine.pin(Ask::default()).await?, &caller.user);
+    let tables = session.tables().into_iter().map(|(name, schema)| {
+        let columns = schema.fields().iter().map(|it| (it.name().clone(), query::type_name(it.data_type()).into()));
+        Table { name, columns: columns.collect() }
+    });
+    Ok(Json(tables.collect()))
+}
+
+/// The balance of one `token` at evenly spaced blocks, from `after` through `at`.
+#[utoipa::path(get, path = "/v1/console/balances", params(Question), responses(
+    (status = OK, body = Object, description = "`points`: `block`, `time` and `amount` of each."),
+    ApiError,
+))]
+async fn balances(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+    logged(&node, &caller, uri.to_string(), async {
+        let token = question.token.ok_or_else(|| ApiError::invalid("name a token"))?;
+        let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+        let first = question.first_block(&node, &caller).await?.saturating_sub(1);
+        let series = chart::Series::read(&node, &bound, &subject, token, first).await?;
+        Ok((bound.stamp(), Json(series).into_response()))
+    })
+    .await
+}

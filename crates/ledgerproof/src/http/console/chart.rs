@@ -1,0 +1,54 @@
+//! One token's balance over time.
+
+use crate::http::answers::as_of;
+use crate::http::error::{ApiError, Result};
+use crate::node::Node;
+use corvid::{Address, Height, Millis};
+use futures::{StreamExt, TryStreamExt, stream};
+use holdings::{Amount, Subject};
+use query::{Ask, At, Bound, Stamp};
+use serde::Serialize;
+
+/// Steps from the first point to the last. Each point costs one holdings look-up.
+const STEPS: u64 = 48;
+
+/// Look-ups at once, so that one chart of a giant fund does not take every core.
+const CONCURRENT_LOOK_UPS: usize = 4;
+
+#[derive(Serialize)]
+pub struct Series {
+    #[serde(flatten)]
+    stamp: Stamp,
+    points: Vec<Point>,
+}
+
+#[derive(Serialize)]
+struct Point {
+    block: Height,
+    time: Millis,
+    amount: Amount,
+}
+
+impl Series {
+    /// The balances at evenly spaced blocks from `first` to the bound, all from the bound's view and versions.
+    pub async fn read(node: &Node, bound: &Bound, subject: &Subject, token: Address, first: Height) -> Result<Self> {
+        let width = bound.block.checked_sub(first).ok_or_else(|| ApiError::invalid("`after` is past `at`"))?;
+        let mut blocks: Vec<Height> = (0..=STEPS).map(|step| first + width * step / STEPS).collect();
+        blocks.dedup();
+        let point = |block| async move {
+            let ask = Ask {
+                at: Some(At::Block(block)),
+                provisional: !bound.certified,
+                funds_version: Some(bound.funds_version),
+                decoder_version: Some(bound.decoder_version),
+            };
+            let at = Bound::resolve(bound.view.clone(), &*node.store, ask).await?;
+            let holdings = node.holdings.holdings(&as_of(&at), subject).await?.holdings;
+            let amount = holdings.into_iter().find(|holding| holding.token == token).map(|holding| holding.amount);
+            Ok::<_, ApiError>(Point { block, time: at.time, amount: amount.unwrap_or_default() })
+        };
+        let look_ups: Vec<_> = blocks.into_iter().map(point).collect();
+        let points = stream::iter(look_ups).buffered(CONCURRENT_LOOK_UPS).try_collect().await?;
+        Ok(Self { stamp: bound.stamp(), points })
+    }
+}
