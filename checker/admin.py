@@ -1,0 +1,89 @@
+"""An admin who changes funds, ABIs and users, and tries each user's token on other people's funds."""
+
+import json
+
+from checker.analyst import Shared, Visitor
+from checker.client import Client, User
+from checker.history import Ask
+
+FUNDS = 4
+"""Few, so that most imports are corrections."""
+MOST_ABIS = 5
+"""Each costs the cluster a pass over all of its events."""
+MOST_USERS = 40
+
+
+class Admin(Visitor):
+    """`tag` keeps this run's names apart from those of other runs on the same cluster."""
+
+    def __init__(self, client: Client, shared: Shared, seed: str, tag: str) -> None:
+        super().__init__(client, shared, seed)
+        self.tag = tag
+        self.users: list[tuple[User, str]] = []
+        self._given_funds = list(shared.funds)
+        self._abis = self._names = 0
+
+    def step(self) -> None:
+        steps = [self.import_fund, self.add_abi, self.add_user, self.revoke, self.list_registry, self.impersonate]
+        self.random.choices(steps, [3, 0.3, 1, 0.4, 2, 12])[0]()
+
+    def import_fund(self) -> None:
+        fund = f"audit-{self.tag}-{self.random.randrange(FUNDS)}"
+        # A wallet that is never repeated makes each import a change, and so a version of its own.
+        rows = [f"0x{self.random.randbytes(20).hex()},0,"]
+        wallets = self.random.choices(self.shared.wallets, k=5)
+        for wallet in self.random.choices(wallets, k=self.random.randint(1, 8)):
+            start = self.random.choice([0, self.block(), self.shared.watermark + self.random.randrange(200)])
+            end = self.random.choice(["", start + 1, start + 1 + self.block()])
+            rows.append(f"{wallet},{start},{end}")
+        body = "fund,wallet,from_block,to_block\n" + "".join(f"{fund},{row}\n" for row in rows)
+        if self.call("import", {"body": body}).answered and fund not in self.shared.funds:
+            self.shared.funds += [fund] * 3
+
+    def add_abi(self) -> None:
+        first = self.shared.deposit_version is None
+        if self._abis == MOST_ABIS:
+            return
+        event = "Deposit" if first else f"Audit{self.tag}n{self._abis}"
+        inputs = [
+            {"name": "account", "type": "address", "indexed": True},
+            {"name": "amount", "type": "uint256", "indexed": False},
+        ]
+        abi = [{"type": "event", "name": event, "inputs": inputs, "anonymous": False}]
+        entry = self.call("add_abi", {"name": event.lower(), "body": json.dumps(abi)})
+        if entry.answered:
+            self._abis += 1
+            if first:
+                self.shared.deposit_version = entry.reply["decoder_version"]
+
+    def add_user(self) -> None:
+        if len(self.users) == MOST_USERS:
+            return
+        self._names += 1
+        name, fund = f"analyst-{self.tag}-{self._names}", self.random.choice(self._given_funds)
+        entry = self.call("add_user", {"subject": name, "body": json.dumps({"role": "analyst", "funds": [fund]})})
+        if entry.answered:
+            self.users.append((User(name, entry.reply["token"]), fund))
+
+    def revoke(self) -> None:
+        if self.users:
+            user, fund = self.random.choice(self.users)
+            self.call("revoke", {"subject": user.name})
+            self.call("holdings", {"fund": fund}, user)
+
+    def list_registry(self) -> None:
+        self.call(self.random.choice(["funds", "abis"]), {})
+
+    def impersonate(self) -> None:
+        if not self.users:
+            return
+        user, own = self.random.choice(self.users)
+        fund = self.random.choice([own, self.random.choice([*self.shared.funds, "no-such-fund"])])
+        books = f"fund,token,amount\n{fund},0x{'1' * 40},1\n"
+        questions: list[tuple[str, Ask]] = [(kind, {"fund": fund}) for kind in ("holdings", "statement", "certificate")]
+        questions += [("movements", {"fund": fund, "limit": 5}), ("reconcile", {"fund": fund, "body": books})]
+        for kind in ("sql", "pg"):
+            questions.append((kind, {"sql": f"select count(*) from holdings('{fund}')", "note": {"fund": fund}}))
+            questions.append((kind, {"sql": "select distinct fund from funds"}))
+        questions += [("holdings", {"fund": own}), (self.random.choice(["funds", "status", "users", "log"]), {})]
+        self.call(*self.random.choice(questions), user)

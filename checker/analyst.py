@@ -1,0 +1,161 @@
+"""An analyst who asks every kind of question of random nodes, and asks earlier ones again."""
+
+import random
+import time
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta, timezone
+
+from checker.client import Client, User
+from checker.history import Ask, Entry
+from checker.queries import BRANCH, QUERIES
+
+PINS: tuple[str, ...] = ("funds_version", "decoder_version")
+PAGES_PER_WALK = 8
+TRIES_PER_PAGE = 10
+PAUSE_S = 0.05
+
+
+@dataclass
+class Shared:
+    """What the clients tell one another. They only assign and append, which needs no lock."""
+
+    funds: list[str]
+    wallets: list[str]
+    watermark: int = 0
+    deposit_version: int | None = None
+    times: list[str] = field(default_factory=list)
+    answers: list[Entry] = field(default_factory=list)
+
+
+class Visitor:
+    """What analysts and admins have in common."""
+
+    def __init__(self, client: Client, shared: Shared, seed: str) -> None:
+        self.client, self.shared, self.random = client, shared, random.Random(seed)
+
+    def call(self, kind: str, ask: Ask, user: User | None = None) -> Entry:
+        entry = self.client.call(self.random.choice(list(self.client.nodes)), kind, ask, user)
+        time.sleep(PAUSE_S)
+        return entry
+
+    def block(self) -> int:
+        """A certified block, often a recent one or one at a checkpoint's edge."""
+        top = self.shared.watermark
+        anywhere = self.random.randint(0, top)
+        return self.random.choice(
+            [anywhere, anywhere, anywhere // 64 * 64, anywhere | 63, max(0, top - anywhere % 130)]
+        )
+
+
+class Analyst(Visitor):
+    def step(self) -> None:
+        steps = [self.watermark, self.holdings, self.statement, self.movements, self.reconcile, self.certificate]
+        self.random.choice([*steps, self.sql, self.sql, self.sql, self.branch, self.repeat, self.repeat])()
+
+    def ask(self, kind: str, ask: Ask) -> Entry:
+        entry = self.call(kind, ask)
+        if entry.bounded and entry.reply["certified"]:
+            self.shared.answers.append(entry)
+            if "time" in entry.reply:
+                self.shared.times.append(entry.reply["time"])
+        return entry
+
+    def bound(self, least: int = 0) -> Ask:
+        near_tip = self.shared.watermark + self.random.randint(1, 90)
+        choices: list[Ask] = [{}, {"provisional": True}, {"at": near_tip}, {"at": near_tip, "provisional": True}]
+        choices += [{"at": max(least, self.block())}] * 3
+        if self.shared.times and not least:
+            choices += [{"at": self.moment()}] * 2
+        return self.random.choice(choices)
+
+    def moment(self) -> str:
+        """A time at or just after a known block's, in some zone, or the day that it is in."""
+        zone = timezone(timedelta(minutes=self.random.choice([0, 60, -480, 330, 765])))
+        offset = timedelta(milliseconds=self.random.choice([0, 0, 1, 999, self.random.randrange(10**7)]))
+        moment = (datetime.fromisoformat(self.random.choice(self.shared.times)) + offset).astimezone(zone)
+        if self.random.random() < 0.4:
+            return f"{moment.astimezone(UTC).date()}Z"
+        return moment.isoformat(timespec="milliseconds")
+
+    def subject(self) -> Ask:
+        if self.random.random() < 0.2:
+            return {"wallet": self.random.choice(self.shared.wallets)}
+        return {"fund": self.random.choice(self.shared.funds)}
+
+    def period(self) -> Ask:
+        after = self.block()
+        return self.bound() if self.random.random() < 0.2 else {"after": after} | self.bound(after + 1)
+
+    def watermark(self) -> None:
+        entry = self.call("watermark", {})
+        if entry.bounded:
+            self.shared.watermark = max(self.shared.watermark, entry.reply["block"])
+
+    def holdings(self) -> None:
+        self.ask("holdings", self.subject() | self.bound())
+
+    def statement(self) -> None:
+        self.ask("statement", self.subject() | self.period())
+
+    def movements(self) -> None:
+        ask = self.subject() | {"limit": self.random.choice([1, 7, 60])}
+        page = self.ask("movements", ask | self.period())
+        for _ in range(PAGES_PER_WALK):
+            if not page.answered or page.reply["next"] is None:
+                return
+            following = ask | {"cursor": page.reply["next"], "note": {"orphanable": not page.reply["certified"]}}
+            for _ in range(TRIES_PER_PAGE):
+                if not (page := self.call("movements", following)).undecided:
+                    break
+
+    def reconcile(self) -> None:
+        fund = self.random.choice(self.shared.funds)
+        held = self.ask("holdings", {"fund": fund, "at": self.block()})
+        if not held.answered:
+            return
+        books = {row["token"]: int(row["amount"]) for row in held.reply["holdings"]}
+        for token in self.random.sample(sorted(books), min(len(books), self.random.randint(0, 3))):
+            if change := self.random.choice([-1, 0, 1]):
+                books[token] += change
+            else:
+                del books[token]
+        books["0x" + self.random.randbytes(20).hex()] = 1
+        body = "fund,token,amount\n" + "".join(f"{fund},{token},{amount}\n" for token, amount in books.items())
+        self.ask("reconcile", {"fund": fund, "at": held.reply["block"], "body": body})
+
+    def certificate(self) -> None:
+        at = self.block()
+        ask = self.subject() | {"at": at, "since": self.block() + 1}
+        if at and self.random.random() < 0.5:
+            ask |= {"kind": "statement", "after": self.random.randrange(at)}
+        self.call("certificate", ask)
+
+    def sql(self) -> None:
+        name, last = self.random.choice(sorted(QUERIES)), self.block()
+        first = max(0, last - self.random.choice([0, 3, 100, last]))
+        constants = {"first": first, "last": last, "wallet": self.random.choice(self.shared.wallets)}
+        ask = {"sql": QUERIES[name][0].format(**constants), "note": {"query": name, **constants}} | self.bound(
+            last or 1
+        )
+        if name == "deposits":
+            if self.shared.deposit_version is None:
+                return
+            ask["decoder_version"] = self.shared.deposit_version
+        # PostgreSQL's notice shortens the hash, so there an orphan could not be told from a wrong answer.
+        self.ask("sql" if "provisional" in ask else self.random.choice(["sql", "pg"]), ask)
+
+    def branch(self) -> None:
+        self.call(
+            "sql", {"sql": BRANCH.format(first=self.shared.watermark), "provisional": True, "note": {"branch": True}}
+        )
+
+    def repeat(self) -> None:
+        if self.shared.answers:
+            earlier = self.random.choice(self.shared.answers)
+            self.call(earlier.kind, pinned(earlier))
+
+
+def pinned(answer: Entry) -> Ask:
+    """The same question, naming the block and versions of its answer."""
+    ask = {name: value for name, value in answer.ask.items() if name != "provisional"}
+    return ask | {"at": answer.reply["block"]} | {name: answer.reply[name] for name in PINS}

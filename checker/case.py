@@ -1,0 +1,67 @@
+"""What every judge works from: the record, the oracle, and what each fund was at each version of the list."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from itertools import zip_longest
+
+from checker.accounts import Fund, Hold, parse_funds
+from checker.chain import Chain
+from checker.history import Entry, History
+from checker.proofs import Log
+
+Verdicts = Iterator[tuple[Entry, str | None]]
+"""Each entry that a promise applies to, with how it breaks the promise, if it does."""
+
+
+def differ(served: object, expected: object) -> str | None:
+    if served == expected:
+        return None
+    if isinstance(served, list) and isinstance(expected, list):
+        at, pair = next((at, pair) for at, pair in enumerate(zip_longest(served, expected)) if pair[0] != pair[1])
+        return f"row {at} of {len(served)}: {differ(*pair)}"
+    if isinstance(served, dict) and isinstance(expected, dict) and served.keys() == expected.keys():
+        name = next(name for name in served if served[name] != expected[name])
+        return f"{name}: {differ(served[name], expected[name])}"
+    return f"got {served}, expected {expected}"
+
+
+class Case:
+    def __init__(self, history: History, chain: Chain) -> None:
+        self.history, self.chain, self.log = history, chain, Log(chain.headers)
+        self._given = {
+            name: Fund(chain, [Hold(*hold) for hold in holds]) for name, holds in history.setting["funds"].items()
+        }
+        self._imports: dict[str, list[tuple[Entry, Fund]]] = defaultdict(list)
+        self._versions = {entry.reply["funds_version"] for entry in history.answers("import")}
+        for entry in history.of("import"):
+            for name, holds in parse_funds(entry.ask["body"]).items():
+                self._imports[name].append((entry, Fund(chain, holds)))
+
+    def is_canonical(self, entry: Entry) -> bool:
+        hashes, block = self.chain.hashes, entry.reply["block"]
+        return bool(block < len(hashes) and entry.reply.get("block_hash", hashes[block]) == hashes[block])
+
+    def judge_fund(self, entry: Entry, version: int, judge: Callable[[Entry, Fund], str | None]) -> str | None:
+        """An answer is right if it is right for any definition that the fund may have had at that version."""
+        faults = []
+        for fund in self._definitions(entry, version):
+            faults.append(judge(entry, fund))
+            if faults[-1] is None:
+                return None
+        return faults[0] if faults else "answered for a fund that was not registered"
+
+    def _definitions(self, entry: Entry, version: int) -> Iterator[Fund]:
+        if "wallet" in entry.ask:
+            yield Fund(self.chain, [Hold(entry.ask["wallet"], 0, None)])
+            return
+        if entry.ask["fund"] in self._given:
+            yield self._given[entry.ask["fund"]]
+            return
+        imports = self._imports[entry.ask["fund"]]
+        made = {change.reply["funds_version"]: fund for change, fund in imports if change.answered}
+        latest = max((number for number in made if number <= version), default=0)
+        if latest:
+            yield made[latest]
+        # An import with no reply may have made any version that no acknowledged import did.
+        if any(number not in self._versions for number in range(latest + 1, version + 1)):
+            yield from (fund for change, fund in imports if change.undecided and change.sent < entry.done)

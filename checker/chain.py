@@ -1,0 +1,123 @@
+"""The oracle: the canonical chain, read from Corvid's JSON-RPC."""
+
+import hashlib
+import json
+import struct
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from typing import NamedTuple, TypeVar
+
+from checker.client import fetch
+from checker.history import Json
+
+TRANSFER = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef"
+PADDING = "0x" + "0" * 24
+BLOCKS_PER_CALL = 64
+"""Keeps a reply of the densest blocks under Corvid's limit."""
+TIMEOUT_S = 120.0
+HEADER_FRAME = 3
+
+
+class Event(NamedTuple):
+    block: int
+    tx_index: int
+    event_index: int
+    tx_hash: str
+    contract: str
+    topics: list[str]
+    data: str
+
+
+class Transfer(NamedTuple):
+    block: int
+    tx_index: int
+    event_index: int
+    tx_hash: str
+    token: str
+    sender: str
+    recipient: str
+    amount: int
+
+
+Row = TypeVar("Row", Event, Transfer)
+
+
+def between(rows: list[Row], first: int, last: int) -> list[Row]:
+    return rows[
+        bisect_left(rows, first, key=lambda row: row.block) : bisect_right(rows, last, key=lambda row: row.block)
+    ]
+
+
+def address_in(topic: str) -> str | None:
+    return "0x" + topic[len(PADDING) :] if topic.startswith(PADDING) else None
+
+
+class Chain:
+    """Blocks 0 through `last`, or through the settled tip if that is lower."""
+
+    def __init__(self, url: str, last: int) -> None:
+        self._url = url
+        self.hashes: list[str] = []
+        self.headers: list[bytes] = []
+        self.events: list[Event] = []
+        self.transfers: list[Transfer] = []
+        self.transfers_of: dict[str, list[Transfer]] = defaultdict(list)
+        end = min(last, settled_tip(url)) + 1
+        for start in range(0, end, BLOCKS_PER_CALL):
+            self._read(range(start, min(start + BLOCKS_PER_CALL, end)))
+        self.times_ms = [int.from_bytes(header[48:56], "little") for header in self.headers]
+
+    def _read(self, span: range) -> None:
+        calls: list[tuple[str, Json]] = [("eth_getLogs", [{"fromBlock": hex(span[0]), "toBlock": hex(span[-1])}])]
+        logs, *blocks = rpc(self._url, calls + [("eth_getBlockByNumber", [hex(height), False]) for height in span])
+        hashes = [block["hash"] for block in blocks]
+        # JSON-RPC has neither milliseconds nor the log's leaves. The native endpoint has, but it may lie.
+        headers = _headers(fetch(f"{self._url}/v1/headers/{span.start}/{span.stop}", timeout=TIMEOUT_S)[1])
+        if ["0x" + hashlib.sha256(header).hexdigest() for header in headers] != hashes:
+            raise ValueError(f"Corvid's headers from block {span.start} are not the chain's: release its faults")
+        self.hashes += hashes
+        self.headers += headers
+        for log in logs:
+            self._add(log)
+
+    def _add(self, log: Json) -> None:
+        place = int(log["blockNumber"], 16), int(log["transactionIndex"], 16)
+        index = self.events[-1].event_index + 1 if self.events and self.events[-1][:2] == place else 0
+        event = Event(*place, index, log["transactionHash"], log["address"], log["topics"], log["data"])
+        self.events.append(event)
+        if len(event.topics) == 3 and event.topics[0] == TRANSFER and len(event.data) == 66:
+            sender, recipient = address_in(event.topics[1]), address_in(event.topics[2])
+            if sender and recipient:
+                transfer = Transfer(
+                    *place, index, event.tx_hash, event.contract, sender, recipient, int(event.data, 16)
+                )
+                self.transfers.append(transfer)
+                for wallet in {sender, recipient}:
+                    self.transfers_of[wallet].append(transfer)
+
+
+def rpc(url: str, calls: list[tuple[str, Json]]) -> list[Json]:
+    batch = [
+        {"jsonrpc": "2.0", "id": n, "method": method, "params": params} for n, (method, params) in enumerate(calls)
+    ]
+    replies = json.loads(fetch(f"{url}/rpc", "POST", json.dumps(batch), timeout=TIMEOUT_S)[1])
+    if errors := [reply["error"] for reply in replies if "error" in reply]:
+        raise ValueError(f"Corvid refused a call: {errors[0]}")
+    return [reply["result"] for reply in sorted(replies, key=lambda reply: reply["id"])]
+
+
+def settled_tip(url: str) -> int:
+    return int(rpc(url, [("eth_getBlockByNumber", ["finalized", False])])[0]["number"], 16)
+
+
+def _headers(reply: bytes) -> list[bytes]:
+    headers, at = [], 0
+    while at < len(reply):
+        end = at + 9 + struct.unpack_from("<I", reply, at + 1)[0]
+        at += 9
+        while at < end:
+            kind, size = struct.unpack_from("<BI", reply, at)
+            if kind == HEADER_FRAME:
+                headers.append(reply[at + 5 : at + 5 + size])
+            at += 5 + size
+    return headers

@@ -1,0 +1,100 @@
+"""Sends one request to one node, and writes it down."""
+
+import json
+import ssl
+import time
+from contextlib import closing
+from dataclasses import dataclass
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from urllib.parse import urlencode, urlsplit
+
+from checker import postgres
+from checker.history import NO_REPLY, Ask, Entry, Json, Recorder
+
+TIMEOUT_S = 6.0
+"""Longer than a node waits for a quorum, so that its 503 is seen."""
+
+ROUTES = {
+    "sql": ("POST", "/v1/sql"),
+    "reconcile": ("POST", "/v1/reconcile"),
+    "import": ("POST", "/v1/funds"),
+    "add_abi": ("POST", "/v1/abis"),
+    "add_user": ("PUT", "/v1/users/{subject}"),
+    "revoke": ("DELETE", "/v1/users/{subject}"),
+}
+"""Any other kind is a GET of /v1/KIND."""
+
+NOTES = ("body", "subject", "note")
+"""The members of an ask that are not parameters. `note` is for the judge."""
+
+
+@dataclass(frozen=True)
+class User:
+    name: str
+    token: str
+
+
+def fetch(
+    url: str,
+    method: str = "GET",
+    body: str | None = None,
+    token: str = "",
+    tls: ssl.SSLContext | None = None,
+    timeout: float = TIMEOUT_S,
+) -> tuple[int, bytes]:
+    target = urlsplit(url)
+    link = (
+        HTTPSConnection(target.netloc, timeout=timeout, context=tls)
+        if target.scheme == "https"
+        else HTTPConnection(target.netloc, timeout=timeout)
+    )
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    if body is not None:
+        headers["Content-Type"] = "application/json" if body[:1] in "[{" else "text/csv"
+    with closing(link):
+        link.request(method, url.split(target.netloc, 1)[1], body and body.encode(), headers)
+        response = link.getresponse()
+        return response.status, response.read()
+
+
+class Client:
+    def __init__(self, cluster: Json, ca: Path | None, recorder: Recorder) -> None:
+        self.nodes = {node["name"]: node for node in query_nodes(cluster)}
+        self.recorder = recorder
+        self._admin = User(cluster.get("user", "admin"), cluster["token"])
+        secure = any(node["http"].startswith("https") for node in self.nodes.values())
+        self._tls = ssl.create_default_context(cafile=ca) if secure else None
+
+    def call(self, node: str, kind: str, ask: Ask, user: User | None = None) -> Entry:
+        sent = time.monotonic()
+        try:
+            status, reply = self._send(self.nodes[node], kind, ask, user or self._admin)
+        except (OSError, HTTPException) as error:
+            status, reply = NO_REPLY, repr(error)
+        entry = Entry(kind, ask, node, user.name if user else None, sent, time.monotonic(), status, reply)
+        token = reply.pop("token") if kind == "add_user" and entry.answered else None
+        self.recorder.add(entry)
+        if token:
+            reply["token"] = token
+        return entry
+
+    def _send(self, node: Json, kind: str, ask: Ask, user: User) -> tuple[int, Json]:
+        if kind == "pg":
+            return postgres.query(node["pg"], (user.name, user.token), ask, self._tls, TIMEOUT_S)
+        method, path = ROUTES.get(kind, ("GET", f"/v1/{kind}"))
+        url, body = node["http"] + path.format(**ask), ask.get("body")
+        parameters = {name: value for name, value in ask.items() if name not in NOTES}
+        if kind == "sql":
+            body = json.dumps(parameters)
+        elif parameters:
+            url += "?" + urlencode({name: "true" if value is True else value for name, value in parameters.items()})
+        status, reply = fetch(url, method, body, user.token, self._tls)
+        try:
+            return status, json.loads(reply)
+        except ValueError:
+            return status, reply.decode(errors="replace")
+
+
+def query_nodes(cluster: Json) -> list[Json]:
+    return [node for node in cluster["nodes"] if "query" in node.get("roles", ["query"])]

@@ -1,0 +1,77 @@
+"""The record: what each client sent and got, one JSON line each."""
+
+import json
+import threading
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+FORMAT = "ledgerproof-checker-v1"
+NO_REPLY = 0
+"""The status of a request that got no whole reply, and so may or may not have taken effect."""
+
+Json = Any
+Ask = dict[str, Json]
+
+
+@dataclass
+class Entry:
+    """One request, or with the kind `fault` one injected fault. Times are seconds on the recorder's steady clock."""
+
+    kind: str
+    ask: Ask
+    node: str
+    user: str | None
+    """None for the admin."""
+    sent: float
+    done: float
+    status: int
+    reply: Json
+
+    @property
+    def answered(self) -> bool:
+        return self.status in (200, 204)
+
+    @property
+    def undecided(self) -> bool:
+        return self.status in (NO_REPLY, 503)
+
+    @property
+    def bounded(self) -> bool:
+        return self.answered and isinstance(self.reply, dict) and self.reply.get("block") is not None
+
+
+@dataclass
+class History:
+    """`setting` has the public keys, the nodes' names, and the funds that were registered before the record began."""
+
+    setting: Json
+    entries: list[Entry]
+
+    def of(self, *kinds: str) -> list[Entry]:
+        return [entry for entry in self.entries if entry.kind in kinds]
+
+    def answers(self, *kinds: str) -> list[Entry]:
+        return [entry for entry in self.of(*kinds) if entry.answered]
+
+
+class Recorder:
+    """Appends entries to a file from any thread."""
+
+    def __init__(self, path: Path, setting: Json) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        path.write_text(json.dumps({"format": FORMAT, **setting}) + "\n")
+
+    def add(self, entry: Entry) -> None:
+        line = json.dumps(asdict(entry)) + "\n"
+        with self._lock, self._path.open("a") as file:
+            file.write(line)
+
+
+def load(path: Path) -> History:
+    with path.open() as file:
+        setting = json.loads(file.readline())
+        if setting.get("format") != FORMAT:
+            raise ValueError(f"{path} is not a record of the format {FORMAT}")
+        return History(setting, sorted((Entry(**json.loads(line)) for line in file), key=lambda entry: entry.sent))

@@ -1,0 +1,240 @@
+"""Judges each answer's content against the oracle."""
+
+import csv
+import hashlib
+import json
+import struct
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Callable, Iterator
+from datetime import datetime, timedelta
+from itertools import pairwise
+
+from checker.accounts import FIGURES, SIGN, Fund, Movement
+from checker.analyst import PINS
+from checker.case import Case, Verdicts, differ
+from checker.chain import between
+from checker.history import Entry, Json
+from checker.proofs import is_signed
+from checker.queries import QUERIES, Scope
+
+EPOCH = datetime.fromisoformat("1970-01-01T00:00Z")
+DAY_MS = 86_400_000
+
+
+def bounds(case: Case) -> Verdicts:
+    """A certified answer names a block of the chain, and the one that was asked for."""
+    for entry in case.history.entries:
+        if entry.bounded:
+            yield entry, _bound_fault(case, entry)
+
+
+def _bound_fault(case: Case, entry: Entry) -> str | None:
+    reply, block, at = entry.reply, entry.reply["block"], entry.ask.get("at")
+    if isinstance(at, int) and at != block:
+        return f"answered at {block}"
+    if not reply.get("certified", True):
+        return None if entry.ask.keys() & {"provisional", "cursor"} else "not certified, though nobody allowed that"
+    if not case.is_canonical(entry):
+        return "certified a block that is not a settled block of the chain"
+    expected = {name: entry.ask[name] for name in PINS if name in entry.ask}
+    if entry.kind == "watermark":
+        expected = {
+            "block": block | 63,
+            "root": case.log.root(block + 1),
+            "events": len(between(case.chain.events, 0, block)),
+        }
+    if "time" in reply and _ms(reply["time"]) != case.chain.times_ms[block]:
+        return f"the block's time is not {reply['time']}"
+    return differ({name: reply[name] for name in expected}, expected)
+
+
+def _ms(time: str) -> int:
+    return (datetime.fromisoformat(time) - EPOCH) // timedelta(milliseconds=1)
+
+
+def dates(case: Case) -> Verdicts:
+    """A time resolves to the last block at or before it, and a date to the last of that day."""
+    for entry in case.history.entries:
+        if entry.bounded and isinstance(at := entry.ask.get("at"), str):
+            moment = _ms(at) if "T" in at else _ms(at.replace("Z", "T00:00Z")) + DAY_MS - 1
+            yield entry, differ(entry.reply["block"], bisect_right(case.chain.times_ms, moment) - 1)
+
+
+def _by_fund(case: Case, kind: str, judge: Callable[[Entry, Fund], str | None]) -> Verdicts:
+    for entry in case.history.answers(kind):
+        if "cursor" not in entry.ask and case.is_canonical(entry):
+            yield entry, case.judge_fund(entry, entry.reply["funds_version"], judge)
+
+
+def _only(rows: list[Json], *names: str) -> list[Json]:
+    return [{name: row[name] for name in names} for row in rows]
+
+
+def _holdings_fault(rows: list[Json], fund: Fund, block: int) -> str | None:
+    expected = [{"token": token, "amount": str(amount)} for token, amount in fund.holdings(block).items()]
+    return differ(_only(rows, "token", "amount"), expected)
+
+
+def _statement_fault(rows: list[Json], fund: Fund, after: int, block: int) -> str | None:
+    for row in rows:
+        if int(row["opening"]) + sum(int(row[kind]) * sign for kind, sign in SIGN.items()) != int(row["closing"]):
+            return f"does not foot: {row}"
+    return differ(_only(rows, "token", *FIGURES), fund.statement(after, block))
+
+
+def holdings(case: Case) -> Verdicts:
+    """Holdings are the oracle's, for the fund as that version of the list defines it."""
+    return _by_fund(case, "holdings", lambda e, fund: _holdings_fault(e.reply["holdings"], fund, e.reply["block"]))
+
+
+def statements(case: Case) -> Verdicts:
+    """Every line foots, and every figure is the oracle's."""
+    return _by_fund(
+        case,
+        "statement",
+        lambda e, fund: _statement_fault(e.reply["lines"], fund, e.ask.get("after", -1), e.reply["block"]),
+    )
+
+
+def reconciliations(case: Case) -> Verdicts:
+    """Exactly the planted breaks are found."""
+
+    def judge(entry: Entry, fund: Fund) -> str | None:
+        books = {row["token"]: int(row["amount"]) for row in csv.DictReader(entry.ask["body"].splitlines())}
+        expected = fund.breaks(books, entry.reply["block"])
+        found = _only(entry.reply["breaks"], "token", "kind", "books", "chain", "difference")
+        return differ(found, expected) or differ(
+            entry.reply["matched"], len(books.keys() - {row["token"] for row in expected})
+        )
+
+    return _by_fund(case, "reconcile", judge)
+
+
+def movements(case: Case) -> Verdicts:
+    """Pages from different nodes join up into the oracle's rows, with the right running balances."""
+    page_after = {
+        entry.ask["cursor"] + str(entry.ask["limit"]): entry
+        for entry in case.history.answers("movements")
+        if "cursor" in entry.ask
+    }
+
+    def pages(page: Entry | None) -> Iterator[Entry]:
+        while page:
+            yield page
+            page = page_after.get(f"{page.reply['next']}{page.ask['limit']}")
+
+    def judge(first: Entry, fund: Fund) -> str | None:
+        walk, after = list(pages(first)), first.ask.get("after", -1)
+        if len({(page.reply["block_hash"], page.reply["funds_version"]) for page in walk}) > 1:
+            return "the pages have different bounds"
+        rows = [row for page in walk for row in page.reply["movements"]]
+        served, expected = [_movement(row) for row in rows], fund.movements(after, first.reply["block"])
+        if any(a[:3] > b[:3] for a, b in pairwise(served)):
+            return "the rows are not in chain order"
+        balances = Counter(fund.holdings(after))
+        for row, movement in zip(rows, served, strict=True):
+            balances[movement.token] += SIGN[movement.kind] * movement.amount
+            if str(balances[movement.token]) != row["balance"]:
+                return f"the balance should be {balances[movement.token]} in {row}"
+        if walk[-1].reply["next"] is not None:
+            # The walk was left unfinished. Rows of wallets that join or leave have no set order within their block.
+            cut = served[-1][:3] if served else ()
+            served, expected = ([row for row in side if row[:3] < cut] for side in (served, expected))
+        return differ(sorted(served), expected)
+
+    return _by_fund(case, "movements", judge)
+
+
+def _movement(row: Json) -> Movement:
+    tx_index, event_index = (-1 if row.get(name) is None else row[name] for name in ("tx_index", "event_index"))
+    parties = (row.get(name) for name in ("tx_hash", "sender", "recipient"))
+    return Movement(row["block"], tx_index, event_index, row["kind"], row["token"], int(row["amount"]), *parties)
+
+
+def sql(case: Case) -> Verdicts:
+    """Rows over HTTP and PostgreSQL are the oracle's, to the last digit."""
+    for entry in case.history.answers("sql", "pg"):
+        note = entry.ask.get("note", {})
+        if "query" in note and not entry.bounded:
+            yield entry, "names no bound"
+        elif "query" in note and case.is_canonical(entry):
+            scope = Scope(case.chain, note["first"], note["last"], note["wallet"], entry.reply["block"])
+            served, expected = entry.reply["rows"], QUERIES[note["query"]][1](scope)
+            yield (
+                entry,
+                differ(
+                    *(
+                        [[None if cell is None else str(cell) for cell in row] for row in rows]
+                        for rows in (served, expected)
+                    )
+                ),
+            )
+
+
+def one_branch(case: Case) -> Verdicts:
+    """Provisional blocks link unbroken from W to the named hash, each with all of its events."""
+    for entry in case.history.answers("sql"):
+        if "branch" in entry.ask.get("note", {}):
+            # Provisional `blocks` also lists the records beyond a hole, which lie past the named block.
+            rows = [row for row in entry.reply["rows"] if row[0] <= entry.reply["block"]]
+            seams = [(row[0], row[2], row[4]) for row in rows[1:]], [(a[0] + 1, a[1], b[3]) for a, b in pairwise(rows)]
+            ends = [rows[0][1], rows[-1][1]], [case.chain.hashes[rows[0][0]], entry.reply["block_hash"]]
+            yield entry, differ(*seams) or differ(*ends)
+
+
+def certificates(case: Case) -> Verdicts:
+    """Each is signed, has the oracle's rows, and has the proofs of the one log that the chain's headers make."""
+
+    def judge(entry: Entry, fund: Fund) -> str | None:
+        answer, block = entry.reply["report"]["answer"], entry.reply["bound"]["block"]
+        if "statement" in answer:
+            return _statement_fault(answer["statement"]["rows"], fund, entry.ask["after"], block)
+        return _holdings_fault(answer["holdings"]["rows"], fund, block)
+
+    for entry in case.history.answers("certificate"):
+        yield entry, _proof_fault(case, entry) or case.judge_fund(entry, entry.reply["report"]["funds_version"], judge)
+
+
+def _proof_fault(case: Case, entry: Entry) -> str | None:
+    file, bound, chain, log = entry.reply, entry.reply["bound"], case.chain, case.log
+    block, size, checkpoint = entry.ask.get("at", bound["block"]), file["log"]["size"], bound["checkpoint"]
+    if size > len(chain.hashes):
+        return "its log passes the settled tip"
+    expected = {
+        "block": block,
+        "block_hash": chain.hashes[block],
+        "time_ms": chain.times_ms[block],
+        "inclusion": log.inclusion(block, size),
+    }
+    expected["headers"] = ["0x" + header.hex() for header in chain.headers[block : checkpoint["height"] + 1]]
+    if fault := differ({name: bound[name] for name in expected}, expected) or differ(
+        file["log"]["root"], log.root(size)
+    ):
+        return fault
+    if (since := entry.ask.get("since")) and file["since"] != {
+        "size": since,
+        "root": log.root(since),
+        "proof": log.consistency(since, size),
+    }:
+        return "its proof of consistency is wrong"
+    content = json.dumps(
+        {name: value for name, value in file.items() if name != "signature"},
+        sort_keys=True,
+        separators=(",", ":"),
+        ensure_ascii=False,
+    )
+    settled = struct.pack("<QQ", int(file["chain_id"]), checkpoint["height"]) + _bytes(
+        chain.hashes[checkpoint["height"]]
+    )
+    for key, message, signature in (
+        ("chain_key", b"corvid-checkpoint-v1" + settled, checkpoint["signature"]),
+        ("cluster_key", b"ledgerproof-evidence-v1" + hashlib.sha256(content.encode()).digest(), file["signature"]),
+    ):
+        if not is_signed(_bytes(case.history.setting[key]), message, _bytes(signature)):
+            return f"it is not signed by the {key}"
+    return None
+
+
+def _bytes(text: str) -> bytes:
+    return bytes.fromhex(text[2:])

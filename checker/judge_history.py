@@ -1,0 +1,143 @@
+"""Judges the promises that relate one request to others."""
+
+import json
+import re
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Callable, Iterable
+from itertools import accumulate
+
+from checker.analyst import PINS, pinned
+from checker.case import Case, Verdicts, differ
+from checker.history import NO_REPLY, Entry
+from checker.load import LOG_DELAY_S, is_whole
+
+ERROR_CODES = {401: {"unauthorized"}, 403: {"forbidden"}, 409: {"past_watermark"}, 503: {"unavailable", "not_ready"}}
+LOSES_LOG = ("wipe", "older_disk")
+
+
+def _highest_before(marks: Iterable[tuple[float, int]]) -> Callable[[Entry], int]:
+    """Gives the highest value that any client had been told before an entry was sent."""
+    ordered = sorted(marks)
+    times, highest = [time for time, _ in ordered], [-1, *accumulate((value for _, value in ordered), max)]
+    return lambda entry: highest[bisect_left(times, entry.sent)]
+
+
+def watermark_never_falls(case: Case) -> Verdicts:
+    """No node stops below, or refuses, a block that any client had seen certified."""
+    certified = [entry for entry in case.history.entries if entry.bounded and entry.reply.get("certified", True)]
+    floor = _highest_before((entry.done, entry.reply["block"]) for entry in certified)
+    for entry in case.history.entries:
+        fault = f"block {floor(entry)} had been certified"
+        if entry.bounded and not entry.ask.keys() & {"at", "cursor"}:
+            yield entry, fault if entry.reply["block"] < floor(entry) else None
+        elif entry.kind == "watermark" and entry.answered:
+            yield entry, fault if floor(entry) >= 0 else None
+        elif entry.status == 409 and "decoder_version" not in entry.ask:
+            at = entry.ask.get("at", 0)
+            yield entry, fault if isinstance(at, int) and at <= floor(entry) else None
+
+
+def same_answer_again(case: Case) -> Verdicts:
+    """One question at one block and the same versions has one answer, in every field."""
+    first: dict[str, Entry] = {}
+    for entry in case.history.entries:
+        if entry.bounded and entry.reply.get("certified") and entry.user is None:
+            earlier = first.setdefault(json.dumps([entry.kind, pinned(entry)], sort_keys=True), entry)
+            if earlier is not entry:
+                yield entry, differ(entry.reply, earlier.reply)
+
+
+def registries_survive(case: Case) -> Verdicts:
+    """An acknowledged import or ABI is on every node from then on, and no version is ever taken back."""
+    for name in PINS:
+        naming = [e for e in case.history.entries if e.answered and name in e.reply and e.kind != "add_abi"]
+        floor = _highest_before((entry.done, entry.reply[name]) for entry in naming)
+        for entry in naming:
+            if not entry.ask.keys() & {name, "cursor"}:
+                least = floor(entry) + (entry.kind == "import")
+                yield entry, f"{name} should be at least {least}" if entry.reply[name] < least else None
+    for entry in case.history.answers("abis"):
+        listed = {abi["name"]: abi["decoder_version"] for abi in entry.reply["abis"]}
+        added = [change.ask["name"] for change in case.history.answers("add_abi") if change.done < entry.sent]
+        yield entry, differ([name for name in added if name in listed], added)
+
+
+def tokens(case: Case) -> Verdicts:
+    """A new token works on every node, and a revoked one on none."""
+    revocations = case.history.of("revoke")
+    for entry in case.history.entries:
+        if entry.user and not entry.undecided:
+            tried = [change for change in revocations if change.ask["subject"] == entry.user]
+            if any(change.answered and change.done < entry.sent for change in tried):
+                yield entry, None if entry.status == 401 else "a revoked token was accepted"
+            elif not any(change.sent < entry.done for change in tried):
+                yield entry, "a valid token was refused" if entry.status == 401 else None
+
+
+def fund_limits(case: Case) -> Verdicts:
+    """A limited analyst gets their own fund, and neither another's data nor its name."""
+    allowed = {entry.ask["subject"]: entry.reply["funds"][0] for entry in case.history.answers("add_user")}
+    names = re.compile("|".join([*map(re.escape, case.history.setting["funds"]), r"audit-\w+-\d+"]))
+    for entry in case.history.entries:
+        if entry.user and not entry.undecided and entry.status != 401:
+            own = allowed[entry.user]
+            asked = entry.ask.get("fund") or entry.ask.get("note", {}).get("fund", own)
+            if others := set(names.findall(json.dumps(entry.reply))) - {own, asked}:
+                yield entry, f"names {sorted(others)}"
+            elif entry.kind != "log":
+                yield entry, differ(entry.status, 200 if asked == own and entry.kind != "users" else 403)
+
+
+def query_log(case: Case) -> Verdicts:
+    """The log has each analyst's answered questions with their bounds, unless the node then lost power or its disk."""
+    faults = case.history.of("fault")
+    # When faults came from outside, a node's silence is all that the record shows of them.
+    losses = (
+        [f for f in faults if f.ask["what"] in LOSES_LOG]
+        if faults
+        else [e for e in case.history.entries if e.status == NO_REPLY]
+    )
+    for listing in case.history.answers("log"):
+        if listing.user is None:
+            logged = Counter(
+                (row["node"], row["block"], row["funds_version"], row["decoder_version"])
+                for row in listing.reply["entries"]
+            )
+            for entry in case.history.entries:
+                if entry.user != listing.ask["user"] or not entry.bounded:
+                    continue
+                if not any(x.node == entry.node and x.sent - LOG_DELAY_S < entry.done < x.done for x in losses):
+                    key = (
+                        entry.node,
+                        entry.reply["block"],
+                        entry.reply["funds_version"],
+                        entry.reply["decoder_version"],
+                    )
+                    logged[key] -= 1
+                    yield entry, "is not in the query log" if logged[key] < 0 else None
+
+
+def clean_errors(case: Case) -> Verdicts:
+    """A valid request is answered, or refused with a documented code that fits it."""
+    revocations = case.history.of("revoke")
+    for entry in case.history.entries:
+        if entry.answered or entry.status == NO_REPLY or entry.kind == "gave_up":
+            continue
+        if entry.status == 400 and entry.kind == "revoke":
+            yield (
+                entry,
+                None if any(r.ask == entry.ask and r.sent < entry.sent for r in revocations) else "the user was lost",
+            )
+        elif not (entry.status == 400 and entry.ask.get("note", {}).get("orphanable")):
+            code = entry.reply.get("error", {}).get("code") if isinstance(entry.reply, dict) else None
+            fits = code in ERROR_CODES.get(entry.status, ()) and (entry.user or entry.status not in (401, 403))
+            yield entry, None if fits else f"got {entry.status} {entry.reply}"
+
+
+def heals(case: Case) -> Verdicts:
+    """No node ends by itself, and after the last fault each one answers and has nothing left to repair."""
+    for entry in case.history.of("gave_up", "died"):
+        yield entry, f"{entry.kind}: {entry.reply}"
+    for entry in {entry.node: entry for entry in case.history.of("status") if entry.user is None}.values():
+        yield entry, None if is_whole(entry) else f"ends as {entry.reply}"

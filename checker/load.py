@@ -1,0 +1,98 @@
+"""Runs the clients against a cluster, and ends by asking every node what it has kept."""
+
+import json
+import random
+import secrets
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+
+from checker.accounts import parse_funds
+from checker.admin import Admin
+from checker.analyst import Analyst, Shared, pinned
+from checker.client import Client, User, query_nodes
+from checker.history import Ask, Entry, Recorder
+
+SAMPLED_FUNDS = 12
+MOST_WALLETS = 1000
+"""Of a sampled fund. The oracle adds each one up anew for every answer."""
+PATIENCE_S = 120.0
+"""For a node to answer, at the start and after the last fault."""
+LOG_DELAY_S = 10.0
+"""The query log has its copies about 2 s after an answer."""
+REPEATS_PER_NODE = 15
+EXTREME_WALLETS = "select sender, recipient from transfers order by amount desc, block desc limit 12"
+
+
+class Load:
+    def __init__(
+        self, cluster_file: Path, out: Path, seed: int, ca: Path | None = None, funds_file: Path | None = None
+    ) -> None:
+        cluster = json.loads(cluster_file.read_text())
+        listed = parse_funds((funds_file or Path(cluster["funds_csv"])).read_text())
+        names = [name for name, holds in listed.items() if len(holds) <= MOST_WALLETS]
+        chance = random.Random(seed)
+        funds = {name: listed[name] for name in chance.sample(names, min(len(names), SAMPLED_FUNDS))}
+        setting = {key: cluster[key] for key in ("chain_key", "cluster_key")}
+        setting |= {"corvid": cluster.get("corvid"), "funds": funds, "nodes": [n["name"] for n in query_nodes(cluster)]}
+        self.client = Client(cluster, ca or cluster_file.with_name("ca.pem"), Recorder(out, setting))
+        self._shared = Shared(list(funds), [hold.wallet for holds in funds.values() for hold in holds[:3]])
+        self._seed, tag = seed, secrets.token_hex(3)
+        self._admin = Admin(self.client, self._shared, f"{seed} {tag}", tag)
+
+    def wait_for_watermark(self) -> None:
+        deadline = time.monotonic() + PATIENCE_S
+        while not (entry := self._admin.call("sql", {"sql": EXTREME_WALLETS})).bounded:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the cluster gave no certified answer in {PATIENCE_S:.0f} s: {entry.reply}")
+        self._shared.watermark = entry.reply["block"]
+        self._shared.wallets += {wallet for row in entry.reply["rows"] for wallet in row}
+
+    def run(self, seconds: float, analysts: int) -> None:
+        deadline = time.monotonic() + seconds
+
+        def work(visitor: Admin | Analyst) -> None:
+            while time.monotonic() < deadline:
+                visitor.step()
+
+        visitors = [Analyst(self.client, self._shared, f"{self._seed} {n}") for n in range(analysts)]
+        with ThreadPoolExecutor(analysts + 1) as pool:
+            for job in [pool.submit(work, self._admin), *(pool.submit(work, visitor) for visitor in visitors)]:
+                job.result()
+
+    def finish(self) -> None:
+        """Every fault must have ended, or end within `PATIENCE_S`."""
+        with ThreadPoolExecutor(len(self.client.nodes)) as pool:
+            list(pool.map(self._sweep, self.client.nodes))
+        time.sleep(LOG_DELAY_S)
+        deadline = time.monotonic() + PATIENCE_S
+        for user, _ in self._admin.users:
+            self._insist(random.choice(list(self.client.nodes)), "log", {"user": user.name, "limit": 100_000}, deadline)
+
+    def _sweep(self, node: str) -> None:
+        deadline = time.monotonic() + PATIENCE_S
+        questions: list[tuple[str, Ask]] = [("watermark", {}), ("funds", {}), ("abis", {})]
+        questions += [("holdings", {"fund": fund}) for fund in set(self._shared.funds)]
+        earlier = random.sample(self._shared.answers, min(len(self._shared.answers), REPEATS_PER_NODE))
+        for kind, ask in questions + [(answer.kind, pinned(answer)) for answer in earlier]:
+            self._insist(node, kind, ask, deadline)
+        for user, _ in self._admin.users:
+            self._insist(node, "me", {}, deadline, user)
+        while not is_whole(self._insist(node, "status", {}, deadline)) and time.monotonic() < deadline:
+            time.sleep(0.5)
+
+    def _insist(self, node: str, kind: str, ask: Ask, deadline: float, user: User | None = None) -> Entry:
+        while (entry := self.client.call(node, kind, ask, user)).undecided and time.monotonic() < deadline:
+            time.sleep(0.5)
+        if entry.undecided:
+            self.client.recorder.add(replace(entry, kind="gave_up", ask={"kind": kind, **ask}))
+        return entry
+
+
+def is_whole(status: Entry) -> bool:
+    """Whether a status shows nothing left to repair or decode."""
+    reply = status.reply
+    if not status.answered or reply["stalled"] or reply["gaps"] or reply["under_replicated"] or reply["next_decoder"]:
+        return False
+    return not any(node["problems"] for node in reply["nodes"])

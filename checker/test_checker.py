@@ -1,0 +1,155 @@
+"""Records a healthy demo, doctors the record in one way at a time, and expects the right promise to break.
+
+Run from the repository's root: LEDGERPROOF=target/release/ledgerproof python3 -m unittest checker.test_checker
+"""
+
+import copy
+import os
+import tempfile
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+
+from checker import history, judge_answers, judge_history
+from checker.case import Case, Verdicts
+from checker.chain import Chain
+from checker.check import PROMISES, read_chain
+from checker.demo import demo, write_profile
+from checker.history import Entry, History, Json
+from checker.load import Load
+
+WRONG_HASH = "0x" + "ab" * 32
+ROUND_S = 5.0
+ENOUGH_ENTRIES = 6000
+"""Counted rather than timed, so that a slow machine also asks each kind of question."""
+
+
+def add_one(row: Json, *keys: str | int) -> None:
+    for key in keys:
+        row[key] = type(row[key])(int(row[key]) + 1)
+
+
+class DoctoredRecords(unittest.TestCase):
+    honest: History
+    chain: Chain
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        binary = Path(os.environ.get("LEDGERPROOF", "target/release/ledgerproof"))
+        folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        record = folder / "record.jsonl"
+        with demo(binary, folder, write_profile(folder, seed=1), nodes=3) as (cluster, _):
+            load = Load(cluster, record, seed=1)
+            load.wait_for_watermark()
+            while record.read_bytes().count(b"\n") < ENOUGH_ENTRIES:
+                load.run(ROUND_S, analysts=8)
+            load.finish()
+            cls.honest = history.load(record)
+            cls.chain = read_chain(cls.honest, cls.honest.setting["corvid"])
+
+    def caught(
+        self,
+        promise: Callable[[Case], Verdicts],
+        kind: str,
+        doctor: Callable[[Entry], object],
+        where: Callable[[Entry], object] = lambda entry: entry.answered,
+    ) -> None:
+        """Doctors the last entry of that kind which the promise judges and `where` accepts."""
+        judged = [entry for entry, _ in promise(Case(self.honest, self.chain))]
+        victim = [entry for entry in judged if entry.kind == kind and where(entry)][-1]
+        self.caught_in(promise, victim, doctor)
+
+    def caught_in(self, promise: Callable[[Case], Verdicts], victim: Entry, doctor: Callable[[Entry], object]) -> None:
+        forged = copy.deepcopy(victim)
+        doctor(forged)
+        doctored = History(self.honest.setting, [forged if e is victim else e for e in self.honest.entries])
+        self.assertTrue(any(fault for _, fault in promise(Case(doctored, self.chain))))
+
+    def test_the_honest_record_keeps_every_promise(self) -> None:
+        for promise in PROMISES:
+            with self.subTest(promise.__name__):
+                self.assertEqual({fault for _, fault in promise(Case(self.honest, self.chain))}, {None})
+
+    def test_bounds(self) -> None:
+        self.caught(judge_answers.bounds, "watermark", lambda e: e.reply.update(block_hash=WRONG_HASH))
+        self.caught(judge_answers.bounds, "watermark", lambda e: e.reply.update(root=WRONG_HASH))
+        self.caught(judge_answers.bounds, "watermark", lambda e: add_one(e.reply, "events"))
+        self.caught(judge_answers.bounds, "pg", lambda e: e.reply.update(certified=False))
+        self.caught(judge_answers.dates, "holdings", lambda e: add_one(e.reply, "block"))
+
+    def test_holdings(self) -> None:
+        doctors: list[Callable[[Entry], object]] = [
+            lambda e: add_one(e.reply["holdings"][0], "amount"),
+            lambda e: e.reply["holdings"].pop(),
+        ]
+        for doctor in doctors:
+            self.caught(judge_answers.holdings, "holdings", doctor, lambda e: e.reply["holdings"])
+
+    def test_a_wrong_statement_that_still_foots(self) -> None:
+        self.caught(
+            judge_answers.statements,
+            "statement",
+            lambda e: add_one(e.reply["lines"][0], "in", "out"),
+            lambda e: e.reply["lines"],
+        )
+
+    def test_a_row_lost_or_repeated_between_pages(self) -> None:
+        pages = [e for e in self.honest.answers("movements") if "cursor" in e.ask and len(e.reply["movements"]) > 20]
+        page = next(e for e in pages if e.reply["certified"])
+        self.caught_in(judge_answers.movements, page, lambda e: e.reply["movements"].pop(0))
+        self.caught_in(judge_answers.movements, page, lambda e: e.reply["movements"].insert(0, e.reply["movements"][0]))
+
+    def test_a_missed_break(self) -> None:
+        self.caught(judge_answers.reconciliations, "reconcile", lambda e: e.reply["breaks"].pop())
+
+    def test_a_wrong_last_digit_in_sql(self) -> None:
+        for kind in ("sql", "pg"):
+            self.caught(
+                judge_answers.sql,
+                kind,
+                lambda e: add_one(e.reply["rows"][0], 0),
+                lambda e: e.ask["note"]["query"] == "largest_amounts" and e.reply["rows"],
+            )
+
+    def test_two_branches_in_one_answer(self) -> None:
+        self.caught(
+            judge_answers.one_branch,
+            "sql",
+            lambda e: e.reply["rows"][1].__setitem__(1, WRONG_HASH),
+            lambda e: len(e.reply["rows"]) > 2,
+        )
+
+    def test_certificates(self) -> None:
+        self.caught(judge_answers.certificates, "certificate", lambda e: e.reply["log"].update(root=WRONG_HASH))
+        self.caught(judge_answers.certificates, "certificate", lambda e: add_one(e.reply["report"], "decoder_version"))
+
+    def test_a_watermark_that_falls(self) -> None:
+        self.caught(judge_history.watermark_never_falls, "watermark", lambda e: e.reply.update(block=63))
+        refused = [e for e in self.honest.answers("certificate") if "at" in e.ask][-1]
+        self.caught_in(
+            judge_history.watermark_never_falls, refused, lambda e: vars(e).update(status=409, ask={"at": 0})
+        )
+
+    def test_an_answer_that_changes_in_a_minor_field(self) -> None:
+        self.caught(judge_history.same_answer_again, "holdings", lambda e: add_one(e.reply["undecoded"], "tokens"))
+
+    def test_a_lost_import_or_abi(self) -> None:
+        self.caught(judge_history.registries_survive, "funds", lambda e: e.reply.update(funds_version=1))
+        self.caught(judge_history.registries_survive, "abis", lambda e: e.reply.update(abis=[]))
+
+    def test_tokens(self) -> None:
+        self.caught(judge_history.tokens, "me", lambda e: setattr(e, "status", 200), lambda e: e.status == 401)
+        self.caught(judge_history.tokens, "me", lambda e: setattr(e, "status", 401))
+
+    def test_a_leak(self) -> None:
+        self.caught(judge_history.fund_limits, "me", lambda e: e.reply.update(funds=list(self.honest.setting["funds"])))
+
+    def test_an_emptied_query_log(self) -> None:
+        fullest = max(self.honest.answers("log"), key=lambda e: len(e.reply["entries"]) * (e.user is None))
+        self.caught_in(judge_history.query_log, fullest, lambda e: e.reply.update(entries=[]))
+
+    def test_an_internal_error(self) -> None:
+        self.caught_in(judge_history.clean_errors, self.honest.of("sql")[-1], lambda e: setattr(e, "status", 500))
+
+    def test_a_file_left_short_of_copies(self) -> None:
+        self.caught(judge_history.heals, "status", lambda e: e.reply.update(under_replicated=1))
