@@ -10,7 +10,7 @@ use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use std::collections::HashMap;
 use std::{io, sync::Arc, time::Duration};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::{net::TcpStream, time::Instant};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -59,25 +59,17 @@ impl Pulse {
 pub struct Peers(Arc<Pool>);
 
 struct Pool {
-    calls: TlsConnector,
-    http: TlsConnector,
+    connector: TlsConnector,
     idle: Mutex<HashMap<String, Vec<Connection>>>,
 }
 
 impl Peers {
     pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
-        let connector = |protocol: &[u8]| {
-            let mut config = credentials.dialling_config()?;
-            config.alpn_protocols = vec![protocol.to_vec()];
-            // All peers go by one name, so a ticket would mostly be shown to a node that did not issue it.
-            config.resumption = rustls::client::Resumption::disabled();
-            Ok::<_, CredentialsError>(TlsConnector::from(Arc::new(config)))
-        };
-        Ok(Self(Arc::new(Pool {
-            calls: connector(wire::CALLS)?,
-            http: connector(wire::HTTP)?,
-            idle: Mutex::default(),
-        })))
+        let mut config = credentials.dialling_config()?;
+        config.alpn_protocols = vec![wire::CALLS.to_vec()];
+        // All peers go by one name, so a ticket would mostly be shown to a node that did not issue it.
+        config.resumption = rustls::client::Resumption::disabled();
+        Ok(Self(Arc::new(Pool { connector: TlsConnector::from(Arc::new(config)), idle: Mutex::default() })))
     }
 
     /// Calls a route made with [`crate::Routes::handle`]. `address` is `host:port`.
@@ -137,11 +129,6 @@ impl Peers {
         items.boxed()
     }
 
-    /// Opens a connection on which to speak HTTP/2 to the router that the peer gave to [`crate::Routes::mount`].
-    pub async fn connect_http(&self, address: &str) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
-        connect(&self.0.http, address).await
-    }
-
     /// Sends a call and waits for the first frame that is not a pulse.
     async fn begin(
         &self,
@@ -158,7 +145,7 @@ impl Peers {
                 Err(_) => self.forget(address),
             }
         }
-        let mut connection = Box::pin(connect(&self.0.calls, address)).await?;
+        let mut connection = Box::pin(connect(&self.0.connector, address)).await?;
         let frame = exchange(&mut connection, request, body, pulse).await?;
         Ok((connection, frame))
     }

@@ -44,7 +44,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self, CredentialsError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let params = authority_params(&key);
         Ok(Self { certificate: params.self_signed(&key)?.pem(), issuer: Issuer::new(params, key) })
     }
@@ -68,7 +68,7 @@ impl Authority {
 
     /// `hosts` are the DNS names and IP addresses at which clients reach the node.
     pub fn issue(&self, name: &str, hosts: &[String]) -> Result<Credentials, CredentialsError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let mut params = CertificateParams::new([&[PEER_NAME.to_owned()], hosts].concat())?;
         params.distinguished_name.push(DnType::CommonName, name);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -77,6 +77,11 @@ impl Authority {
         let certificate = params.signed_by(&key, &self.issuer)?.pem();
         Ok(Credentials { authorities: self.certificate.clone(), certificate, key: key.serialize_pem() })
     }
+}
+
+/// P-256, because a handshake with P-384 keys takes many times the CPU, and browsers do not accept Ed25519.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// They follow from the key alone, so that an authority can be loaded without parsing its certificate.

@@ -5,8 +5,6 @@ use crate::{Call, Credentials, CredentialsError};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::service::TowerToHyperService;
 use std::collections::HashMap;
 use std::{io, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
@@ -34,7 +32,6 @@ type Handler = Box<dyn Fn(&[u8], Upload) -> postcard::Result<Replies> + Send + S
 #[derive(Default)]
 pub struct Routes {
     handlers: HashMap<&'static str, Handler>,
-    router: axum::Router,
 }
 
 impl Routes {
@@ -68,15 +65,10 @@ impl Routes {
         });
     }
 
-    /// Serves an HTTP/2 or gRPC router on the same port, to [`crate::Peers::connect_http`].
-    pub fn mount(&mut self, router: axum::Router) {
-        self.router = std::mem::take(&mut self.router).merge(router);
-    }
-
     /// Answers in the background, to holders of a certificate from a trusted authority.
     pub fn serve(self, listener: TcpListener, credentials: &Credentials) -> Result<Server, CredentialsError> {
         let mut config = credentials.accepting_config()?;
-        config.alpn_protocols = vec![wire::CALLS.to_vec(), wire::HTTP.to_vec()];
+        config.alpn_protocols = vec![wire::CALLS.to_vec()];
         config.send_tls13_tickets = 0;
         Ok(Server(tokio::spawn(Arc::new(self).accept(listener, TlsAcceptor::from(Arc::new(config))))))
     }
@@ -105,11 +97,6 @@ impl Routes {
 
     async fn serve_connection(self: Arc<Self>, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<()> {
         let mut connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(wire::socket(stream)?)).await??;
-        if connection.get_ref().1.alpn_protocol() == Some(wire::HTTP) {
-            let service = TowerToHyperService::new(self.router.clone());
-            let http = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
-            return http.serve_connection(TokioIo::new(connection), service).await.map_err(io::Error::other);
-        }
         loop {
             self.answer(&mut connection).await?;
         }

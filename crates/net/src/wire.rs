@@ -16,9 +16,8 @@ pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
 /// How often a node that is handling an upload shows that it is alive.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(40);
 
-/// The TLS application protocols. The first carries the version of this format.
+/// The TLS application protocol. It carries the version of this format.
 pub(crate) const CALLS: &[u8] = b"ledgerproof/1";
-pub(crate) const HTTP: &[u8] = b"h2";
 
 /// rustls asks its socket for a few KiB at a time, which would be a system call each.
 const READ_BUFFER_BYTES: usize = 64 << 10;

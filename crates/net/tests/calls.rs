@@ -180,19 +180,3 @@ async fn a_silent_peer_times_out() {
     let reply = Peers::new(&testing::credentials()).unwrap().call(&address, &Other, Duration::from_millis(50)).await;
     assert_eq!(reply, Err(CallError::Timeout { address }));
 }
-
-#[tokio::test]
-async fn a_mounted_router_shares_the_port() {
-    use hyper_util::rt::{TokioExecutor, TokioIo};
-
-    let mut routes = doubler();
-    routes.mount(axum::Router::new().route("/echo", axum::routing::post(|text: String| async { text })));
-    let (peers, address) = testing::pair(routes).await;
-    let connection = TokioIo::new(peers.connect_http(&address).await.unwrap());
-    let (mut sender, driver) = hyper::client::conn::http2::handshake(TokioExecutor::new(), connection).await.unwrap();
-    tokio::spawn(driver);
-    let request = hyper::Request::post("https://peer/echo").body("hello".to_owned()).unwrap();
-    let reply = axum::body::Body::new(sender.send_request(request).await.unwrap().into_body());
-    assert_eq!(axum::body::to_bytes(reply, 100).await.unwrap(), "hello");
-    assert_eq!(peers.call(&address, &Double(1), PATIENCE).await, Ok(2));
-}
