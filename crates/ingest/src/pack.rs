@@ -4,9 +4,8 @@ use crate::reports::{self, Named};
 use crate::{Class, Ingest};
 use bytes::Bytes;
 use corvid::{Block, Checkpoint, Span, VerifiedBlock};
-use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Refusal, Segment, State, Summary, Work};
-use segment::{Decode, Outcomes, SealError};
-use std::ops::Deref;
+use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Refusal, Segment, State, Summary, View, Work};
+use segment::{Decode, Outcomes, SealError, Sealed};
 use std::sync::Arc;
 use std::time::Duration;
 use store::{Priority, StoreError};
@@ -17,27 +16,10 @@ const ATTEMPTS: u32 = 6;
 /// The pause after the first failed attempt. It doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
-/// A block on its way to be sealed. Sealing holds either kind against its header, by hashing what it reads back.
-pub(crate) enum Fetched {
-    Verified(VerifiedBlock),
-    Unchecked(Block),
-}
-
-impl Deref for Fetched {
-    type Target = Block;
-
-    fn deref(&self) -> &Block {
-        match self {
-            Fetched::Verified(block) => block,
-            Fetched::Unchecked(block) => block,
-        }
-    }
-}
-
 /// Blocks that follow one another, linked by hash, with the checkpoints among them.
 #[derive(Default)]
 pub(crate) struct Run {
-    pub blocks: Vec<Fetched>,
+    pub blocks: Vec<VerifiedBlock>,
     pub checkpoints: Vec<Checkpoint>,
 }
 
@@ -52,7 +34,7 @@ impl Run {
     }
 }
 
-fn span_of(blocks: &[Fetched]) -> Span {
+fn span_of(blocks: &[VerifiedBlock]) -> Span {
     Span::new(blocks[0].header.height, blocks[0].header.height + blocks.len() as u64)
 }
 
@@ -66,6 +48,15 @@ pub(crate) struct Packed {
 }
 
 impl Packed {
+    /// Indexes a sealed segment. Pure CPU.
+    pub fn new(view: &View, sealed: Sealed) -> Self {
+        let Sealed { summary, records, events, outcomes, transfers } = sealed;
+        let index = holdings::index_segment(view, summary.span(), &transfers);
+        // The index is derived data, and a segment without one gets it later.
+        let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
+        Self { summary, records, events, outcomes, index }
+    }
+
     /// Adds its files to `files` under new names.
     pub fn name(&self, files: &mut Files<'_>) -> Segment {
         Segment {
@@ -109,7 +100,7 @@ impl Ingest {
     /// Seals and indexes blocks as one segment. Pure CPU.
     pub(crate) fn pack(
         &self,
-        blocks: &[Fetched],
+        blocks: &[VerifiedBlock],
         checkpoints: &[Checkpoint],
         older_decoders: &[DecoderVersion],
     ) -> Result<Packed, SealError> {
@@ -126,16 +117,7 @@ impl Ingest {
                 result => break result?,
             }
         };
-        let index = holdings::index_segment(&view, sealed.summary.span(), &sealed.transfers);
-        // The index is derived data, and a segment without one gets it later.
-        let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
-        Ok(Packed {
-            summary: sealed.summary,
-            records: sealed.records,
-            events: sealed.events,
-            outcomes: sealed.outcomes,
-            index,
-        })
+        Ok(Packed::new(&view, sealed))
     }
 
     /// Packs each run as one segment. If that fails, it packs every `unit` blocks apart, and reports those that fail.
@@ -232,7 +214,7 @@ async fn pause(attempt: &mut u32) -> bool {
 }
 
 /// The block that an error is about, or else the first.
-fn culprit(blocks: &[Fetched], error: &SealError) -> Named {
+fn culprit(blocks: &[VerifiedBlock], error: &SealError) -> Named {
     let height = match error {
         SealError::Malformed(height) | SealError::ReadBack(height) => Some(*height),
         SealError::AntiJoin { position, .. } => Some(position.block),

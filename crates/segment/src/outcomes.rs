@@ -13,8 +13,7 @@ const ROWS: usize = 3;
 pub const OUTCOME: usize = 4;
 
 /// Writes whatever rows a decoder gives. Positions are stored as runs, which for a sound decoder are transactions.
-pub struct OutcomesWriter<'a, D: ?Sized> {
-    decoder: &'a D,
+pub struct OutcomesWriter {
     rows: Vec<Row>,
     blocks: Vec<Height>,
     tx_index: Vec<u32>,
@@ -25,10 +24,9 @@ pub struct OutcomesWriter<'a, D: ?Sized> {
     code_borders: Vec<usize>,
 }
 
-impl<'a, D: Decode + ?Sized> OutcomesWriter<'a, D> {
-    pub fn new(decoder: &'a D, events: usize) -> Self {
+impl OutcomesWriter {
+    pub fn new(events: usize) -> Self {
         Self {
-            decoder,
             rows: Vec::new(),
             blocks: Vec::new(),
             tx_index: Vec::new(),
@@ -41,14 +39,19 @@ impl<'a, D: Decode + ?Sized> OutcomesWriter<'a, D> {
     }
 
     /// Decodes the next block.
-    pub fn push(&mut self, block: Height, events: &[Event<'_>]) -> Result<(), SealError> {
+    pub fn push(
+        &mut self,
+        decoder: &(impl Decode + ?Sized),
+        block: Height,
+        events: &[Event<'_>],
+    ) -> Result<(), SealError> {
         self.rows.clear();
-        self.decoder.decode(block, events, &mut self.rows);
+        decoder.decode(block, events, &mut self.rows);
         let mut next = None;
         for &Row { position, outcome } in &self.rows {
             if position.block != block {
                 // The file has no way to say it, and none of this block's events is there.
-                let version = self.decoder.rules().version();
+                let version = decoder.rules().version();
                 return Err(SealError::AntiJoin { version, position, found: Discrepancy::Invented });
             }
             match self.run_rows.last_mut() {

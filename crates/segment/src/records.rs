@@ -26,7 +26,7 @@ pub struct Record {
 }
 
 /// Writes at least one block's record, given the events that each was measured to have.
-pub fn write(blocks: &[&Block], stored_events: &[u32], checkpoints: &[Checkpoint]) -> Bytes {
+pub fn write(blocks: &[Block], stored_events: &[u32], checkpoints: &[Checkpoint]) -> Bytes {
     let last_hash = blocks[blocks.len() - 1].header.hash();
     let mut checkpoints = checkpoints.to_vec();
     checkpoints.sort_by_key(|checkpoint| (checkpoint.height, checkpoint.hash));
@@ -37,7 +37,7 @@ pub fn write(blocks: &[&Block], stored_events: &[u32], checkpoints: &[Checkpoint
     writer.finish()
 }
 
-fn write_group(writer: &mut Writer, blocks: &[&Block], stored_events: &[u32], checkpoints: &[Checkpoint]) {
+fn write_group(writer: &mut Writer, blocks: &[Block], stored_events: &[u32], checkpoints: &[Checkpoint]) {
     let headers = || blocks.iter().map(|block| &block.header);
     let longs = |field: fn(&Header) -> u64| headers().map(field).collect::<Vec<_>>();
     let numbers = |field: fn(&Header) -> u32| headers().map(field).collect::<Vec<_>>();

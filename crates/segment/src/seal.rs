@@ -43,50 +43,82 @@ impl Outcomes {
     }
 }
 
-/// Encodes and decodes linked blocks, and then reads the files back: it hashes each block's stored events, and
-/// anti-joins them with the stored outcomes.
+/// Takes linked blocks one at a time, so that each is encoded while it is in the cache and need not be kept.
+pub struct Sealer<D: ?Sized> {
+    /// The blocks so far, without their bodies.
+    blocks: Vec<Block>,
+    events: EventsWriter,
+    outcomes: Vec<(Arc<D>, OutcomesWriter)>,
+}
+
+impl<D: Decode + ?Sized> Sealer<D> {
+    /// Makes room for `events` events, which is only a guess.
+    pub fn new(decoders: &[Arc<D>], events: usize) -> Self {
+        let outcomes = decoders.iter().map(|decoder| (decoder.clone(), OutcomesWriter::new(events))).collect();
+        Self { blocks: Vec::new(), events: EventsWriter::new(events), outcomes }
+    }
+
+    /// Encodes and decodes the next block. After an error the sealer is of no further use.
+    pub fn push(&mut self, block: &Block) -> Result<(), SealError> {
+        let height = block.header.height;
+        if self.blocks.last().is_some_and(|last| height.checked_sub(1) != Some(last.header.height)) {
+            return Err(SealError::Unlinked);
+        }
+        let parsed = parse(block).ok_or(SealError::Malformed(height))?;
+        self.events.push(height, &parsed, block.body.len());
+        self.outcomes.iter_mut().try_for_each(|(decoder, writer)| writer.push(&**decoder, height, &parsed))?;
+        self.blocks.push(Block { header: block.header, counts: block.counts.clone(), body: Bytes::new() });
+        Ok(())
+    }
+
+    /// Writes the files and reads them back: it hashes each block's stored events, and anti-joins them with the stored
+    /// outcomes.
+    ///
+    /// It keeps those of `checkpoints` that name one of the blocks by height and hash.
+    pub fn finish(self, checkpoints: &[Checkpoint]) -> Result<Sealed, SealError> {
+        let headers = self.blocks.iter().map(|block| &block.header);
+        let claims = headers.map(|header| (header, header.event_count, header.content_hash));
+        let claimed = Summary::of(claims).ok_or(SealError::Unlinked)?;
+        let (events, cuts) = self.events.finish(claimed.last_hash);
+        let finish = |(decoder, writer): (_, OutcomesWriter)| (decoder, writer.finish(claimed.last_hash, &cuts));
+        let files: Vec<(Arc<D>, Bytes)> = self.outcomes.into_iter().map(finish).collect();
+
+        let joined: Vec<_> = files.iter().map(|(decoder, file)| (decoder.rules(), file)).collect();
+        let found = audit(&claimed, &events, &joined)?;
+        let stored_events: Vec<_> = found.measured.iter().map(|&(events, _)| events).collect();
+        let records = records::write(&self.blocks, &stored_events, checkpoints);
+        let (summary, _) = summarise(&claimed, &records, &found.measured)?;
+        Ok(Sealed { summary, records, events, outcomes: found.outcomes, transfers: found.transfers })
+    }
+}
+
+/// Passes blocks that are all at hand through a [`Sealer`].
 ///
-/// It keeps those of `checkpoints` that name one of the blocks by height and hash. The blocks need not be verified:
-/// one that differs from its header is [`SealError::Malformed`] or [`SealError::ReadBack`].
+/// They need not be verified: one that differs from its header is [`SealError::Malformed`] or [`SealError::ReadBack`].
 pub fn seal<D: Decode + ?Sized>(
     blocks: &[impl Deref<Target = Block>],
     checkpoints: &[Checkpoint],
     decoders: &[Arc<D>],
 ) -> Result<Sealed, SealError> {
-    let blocks: Vec<&Block> = blocks.iter().map(Deref::deref).collect();
-    let claims = blocks.iter().map(|block| (&block.header, block.header.event_count, block.header.content_hash));
-    let claimed = Summary::of(claims).ok_or(SealError::Unlinked)?;
-    // A forged header can claim any count, but an event takes at least 29 bytes.
-    let size = blocks.iter().map(|block| (block.header.event_count as usize).min(block.body.len() / 29)).sum();
-    let mut writer = EventsWriter::new(size);
-    let mut writers: Vec<_> = decoders.iter().map(|decoder| OutcomesWriter::new(&**decoder, size)).collect();
-    let mut parsed = Vec::new();
-    for block in &blocks {
-        let height = block.header.height;
-        parse(block, &mut parsed).ok_or(SealError::Malformed(height))?;
-        writer.push(height, &parsed, block.body.len());
-        writers.iter_mut().try_for_each(|writer| writer.push(height, &parsed))?;
-    }
-    let (events, cuts) = writer.finish(claimed.last_hash);
-    let files: Vec<_> = writers.into_iter().map(|writer| writer.finish(claimed.last_hash, &cuts)).collect();
-
-    let joined: Vec<_> = decoders.iter().map(|decoder| decoder.rules()).zip(&files).collect();
-    let found = audit(&claimed, &events, &joined)?;
-    let stored_events: Vec<_> = found.measured.iter().map(|&(events, _)| events).collect();
-    let records = records::write(&blocks, &stored_events, checkpoints);
-    let (summary, _) = summarise(&claimed, &records, &found.measured)?;
-    Ok(Sealed { summary, records, events, outcomes: found.outcomes, transfers: found.transfers })
+    let mut sealer = Sealer::new(decoders, blocks.iter().map(|block| most_events(block)).sum());
+    blocks.iter().try_for_each(|block| sealer.push(block))?;
+    sealer.finish(checkpoints)
 }
 
-/// Replaces `parsed` with a block's events, if they stand exactly where its counts say.
-fn parse<'a>(block: &'a Block, parsed: &mut Vec<Event<'a>>) -> Option<()> {
+/// A forged header can claim any count, but an event takes at least 29 bytes.
+fn most_events(block: &Block) -> usize {
+    (block.header.event_count as usize).min(block.body.len() / 29)
+}
+
+/// A block's events, if they stand exactly where its counts say.
+fn parse(block: &Block) -> Option<Vec<Event<'_>>> {
     let sum: u64 = block.counts.iter().map(|&count| u64::from(count)).sum();
     if block.body.len() > MAX_BODY_BYTES
         || (block.counts.len(), sum) != (block.header.tx_count as usize, block.header.event_count.into())
     {
         return None;
     }
-    parsed.clear();
+    let mut parsed = Vec::with_capacity(most_events(block));
     // Each event's place depends on the one before, so parsing from memory would wait for every cache line in turn.
     std::hint::black_box(block.body.iter().step_by(64).fold(0, |all, byte| all ^ byte));
     // Positions that rise strictly, stay within the counts and are as many, are exactly those of the counts.
@@ -98,14 +130,14 @@ fn parse<'a>(block: &'a Block, parsed: &mut Vec<Event<'a>>) -> Option<()> {
         last = position;
         parsed.push(event);
     }
-    (is_placed && parsed.len() as u64 == sum).then_some(())
+    (is_placed && parsed.len() as u64 == sum).then_some(parsed)
 }
 
 /// Makes another decoder version's outcomes from a segment's events file.
 pub fn redecode(summary: &Summary, events: &Bytes, decoder: &(impl Decode + ?Sized)) -> Result<Outcomes, SealError> {
     let file = File::whole(events, Content::Events, summary)?;
-    let mut writer = OutcomesWriter::new(decoder, 0);
-    each_block(&file, |read| writer.push(read.block, read.events))?;
+    let mut writer = OutcomesWriter::new(0);
+    each_block(&file, |read| writer.push(decoder, read.block, read.events))?;
     let outcomes = writer.finish(summary.last_hash, &file.directory.cuts().collect::<Vec<_>>());
     let mut found = audit(summary, events, &[(decoder.rules(), &outcomes)])?;
     Ok(found.outcomes.remove(0))

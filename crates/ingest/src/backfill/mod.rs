@@ -4,10 +4,11 @@
 //! worker, and the cores never wait for the network or the disks.
 
 pub(crate) mod cuts;
+mod hasty;
 mod retry;
 
-use crate::fetch::{Care, Haul, window_of};
-use crate::pack::{Packed, Run, Unpublished};
+use crate::fetch::{Haul, window_of};
+use crate::pack::{Packed, Unpublished};
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::FutureExt;
@@ -135,20 +136,15 @@ impl Backfill {
     async fn haul(&self, span: Span) -> SealedHaul {
         let ingest = &self.ingest;
         let is_wary = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < WARY_TIME);
-        if !is_wary && ingest.ledger.view().log.gaps.is_empty() {
-            let Haul { through, runs, gaps, .. } = ingest.fetch(span, Care::Hasty).await;
-            if gaps.is_empty() {
-                let (signers, sealer) = (signers(&runs), ingest.clone());
-                let sealing = move || runs.iter().map(|run| sealer.pack(&run.blocks, &run.checkpoints, &[])).collect();
-                let sealed: Result<Vec<Packed>, _> = ingest.cpu.computed(Class::Backfill, sealing).await;
-                if let Ok(packed) = sealed {
-                    return SealedHaul { through, packed, signers, gaps };
-                }
+        let is_whole_windows = ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end);
+        if !is_wary && is_whole_windows && ingest.ledger.view().log.gaps.is_empty() {
+            if let Some(haul) = hasty::haul(ingest, span).await {
+                return haul;
             }
             *self.last_fault.lock() = Some(Instant::now());
         }
-        let Haul { through, runs, mut gaps, .. } = ingest.fetch(span, Care::Thorough).await;
-        let signers = signers(&runs);
+        let Haul { through, runs, mut gaps, .. } = ingest.fetch(span).await;
+        let signers = runs.iter().flat_map(|run| run.checkpoints.iter().copied()).collect();
         let (packed, unsealed) = ingest.pack_runs(Class::Backfill, runs, CHECKPOINT_INTERVAL).await;
         gaps.extend(unsealed);
         SealedHaul { through, packed, signers, gaps }
@@ -194,10 +190,6 @@ struct SealedHaul {
     packed: Vec<Packed>,
     signers: Vec<Checkpoint>,
     gaps: Vec<Gap>,
-}
-
-fn signers(runs: &[Run]) -> Vec<Checkpoint> {
-    runs.iter().flat_map(|run| run.checkpoints.iter().copied()).collect()
 }
 
 /// The stored first parts of a window that is too large to hold in memory. They are committed with its last.

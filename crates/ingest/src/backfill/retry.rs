@@ -1,8 +1,8 @@
 //! Watching faulty ranges. The source is probed first, and a lease is taken only if the ledger would learn something.
 
 use super::Backfill;
-use crate::fetch::{BLOCKS_AT_ONCE, Care, obtain, window_of};
-use crate::pack::{Fetched, Run};
+use crate::fetch::{BLOCKS_AT_ONCE, obtain, window_of};
+use crate::pack::Run;
 use crate::reports::{self, Named};
 use crate::{Class, Ingest, turns};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
@@ -95,13 +95,7 @@ impl Ingest {
     async fn block_has_changed(self: &Arc<Self>, block: Named, listed: &[Gap]) -> bool {
         let fresh = match obtain(&self.source, block, Priority::Bulk).await {
             Ok(block) if listed[0].note.as_deref().is_some_and(reports::is_unsealed) => {
-                self.pack_runs(
-                    Class::Backfill,
-                    vec![Run { blocks: vec![Fetched::Verified(block)], checkpoints: Vec::new() }],
-                    1,
-                )
-                .await
-                .1
+                self.pack_runs(Class::Backfill, vec![Run { blocks: vec![block], checkpoints: Vec::new() }], 1).await.1
             }
             Ok(_) => Vec::new(),
             // An outage takes nothing from what is known.
@@ -118,7 +112,7 @@ impl Ingest {
         let mut ends = vec![window_of(gap.blocks.start), window_of(gap.blocks.last())];
         ends.dedup();
         for end in ends {
-            let mut window = self.window_at(end.start, Care::Thorough);
+            let mut window = self.window_at(end.start);
             let answered = window.find_headers(&self.source).await;
             let is_back = answered && gap.note.as_deref() != Some(reports::NO_HEADER);
             let has_header = window.signed().iter().any(|block| gap.blocks.contains(block.height));

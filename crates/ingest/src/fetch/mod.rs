@@ -7,24 +7,16 @@ mod window;
 pub(crate) use block::{BLOCKS_AT_ONCE, obtain};
 pub(crate) use window::{Window, window_of};
 
-use crate::pack::{Fetched, Run};
+use crate::pack::Run;
 use crate::source::{Source, SourceError};
 use crate::{Class, Ingest, reports};
 use corvid::wire::{Compression, Frame, Request};
-use corvid::{Checkpoint, Height, Span};
+use corvid::{Checkpoint, Height, Span, VerifiedBlock};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use ledger::{Command, Gap};
 use std::sync::Arc;
 use store::Priority;
-
-/// Whether streamed events are hashed as they arrive.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Care {
-    /// They are not, which saves a pass. Sealing refuses a faulty block, but its faults are neither named nor mended.
-    Hasty,
-    Thorough,
-}
 
 /// What became of the first part of a span.
 #[derive(Default)]
@@ -39,7 +31,7 @@ pub(crate) struct Haul {
 }
 
 impl Haul {
-    fn add(&mut self, blocks: Vec<Fetched>, checkpoint: Checkpoint) {
+    fn add(&mut self, blocks: Vec<VerifiedBlock>, checkpoint: Checkpoint) {
         self.bytes += blocks.iter().map(|block| weight(block)).sum::<usize>();
         if self.runs.last().is_none_or(|run| !run.is_parent_of(&blocks[0])) {
             self.runs.push(Run::default());
@@ -63,14 +55,14 @@ impl Haul {
 
 /// The memory that a block takes, in bytes.
 pub(crate) fn weight(block: &corvid::Block) -> usize {
-    size_of::<Fetched>() + 4 * block.counts.len() + block.body.len()
+    size_of::<VerifiedBlock>() + 4 * block.counts.len() + block.body.len()
 }
 
 impl Ingest {
     /// Fetches as much of `span` as fits in memory, and at least one block.
-    pub(crate) async fn fetch(self: &Arc<Self>, span: Span, care: Care) -> Haul {
+    pub(crate) async fn fetch(self: &Arc<Self>, span: Span) -> Haul {
         let ingest = self.clone();
-        let job = async move { Fetch { ingest: &ingest, span, care, reply: None }.haul().await };
+        let job = async move { Fetch { ingest: &ingest, span, reply: None }.haul().await };
         let mut haul = self.cpu.driven(Class::Backfill, job).await;
         if !haul.conflict.is_empty() {
             let checkpoints = std::mem::take(&mut haul.conflict);
@@ -81,9 +73,9 @@ impl Ingest {
     }
 
     /// An empty window around `block`, with the ledger's checkpoint if it has one.
-    pub(crate) fn window_at(&self, block: Height, care: Care) -> Window {
+    pub(crate) fn window_at(&self, block: Height) -> Window {
         let span = window_of(block);
-        Window::new(span, self.ledger.view().log.checkpoints.get(&span.last()).copied(), care)
+        Window::new(span, self.ledger.view().log.checkpoints.get(&span.last()).copied())
     }
 }
 
@@ -92,7 +84,6 @@ type Reply<'a> = BoxStream<'a, Result<Frame, SourceError>>;
 struct Fetch<'a> {
     ingest: &'a Ingest,
     span: Span,
-    care: Care,
     /// A reply that has been read exactly to the end of the last window, and its endpoint.
     reply: Option<(usize, Reply<'a>)>,
 }
@@ -109,7 +100,7 @@ impl Fetch<'_> {
     async fn haul(mut self) -> Haul {
         let mut haul = Haul { through: self.span.start, ..Haul::default() };
         while haul.through < self.span.end && haul.bytes < self.ingest.sizes.segment_bytes {
-            let (start, mut window) = (haul.through, self.ingest.window_at(haul.through, self.care));
+            let (start, mut window) = (haul.through, self.ingest.window_at(haul.through));
             let is_whole = start == window.span.start;
             if is_whole {
                 self.stream(&mut window).await;
@@ -174,7 +165,7 @@ impl Fetch<'_> {
             async move {
                 match served {
                     Some(block) => Ok(block),
-                    None => Box::pin(obtain(source, named, Priority::Bulk)).await.map(Fetched::Verified),
+                    None => Box::pin(obtain(source, named, Priority::Bulk)).await,
                 }
             }
         });

@@ -1,12 +1,10 @@
 //! The 64 blocks under one checkpoint, which prove themselves.
 
-use super::Care;
 use super::block::TRIES;
-use crate::pack::Fetched;
 use crate::reports::Named;
 use crate::source::{Source, SourceError};
 use corvid::wire::{Frame, Request};
-use corvid::{B256, CHECKPOINT_INTERVAL, Checkpoint, Header, Height, Span};
+use corvid::{B256, CHECKPOINT_INTERVAL, Checkpoint, Header, Height, Span, VerifiedBlock};
 use std::collections::BTreeMap;
 use store::Priority;
 
@@ -23,14 +21,13 @@ pub(crate) struct Window {
     pub checkpoints: Vec<Checkpoint>,
     /// Each block's parent, by the block's height and hash.
     parents: BTreeMap<(Height, B256), B256>,
-    blocks: BTreeMap<Height, Fetched>,
-    care: Care,
+    blocks: BTreeMap<Height, VerifiedBlock>,
 }
 
 impl Window {
     /// `known` is the ledger's checkpoint for it, if it has one.
-    pub fn new(span: Span, known: Option<Checkpoint>, care: Care) -> Self {
-        Self { span, checkpoints: known.into_iter().collect(), parents: BTreeMap::new(), blocks: BTreeMap::new(), care }
+    pub fn new(span: Span, known: Option<Checkpoint>) -> Self {
+        Self { span, checkpoints: known.into_iter().collect(), parents: BTreeMap::new(), blocks: BTreeMap::new() }
     }
 
     /// Takes in a frame, unless it does not belong to this window.
@@ -38,11 +35,7 @@ impl Window {
         match frame {
             Frame::Block(block) if self.span.contains(block.header.height) => {
                 self.add_header(&block.header);
-                let block = match self.care {
-                    Care::Hasty => Ok(Fetched::Unchecked(block)),
-                    Care::Thorough => block.verify().map(Fetched::Verified),
-                };
-                match block {
+                match block.verify() {
                     Ok(block) => drop(self.blocks.insert(block.header.height, block)),
                     Err(_) => source.complain(endpoint, SourceError::BadEvents),
                 }
@@ -110,7 +103,7 @@ impl Window {
     }
 
     /// Hands over a block, if it has been served whole.
-    pub fn take(&mut self, wanted: Named) -> Option<Fetched> {
+    pub fn take(&mut self, wanted: Named) -> Option<VerifiedBlock> {
         self.blocks.remove(&wanted.height).filter(|block| block.header.hash() == wanted.hash)
     }
 }

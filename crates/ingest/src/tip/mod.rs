@@ -7,7 +7,7 @@ mod branch;
 
 use crate::backfill::can_commit;
 use crate::fetch::{BLOCKS_AT_ONCE, obtain, weight};
-use crate::pack::{Fetched, Run, Unpublished};
+use crate::pack::{Run, Unpublished};
 use crate::reports::{self, Named};
 use crate::source::SourceError;
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
@@ -220,7 +220,7 @@ impl Owner {
             }
             let run = runs.last_mut().expect("one was just added");
             run.checkpoints.extend(log.checkpoints.get(&block.header.height));
-            run.blocks.push(Fetched::Verified(block));
+            run.blocks.push(block);
         }
         (runs, faulty)
     }

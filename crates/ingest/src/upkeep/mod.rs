@@ -6,8 +6,8 @@ pub(crate) mod audit;
 mod plan;
 
 use crate::backfill::{can_commit, is_busy};
-use crate::fetch::{Care, weight};
-use crate::pack::{Fetched, Files, Packed, Run, Unpublished};
+use crate::fetch::weight;
+use crate::pack::{Files, Packed, Run, Unpublished};
 use crate::{Class, Ingest};
 use bytes::Bytes;
 use corvid::Span;
@@ -186,7 +186,7 @@ impl Ingest {
             let unsealing = move || segment::unseal(&segment.summary, &records, &events);
             let (blocks, checkpoints) = self.cpu.computed(Class::Upkeep, unsealing).await?;
             bytes += blocks.iter().map(|block| weight(block)).sum::<usize>();
-            run.blocks.extend(blocks.into_iter().map(Fetched::Verified));
+            run.blocks.extend(blocks);
             // The tip's blocks were sealed before their checkpoint was published.
             run.checkpoints.extend(checkpoints.iter().chain(view.log.checkpoints.get(&part.last())));
             if bytes >= self.sizes.segment_bytes || part.end == span.end {
@@ -204,7 +204,7 @@ impl Ingest {
     ) -> Result<Vec<Packed>, Undone> {
         let mut packed = Vec::new();
         while !rest.is_empty() {
-            let haul = self.fetch(rest, Care::Thorough).await;
+            let haul = self.fetch(rest).await;
             if !haul.gaps.is_empty() {
                 return Err(Undone::Unserved);
             }
