@@ -124,8 +124,10 @@ impl Planner {
     fn mend(&self, file: &File) -> Option<Step> {
         let all: Vec<&Node> = file.copies.iter().filter_map(|copy| self.nodes.get(&copy.node)).collect();
         let is_leaving = |node: &Node| node.draining || !node.info.roles.store;
-        let staying: Vec<&Node> =
-            all.iter().copied().filter(|node| !is_leaving(node) && !self.gone.contains(&node.info.name)).collect();
+        // A last copy cannot wait for the others to come back.
+        let is_last = all.iter().filter(|node| node.health.up).count() == 1;
+        let is_gone = |node: &Node| self.gone.contains(&node.info.name) || (is_last && !node.health.up);
+        let staying: Vec<&Node> = all.iter().copied().filter(|node| !is_leaving(node) && !is_gone(node)).collect();
         let leaving = all.iter().copied().find(|node| is_leaving(node));
         // The last among equals, which is the newest copy, so that a file stays with its writer.
         let crowded = staying.iter().copied().max_by_key(|node| zone_mates(node, staying.iter().copied()));

@@ -125,6 +125,21 @@ fn the_copies_of_a_dead_node_are_made_once_each_and_spread_out() {
 }
 
 #[test]
+fn a_last_copy_is_doubled_at_once_and_the_surplus_goes_when_the_others_return() {
+    let mut model = Model::new(12, 10);
+    let fewest_up = |state: &State| state.files.all().values().map(|it| crate::holders(&state.nodes, it).len()).min();
+    model.kill(4);
+    model.kill(5);
+    assert_eq!(fewest_up(&model.state), Some(1));
+    model.run(2);
+    assert_eq!(fewest_up(&model.state), Some(2));
+    model.add_node(4);
+    model.add_node(5);
+    model.run(5);
+    model.assert_three_zones();
+}
+
+#[test]
 fn two_dead_neighbours_lose_nothing() {
     let mut model = Model::new(12, 10);
     model.kill(4);
