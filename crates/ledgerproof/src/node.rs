@@ -50,8 +50,9 @@ impl Run {
         crate::become_server()?;
         let _lock = lock(&config)?;
         let roles = config.info().roles;
-        let workers = if roles.worker { config.workers.unwrap_or_else(crate::cores) } else { 0 };
-        let threads = if roles.store || roles.query { crate::cores() } else { workers / 2 };
+        let share = crate::cores().div_ceil(config.nodes_on_host());
+        let workers = if roles.worker { config.workers.unwrap_or(share) } else { 0 };
+        let threads = if roles.store || roles.query { share } else { workers / 2 };
         crate::block_on(threads.max(2), serve(config, workers))
     }
 }
@@ -109,6 +110,9 @@ fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> 
     let holdings = Holdings::start(holdings_config, ledger.clone(), store.clone(), peers.clone(), routes);
 
     let mut engine_config = query::Config::new(config.data.join("spill"));
+    if !roles.store && !roles.query {
+        engine_config.threads = 1;
+    }
     engine_config.holdings = Some(Arc::new(SqlHoldings(holdings.clone())));
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
 

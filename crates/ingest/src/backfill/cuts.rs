@@ -17,6 +17,9 @@ const GUESSED_EVENTS: u64 = 250;
 /// Nodes that a cluster is taken to have at least, since history is cut before all have registered.
 const LEAST_NODES: usize = 3;
 
+/// Ranges that each lane gets of a short history. Memory that is used only once costs more than further segments do.
+const LEAST_ROUNDS: u64 = 4;
+
 impl Ingest {
     /// The ends of ranges for `span`, whose borders are checkpoints.
     pub(crate) async fn cuts(&self, span: Span) -> Vec<Height> {
@@ -33,14 +36,15 @@ impl Ingest {
             }
         };
         let nodes = turns::workers(&self.ledger.view()).count().max(LEAST_NODES);
-        cut(span, &density, (nodes * self.workers.max(1)) as u64, &self.sizes)
+        cut(span, &density, (nodes * self.workers.max(1) * super::hauls_per_worker(self)) as u64, &self.sizes)
     }
 }
 
-/// `density` has the events of each of the span's equal parts.
-fn cut(span: Span, density: &[u64], workers: u64, sizes: &Sizes) -> Vec<Height> {
+/// `density` has the events of each of the span's equal parts, and the cluster works on `hauls` ranges at once.
+fn cut(span: Span, density: &[u64], hauls: u64, sizes: &Sizes) -> Vec<Height> {
     let least_blocks = span.len() / MOST_RANGES;
     let mut left = density.iter().fold(0u64, |sum, &events| sum.saturating_add(events));
+    let largest = left / (LEAST_ROUNDS * hauls);
     let (mut cuts, mut start, mut held) = (Vec::new(), span.start, 0u64);
     let mut part = 0;
     for at in span.heights().step_by(CHECKPOINT_INTERVAL as usize) {
@@ -49,8 +53,7 @@ fn cut(span: Span, density: &[u64], workers: u64, sizes: &Sizes) -> Vec<Height> 
             part += 1;
         }
         let events = density[part].saturating_mul(CHECKPOINT_INTERVAL) / part_at(part).len();
-        // Each worker has two ranges in hand, so this much is what one lane would get of an even split.
-        let target = (left / (2 * workers)).clamp(sizes.least_range_events, sizes.range_events);
+        let target = (left / hauls).min(largest).clamp(sizes.least_range_events, sizes.range_events);
         let is_full = held.saturating_add(events / 2) >= target || at - start >= sizes.range_blocks;
         if is_full && at - start > least_blocks {
             cuts.push(at);
@@ -65,16 +68,22 @@ fn cut(span: Span, density: &[u64], workers: u64, sizes: &Sizes) -> Vec<Height> 
 mod tests {
     use super::*;
 
-    fn lengths(span: Span, density: &[u64], workers: u64) -> Vec<u64> {
-        let borders = [vec![span.start], cut(span, density, workers, &Sizes::default()), vec![span.end]].concat();
+    fn lengths(span: Span, density: &[u64], hauls: u64) -> Vec<u64> {
+        let borders = [vec![span.start], cut(span, density, hauls, &Sizes::default()), vec![span.end]].concat();
         borders.array_windows().map(|[start, end]| end - start).collect()
     }
 
     #[test]
     fn a_long_history_has_full_ranges_and_then_ever_smaller_ones() {
-        let lengths = lengths(Span::new(0, 640_000), &[160_000_000], 16);
+        let lengths = lengths(Span::new(0, 640_000), &[160_000_000], 32);
         assert!(lengths[..280].iter().all(|blocks| (blocks * 250).abs_diff(500_000) < 16_000), "{lengths:?}");
-        assert!(lengths.is_sorted_by(|a, b| a >= b) && lengths[lengths.len() - 16] * 250 < 50_000, "{lengths:?}");
+        assert!(lengths.is_sorted_by(|a, b| a >= b) && lengths[lengths.len() - 16] * 250 < 80_000, "{lengths:?}");
+    }
+
+    #[test]
+    fn a_short_history_gives_each_lane_several_ranges() {
+        let lengths = lengths(Span::new(0, 64_000), &[16_000_000], 32);
+        assert!(lengths[..90].iter().all(|blocks| (blocks * 250).abs_diff(125_000) < 16_000), "{lengths:?}");
     }
 
     #[test]

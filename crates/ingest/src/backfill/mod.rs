@@ -1,7 +1,7 @@
 //! Workers that store leased ranges of settled blocks.
 //!
-//! A range is fetched, sealed and stored in turn, and only sealing needs a core. So a node runs three lanes for each
-//! worker, and the cores never wait for the network or the disks.
+//! A range is fetched, sealed and stored in turn, and only sealing needs a core. So a node runs more lanes than it has
+//! workers, and the cores never wait for the network or the disks.
 
 pub(crate) mod cuts;
 mod hasty;
@@ -23,11 +23,6 @@ use std::time::Duration;
 use store::Priority;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
-
-const LANES_PER_WORKER: usize = 3;
-
-/// Lanes for each worker that may hold raw blocks: one being sealed and one being fetched. This bounds memory.
-const HAULS_PER_WORKER: usize = 2;
 
 /// How long a node is thorough after a fault. A source that lies all the time then costs it one wasted round of hauls
 /// in this time, which is about what haste saves.
@@ -51,15 +46,22 @@ struct Backfill {
 pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
     let backfill = Arc::new(Backfill {
         ingest: ingest.clone(),
-        hauls: Semaphore::new(HAULS_PER_WORKER * ingest.workers),
+        hauls: Semaphore::new(ingest.workers * hauls_per_worker(ingest)),
         lookout: tokio::sync::Mutex::default(),
         asking: AtomicUsize::new(0),
         ripe: Mutex::default(),
         news: Notify::new(),
         last_fault: Mutex::default(),
     });
-    let lanes = (0..LANES_PER_WORKER * ingest.workers).map(|_| backfill.clone().lane().boxed());
+    let lanes = (0..ingest.workers * (hauls_per_worker(ingest) + 1)).map(|_| backfill.clone().lane().boxed());
     lanes.chain([backfill.clone().retry_faulty().boxed()]).collect()
+}
+
+/// The lanes for each worker that may be fetching or sealing, which bounds memory. One more may be storing.
+///
+/// A second one uses the core while the first waits for the source, unless the source is using it.
+fn hauls_per_worker(ingest: &Ingest) -> usize {
+    if ingest.source.is_local() { 1 } else { 2 }
 }
 
 /// Whether the ledger lists enough stores for any commit to succeed.

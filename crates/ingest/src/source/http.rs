@@ -23,6 +23,7 @@ const LEAST_RATE: f64 = 64_000.0;
 pub struct HttpEndpoint {
     base: String,
     name: String,
+    is_local: bool,
     compression: Compression,
     /// Each has its own connections, so that the tip never waits for a low-priority thread to read its socket.
     tip: Client,
@@ -40,6 +41,7 @@ impl HttpEndpoint {
             base: url.as_str().trim_end_matches('/').to_owned(),
             // The rest of a URL may hold a secret.
             name: url.origin().ascii_serialization(),
+            is_local,
             compression: if compress.unwrap_or(!is_local) { Compression::Zstd } else { Compression::None },
             tip: client()?,
             bulk: client()?,
@@ -50,6 +52,10 @@ impl HttpEndpoint {
 impl Endpoint for HttpEndpoint {
     fn name(&self) -> &str {
         &self.name
+    }
+
+    fn is_local(&self) -> bool {
+        self.is_local
     }
 
     fn request(&self, mut request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {

@@ -63,6 +63,11 @@ pub trait Endpoint: Send + Sync {
     /// How the status names it.
     fn name(&self) -> &str;
 
+    /// Whether it runs on this machine, and so shares its cores.
+    fn is_local(&self) -> bool {
+        false
+    }
+
     /// The frames of a reply. Each comes within a bounded time, or the stream ends with an error.
     fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>>;
 }
@@ -102,6 +107,10 @@ impl Source {
 
     pub fn endpoints(&self) -> std::ops::Range<usize> {
         0..self.endpoints.len()
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.endpoints.iter().all(|endpoint| endpoint.is_local())
     }
 
     pub fn chain(&self) -> Chain {

@@ -34,7 +34,7 @@ pub struct Config {
     pub port: u16,
     pub zone: Option<String>,
     pub roles: Vec<Role>,
-    /// The cores that it gives to ingest. By default, all.
+    /// The cores that it gives to ingest. By default all, or an equal share if `ledger` has others on its host.
     pub workers: Option<usize>,
     pub data: PathBuf,
     pub keys: PathBuf,
@@ -61,6 +61,13 @@ impl Config {
             *path = base.join(&path);
         }
         Ok(config)
+    }
+
+    /// The nodes that are known to share its machine, itself included.
+    pub fn nodes_on_host(&self) -> usize {
+        let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
+        let own = host(&self.info().address);
+        1 + self.ledger.iter().filter(|(name, address)| **name != self.name && host(address) == own).count()
     }
 
     pub fn check(&self) -> Result<()> {

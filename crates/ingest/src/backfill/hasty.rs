@@ -1,0 +1,145 @@
+//! The way of a faultless range: each block is encoded as it arrives, and then dropped.
+//!
+//! Its events are hashed only once, when sealing reads them back. Nothing here names or mends a fault: the first one
+//! ends the haul, and the range is fetched again thoroughly.
+
+use super::SealedHaul;
+use crate::fetch::weight;
+use crate::pack::Packed;
+use crate::source::SourceError;
+use crate::{Class, Ingest};
+use corvid::wire::{Compression, Frame, Request};
+use corvid::{Block, Checkpoint, Height, Span, ends_on_checkpoint};
+use futures::StreamExt;
+use segment::{Decode, Sealer};
+use std::sync::Arc;
+use store::Priority;
+
+/// The first blocks, from which the size of the segment is guessed.
+const SAMPLE_BYTES: usize = 1 << 20;
+
+/// Fetches and seals the first windows of `span`, which consists of whole ones.
+pub(super) async fn haul(ingest: &Arc<Ingest>, span: Span) -> Option<SealedHaul> {
+    let intake = Intake {
+        ingest: ingest.clone(),
+        span,
+        next: span.start,
+        held: Vec::new(),
+        sealer: None,
+        signers: Vec::new(),
+        bytes: 0,
+        signed_bytes: 0,
+    };
+    let intake = ingest.cpu.driven(Class::Backfill, intake.run()).await?;
+    ingest.cpu.computed(Class::Backfill, move || intake.seal()).await
+}
+
+struct Intake {
+    ingest: Arc<Ingest>,
+    span: Span,
+    /// The block that must come next.
+    next: Height,
+    /// Blocks that the sealer has not had: the sample, or one that waits for its checkpoint.
+    held: Vec<Block>,
+    sealer: Option<Sealer<dyn Decode>>,
+    /// A valid checkpoint for the last block of each window so far.
+    signers: Vec<Checkpoint>,
+    /// What the blocks so far weighed, and those under `signers`.
+    bytes: usize,
+    signed_bytes: usize,
+}
+
+impl Intake {
+    /// Reads one reply after another, each from where the last broke off.
+    async fn run(mut self) -> Option<Self> {
+        let ingest = self.ingest.clone();
+        let source = &ingest.source;
+        let mut round = source.round(1);
+        loop {
+            let endpoint = round.next().await?;
+            let (span, windows) = (Span::new(self.next, self.span.end), self.signers.len());
+            let request = Request::Blocks { span, compression: Compression::None };
+            let mut reply = source.open(endpoint, request, Priority::Bulk);
+            loop {
+                match reply.next().await {
+                    Some(Ok(Frame::Block(block))) => self.add_block(block)?,
+                    Some(Ok(Frame::Checkpoint(checkpoint))) => self.add_checkpoint(endpoint, checkpoint)?,
+                    Some(Ok(_)) => return None,
+                    Some(Err(_)) => break round.refund(endpoint),
+                    None => break source.complain(endpoint, SourceError::Behind),
+                }
+                if self.signed_end() == self.span.end {
+                    // Finding the reply's end frees its connection for another request.
+                    reply.next().await;
+                    return Some(self);
+                } else if self.signed_bytes >= ingest.sizes.segment_bytes {
+                    return Some(self);
+                }
+            }
+            if self.awaits_checkpoint() {
+                self.bytes -= weight(&self.held.pop()?);
+                self.next -= 1;
+            }
+            if self.signers.len() > windows {
+                round = source.round(1);
+            }
+        }
+    }
+
+    fn signed_end(&self) -> Height {
+        self.signers.last().map_or(self.span.start, Checkpoint::end)
+    }
+
+    fn awaits_checkpoint(&self) -> bool {
+        ends_on_checkpoint(self.next) && self.signed_end() < self.next
+    }
+
+    /// Whether it links to the block before is left to sealing.
+    fn add_block(&mut self, block: Block) -> Option<()> {
+        self.bytes += weight(&block);
+        let is_window_too_large = self.bytes - self.signed_bytes > self.ingest.sizes.segment_bytes;
+        if block.header.height != self.next || self.awaits_checkpoint() || is_window_too_large {
+            return None;
+        }
+        self.next += 1;
+        self.held.push(block);
+        if self.awaits_checkpoint() || (self.sealer.is_none() && self.bytes < SAMPLE_BYTES) {
+            return Some(());
+        }
+        self.encode()
+    }
+
+    fn add_checkpoint(&mut self, endpoint: usize, checkpoint: Checkpoint) -> Option<()> {
+        let last = &self.held.last().filter(|_| self.awaits_checkpoint())?.header;
+        let known = self.ingest.ledger.view().log.checkpoints.get(&last.height).copied();
+        let is_right = (checkpoint.height, checkpoint.hash) == (last.height, last.hash())
+            && known.is_none_or(|known| known.hash == checkpoint.hash)
+            && self.ingest.source.is_signed(endpoint, &checkpoint);
+        is_right.then(|| {
+            self.ingest.source.credit(endpoint);
+            self.signers.push(checkpoint);
+            self.signed_bytes = self.bytes;
+        })
+    }
+
+    /// Passes the held blocks, of which there is at least one, to the sealer.
+    fn encode(&mut self) -> Option<()> {
+        let sealer = self.sealer.get_or_insert_with(|| {
+            let view = self.ingest.ledger.view();
+            let decoders: Vec<_> = view.decoders.wanted().iter().map(|&it| self.ingest.decoder(&view, it)).collect();
+            let sampled: u64 = self.held.iter().map(|block| u64::from(block.header.event_count)).sum();
+            let events = sampled.saturating_mul(self.span.len()) / self.held.len() as u64;
+            // Room that is not used costs little, and growing copies everything.
+            Sealer::new(&decoders, events.min(self.ingest.sizes.range_events) as usize * 5 / 4)
+        });
+        self.held.drain(..).try_for_each(|block| sealer.push(&block)).ok()
+    }
+
+    /// Pure CPU. It fails unless every block links to the last one, which is signed, and matches its header.
+    fn seal(mut self) -> Option<SealedHaul> {
+        self.encode()?;
+        let sealed = self.sealer?.finish(&self.signers).ok()?;
+        let packed = vec![Packed::new(&self.ingest.ledger.view(), sealed)];
+        Some(SealedHaul { through: self.next, packed, signers: self.signers, gaps: Vec::new() })
+    }
+}
