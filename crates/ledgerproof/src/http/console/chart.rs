@@ -1,8 +1,8 @@
 //! One token's balance over time.
 
-use crate::http::answers::as_of;
 use crate::http::error::{ApiError, Result};
 use crate::node::Node;
+use crate::sql_holdings::as_of;
 use corvid::{Address, Height, Millis};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdings::{Amount, Subject};
