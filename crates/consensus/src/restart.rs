@@ -10,7 +10,7 @@
 //! 4. It backs no candidate, itself included, whose log is behind the answers: its *floor*. So it elects no leader that
 //!    lacks an entry which it had helped to commit.
 //!
-//! `tests/model` checks the rule, and that each part is needed.
+//! `tests/model` checks the rule, and that each part is needed. `transport::tests` checks each part of this code.
 
 use crate::member::{Incumbent, Post};
 use crate::types::{Ballot, LogId, Membership, NOBODY, SeatId, Vote};
@@ -48,7 +48,7 @@ impl Starts {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Announce(Starts);
+pub struct Announce(pub Starts);
 
 impl net::Call for Announce {
     const NAME: &'static str = "ledger.announce";

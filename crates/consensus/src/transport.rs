@@ -268,3 +268,6 @@ impl RaftNetworkV2<Types> for Link {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,134 @@
+//! Each part of the restart rule, in one real member. The test plays the others, because a real cluster needs some of
+//! the parts only when a message is delayed across a restart.
+
+use super::*;
+use crate::restart::{Announce, Standing, Starts};
+use crate::{Config, Consensus};
+use ledger::{NodeInfo, NodeName, Roles};
+use tokio::time::{sleep, timeout};
+
+const DEADLINE: Duration = Duration::from_secs(120);
+
+/// What the other members say that they have voted for and logged. The real one's disk shows neither.
+const TERM: u64 = 9;
+const LAST_INDEX: u64 = 100;
+
+struct Scene {
+    member: Arc<Incumbent>,
+    consensus: Arc<Consensus>,
+    /// The IDs of the members that the test plays.
+    others: Vec<SeatId>,
+    _dir: tempfile::TempDir,
+}
+
+async fn eventually<T>(mut poll: impl FnMut() -> Option<T>) -> T {
+    let polling = async {
+        loop {
+            match poll() {
+                Some(value) => return value,
+                None => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    timeout(DEADLINE, polling).await.expect("it never happened")
+}
+
+fn log_id(leader: SeatId, index: u64) -> LogId {
+    LogId::new(Vote::new(TERM, leader).leader_id, index)
+}
+
+fn heartbeat(term: u64, leader: SeatId) -> AppendEntriesRequest<Types> {
+    let vote = Vote::new_committed(term, leader);
+    AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None }
+}
+
+impl Scene {
+    /// Starts the first of some founders, and waits until it runs Raft.
+    async fn with_members(count: usize) -> Self {
+        let (credentials, dir) = (net::testing::credentials(), tempfile::tempdir().unwrap());
+        let (mut listeners, mut founders) = (Vec::new(), Vec::new());
+        for nth in 0..count {
+            let (listener, address) = net::testing::listener().await;
+            listeners.push(listener);
+            founders.push((NodeName::from(format!("n{nth}").as_str()), address));
+        }
+        let (name, address) = founders[0].clone();
+        let node = NodeInfo { name, address, zone: None, roles: Roles::ALL };
+        crate::mark_founder(dir.path()).unwrap();
+        let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
+        let config = Config { dir: dir.path().into(), node, founders: founders.clone() };
+        let consensus = crate::start(config, peers, &mut routes).unwrap();
+        routes.serve(listeners.remove(0), &credentials).unwrap();
+        let member = eventually(|| consensus.post.incumbent()).await;
+
+        let membership = member.standing().membership;
+        let id_of = |name| *membership.nodes().find(|(_, seat)| seat.name == name).unwrap().0;
+        let others: Vec<SeatId> = founders[1..].iter().map(|(name, _)| id_of(name.clone())).collect();
+        for ((listener, (name, _)), &id) in listeners.into_iter().zip(&founders[1..]).zip(&others) {
+            let (vote, last) = (Vote::new_committed(TERM, others[0]), Some(log_id(others[0], LAST_INDEX)));
+            let standing = Standing { id, name: name.clone(), vote, last, membership: membership.clone() };
+            let mut routes = net::Routes::default();
+            routes.handle(move |Announce(starts)| std::future::ready(Some((starts, standing.clone()))));
+            routes.serve(listener, &credentials).unwrap();
+        }
+        eventually(|| member.raft.get().map(drop)).await;
+        Self { member, consensus, others, _dir: dir }
+    }
+
+    fn starts(&self) -> Starts {
+        self.member.log.header().starts
+    }
+
+    async fn call<C: net::Call>(&self, call: &C) -> C::Reply {
+        let post = &self.consensus.post;
+        post.peers.call(&post.node.address, call, DEADLINE).await.unwrap()
+    }
+
+    /// Sends a message from a member that knows of `starts`.
+    async fn send<M: Message>(&self, starts: &Starts, message: M) -> Result<M::Reply, Declined> {
+        self.call(&Envelope { to: self.member.id, starts: starts.digest(), message }).await
+    }
+
+    async fn announce_a_start(&self) -> (Starts, Standing) {
+        let mut starts = Starts::default();
+        starts.insert(rand::random());
+        self.call(&Announce(starts)).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_has_not_heard_of_a_restart_is_refused() {
+    let scene = Scene::with_members(3).await;
+    let (before, beat) = (scene.starts(), || heartbeat(TERM, scene.others[0]));
+    assert!(matches!(scene.send(&before, beat()).await, Ok(Ok(_))));
+    let (after, _) = scene.announce_a_start().await;
+    assert!(matches!(scene.send(&before, beat()).await, Err(Declined::Unaware)));
+    assert!(matches!(scene.send(&after, beat()).await, Ok(Ok(_))));
+}
+
+#[tokio::test]
+async fn a_leader_gives_up_its_ballot_before_it_answers_an_announcement() {
+    let scene = Scene::with_members(1).await;
+    let lead = eventually(|| scene.consensus.post.leader.newest()).await;
+    let (_, standing) = scene.announce_a_start().await;
+    assert!(standing.vote.leader_id > lead.ballot);
+}
+
+#[tokio::test]
+async fn a_restarted_member_follows_no_leader_that_the_others_have_voted_out() {
+    let scene = Scene::with_members(3).await;
+    let reply = scene.send(&scene.starts(), heartbeat(TERM - 1, scene.others[1])).await;
+    assert!(matches!(reply, Ok(Err(Rejection(AppendError::HigherVote(_))))));
+}
+
+#[tokio::test]
+async fn a_restarted_member_backs_no_candidate_that_is_behind_the_others() {
+    let scene = Scene::with_members(3).await;
+    let poll = |index| {
+        let request = VoteRequest::new(Vote::new(TERM + 1, scene.others[1]), Some(log_id(scene.others[0], index)));
+        Poll { request, is_pre_vote: false }
+    };
+    assert!(matches!(scene.send(&scene.starts(), poll(LAST_INDEX - 1)).await, Err(Declined::BelowFloor)));
+    assert!(scene.send(&scene.starts(), poll(LAST_INDEX)).await.unwrap().vote_granted);
+    assert!(!scene.member.raft.get().unwrap().runtime_config().is_elect_enabled(), "it would back itself");
+}
