@@ -11,6 +11,9 @@ use cpu_time::ProcessTime;
 use serde_json::json;
 use std::hint::black_box;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The last stretch of history that is measured.
 const SAMPLE_BLOCKS: u64 = 512;
 
@@ -70,7 +73,7 @@ fn main() -> anyhow::Result<()> {
     let span = Span::new(simulator.history_blocks().saturating_sub(SAMPLE_BLOCKS), simulator.history_blocks());
     let blocks: Vec<_> = simulator.blocks(span).collect();
     let events: u64 = blocks.iter().map(|block| u64::from(block.header.event_count)).sum();
-    println!("generate and hash: {:.0} ns/event", nanoseconds(events, || simulator.blocks(span).for_each(discard)).1);
+    println!("generate: {:.0} ns/event", nanoseconds(events, || simulator.blocks(span).for_each(discard)).1);
     let each_block = |name: &str, work: fn(&Block)| {
         println!("{name}: {:.0} ns/event", nanoseconds(events, || blocks.iter().for_each(work)).1);
     };

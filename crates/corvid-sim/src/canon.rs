@@ -13,6 +13,8 @@ use std::{convert::Infallible, path::Path, sync::Arc};
 const GROUPS_PER_BATCH: u64 = 2048;
 /// Groups whose headers are kept for requests that start between checkpoints. They take 40 MB.
 const CACHED_GROUPS: usize = 4096;
+/// A history of up to this many blocks has its headers saved, in 670 MB at most, and is then served without hashing.
+const MOST_SAVED_HEADERS: u64 = 1 << 22;
 
 pub struct Canon {
     pub profile: Profile,
@@ -70,6 +72,11 @@ impl Canon {
             let mut headers: Vec<_> =
                 batch.clone().into_par_iter().map(|height| self.generator.canonical(height).header).collect();
             link(&mut headers, self.parent_of(start));
+            if self.saves_header(start)
+                && let Err(error) = self.folder.write_headers(&headers)
+            {
+                tracing::warn!("cannot save headers, so serving will compute them again: {error}");
+            }
             for last in headers.iter().skip(GROUP as usize - 1).step_by(GROUP as usize) {
                 self.learn(last);
             }
@@ -106,22 +113,50 @@ impl Canon {
         }
     }
 
+    fn saves_header(&self, height: Height) -> bool {
+        height < self.profile.history_blocks && self.profile.history_blocks <= MOST_SAVED_HEADERS
+    }
+
+    /// The saved headers of a group, if they are there and link to its checkpoint's hash.
+    fn saved_headers(&self, group: Span) -> Option<Vec<Header>> {
+        let headers = self.saves_header(group.start).then(|| self.folder.read_headers(group))?.ok()?;
+        let step_down = |hash, header: &Header| (header.hash() == hash).then_some(header.parent);
+        headers.iter().rev().try_fold(self.parent_of(group.end), step_down).map(|_| headers)
+    }
+
     pub fn header(&self, height: Height) -> Header {
-        let start = height - height % GROUP;
-        let parent = self.parent_of(start);
-        let Ok(headers) = self.headers.get_or_insert_with(&start, || {
-            let mut headers: Vec<_> =
-                (start..start + GROUP).map(|height| self.generator.canonical(height).header).collect();
-            link(&mut headers, parent);
+        let group = group_of(height);
+        let parent = self.parent_of(group.start);
+        let Ok(headers) = self.headers.get_or_insert_with(&group.start, || {
+            let headers = self.saved_headers(group).unwrap_or_else(|| {
+                let mut headers: Vec<_> = group.heights().map(|at| self.generator.canonical(at).header).collect();
+                link(&mut headers, parent);
+                headers
+            });
             Ok::<_, Infallible>(headers.into())
         });
-        headers[(height - start) as usize]
+        headers[(height - group.start) as usize]
+    }
+
+    /// The header at `height`, if it can be had without generating a block.
+    pub fn known_header(&self, height: Height) -> Option<Header> {
+        let group = group_of(height);
+        let headers = self.headers.get(&group.start).or_else(|| {
+            let saved: Arc<[Header]> = self.saved_headers(group)?.into();
+            self.headers.insert(group.start, saved.clone());
+            Some(saved)
+        })?;
+        Some(headers[(height - group.start) as usize])
     }
 
     /// The block at `height`, given its parent's hash if the caller has it at hand.
     pub fn block(&self, height: Height, parent: Option<B256>) -> Block {
+        let parent = parent.unwrap_or_else(|| self.parent_of(height));
+        if let Some(header) = self.known_header(height) {
+            return self.generator.under(header);
+        }
         let mut block = self.generator.canonical(height);
-        block.header.parent = parent.unwrap_or_else(|| self.parent_of(height));
+        block.header.parent = parent;
         block
     }
 
@@ -138,6 +173,12 @@ impl Canon {
     pub fn checkpoint(&self, height: Height) -> Checkpoint {
         self.sign(height, self.parent_of(height + 1))
     }
+}
+
+/// The 64 blocks that end on the checkpoint at or above `height`.
+fn group_of(height: Height) -> Span {
+    let start = height - height % GROUP;
+    Span::new(start, start + GROUP)
 }
 
 fn link(headers: &mut [Header], mut parent: B256) {

@@ -1,15 +1,18 @@
-//! The state folder, which replicas can share or copy: the checkpoint table and the start time.
+//! The state folder, which replicas can share or copy: the checkpoint table, the headers and the start time.
 
 use anyhow::{Context, Result, ensure};
-use corvid::{B256, Millis};
+use corvid::{B256, Header, Millis, Span};
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File},
-    io::{ErrorKind, Seek, SeekFrom, Write},
+    io::{ErrorKind, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 const TABLE_FILE: &str = "checkpoints.bin";
+/// Headers by height, with no version line: a reader takes only those that hash to the table, which has one.
+const HEADERS_FILE: &str = "headers.bin";
 const CLOCK_FILE: &str = "clock.json";
 /// Its number changes with the table's layout and with anything that changes the generator's output.
 const TABLE_MAGIC: &[u8; 32] = b"corvid checkpoint table v2\n\0\0\0\0\0";
@@ -84,9 +87,24 @@ impl StateFolder {
 
     /// Replicas that share the folder write the same bytes to the same place, so they need no lock.
     pub fn extend_table(&self, first: usize, hashes: &[B256]) -> std::io::Result<()> {
-        let mut file = File::options().write(true).open(self.dir.join(TABLE_FILE))?;
-        file.seek(SeekFrom::Start(TABLE_HEAD_BYTES + 32 * first as u64))?;
-        file.write_all(&hashes.concat())
+        let file = File::options().write(true).open(self.dir.join(TABLE_FILE))?;
+        file.write_all_at(&hashes.concat(), TABLE_HEAD_BYTES + 32 * first as u64)
+    }
+
+    /// Saves consecutive headers, unsynced, since readers check them.
+    pub fn write_headers(&self, headers: &[Header]) -> std::io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(self.dir.join(HEADERS_FILE))?;
+        let bytes: Vec<_> = headers.iter().map(Header::to_bytes).collect();
+        let first = headers.first().map_or(0, |header| header.height);
+        file.write_all_at(bytes.as_flattened(), first * Header::BYTES as u64)
+    }
+
+    /// Whatever stands where the headers of `span` belong, unchecked.
+    pub fn read_headers(&self, span: Span) -> std::io::Result<Vec<Header>> {
+        let mut bytes = vec![[0; Header::BYTES]; span.len() as usize];
+        let file = File::open(self.dir.join(HEADERS_FILE))?;
+        file.read_exact_at(bytes.as_flattened_mut(), span.start * Header::BYTES as u64)?;
+        Ok(bytes.iter().map(Header::from_bytes).collect())
     }
 
     pub fn read_clock(&self) -> Result<Option<Clock>> {

@@ -6,7 +6,10 @@ use corvid::{
 };
 use corvid_sim::{Profile, Simulator};
 use serde_json::{Value, json};
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant, SystemTime},
+};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const HISTORY: &str = "history_blocks = 256\nhistory_events = 40000\ntip_events = [20, 40]\nfork_rate = 0\n";
@@ -33,6 +36,23 @@ impl Replica {
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(simulator.serve(listener));
         Self { url, http: reqwest::Client::builder().no_proxy().timeout(PATIENCE).build().unwrap() }
+    }
+
+    /// A replica of a [`STILL`] chain that started long enough ago to have reached `head`.
+    async fn start_at(simulator: &Simulator, head: u64) -> Self {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        simulator.start_at(now_ms - (head - 285) * 3_600_000 - 1_800_000).unwrap();
+        let replica = Self::start(simulator).await;
+        assert_eq!(replica.tip(None).await.head.height, head);
+        replica
+    }
+
+    /// The served blocks that are not canonical, after a check that all verify and link.
+    async fn doomed_blocks(&self, simulator: &Simulator) -> Vec<Block> {
+        let served = self.blocks(255, u64::MAX).await;
+        assert!(served.is_sorted_by(|a, b| a.clone().verify().unwrap().hash() == b.header.parent));
+        let pairs = served.into_iter().zip(simulator.blocks(Span::new(255, u64::MAX)));
+        pairs.filter_map(|(served, canonical)| (served != canonical).then_some(served)).collect()
     }
 
     fn get(&self, request: Request) -> reqwest::RequestBuilder {
@@ -206,6 +226,92 @@ async fn connections_fail_by_call_or_by_profile_for_one_endpoint() {
     replica.only("skip_block", json!({"rate": 0.5, "sticky": true})).await;
     let kept = replica.blocks(0, 200).await;
     assert!((70..130).contains(&kept.len()) && kept == replica.blocks(0, 200).await);
+}
+
+#[tokio::test]
+async fn errors_latency_and_repeated_heads_strike_requests() {
+    let (simulator, _dir) = open(STILL);
+    let replica = Replica::start(&simulator).await;
+    let tip = replica.tip(None).await;
+    replica.only("error", json!({"rate": 0.5})).await;
+    let mut statuses = BTreeSet::new();
+    for _ in 0..64 {
+        statuses.insert(replica.get(Request::ChainId).send().await.unwrap().status().as_u16());
+    }
+    assert_eq!(statuses, [200, 500].into());
+
+    replica.only("latency", json!({"ms": 300})).await;
+    let asked = Instant::now();
+    assert!(replica.tip(None).await == tip && asked.elapsed() >= Duration::from_millis(300));
+
+    // A busy machine can only delay a reply, so one early repeat shows the fault, and none may come without it.
+    let repeats_early = async || {
+        let asked = Instant::now();
+        assert_eq!(replica.tip(Some(tip)).await, tip);
+        asked.elapsed() < wire::LONG_POLL
+    };
+    replica.only("repeat_heads", json!({})).await;
+    tokio::time::timeout(PATIENCE, async { while !repeats_early().await {} }).await.unwrap();
+    replica.post("/control/release", json!({"kind": "repeat_heads"})).await;
+    assert!(!repeats_early().await);
+}
+
+#[tokio::test]
+async fn wrong_fingerprints_fail_the_headers_hash_for_the_named_block_alone() {
+    let (simulator, _dir) = open(STILL);
+    let replica = Replica::start(&simulator).await;
+    replica.only("wrong_fingerprints", json!({"block": 250})).await;
+    for block in replica.blocks(249, 252).await {
+        let Header { height, event_count, fingerprints_hash, .. } = block.verify().unwrap().header;
+        let frames = replica.ask(Request::Fingerprints { block: height }).await.unwrap();
+        let [Frame::Fingerprints(prints)] = &frames[..] else { panic!("{frames:?}") };
+        assert_eq!(prints.len(), event_count as usize);
+        assert_eq!(Header::hash_fingerprints(prints) == fingerprints_hash, height != 250);
+    }
+}
+
+#[tokio::test]
+async fn a_scheduled_fork_dooms_its_blocks_and_no_others() {
+    let (simulator, _dir) = open(&format!("{STILL}forks = [{{block = 290, depth = 5, kind = 'same_counts'}}]"));
+    for (head, doomed) in [(289, 0), (290, 1), (294, 5), (295, 0)] {
+        let replica = Replica::start_at(&simulator, head).await;
+        let blocks = replica.doomed_blocks(&simulator).await;
+        assert!(blocks.iter().map(|block| block.header.height).eq(290..290 + doomed), "at {head}");
+        assert!(blocks.iter().all(|block| block.counts == canonical(&simulator, block.header.height).counts));
+    }
+}
+
+#[tokio::test]
+async fn drawn_forks_keep_to_their_depths_and_replicas_agree_on_them() {
+    let profile = Profile::parse(&format!("{HISTORY}{STILL}fork_depths = [3, 6]")).unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let simulator = Simulator::open(Profile { fork_rate: 0.1, ..profile }, &dir).unwrap();
+    let mut depths = Vec::new();
+    for head in 285..385 {
+        let doomed = Replica::start_at(&simulator, head).await.doomed_blocks(&simulator).await;
+        let twin = Replica::start_at(&simulator.as_endpoint(1), head).await;
+        assert!(doomed == twin.doomed_blocks(&simulator).await);
+        depths.push(doomed.len());
+    }
+    // About a third of heads are doomed: a tenth of blocks start a fork, which lasts some four blocks.
+    assert!((10..60).contains(&depths.iter().filter(|&&depth| depth > 0).count()), "{depths:?}");
+    assert!((3..=6).contains(depths.iter().max().unwrap()), "{depths:?}");
+}
+
+#[tokio::test]
+async fn damaged_or_absent_saved_headers_change_nothing_served() {
+    let (simulator, dir) = open(STILL);
+    let (truth, path) = (Replica::start(&simulator).await.blocks(1, 256).await, dir.path().join("headers.bin"));
+    let saved = std::fs::read(&path).unwrap();
+    assert!(truth.iter().all(|block| block.clone().verify().is_ok()) && saved.len() == 256 * Header::BYTES);
+    let mut flipped = saved.clone();
+    flipped[100 * Header::BYTES + 96] ^= 1;
+    let shifted = saved[64 * Header::BYTES..].to_vec();
+    for bytes in [Some(flipped), Some(shifted), Some(saved[..20_000].to_vec()), None] {
+        bytes.map_or_else(|| std::fs::remove_file(&path), |bytes| std::fs::write(&path, bytes)).unwrap();
+        let reopened = Simulator::open(Profile::parse(&format!("{HISTORY}{STILL}")).unwrap(), &dir).unwrap();
+        assert!(Replica::start(&reopened).await.blocks(1, 256).await == truth);
+    }
 }
 
 #[tokio::test]

@@ -23,8 +23,10 @@ pub const MAX_DENSITY_SAMPLES: u32 = 1 << 17;
 pub const LONG_POLL: Duration = Duration::from_secs(1);
 
 const CHUNK_HEAD_BYTES: usize = 9;
-/// The fastest level that still entropy-codes literals.
-const ZSTD_LEVEL: i32 = 1;
+/// The highest level that does not entropy-code literals, which are hashes and amounts, and would gain 2%.
+const ZSTD_LEVEL: i32 = -1;
+/// A smaller body is cheaper to copy than to send as a part of its own.
+const LEAST_SHARED_BYTES: usize = 16 << 10;
 
 /// How a chunk's frames are stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +158,11 @@ pub enum WireError {
 }
 
 impl Frame {
+    /// The bytes that end the frame, which [`Frame::put`] leaves to its caller.
+    fn body(&self) -> Bytes {
+        if let Self::Block(block) = self { block.body.clone() } else { Bytes::new() }
+    }
+
     fn put(&self, out: &mut Vec<u8>) {
         let start = out.len();
         out.put_bytes(0, 5);
@@ -174,7 +181,6 @@ impl Frame {
                 out.put_slice(&block.header.to_bytes());
                 out.put_u32_le(block.counts.len() as u32);
                 out.extend(block.counts.iter().flat_map(|count| count.to_le_bytes()));
-                out.put_slice(&block.body);
                 2
             }
             Self::Header(header) => {
@@ -199,7 +205,7 @@ impl Frame {
                 7
             }
         };
-        let len = (out.len() - start - 5) as u32;
+        let len = (out.len() - start - 5 + self.body().len()) as u32;
         out[start] = kind;
         out[start + 1..start + 5].copy_from_slice(&len.to_le_bytes());
     }
@@ -255,29 +261,32 @@ fn take_checkpoint(input: &mut Bytes) -> Option<Checkpoint> {
 
 /// Encodes `frames` as one chunk.
 pub fn encode(frames: &[Frame], compression: Compression) -> Bytes {
-    let room = |frame: &Frame| match frame {
-        Frame::Block(block) => 2 * Header::BYTES + 4 * block.counts.len() + block.body.len(),
-        _ => 2 * Header::BYTES,
-    };
-    let mut chunk = Vec::with_capacity(frames.iter().map(room).sum());
-    chunk.put_bytes(0, CHUNK_HEAD_BYTES);
-    frames.iter().for_each(|frame| frame.put(&mut chunk));
-    let plain = &chunk[CHUNK_HEAD_BYTES..];
-    let plain_len = plain.len() as u32;
-    let compressed = match compression {
-        Compression::None => None,
-        Compression::Lz4 => Some(lz4_flex::block::compress(plain)),
-        Compression::Zstd => Some(zstd::bulk::compress(plain, ZSTD_LEVEL).expect("any bytes can be compressed")),
-    };
-    if let Some(compressed) = compressed {
-        chunk = [&[0; CHUNK_HEAD_BYTES][..], &compressed].concat();
+    encode_parts(frames, compression).concat().into()
+}
+
+/// Encodes `frames` as one chunk, in parts to be sent in order. Uncompressed, large bodies are shared and not copied.
+pub fn encode_parts(frames: &[Frame], compression: Compression) -> Vec<Bytes> {
+    let (mut parts, mut run) = (Vec::new(), Vec::new());
+    for frame in frames {
+        frame.put(&mut run);
+        match frame.body() {
+            body if body.len() >= LEAST_SHARED_BYTES => parts.extend([std::mem::take(&mut run).into(), body]),
+            body => run.put_slice(&body),
+        }
     }
-    let stored_len = (chunk.len() - CHUNK_HEAD_BYTES) as u32;
-    let mut head = &mut chunk[..];
-    head.put_u8(compression as u8);
-    head.put_u32_le(stored_len);
-    head.put_u32_le(plain_len);
-    chunk.into()
+    parts.push(run.into());
+    let len = |parts: &[Bytes]| parts.iter().map(Bytes::len).sum::<usize>() as u32;
+    let plain_len = len(&parts);
+    let mut parts = match compression {
+        Compression::None => parts,
+        Compression::Lz4 => vec![lz4_flex::block::compress(&parts.concat()).into()],
+        Compression::Zstd => {
+            vec![zstd::bulk::compress(&parts.concat(), ZSTD_LEVEL).expect("any bytes can be compressed").into()]
+        }
+    };
+    let head = [&[compression as u8][..], &len(&parts).to_le_bytes(), &plain_len.to_le_bytes()].concat();
+    parts.insert(0, head.into());
+    parts
 }
 
 /// Whole frames as they crossed the network.

@@ -4,7 +4,7 @@ use super::{
     Generator,
     abi::Known,
     flows::{self, Transfer},
-    population::Role,
+    population::{Account, Role},
     word,
     writer::Writer,
 };
@@ -35,13 +35,6 @@ pub struct Emitter<'a> {
     pub origin: Word,
 }
 
-#[inline]
-pub fn padded(address: [u8; 20]) -> Word {
-    let mut word = [0; 32];
-    word[12..].copy_from_slice(&address);
-    word
-}
-
 fn signed(value: i128) -> Word {
     let mut word = word(value as u128);
     word[..16].fill(if value < 0 { 0xff } else { 0 });
@@ -61,13 +54,13 @@ impl Emitter<'_> {
 
     #[inline]
     fn account(&mut self) -> Word {
-        padded(self.generator.population.account(self.contract, &mut self.rng))
+        self.generator.population.account(self.contract, &mut self.rng).padded()
     }
 
     /// One of the hot accounts or their like, as routers and marketplaces are.
     #[inline]
     fn router(&mut self) -> Word {
-        padded(self.generator.population.address(Role::Account, self.rng.word().trailing_zeros().into()))
+        self.generator.population.account_of_rank(self.rng.word().trailing_zeros().into()).padded()
     }
 
     #[inline]
@@ -75,13 +68,14 @@ impl Emitter<'_> {
         flows::amount(self.contract, &mut self.rng)
     }
 
-    #[inline]
+    #[inline(always)]
     fn put(&mut self, role: Role, topics: &[Word], data: &[u8]) {
         self.out.event(&self.generator.population.address(role, self.contract), topics, data);
     }
 
     #[inline]
     pub fn transfer(&mut self, transfer: &Transfer) {
+        let padded = |account: Option<Account>| account.map_or([0; 32], Account::padded);
         let topics = [self.signature(Known::Transfer), padded(transfer.sender), padded(transfer.recipient)];
         self.out.event(&transfer.token, &topics, &transfer.amount);
     }

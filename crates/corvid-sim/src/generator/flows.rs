@@ -4,7 +4,7 @@
 //! flow starts with a mint, and each later hop is sent by the previous hop's recipient, in a later round, for no more
 //! than that hop brought. So an account never sends, within any flow, more than it has received in that flow.
 
-use super::population::{Population, Role};
+use super::population::{Account, Population, Role};
 use crate::random::{Rng, Stream};
 use corvid::U256;
 
@@ -17,10 +17,11 @@ const LEAST_HOP_BITS: u64 = 3;
 const EXTREME_ONE_IN: u64 = 2000;
 const EXTREME_BITS: [usize; 6] = [53, 64, 96, 128, 255, 256];
 
+/// No sender makes it a mint, and no recipient a burn.
 pub struct Transfer {
     pub token: [u8; 20],
-    pub sender: [u8; 20],
-    pub recipient: [u8; 20],
+    pub sender: Option<Account>,
+    pub recipient: Option<Account>,
     pub amount: [u8; 32],
 }
 
@@ -75,8 +76,8 @@ impl Flows {
         let holder = |index: u64| population.account(token, &mut hop.flow.at(index));
         let mut transfer = Transfer {
             token: population.address(Role::Token, token),
-            sender: if hop.is_mint { [0; 20] } else { holder(hop.index - 1) },
-            recipient: holder(hop.index),
+            sender: (!hop.is_mint).then(|| holder(hop.index - 1)),
+            recipient: Some(holder(hop.index)),
             amount: super::word(hop_amount(token, hop.index, &mut rng)),
         };
         if traits.is_multiple_of(EXTREME_ONE_IN) {
@@ -87,7 +88,7 @@ impl Flows {
         }
         if hop.is_last && !hop.is_mint {
             match traits >> 60 {
-                0..4 => transfer.recipient = [0; 20],
+                0..4 => transfer.recipient = None,
                 4 => transfer.recipient = transfer.sender,
                 5 => transfer.amount = [0; 32],
                 _ => {}
@@ -103,7 +104,7 @@ pub fn decimals(token: u64) -> u8 {
 }
 
 /// A fresh amount of a token.
-#[inline]
+#[inline(always)]
 pub fn amount(token: u64, rng: &mut Rng) -> u128 {
     let bits = u64::from(decimals(token)) * 10 / 3 - 12 + rng.below(18) + rng.below(14);
     rng.wide(bits)

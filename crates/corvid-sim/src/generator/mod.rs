@@ -80,7 +80,16 @@ impl Generator {
     }
 
     pub fn canonical(&self, height: Height) -> Block {
-        self.write(height, self.counts.at(height), self.events.at(height), self.flows).finish(self.header(height))
+        self.write_canonical(height).commit(self.header(height))
+    }
+
+    /// The canonical block whose header is known, so that nothing needs hashing.
+    pub fn under(&self, header: Header) -> Block {
+        self.write_canonical(header.height).under(header)
+    }
+
+    fn write_canonical(&self, height: Height) -> Writer {
+        self.write(height, self.counts.at(height), self.events.at(height), self.flows)
     }
 
     /// The block that a doomed branch has at `height`. It is a millisecond late, so that even an empty one differs.
@@ -92,7 +101,7 @@ impl Generator {
             ForkKind::SameCounts => self.write(height, counts, events, flows),
             ForkKind::Returning => self.reversed(height + 1),
         };
-        writer.finish(Header { time: self.shape.time(height) + 1, ..self.header(height) })
+        writer.commit(Header { time: self.shape.time(height) + 1, ..self.header(height) })
     }
 
     fn header(&self, height: Height) -> Header {
@@ -127,7 +136,7 @@ impl Generator {
             let left_after = left.saturating_sub(transaction_size(&mut counts));
             emitter.out.transaction((left - left_after) as u32, &emitter.rng.bytes());
             emitter.contract = self.population.contracts.rank(emitter.rng.word());
-            emitter.origin = events::padded(self.population.account(emitter.contract, &mut emitter.rng));
+            emitter.origin = self.population.account(emitter.contract, &mut emitter.rng).padded();
             while left > left_after {
                 // Selection sampling places exactly this block's transfers. Skipping one would break its flow.
                 let transfers_left = end_transfer - next_transfer;

@@ -26,6 +26,25 @@ pub enum Role {
     Application,
 }
 
+/// An address whose bytes are yet to be derived. Bytes that pass through memory in pieces stall the processor when they
+/// are read whole, whereas this stays in a register until they are written to the body.
+#[derive(Clone, Copy)]
+pub struct Account(Rng);
+
+impl Account {
+    /// The address as an ABI word.
+    #[inline(always)]
+    pub fn padded(self) -> [u8; 32] {
+        let mut rng = self.0;
+        let (a, b, c) = (rng.word(), rng.word(), rng.word());
+        let mut word = [0; 32];
+        word[8..16].copy_from_slice(&(a << 32).to_le_bytes());
+        word[16..24].copy_from_slice(&(a >> 32 | b << 32).to_le_bytes());
+        word[24..].copy_from_slice(&(b >> 32 | c << 32).to_le_bytes());
+        word
+    }
+}
+
 pub struct Population {
     addresses: [Rng; 8],
     pub contracts: Zipf,
@@ -54,14 +73,20 @@ impl Population {
         self.addresses[role as usize].at(rank).bytes()
     }
 
-    /// Draws an account that deals with the contract of rank `contract`.
+    /// The same as [`Population::address`] gives for [`Role::Account`].
     #[inline]
-    pub fn account(&self, contract: u64, rng: &mut Rng) -> [u8; 20] {
+    pub fn account_of_rank(&self, rank: u64) -> Account {
+        Account(self.addresses[Role::Account as usize].at(rank))
+    }
+
+    /// Draws an account that deals with the contract of rank `contract`.
+    #[inline(always)]
+    pub fn account(&self, contract: u64, rng: &mut Rng) -> Account {
         let (class, word) = (rng.word(), rng.word());
         let regular = self.customer(contract, self.accounts.rank(word));
         let rank = if class < self.hot_below { scale(word, self.hot_accounts) } else { regular };
         let (role, rank) = if class > self.one_off_above { (Role::OneOff, word) } else { (Role::Account, rank) };
-        self.address(role, rank)
+        Account(self.addresses[role as usize].at(rank))
     }
 
     /// The account near `rank` that deals with `contract`.

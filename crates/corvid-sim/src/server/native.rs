@@ -3,6 +3,7 @@
 use super::{Replica, lies::View};
 use crate::{
     FaultKind,
+    canon::Canon,
     fault::Active,
     tip::{self, Branch},
 };
@@ -14,7 +15,7 @@ use axum::{
 };
 use bytes::Bytes;
 use corvid::{
-    B256, CHECKPOINT_INTERVAL, Height, Span, fingerprint,
+    B256, CHECKPOINT_INTERVAL, Header, Height, Span, fingerprint,
     wire::{self, Compression, Frame, Request},
 };
 use futures::{
@@ -27,8 +28,6 @@ use std::{io, sync::Arc, time::Duration};
 const CHUNK_BYTES: usize = 512 << 10;
 /// What a block or a signature counts toward [`CHUNK_BYTES`] besides its body.
 const FRAME_COST_BYTES: usize = 1024;
-/// Chunks of one reply in the works at once. This bounds its memory, and lets it use that many cores.
-const CHUNKS_AHEAD: usize = 4;
 /// Blocks looked at for each part of a density reply. A real node could afford no more.
 const DENSITY_PROBES: u64 = 4;
 /// A follower asks for the checkpoints of up to this many blocks, and must not wait behind backfill for them.
@@ -36,7 +35,8 @@ const QUICK_CHECKPOINT_BLOCKS: u64 = 4096;
 /// Keeps a client that polls at once after a repeated notice from spinning.
 const REPEAT_PAUSE: Duration = Duration::from_millis(10);
 
-type Chunks = BoxStream<'static, io::Result<Bytes>>;
+/// Each chunk of a reply, in its parts.
+type Chunks = BoxStream<'static, io::Result<Vec<Bytes>>>;
 
 pub async fn answer(State(replica): State<Arc<Replica>>, uri: Uri) -> Response {
     let Some(request) = Request::parse(uri.path()) else {
@@ -57,8 +57,8 @@ pub async fn answer(State(replica): State<Arc<Replica>>, uri: Uri) -> Response {
         }
         Request::Tip { seen } => single(poll_tip(replica, seen)),
     };
-    ([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(interrupt(chunks, &active)))
-        .into_response()
+    let parts = interrupt(chunks, &active).map_ok(|parts| stream::iter(parts).map(io::Result::Ok)).try_flatten();
+    ([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(parts)).into_response()
 }
 
 /// Faults that come before any reply.
@@ -83,7 +83,10 @@ fn interrupt(chunks: Chunks, active: &Active) -> Chunks {
     if !stalls && active.on_request(FaultKind::Cut).is_none() {
         return chunks;
     }
-    let half = chunks.take(1).map_ok(|chunk| chunk.slice(..chunk.len() / 2));
+    let half = chunks.take(1).map_ok(|parts| {
+        let chunk = Bytes::from(parts.concat());
+        vec![chunk.slice(..chunk.len() / 2)]
+    });
     if stalls { half.chain(stream::pending()).boxed() } else { half.boxed() }
 }
 
@@ -101,7 +104,7 @@ fn view<'a>(replica: &'a Replica, branch: &'a Branch) -> View<'a> {
 }
 
 fn single(frame: impl Future<Output = io::Result<Option<Frame>>> + Send + 'static) -> Chunks {
-    stream::once(frame).map_ok(|frame| wire::encode(frame.as_slice(), Compression::None)).boxed()
+    stream::once(frame).map_ok(|frame| wire::encode_parts(frame.as_slice(), Compression::None)).boxed()
 }
 
 async fn poll_tip(replica: Arc<Replica>, seen: Option<u64>) -> io::Result<Option<Frame>> {
@@ -154,17 +157,31 @@ struct Walk {
 }
 
 impl Walk {
+    /// The header at `height`, if that is all that is wanted and no block must be generated for it.
+    fn known_header(&self, canon: &Canon, height: Height) -> Option<Header> {
+        (self.detail == Detail::Headers && self.branch.recent_block(height).is_none())
+            .then(|| canon.known_header(height))?
+    }
+
+    fn pass(&mut self, header: &Header) {
+        (self.left.start, self.parent) = (header.height + 1, Some(header.hash()));
+    }
+
     fn next_frames(&mut self, replica: &Replica) -> Vec<Frame> {
-        let view = view(replica, &self.branch);
+        let branch = self.branch.clone();
+        let view = view(replica, &branch);
         let (mut frames, mut work) = (Vec::new(), 0);
         while work < CHUNK_BYTES && !self.left.is_empty() {
             let height = self.left.start;
             work += FRAME_COST_BYTES;
             if self.detail == Detail::Checkpoints {
                 self.left.start = (height + 2).next_multiple_of(CHECKPOINT_INTERVAL) - 1;
+            } else if let Some(header) = self.known_header(view.canon, height) {
+                self.pass(&header);
+                frames.extend(view.header(header).map(Frame::Header));
             } else {
                 let block = self.branch.block(view.canon, height, self.parent);
-                (self.left.start, self.parent) = (height + 1, Some(block.header.hash()));
+                self.pass(&block.header);
                 work += block.body.len();
                 frames.extend(match self.detail {
                     Detail::Blocks => view.block(block).map(Frame::Block),
@@ -177,7 +194,7 @@ impl Walk {
     }
 }
 
-/// Generates chunks in turn, each linked to the last, and compresses several at once.
+/// Generates chunks in turn, and encodes each while it is still in the cache of the core that generated it.
 fn walk(replica: Arc<Replica>, span: Span, detail: Detail, compression: Compression) -> Chunks {
     let branch = replica.branch();
     let view = view(&replica, &branch);
@@ -188,20 +205,14 @@ fn walk(replica: Arc<Replica>, span: Span, detail: Detail, compression: Compress
     }
     let is_bulk = branch.recent_block(left.start).is_none()
         && (detail != Detail::Checkpoints || left.len() > QUICK_CHECKPOINT_BLOCKS);
-    let encoder = replica.clone();
     stream::try_unfold(Walk { branch, left, parent: None, detail }, move |mut walk| {
         let (replica, owner) = (replica.clone(), replica.clone());
         async move {
             if walk.left.is_empty() {
                 return Ok(None);
             }
-            replica.run(is_bulk, move || Some((walk.next_frames(&owner), walk))).await
+            replica.run(is_bulk, move || Some((wire::encode_parts(&walk.next_frames(&owner), compression), walk))).await
         }
     })
-    .map_ok(move |frames| {
-        let replica = encoder.clone();
-        async move { replica.run(is_bulk, move || wire::encode(&frames, compression)).await }
-    })
-    .try_buffered(CHUNKS_AHEAD)
     .boxed()
 }
