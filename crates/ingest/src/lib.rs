@@ -30,7 +30,7 @@ use std::time::Duration;
 use store::Store;
 use tokio::task::JoinSet;
 
-/// How often a starting node looks whether it has been registered, which no view announces.
+/// How often a starting node looks whether it has learnt its incarnation, which no view announces.
 const START_POLL: Duration = Duration::from_millis(5);
 
 /// How long a node that failed to get or commit a lease leaves the work to others.
@@ -153,7 +153,7 @@ impl Ingest {
     }
 
     async fn until_started(self: Arc<Self>) {
-        self.view_where(|view| view.chain.is_some()).await;
+        self.view_where(|view| view.chain.is_some() && view.nodes.get(self.name()).is_some()).await;
         while self.ledger.vitals().incarnation() == Incarnation::default() {
             tokio::time::sleep(START_POLL).await;
         }

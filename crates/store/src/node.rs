@@ -85,7 +85,12 @@ impl Local {
     }
 
     async fn run(self: Arc<Self>) {
-        while self.ledger.view().chain.is_none() || self.ledger.vitals().incarnation().0 == 0 {
+        let mut view = self.ledger.view();
+        while view.chain.is_none() || view.nodes.get(self.name()).is_none() {
+            view = self.ledger.view_after(view.revision).await;
+        }
+        drop(view);
+        while self.ledger.vitals().incarnation().0 == 0 {
             sleep(REGISTRATION_POLL).await;
         }
         let disk = self.open_disk().await;

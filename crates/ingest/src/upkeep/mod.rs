@@ -82,7 +82,8 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
     let mut last_busy = Instant::now();
     loop {
         let view = ingest.view_where(|view| can_commit(view) && view.log.conflict.is_none()).await;
-        if is_busy(&view) {
+        let is_backfilling = is_busy(&view);
+        if is_backfilling {
             last_busy = Instant::now();
         }
         let lost = lost_files(&view, &mut stranded);
@@ -91,7 +92,9 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         failed.retain(|chore, _| chores.binary_search(chore).is_ok());
         chores.retain(|chore| failed.get(chore).is_none_or(|failure| failure.retry <= Instant::now()));
         let pause = PAUSE * (1 + view.log.segments.len() / SEGMENTS_PER_PAUSE) as u32;
-        let news = |view: &State| (view.log.frontier, view.decoders.active, view.decoders.newest());
+        // Backfill moves the frontier with most commits, and a plan is a pass over the whole catalogue.
+        let frontier = |view: &State| (!is_backfilling).then_some(view.log.frontier);
+        let news = |view: &State| (frontier(view), view.decoders.active, view.decoders.newest());
         let (seen, planned) = (news(&view), Instant::now());
         drop(view);
 
