@@ -69,7 +69,7 @@ async fn store_range(ledger: Arc<dyn Ledger>) -> Result<Duration, LedgerError> {
         }
     };
     let decodings = [(DecoderVersion(0), Decoding { outcomes, decoded: SEGMENT_EVENTS, no_abi: 0, failed: 0 })].into();
-    let index = Some(SegmentIndex { file: index, funds: FundsVersion(0) });
+    let index = Some(SegmentIndex { file: index, funds: FundsVersion(0), decoder: DecoderVersion(0) });
     let segments = vec![Segment { summary: summary(span), records, events, decodings, index }];
     let work = Work::Range { through: span.end, segments, checkpoints: vec![checkpoint(span.end)], gaps: Vec::new() };
     let started = Instant::now();

@@ -6,16 +6,22 @@ use crate::plan::Detail;
 use crate::{AsOf, HoldingsError, compute, section};
 use corvid::{Address, Height, Span};
 use foldhash::HashMap;
-use ledger::{Ledger, View};
+use ledger::{DecoderVersion, Ledger, View};
+use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use std::sync::Arc;
+
+/// Decoder versions kept in memory: the active one, and a few older ones that questions name.
+const VERSIONS_KEPT: u64 = 4;
 
 /// For each contract, the first block with an undecoded event.
 type Firsts = HashMap<Address, Height>;
 
-/// The first blocks below some certified block. They never change, so the map only grows.
+pub struct Emitters(Cache<DecoderVersion, Arc<Version>>);
+
+/// One decoder version's first blocks below some certified block. They never change, so the map only grows.
 #[derive(Default)]
-pub struct Emitters {
+struct Version {
     known: Mutex<Arc<Known>>,
     extending: tokio::sync::Mutex<()>,
 }
@@ -42,10 +48,15 @@ impl Emitted {
 }
 
 impl Emitters {
+    pub fn new() -> Self {
+        Self(Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(VERSIONS_KEPT).build())
+    }
+
     pub async fn at(&self, gatherer: &Arc<Gatherer>, as_of: &AsOf) -> Result<Emitted, HoldingsError> {
         let certified_end = as_of.view.log.watermark_end().min(as_of.block + 1);
-        let known = self.known_through(gatherer, &as_of.view, certified_end).await?;
-        let above_watermark = Arc::new(firsts(gatherer, &as_of.view, Span::new(certified_end, as_of.block + 1)).await?);
+        let known = self.known_through(gatherer, &as_of.view, as_of.decoder, certified_end).await?;
+        let rest = Span::new(certified_end, as_of.block + 1);
+        let above_watermark = Arc::new(firsts(gatherer, &as_of.view, as_of.decoder, rest).await?);
         Ok(Emitted { known, above_watermark, block: as_of.block })
     }
 
@@ -56,7 +67,8 @@ impl Emitters {
             view = ledger.view_after(view.revision).await;
         }
         if view.nodes.get(ledger.vitals().node()).is_some_and(|node| node.info.roles.query)
-            && let Err(error) = self.known_through(gatherer, &view, view.log.watermark_end()).await
+            && let Err(error) =
+                self.known_through(gatherer, &view, view.decoders.active, view.log.watermark_end()).await
         {
             tracing::debug!(%error, "the undecoded events are left to the first question");
         }
@@ -66,34 +78,41 @@ impl Emitters {
         &self,
         gatherer: &Arc<Gatherer>,
         view: &View,
+        decoder: DecoderVersion,
         end: Height,
     ) -> Result<Arc<Known>, HoldingsError> {
-        let enough = || Some(self.known.lock().clone()).filter(|known| known.end >= end);
+        let version = self.0.get_with(decoder, Arc::default);
+        let enough = || Some(version.known.lock().clone()).filter(|known| known.end >= end);
         if let Some(known) = enough() {
             return Ok(known);
         }
-        let _turn = self.extending.lock().await;
+        let _turn = version.extending.lock().await;
         if let Some(known) = enough() {
             return Ok(known);
         }
-        let old = self.known.lock().clone();
-        let mut firsts = firsts(gatherer, view, Span::new(old.end, end)).await?;
+        let old = version.known.lock().clone();
+        let mut firsts = firsts(gatherer, view, decoder, Span::new(old.end, end)).await?;
         let known = compute(move || {
             firsts.extend(&old.firsts);
             Arc::new(Known { end, firsts })
         });
         let known = known.await;
-        *self.known.lock() = known.clone();
+        *version.known.lock() = known.clone();
         Ok(known)
     }
 }
 
-async fn firsts(gatherer: &Arc<Gatherer>, view: &View, span: Span) -> Result<Firsts, HoldingsError> {
+async fn firsts(
+    gatherer: &Arc<Gatherer>,
+    view: &View,
+    decoder: DecoderVersion,
+    span: Span,
+) -> Result<Firsts, HoldingsError> {
     if span.is_empty() {
         return Ok(Firsts::default());
     }
     let definition = gatherer.define(view, vec![Name::Emitters]).await.remove(0);
-    let pieces = gatherer.pieces(view, &definition, span, Detail::SUMS).await?;
+    let pieces = gatherer.pieces(view, &definition, decoder, span, Detail::SUMS).await?;
     compute(move || {
         let mut firsts = Firsts::default();
         section::merge(&pieces, |contract, postings| {

@@ -3,7 +3,7 @@
 use crate::definition::{Definition, Key, Name};
 use crate::gather::{Gatherer, Order};
 use crate::plan::Detail;
-use crate::schedule::{self, Job};
+use crate::schedule::{self, Job, versions};
 use crate::section::{self, Piece};
 use crate::{HoldingsError, compute, file, index_segment, scan};
 use bytes::Bytes;
@@ -53,7 +53,7 @@ impl Folder {
     pub async fn run(self) {
         loop {
             let view = self.ledger.view();
-            let (funds, seen) = (view.funds.version, outline(&view));
+            let (indexed, seen) = (versions(&view), outline(&view));
             let vitals = self.ledger.vitals();
             let here = Some(vitals.node().clone()).filter(|_| vitals.incarnation().0 > 0);
             let (jobs, took) = compute(move || {
@@ -65,9 +65,9 @@ impl Folder {
             })
             .await;
             stream::iter(jobs).map(|job| self.attempt(job)).buffer_unordered(JOBS_AT_ONCE).count().await;
-            // An import is taken up at once, because someone is waiting for it.
+            // An import or a new decoder is taken up at once, because someone is waiting for it.
             let rest = (took * REST_FACTOR).min(MAX_REST);
-            self.poll(rest, |view| view.funds.version != funds).await;
+            self.poll(rest, |view| versions(view) != indexed).await;
             self.poll(RETRY_INTERVAL, |view| outline(view) != seen).await;
         }
     }
@@ -116,7 +116,8 @@ impl Folder {
     }
 
     async fn index_again(&self, grant: &Grant, view: &View, span: Span) -> Result<(Vec<File>, IndexWork), JobError> {
-        let transfers = scan::transfers(&*self.store, view, &view.log.segments[&span.start], span, None).await?;
+        let segment = &view.log.segments[&span.start];
+        let transfers = scan::transfers(&*self.store, view, segment, view.decoders.active, span, None).await?;
         let view = view.clone();
         let indexed = compute(move || index_segment(&view, span, &transfers)).await?;
         let name = grant.next_name();
@@ -135,7 +136,7 @@ impl Folder {
         let mut definitions = self.gatherer.define(view, Name::members(&cohort, &view.funds).collect()).await;
         definitions.sort_unstable_by_key(|definition| definition.key);
         let batch_size = batch_size(view, definitions.len(), span, detail);
-        let (mut files, mut part) = (Vec::new(), Part { cohort, files: Vec::new() });
+        let (mut files, mut part) = (Vec::new(), Part { cohort, decoder: view.decoders.active, files: Vec::new() });
         let (mut sections, mut rest) = (Vec::<(Key, Bytes)>::new(), &definitions[..]);
         while part.files.is_empty() || !rest.is_empty() {
             while !rest.is_empty()
@@ -160,8 +161,8 @@ impl Folder {
         span: Span,
         detail: Detail,
     ) -> Result<Vec<(Key, Bytes)>, HoldingsError> {
-        let pieces =
-            self.gatherer.for_fold(Order { view: view.clone(), definitions: batch.to_vec(), span, detail }).await?;
+        let (definitions, decoder) = (batch.to_vec(), view.decoders.active);
+        let pieces = self.gatherer.for_fold(Order { view: view.clone(), definitions, decoder, span, detail }).await?;
         let combine: fn(&[Piece], Span) -> _ = if detail == Detail::Legs { section::join } else { section::sum };
         let sections =
             compute(move || pieces.iter().map(|pieces| combine(pieces, span)).collect::<Result<Vec<_>, _>>());
@@ -180,5 +181,5 @@ fn batch_size(view: &View, definitions: usize, span: Span, detail: Detail) -> us
 
 /// What changes whenever there may be new work, other than a loss.
 fn outline(view: &View) -> impl PartialEq + use<> {
-    (view.log.watermark_end(), view.funds.version, view.index.clone())
+    (view.log.watermark_end(), versions(view), view.index.clone())
 }

@@ -11,7 +11,7 @@ use corvid::Span;
 use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use ledger::{File, FileId, Ledger, State, Task, View};
+use ledger::{DecoderVersion, File, FileId, Ledger, State, Task, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use store::Store;
@@ -60,6 +60,7 @@ pub struct Gatherer {
 pub struct Order {
     pub view: View,
     pub definitions: Vec<Arc<Definition>>,
+    pub decoder: DecoderVersion,
     pub span: Span,
     pub detail: Detail,
 }
@@ -68,7 +69,7 @@ impl Order {
     /// Names the sum of everything ordered. The last segment tells one branch of the tip from another.
     fn whole(&self) -> Option<Target> {
         let last = self.view.log.segments_in(self.span).next_back().filter(|_| self.detail != Detail::Legs)?;
-        Some(Target { span: self.span, events: last.events, summed: true })
+        Some(Target { span: self.span, events: last.events, decoder: self.decoder, summed: true })
     }
 
     /// Moves to a newer view, if that has the same blocks.
@@ -128,10 +129,11 @@ impl Gatherer {
         self: &Arc<Self>,
         view: &View,
         definition: &Arc<Definition>,
+        decoder: DecoderVersion,
         span: Span,
         detail: Detail,
     ) -> Result<Vec<Piece>, HoldingsError> {
-        let order = Order { view: view.clone(), definitions: vec![definition.clone()], span, detail };
+        let order = Order { view: view.clone(), definitions: vec![definition.clone()], decoder, span, detail };
         Ok(self.for_question(order).await?.remove(0))
     }
 
@@ -179,9 +181,9 @@ impl Gatherer {
         }
     }
 
-    /// `None` if it `may_wait`, and there is much to scan for funds that will be patched in.
+    /// `None` if it `may_wait`, and there is much to scan that the background work is about to index.
     fn steps(&self, order: &Order, may_wait: bool) -> Result<Option<Steps>, HoldingsError> {
-        let Order { view, definitions, span, detail } = order;
+        let Order { view, definitions, decoder, span, detail } = order;
         let pieces = vec![Vec::new(); definitions.len()];
         let mut steps = Steps { pieces, reads: BTreeMap::new(), scans: HashMap::default() };
         let (whole, mut awaited) = (order.whole(), 0);
@@ -191,13 +193,14 @@ impl Gatherer {
                 steps.fill((nth, *span), section);
                 continue;
             }
-            let will_be_patched = may_wait && definition.name.is_current(&view.funds);
-            for step in plan(view, definition, *span, *detail) {
+            let will_be_patched =
+                may_wait && *decoder == view.decoders.active && definition.name.is_current(&view.funds);
+            for step in plan(view, definition, *decoder, *span, *detail) {
                 match step? {
                     (sources, Source::File(file)) => steps.reads.entry(file).or_default().push((nth, sources)),
                     (sources, Source::Events(segment)) => {
                         let summed = *detail != Detail::Legs && sources == segment.span();
-                        let target = Target { span: segment.span(), events: segment.events, summed };
+                        let target = Target { span: segment.span(), events: segment.events, decoder: *decoder, summed };
                         match recall(target) {
                             Some(section) => steps.fill((nth, sources), section),
                             None => {

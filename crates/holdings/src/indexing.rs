@@ -6,7 +6,7 @@ use crate::roster::{Roster, Touch};
 use crate::section::{Malformed, Piece};
 use bytes::Bytes;
 use corvid::Span;
-use ledger::{FileId, Funds, FundsVersion, Segment, State, index::SegmentIndex};
+use ledger::{DecoderVersion, FileId, Funds, FundsVersion, Segment, State, index::SegmentIndex};
 use parking_lot::Mutex;
 use segment::Transfers;
 use std::sync::Arc;
@@ -16,12 +16,13 @@ use std::sync::Arc;
 pub struct Indexed {
     pub bytes: Bytes,
     funds: FundsVersion,
+    decoder: DecoderVersion,
 }
 
 impl Indexed {
     /// The ledger's entry, once the bytes are stored as `file`.
     pub fn entry(&self, file: FileId) -> SegmentIndex {
-        SegmentIndex { file, funds: self.funds }
+        SegmentIndex { file, funds: self.funds, decoder: self.decoder }
     }
 }
 
@@ -31,13 +32,15 @@ impl Indexed {
 pub struct IndexMismatch(pub Span);
 
 /// Indexes all of a segment's transfers for every fund that `view` has. Pure CPU.
+///
+/// `transfers` must come from the view's active decoder.
 pub fn index_segment(view: &State, span: Span, transfers: &Transfers) -> Result<Indexed, IndexMismatch> {
     let roster = roster_of(&view.funds, view.funds.version);
     let touches = roster.touches(transfers);
     let keys = roster.definitions.iter().map(|definition| definition.key);
     let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches)).collect::<Vec<_>>());
     check(&roster, span, &bytes, transfers, &touches)?;
-    Ok(Indexed { bytes, funds: view.funds.version })
+    Ok(Indexed { bytes, funds: view.funds.version, decoder: view.decoders.active })
 }
 
 /// Checks the stored bytes of `segment.index` against all of the segment's transfers. Pure CPU.

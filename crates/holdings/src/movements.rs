@@ -130,7 +130,7 @@ impl Holdings {
                 compute(move || only.postings(&ahead, |_, posting| next = next.min(posting.source)).map(|()| next));
             let mut window = Span::new(next.await?, end);
             window.end = as_of.view.log.segments_in(window).nth(width).map_or(end, |beyond| beyond.span().start);
-            let legs = self.gatherer.pieces(&as_of.view, definition, window, Detail::Legs).await?;
+            let legs = self.gatherer.pieces(&as_of.view, definition, as_of.decoder, window, Detail::Legs).await?;
             outline = compute(move || outline.add(&legs, window.end)).await?;
             width = MAX_WINDOW_SEGMENTS.min(width * 2);
         }
@@ -182,7 +182,9 @@ impl Holdings {
         segment: &Segment,
         span: Span,
     ) -> Result<Vec<Movement>, HoldingsError> {
-        let found = scan::transfers(&*self.store, &as_of.view, segment, span, Some(wallets)).await?;
+        // Every version finds the same transfers, and the active one has its outcomes stored.
+        let decoder = as_of.view.decoders.active;
+        let found = scan::transfers(&*self.store, &as_of.view, segment, decoder, span, Some(wallets)).await?;
         let movement = |transfer: &segment::Transfer| {
             let Position { block, tx_index, event_index } = transfer.position;
             let token = Some(found.contracts[transfer.token as usize])

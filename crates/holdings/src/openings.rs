@@ -5,10 +5,10 @@ use crate::definition::{Definition, Key};
 use crate::gather::Gatherer;
 use crate::plan::Detail;
 use crate::section::{self, Piece};
-use crate::{HoldingsError, compute};
+use crate::{AsOf, HoldingsError, compute};
 use bytes::Bytes;
 use corvid::{Height, Span};
-use ledger::View;
+use ledger::DecoderVersion;
 use moka::sync::Cache;
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use std::sync::Arc;
 const WORTH_KEEPING_BYTES: u64 = 64 << 10;
 
 /// Folds end at or below W, so what is kept here never changes.
-pub struct Openings(Cache<(Key, Height), Bytes>);
+pub struct Openings(Cache<(Key, DecoderVersion, Height), Bytes>);
 
 impl Openings {
     pub fn new(cache_bytes: u64) -> Self {
@@ -27,14 +27,14 @@ impl Openings {
     pub async fn pieces(
         &self,
         gatherer: &Arc<Gatherer>,
-        view: &View,
+        as_of: &AsOf,
         definition: &Arc<Definition>,
         end: Height,
     ) -> Result<Vec<Piece>, HoldingsError> {
-        let fold = view.index.levels[0].get_prev(&end).map_or(Span::default(), |(_, fold)| fold.span);
+        let fold = as_of.view.index.levels[0].get_prev(&end).map_or(Span::default(), |(_, fold)| fold.span);
         let early = Span::new(0, if fold.end <= end { fold.end } else { fold.start });
-        let late = gatherer.pieces(view, definition, Span::new(early.end, end), Detail::SUMS);
-        let (mut pieces, late) = futures::try_join!(self.opening(gatherer, view, definition, early), late)?;
+        let late = gatherer.pieces(&as_of.view, definition, as_of.decoder, Span::new(early.end, end), Detail::SUMS);
+        let (mut pieces, late) = futures::try_join!(self.opening(gatherer, as_of, definition, early), late)?;
         pieces.extend(late);
         Ok(pieces)
     }
@@ -42,19 +42,20 @@ impl Openings {
     async fn opening(
         &self,
         gatherer: &Arc<Gatherer>,
-        view: &View,
+        as_of: &AsOf,
         definition: &Arc<Definition>,
         sources: Span,
     ) -> Result<Vec<Piece>, HoldingsError> {
-        if let Some(section) = self.0.get(&(definition.key, sources.end)) {
+        let key = (definition.key, as_of.decoder, sources.end);
+        if let Some(section) = self.0.get(&key) {
             return Ok(vec![Piece { section, sources }]);
         }
-        let pieces = gatherer.pieces(view, definition, sources, Detail::SUMS).await?;
+        let pieces = gatherer.pieces(&as_of.view, definition, as_of.decoder, sources, Detail::SUMS).await?;
         if pieces.iter().map(|piece| u64::from(weight(&piece.section))).sum::<u64>() < WORTH_KEEPING_BYTES {
             return Ok(pieces);
         }
         let section = compute(move || section::net(&pieces, sources).map(|net| Bytes::copy_from_slice(&net))).await?;
-        self.0.insert((definition.key, sources.end), section.clone());
+        self.0.insert(key, section.clone());
         Ok(vec![Piece { section, sources }])
     }
 }

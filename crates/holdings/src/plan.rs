@@ -4,7 +4,7 @@ use crate::HoldingsError;
 use crate::definition::{Definition, whole_registry};
 use corvid::{Height, Span};
 use ledger::index::{Cohort, Fold, LEVELS, Part};
-use ledger::{File, FileId, Segment, State};
+use ledger::{DecoderVersion, File, FileId, Segment, State};
 use std::sync::Arc;
 
 /// How much a caller needs to know of the blocks within a span.
@@ -26,14 +26,15 @@ pub enum Source<'a> {
     Events(&'a Arc<Segment>),
 }
 
-/// Covers `span` in order.
+/// Covers `span` in order, with files that count undecoded events under `decoder`.
 pub fn plan<'a>(
     view: &'a State,
     definition: &'a Definition,
+    decoder: DecoderVersion,
     span: Span,
     detail: Detail,
 ) -> impl Iterator<Item = Result<(Span, Source<'a>), HoldingsError>> {
-    let (planner, mut rest) = (Planner { view, definition }, span);
+    let (planner, mut rest) = (Planner { view, definition, decoder }, span);
     std::iter::from_fn(move || {
         let start = Some(rest.start).filter(|_| !rest.is_empty())?;
         let step = planner.sums(rest, detail).or_else(|| planner.legs(start));
@@ -51,6 +52,7 @@ pub fn surviving(view: &State, id: FileId) -> Option<&File> {
 struct Planner<'a> {
     view: &'a State,
     definition: &'a Definition,
+    decoder: DecoderVersion,
 }
 
 impl<'a> Planner<'a> {
@@ -67,7 +69,10 @@ impl<'a> Planner<'a> {
     /// Something that has every leg of `block`. The patches of the lowest level do, since no segment's file has them.
     fn legs(&self, block: Height) -> Option<(Height, Source<'a>)> {
         let segment = self.view.log.segment_at(block)?;
-        let own = segment.index.as_ref().and_then(|index| self.usable(&whole_registry(index.funds), index.file));
+        let own = segment
+            .index
+            .as_ref()
+            .and_then(|index| self.usable(&whole_registry(index.funds), index.decoder, index.file));
         let patch = || {
             let fold = self.view.index.fold_at(0, block)?;
             Some((fold.span.end, Source::File(self.patch_of(fold)?)))
@@ -85,12 +90,13 @@ impl<'a> Planner<'a> {
 
     fn file_of(&self, part: &Part) -> Option<FileId> {
         let &(_, file) = part.files.iter().rfind(|&&(lowest, _)| lowest <= self.definition.key)?;
-        self.usable(&part.cohort, file)
+        self.usable(&part.cohort, part.decoder, file)
     }
 
     /// A file whose holders are all down is passed over, since what it was made from may still be within reach.
-    fn usable(&self, cohort: &Cohort, id: FileId) -> Option<FileId> {
+    fn usable(&self, cohort: &Cohort, decoder: DecoderVersion, id: FileId) -> Option<FileId> {
         let State { funds, files, nodes, .. } = self.view;
-        (self.definition.name.is_in(cohort, funds) && files.get(id)?.copies_up(nodes) > 0).then_some(id)
+        let covers = decoder == self.decoder && self.definition.name.is_in(cohort, funds);
+        (covers && files.get(id)?.copies_up(nodes) > 0).then_some(id)
     }
 }

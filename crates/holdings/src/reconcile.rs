@@ -53,8 +53,8 @@ impl Holdings {
         let compare_batch = |(definitions, books): (Vec<_>, Vec<(String, Vec<_>)>)| {
             let (view, block, emitted) = (as_of.view.clone(), as_of.block, emitted.clone());
             async move {
-                let order =
-                    Order { view: view.clone(), definitions, span: Span::new(0, block + 1), detail: Detail::SUMS };
+                let (decoder, span) = (as_of.decoder, Span::new(0, block + 1));
+                let order = Order { view: view.clone(), definitions, decoder, span, detail: Detail::SUMS };
                 let pieces = self.gatherer.for_question(order).await?;
                 let compare = move |(pieces, (fund, books)): (Vec<_>, (String, Vec<_>))| {
                     let compared = compare(&view, &emitted, &fund, &books, Totals::at(&pieces, block)?);

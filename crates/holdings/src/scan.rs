@@ -7,7 +7,7 @@ use crate::{HoldingsError, compute};
 use bytes::Bytes;
 use corvid::Span;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
-use ledger::{FileId, Ledger, Node, NodeName, Segment, State, View};
+use ledger::{DecoderVersion, FileId, Ledger, Node, NodeName, Segment, State, View};
 use segment::{Decoder, Reader, Transfers};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -30,6 +30,8 @@ pub struct Target {
     pub span: Span,
     /// Tells the segment from any other that has had its span.
     pub events: FileId,
+    /// Decides which events are undecoded.
+    pub decoder: DecoderVersion,
     /// Whether sums over the whole segment will do.
     pub summed: bool,
 }
@@ -160,7 +162,8 @@ impl Scanner {
             let (roster, wallets) = (roster.clone(), wallets.as_deref());
             async move {
                 let _slot = self.slots.acquire().await;
-                let transfers = transfers(&*self.store, view, target.segment(view)?, target.span, wallets).await?;
+                let transfers =
+                    transfers(&*self.store, view, target.segment(view)?, target.decoder, target.span, wallets).await?;
                 compute(move || sections(&roster, target, &transfers)).await
             }
         };
@@ -173,10 +176,11 @@ pub async fn transfers(
     store: &dyn Store,
     view: &State,
     segment: &Segment,
+    decoder: DecoderVersion,
     span: Span,
     wallets: Option<&[corvid::Address]>,
 ) -> Result<Transfers, HoldingsError> {
-    let decoder = Decoder::of(&view.decoders, view.decoders.active);
+    let decoder = Decoder::of(&view.decoders, decoder);
     let decoder = decoder.map_err(|error| HoldingsError::Unavailable(error.to_string()))?;
     Ok(Reader::new(store, view, segment).transfers(&decoder, span, wallets).await?)
 }

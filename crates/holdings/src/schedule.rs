@@ -5,7 +5,7 @@ use crate::plan::surviving;
 use corvid::{Height, Span, ends_on_checkpoint};
 use itertools::Itertools;
 use ledger::index::{Cohort, Fold, IndexTask, LEVELS, Part};
-use ledger::{Funds, FundsVersion, NodeName, Segment, State};
+use ledger::{DecoderVersion, Funds, FundsVersion, NodeName, Segment, State};
 use std::collections::BTreeSet;
 
 /// The spans that one fold sums. A look-up reads fewer than this many files from each level.
@@ -67,6 +67,11 @@ pub fn jobs(view: &State) -> Vec<Job> {
     jobs
 }
 
+/// The versions that the index is kept up to date with.
+pub fn versions(view: &State) -> (FundsVersion, DecoderVersion) {
+    (view.funds.version, view.decoders.active)
+}
+
 /// The oldest version of the registry that lacks few enough of today's funds.
 fn oldest_to_patch(funds: &Funds) -> FundsVersion {
     let dates = funds.iter(funds.version).filter_map(|(name, _)| Some(funds.get(name, funds.version)?.0));
@@ -81,7 +86,8 @@ struct Schedule<'a> {
 }
 
 impl Schedule<'_> {
-    /// Replaces files that are lost or lack most funds. Those that no fold can take yet are replaced if they lack any.
+    /// Replaces files that are lost, are of an older decoder, or lack most funds. Those that no fold can take yet are
+    /// replaced if they lack any.
     fn mend_segments(&mut self) {
         let view = self.view;
         let end = view.log.watermark_end();
@@ -90,7 +96,8 @@ impl Schedule<'_> {
         for segment in view.log.segments_in(Span::new(0, end)).filter(|segment| segment.span().end <= end) {
             let oldest = if segment.span().end <= loose_start { self.oldest_to_patch } else { view.funds.version };
             let index = segment.index.as_ref().filter(|index| surviving(view, index.file).is_some());
-            if index.is_none_or(|index| index.funds < oldest) && surviving(view, segment.events).is_some() {
+            let is_current = index.is_some_and(|index| index.funds >= oldest && index.decoder == view.decoders.active);
+            if !is_current && surviving(view, segment.events).is_some() {
                 self.jobs.push(Job::Segment(segment.span()));
             }
         }
@@ -151,12 +158,15 @@ impl Schedule<'_> {
 
     fn refresh(&mut self, level: usize, fold: &Fold) {
         let version = self.view.funds.version;
-        let is_whole = |part: &Part| part.file_ids().all(|file| surviving(self.view, file).is_some());
+        let is_usable = |part: &Part| {
+            part.decoder == self.view.decoders.active
+                && part.file_ids().all(|file| surviving(self.view, file).is_some())
+        };
         let since = fold.base.cohort.since.end..version.next();
-        let is_patched = fold.patch.as_ref().is_some_and(|patch| patch.cohort.at == version && is_whole(patch));
+        let is_patched = fold.patch.as_ref().is_some_and(|patch| patch.cohort.at == version && is_usable(patch));
         let is_outdated =
             since.start <= self.oldest_to_patch && self.base_cohort(level, fold.span).since.end > since.start;
-        if is_outdated || !is_whole(&fold.base) {
+        if is_outdated || !is_usable(&fold.base) {
             self.add_base(level, fold.span);
         } else if !since.is_empty() && !is_patched {
             self.jobs.push(Job::Patch { level, span: fold.span, cohort: Cohort { at: version, since } });

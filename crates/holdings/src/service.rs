@@ -60,7 +60,7 @@ impl Holdings {
         let holdings = Arc::new(Self {
             store,
             gatherer,
-            emitters: Emitters::default(),
+            emitters: Emitters::new(),
             openings: Openings::new(config.cache_bytes / 4),
         });
         let this = holdings.clone();
@@ -124,7 +124,7 @@ impl Holdings {
         definition: &Arc<Definition>,
         end: Height,
     ) -> Result<Vec<Piece>, HoldingsError> {
-        self.openings.pieces(&self.gatherer, &as_of.view, definition, end).await
+        self.openings.pieces(&self.gatherer, as_of, definition, end).await
     }
 
     /// The fewest pieces that sum to a definition's postings from the blocks of `span`.
@@ -134,7 +134,7 @@ impl Holdings {
         definition: &Arc<Definition>,
         span: Span,
     ) -> Result<Vec<Piece>, HoldingsError> {
-        self.gatherer.pieces(&as_of.view, definition, span, Detail::SUMS).await
+        self.gatherer.pieces(&as_of.view, definition, as_of.decoder, span, Detail::SUMS).await
     }
 }
 

@@ -6,7 +6,7 @@
 //! true when segments are rewritten or their borders move.
 
 use crate::command::require;
-use crate::{FileId, FundsVersion, IngestLog, Refusal};
+use crate::{DecoderVersion, FileId, FundsVersion, IngestLog, Refusal};
 use corvid::{Height, Span};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub struct SegmentIndex {
     pub file: FileId,
     /// The registry whose wallets it covers.
     pub funds: FundsVersion,
+    /// The version under which it counts undecoded events. It answers for no other.
+    pub decoder: DecoderVersion,
 }
 
 impl SegmentIndex {
@@ -40,6 +42,8 @@ pub struct Cohort {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     pub cohort: Cohort,
+    /// As in [`SegmentIndex`].
+    pub decoder: DecoderVersion,
     /// Each under the lowest key that belongs in it, in order from 0.
     pub files: Vec<(u128, FileId)>,
 }
@@ -67,7 +71,7 @@ impl Fold {
 /// Background work on the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexTask {
-    /// Write a segment's own file again, because it is lost or lacks some funds.
+    /// Write a segment's own file again, because it is lost, lacks some funds or is of an older decoder.
     Segment(Span),
     Fold {
         level: usize,

@@ -1,4 +1,4 @@
-//! Every answer, against a naive model, while the registry, the folds, the segments and the tip all change.
+//! Every answer, against a naive model, while the registries, the folds, the segments and the tip all change.
 
 mod cases;
 mod naive;
@@ -6,11 +6,11 @@ mod world;
 
 use alloy_primitives::Address;
 use corvid::{Height, Span};
-use holdings::{Amount, AsOf, Cursor, Holdings, HoldingsError, MovementKind, Subject, import::Books};
-use ledger::{Command, FileId, FundsVersion, Ownership};
-use naive::{Naive, Row, Transfer};
+use holdings::{Amount, AsOf, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded, import::Books};
+use ledger::{Abi, Command, DecoderVersion, FileId, FundsVersion, Ownership};
+use naive::{Naive, Row, Skipped, Transfer};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use world::{HISTORY, World};
 
@@ -30,6 +30,16 @@ async fn holdings_of(node: &Holdings, as_of: &AsOf, subject: &Subject) -> BTreeM
     let answer = ready(async || node.holdings(as_of, subject).await).await;
     assert!(answer.holdings.is_sorted_by(|a, b| a.token < b.token));
     answer.holdings.into_iter().map(|holding| (holding.token, holding.amount)).collect()
+}
+
+/// Checks an answer's qualifier, and the mark on each of its rows.
+fn check_undecoded(found: &Undecoded, rows: impl Iterator<Item = (Address, bool)>, skipped: &Skipped, naive: &Naive) {
+    let marked = rows.filter(|(token, mark)| {
+        assert_eq!(*mark, skipped.contracts.contains(token), "the mark on {token}");
+        *mark
+    });
+    let tokens = marked.collect::<BTreeSet<_>>().len() as u64;
+    assert_eq!(*found, Undecoded { wallet_events: skipped.naming(naive.stakes), tokens });
 }
 
 struct Trial {
@@ -73,6 +83,19 @@ impl Trial {
         self.world.ledger.apply(Command::ImportFunds(funds)).unwrap();
     }
 
+    /// Adds another of the chain's ABIs, if one is left. The last come first, since the first are built in.
+    async fn add_abi(&self) {
+        let added = self.world.view().decoders.newest().0 as usize;
+        if let Some((name, json)) = self.world.sim.abis().into_iter().nth_back(added) {
+            self.world.add_abi(Abi { name, json: json.into() }).await;
+        }
+    }
+
+    fn skipped(&self, as_of: &AsOf) -> Skipped {
+        let decoder = segment::Decoder::of(&as_of.view.decoders, as_of.decoder).unwrap();
+        Skipped::new(&self.world.blocks[..=as_of.block as usize], &decoder)
+    }
+
     fn lose_an_index_file(&mut self) {
         let view = self.world.view();
         let of_segments = view.log.segments.values().filter_map(|segment| Some(segment.index.as_ref()?.file));
@@ -98,7 +121,9 @@ impl Trial {
                 true => (Subject::Fund(name.to_string()), stakes.to_vec()),
                 false => (Subject::Wallet(wallet), vec![Ownership { wallet, from_block: 0, to_block: None }]),
             };
-            let as_of = self.world.as_of(block, version);
+            let decoder =
+                DecoderVersion(self.rng.random_range(0..=view.decoders.active.0 * 3).min(view.decoders.active.0));
+            let as_of = AsOf { decoder, ..self.world.as_of(block, version) };
             self.check_subject(&as_of, &subject, &Naive::new(&stakes, &transfers)).await;
             self.check_reconciliation(&as_of, &transfers).await;
         }
@@ -109,9 +134,18 @@ impl Trial {
         let (first, closing) = (self.block_below(as_of.block + 1), naive.holdings(as_of.block));
         let question = format!("{subject:?} of version {} from {first} through {}", as_of.funds, as_of.block);
         assert_eq!(holdings_of(&node, as_of, subject).await, closing, "{question}");
+        let (answer, skipped) = (ready(async || node.holdings(as_of, subject).await).await, self.skipped(as_of));
+        check_undecoded(
+            &answer.undecoded,
+            answer.holdings.iter().map(|row| (row.token, row.undecoded)),
+            &skipped,
+            naive,
+        );
 
         let (opening, mut rows) = (naive.opening(first), naive.movements(first, as_of.block));
         let statement = ready(async || node.statement(as_of, subject, first).await).await;
+        let marks = statement.lines.iter().map(|line| (line.token, line.undecoded));
+        check_undecoded(&statement.undecoded, marks, &skipped, naive);
         for line in &statement.lines {
             let total = |kind| {
                 let rows = rows.iter().filter(|row| (row.2, row.3) == (kind, line.token));
@@ -132,18 +166,25 @@ impl Trial {
         rows.retain(|row| token.is_none_or(|token| row.3 == token));
         let limit = 1 + rows.len() / self.rng.random_range(1..6);
         assert_eq!(
-            self.pages(as_of, Cursor::first(as_of, subject.clone(), first, token), limit).await,
+            self.pages(as_of, Cursor::first(as_of, subject.clone(), first, token), limit, naive).await,
             rows,
             "{question}"
         );
     }
 
     /// Each page comes from another node.
-    async fn pages(&self, as_of: &AsOf, first: Cursor, limit: usize) -> Vec<Row> {
+    async fn pages(&self, as_of: &AsOf, first: Cursor, limit: usize, naive: &Naive<'_>) -> Vec<Row> {
+        let skipped = self.skipped(as_of);
         let (mut rows, mut next, mut nodes) = (Vec::new(), Some(first), self.world.nodes.iter().cycle());
         while let (Some(cursor), Some(node)) = (next, nodes.next()) {
             let page = ready(async || node.movements(as_of, &cursor, limit.min(holdings::MAX_PAGE_ROWS)).await).await;
             assert!(page.movements.len() <= limit);
+            check_undecoded(
+                &page.undecoded,
+                page.movements.iter().map(|row| (row.token, row.undecoded)),
+                &skipped,
+                naive,
+            );
             rows.extend(page.movements.iter().map(|row| {
                 let place = row.tx_hash.map(|hash| (row.tx_index.unwrap(), row.event_index.unwrap(), hash));
                 (row.block, place, row.kind, row.token, row.amount, row.balance)
@@ -160,6 +201,11 @@ impl Trial {
         let books = Books { funds: as_of.view.funds.iter(as_of.funds).map(true_books).collect() };
         let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone(), None).await).await;
         assert_eq!(report.breaks, []);
+        let skipped = self.skipped(as_of);
+        let wallet_events = as_of.view.funds.iter(as_of.funds).map(|(_, stakes)| skipped.naming(stakes)).sum();
+        let tokens: BTreeSet<Address> = books.funds.values().flatten().map(|&(token, _)| token).collect();
+        let tokens = tokens.intersection(&skipped.contracts).count() as u64;
+        assert_eq!(report.undecoded, Undecoded { wallet_events, tokens });
         assert_eq!(report.matched, books.funds.values().map(|rows| rows.len() as u64).sum::<u64>());
     }
 
@@ -181,7 +227,7 @@ impl Trial {
     }
 
     async fn disturb(&mut self) {
-        match self.rng.random_range(0..5) {
+        match self.rng.random_range(0..6) {
             0 | 1 => {
                 let name = *FUNDS.choose(&mut self.rng).unwrap();
                 self.import(&[name]);
@@ -191,6 +237,7 @@ impl Trial {
                 self.world.compact(Span::new(start, start + 100)).await;
             }
             3 => self.lose_an_index_file(),
+            4 => self.add_abi().await,
             _ => self.world.until_folded().await,
         }
     }
@@ -217,7 +264,7 @@ async fn run_trial(seed: u64) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn answers_equal_the_model_through_corrections_folds_losses_compactions_and_forks() {
+async fn answers_equal_the_model_through_corrections_abis_folds_losses_compactions_and_forks() {
     let seeds = std::env::var("HOLDINGS_SEEDS").map_or(3, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
@@ -250,6 +297,29 @@ async fn a_long_scan_is_not_ready_until_it_is_whole() {
     drop(stalled);
     let expected = Naive::new(&[Ownership { wallet, from_block: 0, to_block: None }], &transfers).holdings(as_of.block);
     assert_eq!(holdings_of(&world.nodes[0], &as_of, &Subject::Wallet(wallet)).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_added_abi_lowers_the_new_versions_counts_and_leaves_the_old_ones() {
+    let mut trial = Trial::new(105, true).await;
+    let stakes: Vec<_> =
+        trial.wallets.iter().map(|&wallet| Ownership { wallet, from_block: 0, to_block: None }).collect();
+    trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
+    trial.world.backfill(HISTORY / 64).await;
+    trial.world.until_folded().await;
+    let count = async |trial: &Trial, decoder| {
+        let as_of = AsOf { decoder: DecoderVersion(decoder), ..trial.world.as_of(HISTORY - 1, FundsVersion(1)) };
+        let answer = ready(async || trial.world.nodes[0].holdings(&as_of, &Subject::Fund("giant".into())).await).await;
+        assert_eq!(answer.undecoded.wallet_events, trial.skipped(&as_of).naming(&stakes));
+        answer.undecoded.wallet_events
+    };
+    let before = count(&trial, 0).await;
+    trial.add_abi().await;
+    trial.world.until_folded().await;
+    trial.world.store.reads.store(0, Ordering::Relaxed);
+    assert!(count(&trial, 1).await < before);
+    assert!(trial.world.store.reads.load(Ordering::Relaxed) < 150, "the new version is not scanned");
+    assert_eq!(count(&trial, 0).await, before);
 }
 
 /// So many funds at once are not scanned by the question, which waits for the patches while they keep coming.
@@ -285,7 +355,7 @@ async fn a_giant_fund_equals_the_model_when_asked_again_and_again() {
         let (from_block, to_block) = [(0, None), (nth * 17, None), (0, Some(nth * 19 + 1))][nth as usize % 3];
         Ownership { wallet, from_block, to_block }
     };
-    let wallets: std::collections::BTreeSet<Address> = trial.wallets.iter().copied().collect();
+    let wallets: BTreeSet<Address> = trial.wallets.iter().copied().collect();
     let stakes: Vec<Ownership> = (0..).zip(&wallets).map(stake).collect();
     trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
     trial.world.backfill(HISTORY / 64).await;

@@ -1,9 +1,10 @@
-//! The answers worked out the slow way, from raw events, with no index and no decoder.
+//! The answers worked out the slow way, from raw events, with no index. Balances use no decoder either.
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use corvid::{Block, Height, Position};
 use holdings::{Amount, MovementKind};
 use ledger::Ownership;
+use segment::Decoder;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug)]
@@ -39,9 +40,40 @@ pub fn transfers<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Vec<Transfe
     transfers
 }
 
+/// The events through some block that one decoder version does not explain.
+pub struct Skipped {
+    block: Height,
+    /// Each one's block, and its topics after the first.
+    events: Vec<(Height, Vec<[u8; 32]>)>,
+    pub contracts: BTreeSet<Address>,
+}
+
+impl Skipped {
+    pub fn new(blocks: &[Block], decoder: &Decoder) -> Self {
+        let (mut events, mut contracts) = (Vec::new(), BTreeSet::new());
+        for block in blocks {
+            for event in block.events().map(Result::unwrap).filter(|event| decoder.outcome(event).reason().is_some()) {
+                events.push((block.header.height, event.topics.iter().skip(1).copied().collect()));
+                contracts.insert(Address::from(event.contract));
+            }
+        }
+        Self { block: blocks.len() as Height - 1, events, contracts }
+    }
+
+    /// How many name a wallet that has joined by now, and had not left by then.
+    pub fn naming(&self, stakes: &[Ownership]) -> u64 {
+        let names = |(block, topics): &&(Height, Vec<[u8; 32]>)| {
+            let counts =
+                |stake: &&Ownership| stake.from_block <= self.block && stake.to_block.is_none_or(|to| *block < to);
+            stakes.iter().filter(counts).any(|stake| topics.contains(&stake.wallet.into_word().0))
+        };
+        self.events.iter().filter(names).count() as u64
+    }
+}
+
 /// One fund or wallet, with the transfers that touch it.
 pub struct Naive<'a> {
-    stakes: &'a [Ownership],
+    pub stakes: &'a [Ownership],
     transfers: Vec<&'a Transfer>,
 }
 

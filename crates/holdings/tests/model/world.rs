@@ -6,8 +6,8 @@ use corvid::{Block, Height, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
 use holdings::{AsOf, Config, Holdings};
 use ledger::{
-    Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Roles, Segment, Task,
-    View, Work,
+    Abi, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Roles, Segment,
+    Task, View, Work,
 };
 use segment::Decoder;
 use std::ops::Range;
@@ -188,6 +188,25 @@ impl World {
         let grant = self.grant(Some(Task::Rewrite(span))).await;
         let (files, segment) = self.store_segment(&grant, span).await;
         grant.commit(files, Work::Rewrite(vec![segment])).await.unwrap();
+    }
+
+    /// Registers an ABI, and decodes every segment with it, so that it takes over.
+    pub async fn add_abi(&self, abi: Abi) {
+        self.ledger.apply(Command::AddAbi(abi)).unwrap();
+        let view = self.view();
+        let (version, span) = (view.decoders.newest(), Span::new(0, self.end()));
+        let decoder = Decoder::of(&view.decoders, version).unwrap();
+        let grant = self.grant(Some(Task::Decode(version, span))).await;
+        let (mut files, mut decodings) = (Vec::new(), Vec::new());
+        for (&start, segment) in &view.log.segments {
+            let events = self.store.read_all(view.files.get(segment.events).unwrap()).await.unwrap();
+            let (outcomes, name) =
+                (segment::redecode(&segment.summary, &events, &*decoder).unwrap(), grant.next_name());
+            decodings.push((start, outcomes.decoding(name)));
+            files.push((name, outcomes.file));
+        }
+        grant.commit(self.store.put(files, Priority::Bulk).await.unwrap(), Work::Decode(decodings)).await.unwrap();
+        assert_eq!(self.view().decoders.active, version);
     }
 
     /// Every store reports its copy of a file lost.
