@@ -100,10 +100,11 @@ class Analyst(Visitor):
     def movements(self) -> None:
         ask = self.subject() | {"limit": self.random.choice([1, 7, 60])}
         page = self.ask("movements", ask | self.period())
+        orphanable = page.answered and not page.reply["certified"]
         for _ in range(PAGES_PER_WALK):
             if not page.answered or page.reply["next"] is None:
                 return
-            following = ask | {"cursor": page.reply["next"], "note": {"orphanable": not page.reply["certified"]}}
+            following = ask | {"cursor": page.reply["next"], "note": {"orphanable": orphanable}}
             for _ in range(TRIES_PER_PAGE):
                 if not (page := self.call("movements", following)).undecided:
                     break

@@ -34,7 +34,8 @@ def _bound_fault(case: Case, entry: Entry) -> str | None:
     if isinstance(at, int) and at != block:
         return f"answered at {block}"
     if not reply.get("certified", True):
-        return None if entry.ask.keys() & {"provisional", "cursor"} else "not certified, though nobody allowed that"
+        allowed = "provisional" in entry.ask or entry.ask.get("note", {}).get("orphanable")
+        return None if allowed else "not certified, though nobody allowed that"
     if not case.is_canonical(entry):
         return "certified a block that is not a settled block of the chain"
     expected = {name: entry.ask[name] for name in PINS if name in entry.ask}
