@@ -7,14 +7,14 @@ import { h } from "./dom.js";
 import { hrefWith } from "./route.js";
 import { load } from "./states.js";
 import { pagedTable } from "./table.js";
-import { amount, bySymbol, shortHex, tokenName, tokenWords } from "./values.js";
+import { amount, bySymbol, hex, tokenName, tokenWords } from "./values.js";
 
 /** @type {Column<Holding>[]} */
 const COLUMNS = [
   { title: "Token", cell: (row) => tokenName(row, hrefWith({ tab: "chart", token: row.token })) },
-  { title: "Contract", cell: (row) => shortHex(row.token, "when-narrow") },
   { title: "Balance", numeric: true, cell: (row) => h("span", { class: "on-point" }, amount(row.amount, row)) },
   { title: "In the smallest unit", numeric: true, cell: (row) => h("span", { class: "units" }, row.amount) },
+  { title: "Contract", cell: (row) => hex(row.token) },
 ];
 
 /** @type {Tab} */

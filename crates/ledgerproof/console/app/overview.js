@@ -95,7 +95,7 @@ function trouble({ stalled, gaps, watermark }, gap) {
 function keyFigures(status, { rate, secondsLeft }) {
   const { watermark, ranges_left: ranges, stalled, nodes, under_replicated: short } = status;
   const settled = watermark?.settled_tip;
-  const timeLeft = stalled ? "Stalled" : secondsLeft === undefined ? "Estimating…" : `${duration(secondsLeft)} left`;
+  const timeLeft = secondsLeft !== undefined ? `${duration(secondsLeft)} left` : stalled ? "Stalled" : "Estimating…";
   const copies = short ? `${plural(short, "file")} short of copies` : "Every file has three copies";
   return figures(
     [

@@ -11,13 +11,13 @@ export const hex = (hex) => h("code", { class: "hex" }, hex);
 
 /**
  * Shows both ends. The middle is still there, to be copied or searched for.
- * @type {(value: string | null, when?: "always" | "when-narrow") => Child}
+ * @type {(value: string | null) => Child}
  */
-export const shortHex = (value, when = "always") =>
+export const shortHex = (value) =>
   value &&
   h(
     "code",
-    { class: `hex short ${when}`, title: value },
+    { class: "hex short", title: value },
     h("span", {}, value.slice(0, 8)),
     h("span", { class: "elided" }, value.slice(8, -6)),
     value.slice(-6),
@@ -26,8 +26,9 @@ export const shortHex = (value, when = "always") =>
 /** @type {(value: string, token: Token) => HTMLElement} */
 export function amount(value, { decimals }) {
   const [whole, fraction] = scaled(value, decimals);
+  const groups = whole.split(/(?<=,)/).flatMap((group, nth) => [nth > 0 && h("wbr"), group]);
   const attributes = { class: value === "0" ? "amount zero" : "amount", title: `${value} in the smallest unit` };
-  return h("span", attributes, h("span", {}, whole), h("span", { class: "fraction" }, fraction));
+  return h("span", attributes, h("span", {}, ...groups), h("span", { class: "fraction" }, fraction));
 }
 
 /** @type {(token: Token) => string} */

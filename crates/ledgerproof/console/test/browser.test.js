@@ -102,7 +102,7 @@ test("holdings are exact, and their certificate verifies and prints", async () =
   await user.press("Show");
   await user.sees("through block 12,000");
   await user.photograph("holdings");
-  const [expected, tokens, amounts] = [await holdings(), await user.column(2), await user.column(4)];
+  const [expected, tokens, amounts] = [await holdings(), await user.column(4), await user.column(3)];
   assert.equal(tokens.length, Math.min(50, expected.length));
   assert.deepEqual(
     amounts,
@@ -119,7 +119,7 @@ test("holdings are exact, and their certificate verifies and prints", async () =
 });
 
 test("the chart ends on the holding, and the statement is certified for its period", async () => {
-  const token = (await user.column(2))[0];
+  const token = (await user.column(4))[0];
   await page.locator("tbody a").first().click();
   await page.getByRole("img", { name: /^The balance of/ }).waitFor();
   const last = await page.locator(".points .amount").last().getAttribute("title");
@@ -249,7 +249,7 @@ test("20,000 holdings and 400 nodes are drawn a page at a time, and searched in 
   await user.sees("1 – 50 of 20,000");
   await user.photograph("giant-fund");
   await page.getByRole("searchbox").fill("t19999");
-  assert.deepEqual(await user.column(4), [amount]);
+  assert.deepEqual(await user.column(3), [amount]);
   await user.follow("Cluster");
   await user.sees("1 – 50 of 400");
   assert.match((await user.column(1))[0], /^w377/);

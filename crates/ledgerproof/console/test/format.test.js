@@ -19,7 +19,7 @@ test("text cannot hide or reorder its neighbours", () => {
 
 test("the time left follows the ranges, and is absent until one has finished", () => {
   const progress = new Progress();
-  assert.deepEqual(progress.note({ stored_events: 0, ranges_left: 100 }, 0), {});
+  assert.deepEqual(progress.note({ stored_events: 0, ranges_left: 0 }, 0), {});
   assert.equal(progress.note({ stored_events: 50, ranges_left: 100 }, 1000).secondsLeft, undefined);
-  assert.deepEqual(progress.note({ stored_events: 8000, ranges_left: 80 }, 4000), { rate: 2000, secondsLeft: 16 });
+  assert.deepEqual(progress.note({ stored_events: 8000, ranges_left: 80 }, 4000), { rate: 2000, secondsLeft: 12 });
 });

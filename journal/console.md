@@ -1,0 +1,43 @@
+# A console with no build step
+
+## The problem
+
+The console must come out of `cargo build` alone, fetch nothing, and show text and amounts that strangers wrote to a
+chain. An auditor will copy what it shows into a report, so a rounded or mislabelled figure is a wrong answer.
+
+## Decisions
+
+**Plain modules, and no way to write markup.** A framework needs either a build step or a vendored bundle. Every page
+is instead made by one function that turns strings into text nodes, and the security policy requires trusted types and
+defines none, so a later `innerHTML` throws. No framework version was built. The price is `refresh` in `dom.js`, which
+patches the pages that poll so that focus and selection survive.
+
+**The map is 128 cells that show their worst block.** Sending runs of equal state would grow with the segments during
+backfill, and at true scale one missing block is 1/45,000,000 of the strip. The reply is 13.7 kB, and took 3 to 9 ms
+at 417 segments. It is drawn from the node's own view, so it still works with no quorum, and is then titled as old.
+
+**Tables are drawn 50 rows at a time.** Both ways were timed in Chromium on 20,000 holdings, three runs each, on a
+loaded machine: 6 to 14 ms for a page, and 2,150 to 2,820 ms for the whole table.
+
+**The chart samples 49 blocks on the server.** Each is an ordinary holdings look-up in one view, so it cannot disagree
+with the holdings tab, and the query log gets one entry. For a fund of 3,289 tokens on 20M events it took 202 ms cold
+and 42 to 51 ms warm. A spike between two samples is not drawn, and the page says so.
+
+**Forks are kept in the ledger**, since only the tip owner sees one and any node serves the page. The tip owner also
+rolls back blocks whose files are unusable; blocks that the same commit stores again are not counted as orphaned.
+
+**Big integers.** Amounts are strings, but SQL's `bigint` is a JSON number, and `JSON.parse` turns 9007199254740993 into
+...992. The parser keeps the source text of such numbers, and refuses the answer in a browser that cannot give it.
+
+## What looking at it found
+
+The browser test caught none of these; screenshots did.
+
+- With half of the source's replies failing, the page said "Backfill: Stalled" beside 468,738 events/s. W was stalled;
+  backfill was not. The time left is now shown whenever ranges are finishing.
+- The estimate was absent for the first 15 s, because the oldest sample came from before the ranges were cut. It now
+  counts from the sample with the most ranges.
+- A statement's last column was cut at the edge with nothing to show it. Columns of zeros are now left out, and a shadow
+  marks an edge with more beyond it.
+- A 78-digit balance wrapped inside a group of three digits.
+- With no quorum, the page still said "Backfill: Complete".
