@@ -94,13 +94,15 @@ function trouble({ stalled, gaps, watermark }, gap) {
 /** @type {(status: Status, pace: ReturnType<Progress["note"]>) => HTMLElement} */
 function keyFigures(status, { rate, secondsLeft }) {
   const { watermark, ranges_left: ranges, stalled, nodes, under_replicated: short } = status;
-  const settled = watermark?.settled_tip;
+  const [settled, disputed] = [watermark?.settled_tip, watermark?.disputed_from];
   const timeLeft = secondsLeft !== undefined ? `${duration(secondsLeft)} left` : stalled ? "Stalled" : "Estimating…";
   const copies = short ? `${plural(short, "file")} short of copies` : "Every file has three copies";
   return figures(
     [
       "Lag",
-      settled == null ? "Unknown" : plural(status.lag_blocks, "block"),
+      settled == null
+        ? "Unknown"
+        : plural(disputed === undefined ? status.lag_blocks : settled + 1 - disputed, "block"),
       settled != null && `behind the settled tip, ${count(settled)}`,
     ],
     [
