@@ -209,7 +209,7 @@ async fn main() -> Result<()> {
 
     let (clock, peers) = (ProcessTime::now(), net::Peers::new(&net::testing::credentials())?);
     let node = Holdings::start(Config::default(), ledger.clone(), store, peers, &mut net::Routes::default());
-    while holdings::backlog(&ledger.view()) > 0 {
+    while node.backlog().await > 0 {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     line("by fund: folds", clock.elapsed(), (ledger.view().files.bytes - unfolded) as f64);

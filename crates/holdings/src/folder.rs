@@ -1,5 +1,6 @@
 //! Does this node's share of the index's background work.
 
+use crate::agenda::Agenda;
 use crate::definition::{Definition, Key, Name};
 use crate::gather::{Gatherer, Order};
 use crate::plan::Detail;
@@ -9,7 +10,7 @@ use crate::{HoldingsError, compute, file, index_segment, scan};
 use bytes::Bytes;
 use corvid::Span;
 use futures::{StreamExt, stream};
-use ledger::index::{Cohort, IndexWork, Part};
+use ledger::index::{Cohort, IndexTask, IndexWork, Part};
 use ledger::{File, Grant, Ledger, LedgerError, Refusal, Task, View, Work};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,10 +19,13 @@ use store::{Priority, Store};
 /// Jobs that one node runs at once, so that one computes while another waits for disks and the ledger.
 const JOBS_AT_ONCE: usize = 2;
 
-/// How often an idle node looks for a change that could bring work.
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// How often an idle node looks for a change that could bring work: this long for each node, within limits. In a large
+/// cluster, few changes bring work for any one node. The upper limit is less than a question waits for a job to start.
+const POLL_PER_NODE: Duration = Duration::from_millis(1);
+const MIN_POLL: Duration = Duration::from_millis(25);
+const MAX_POLL: Duration = Duration::from_millis(400);
 
-/// Looking for work takes longer as history grows, so a node rests this many times as long before it looks again.
+/// Looking for work takes longer when much is owed, so a node rests this many times as long before it looks again.
 const REST_FACTOR: u32 = 200;
 const MAX_REST: Duration = Duration::from_secs(2);
 
@@ -47,21 +51,20 @@ pub struct Folder {
     pub ledger: Arc<dyn Ledger>,
     pub store: Arc<dyn Store>,
     pub gatherer: Arc<Gatherer>,
+    pub agenda: Arc<Agenda>,
 }
 
 impl Folder {
     pub async fn run(self) {
         loop {
-            let view = self.ledger.view();
-            let (indexed, seen) = (versions(&view), outline(&view));
-            let vitals = self.ledger.vitals();
+            let (vitals, agenda) = (self.ledger.vitals(), self.agenda.clone());
             let here = Some(vitals.node().clone()).filter(|_| vitals.incarnation().0 > 0);
-            let (jobs, took) = compute(move || {
+            let (jobs, indexed, seen, took) = compute(move || {
                 let started = Instant::now();
-                let mut jobs = schedule::jobs(&view);
+                let (view, mut jobs) = agenda.look();
                 jobs.retain(|job| here.is_some() && job.owner(&view) == here.as_ref());
                 jobs.retain(|job| view.leases.is_free(&Task::Index(job.task())));
-                (jobs, started.elapsed())
+                (jobs, versions(&view), outline(&view), started.elapsed())
             })
             .await;
             stream::iter(jobs).map(|job| self.attempt(job)).buffer_unordered(JOBS_AT_ONCE).count().await;
@@ -73,9 +76,10 @@ impl Folder {
     }
 
     async fn poll(&self, limit: Duration, is_met: impl Fn(&View) -> bool) {
+        let interval = (POLL_PER_NODE * self.ledger.view().nodes.iter().count() as u32).clamp(MIN_POLL, MAX_POLL);
         let until_met = async {
             while !is_met(&self.ledger.view()) {
-                tokio::time::sleep(POLL_INTERVAL).await;
+                tokio::time::sleep(interval).await;
             }
         };
         tokio::time::timeout(limit, until_met).await.ok();
@@ -84,7 +88,7 @@ impl Folder {
     async fn attempt(&self, job: Job) {
         let result = async {
             let grant = Grant::acquire(&self.ledger, Some(Task::Index(job.task()))).await?;
-            let result = self.perform(&grant).await;
+            let result = self.perform(&grant, job.task()).await;
             grant.release().await;
             result
         };
@@ -95,10 +99,10 @@ impl Folder {
     }
 
     /// Decides again what the leased span needs, since the view that chose it may have been behind.
-    async fn perform(&self, grant: &Grant) -> Result<(), JobError> {
+    async fn perform(&self, grant: &Grant, task: IndexTask) -> Result<(), JobError> {
         let view = self.ledger.view();
-        let (task, scheduled) = (grant.lease().task.clone(), view.clone());
-        let job = compute(move || schedule::jobs(&scheduled).into_iter().find(|job| Task::Index(job.task()) == task));
+        let scheduled = view.clone();
+        let job = compute(move || schedule::job_of(&scheduled, task));
         let (files, work) = match job.await {
             None => return Ok(()),
             Some(Job::Segment(span)) => self.index_again(grant, &view, span).await?,

@@ -5,6 +5,7 @@
 //! a question, `plan` picks a few files that cover the blocks once, `gather` reads them, and `scan` makes up from the
 //! stored events whatever no file has. So the index only ever makes an answer faster.
 
+mod agenda;
 mod amount;
 mod answer;
 mod cache;

@@ -46,17 +46,27 @@ impl Job {
 }
 
 /// How many pieces of background work the index could start now. It is 0 once folding has caught up with W.
+///
+/// This walks all of history. [`Holdings::backlog`](crate::Holdings::backlog) gives the same far more cheaply.
 pub fn backlog(view: &State) -> u64 {
-    jobs(view).len() as u64
+    ready(owed(view, Span::new(0, Height::MAX), oldest_to_patch(&view.funds))).len() as u64
 }
 
-/// Every job whose inputs are ready, lowest level first.
-pub fn jobs(view: &State) -> Vec<Job> {
-    let mut schedule = Schedule { view, oldest_to_patch: oldest_to_patch(&view.funds), jobs: Vec::new() };
+/// What `task` has to do now, if anything.
+pub fn job_of(view: &State, task: IndexTask) -> Option<Job> {
+    ready(owed(view, task.span(), oldest_to_patch(&view.funds))).into_iter().find(|job| job.task() == task)
+}
+
+/// Every job that overlaps `within`, and perhaps others, lowest level first.
+pub fn owed(view: &State, within: Span, oldest_to_patch: FundsVersion) -> Vec<Job> {
+    let mut schedule = Schedule { view, within, oldest_to_patch, jobs: Vec::new() };
     schedule.mend_segments();
     (0..LEVELS).for_each(|level| schedule.fold(level));
-    let mut jobs = schedule.jobs;
-    // A job waits for any other that is still making its inputs.
+    schedule.jobs
+}
+
+/// Leaves out the jobs whose inputs another is still to make.
+pub fn ready(mut jobs: Vec<Job>) -> Vec<Job> {
     let mut below = BTreeSet::<Height>::new();
     jobs.retain(|job| {
         let span = job.task().span();
@@ -73,7 +83,7 @@ pub fn versions(view: &State) -> (FundsVersion, DecoderVersion) {
 }
 
 /// The oldest version of the registry that lacks few enough of today's funds.
-fn oldest_to_patch(funds: &Funds) -> FundsVersion {
+pub fn oldest_to_patch(funds: &Funds) -> FundsVersion {
     let dates = funds.iter(funds.version).filter_map(|(name, _)| Some(funds.get(name, funds.version)?.0));
     let dates: Vec<FundsVersion> = dates.sorted_unstable().collect();
     dates.iter().nth_back(TOO_MANY_TO_PATCH.max(dates.len() / 2) - 1).copied().unwrap_or_default()
@@ -81,6 +91,7 @@ fn oldest_to_patch(funds: &Funds) -> FundsVersion {
 
 struct Schedule<'a> {
     view: &'a State,
+    within: Span,
     oldest_to_patch: FundsVersion,
     jobs: Vec<Job>,
 }
@@ -93,7 +104,7 @@ impl Schedule<'_> {
         let end = view.log.watermark_end();
         let folded_end = view.index.levels[0].get_max().map_or(0, |(_, fold)| fold.span.end);
         let loose_start = self.cut(0, Span::new(folded_end, end), false).last().map_or(folded_end, |span| span.end);
-        for segment in view.log.segments_in(Span::new(0, end)).filter(|segment| segment.span().end <= end) {
+        for segment in view.log.segments_in(self.within).take_while(|segment| segment.span().end <= end) {
             let oldest = if segment.span().end <= loose_start { self.oldest_to_patch } else { view.funds.version };
             let index = segment.index.as_ref().filter(|index| surviving(view, index.file).is_some());
             let is_current = index.is_some_and(|index| index.funds >= oldest && index.decoder == view.decoders.active);
@@ -104,13 +115,18 @@ impl Schedule<'_> {
     }
 
     fn fold(&mut self, level: usize) {
-        let mut start = 0;
-        for fold in self.view.index.levels[level].values() {
+        let folds = &self.view.index.levels[level];
+        let mut ends_before = folds.range(..self.within.start).rev().map(|(_, fold)| fold.span.end);
+        let mut start = ends_before.find(|&end| end <= self.within.start).unwrap_or(0);
+        for (_, fold) in folds.range(start..) {
             for span in self.cut(level, Span::new(start, fold.span.start), true) {
                 self.add_base(level, span);
             }
             self.refresh(level, fold);
             start = fold.span.end;
+            if start >= self.within.end {
+                return;
+            }
         }
         for span in self.cut(level, Span::new(start, self.view.log.watermark_end()), false) {
             self.add_base(level, span);

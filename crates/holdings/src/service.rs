@@ -1,5 +1,6 @@
 //! A node's holdings service.
 
+use crate::agenda::Agenda;
 use crate::definition::{Definition, Name};
 use crate::emitters::Emitters;
 use crate::folder::Folder;
@@ -38,6 +39,7 @@ pub struct Holdings {
     pub(crate) gatherer: Arc<Gatherer>,
     pub(crate) emitters: Emitters,
     openings: Openings,
+    agenda: Arc<Agenda>,
 }
 
 impl Holdings {
@@ -54,18 +56,27 @@ impl Holdings {
             let gatherer = served.clone();
             async move { gatherer.scanner.serve(scan).await }
         });
+        let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {
-            tokio::spawn(Folder { ledger: ledger.clone(), store: store.clone(), gatherer: gatherer.clone() }.run());
+            let (ledger, store) = (ledger.clone(), store.clone());
+            tokio::spawn(Folder { ledger, store, gatherer: gatherer.clone(), agenda: agenda.clone() }.run());
         }
         let holdings = Arc::new(Self {
             store,
             gatherer,
             emitters: Emitters::new(),
             openings: Openings::new(config.cache_bytes / 4),
+            agenda,
         });
         let this = holdings.clone();
         tokio::spawn(async move { this.emitters.warm_up(&this.gatherer, &*ledger).await });
         holdings
+    }
+
+    /// How many pieces of background work the index could start now. It is 0 once folding has caught up with W.
+    pub async fn backlog(&self) -> u64 {
+        let agenda = self.agenda.clone();
+        compute(move || agenda.look().1.len() as u64).await
     }
 
     pub async fn holdings(&self, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {

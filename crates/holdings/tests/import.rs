@@ -106,3 +106,13 @@ fn a_table_that_could_be_misread_is_refused() {
         assert!(error.line == line && error.cause.contains(cause), "{cause}: {error}");
     }
 }
+
+#[test]
+fn a_registered_fund_is_corrected_only_under_its_own_spelling() {
+    let file = |name: &str| format!("fund,wallet\n{name},0x{}", "11".repeat(20)).into_bytes();
+    let mut registry = ledger::Funds::default();
+    registry.import(import::funds(&file("Oak I")).unwrap());
+    let refusal = import::funds_beside(&file("OAK  I"), &registry).unwrap_err();
+    assert!(refusal.line == 2 && refusal.cause.contains("registered as \"Oak I\""), "{refusal}");
+    assert!(["Oak I", "Oak II"].iter().all(|name| import::funds_beside(&file(name), &registry).is_ok()));
+}

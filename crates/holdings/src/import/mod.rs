@@ -6,7 +6,7 @@ mod sheet;
 use crate::{Amount, section::rank};
 use corvid::Address;
 use foldhash::HashMap;
-use ledger::{Ownership, Token};
+use ledger::{Funds, Ownership, Token};
 use sheet::{Column, read_rows};
 use std::collections::BTreeMap;
 
@@ -28,6 +28,13 @@ pub struct Books {
 
 /// Reads `fund`, `wallet` and optionally `from_block` and `to_block`, for [`ledger::Command::ImportFunds`].
 pub fn funds(bytes: &[u8]) -> Result<BTreeMap<String, Vec<Ownership>>, ImportError> {
+    funds_beside(bytes, &Funds::default())
+}
+
+/// Like [`funds`], and also refuses a new name that differs from a registered one only in case or spacing.
+pub fn funds_beside(bytes: &[u8], registry: &Funds) -> Result<BTreeMap<String, Vec<Ownership>>, ImportError> {
+    let plain = |name: &str| name.split_whitespace().collect::<String>().to_lowercase();
+    let registered: HashMap<_, _> = registry.iter(registry.version).map(|(name, _)| (plain(name), name)).collect();
     let columns = [
         Column::Required("fund"),
         Column::Required("wallet"),
@@ -40,8 +47,13 @@ pub fn funds(bytes: &[u8]) -> Result<BTreeMap<String, Vec<Ownership>>, ImportErr
         let fund = fund.parse(cell::name)?;
         if !funds.contains_key(fund) {
             // Taken as two funds, each would silently lack the other's wallets.
-            let plain = fund.split_whitespace().collect::<String>().to_lowercase();
-            if let Some(other) = spellings.insert(plain, fund.to_owned()) {
+            if let Some(other) = registered.get(&plain(fund)).filter(|_| registry.get(fund, registry.version).is_none())
+            {
+                return Err(format!(
+                    "fund {fund:?} is registered as {other:?}: use that spelling, or a different name"
+                ));
+            }
+            if let Some(other) = spellings.insert(plain(fund), fund.to_owned()) {
                 return Err(format!("fund {fund:?} is spelled {other:?} on an earlier line: use one spelling"));
             }
         }

@@ -240,6 +240,7 @@ impl Trial {
             4 => self.add_abi().await,
             _ => self.world.until_folded().await,
         }
+        self.world.backlog().await;
     }
 }
 

@@ -219,9 +219,20 @@ impl World {
         self.store.store.lose(file);
     }
 
+    /// A node counts only what has changed since it last looked, and must agree with a walk of all history.
+    pub async fn backlog(&self) -> u64 {
+        loop {
+            let (view, counted) = (self.view(), self.nodes[0].backlog().await);
+            if view.revision == self.view().revision {
+                assert_eq!(counted, holdings::backlog(&view));
+                return counted;
+            }
+        }
+    }
+
     pub async fn until_folded(&self) {
         let folded = async {
-            while holdings::backlog(&self.view()) > 0 {
+            while self.backlog().await > 0 {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };

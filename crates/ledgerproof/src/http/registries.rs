@@ -60,7 +60,7 @@ struct FundsImported {
     responses((status = OK, body = FundsImported), ApiError),
 )]
 async fn import_funds(State(node): App, admin: Admin, Body(file): Body) -> Result<Json<FundsImported>> {
-    let import = block_in_place(|| holdings::import::funds(&file))?;
+    let import = block_in_place(|| holdings::import::funds_beside(&file, &admin.0.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
     let outcome = change(&node, &admin, with_file("import funds", &file), Command::ImportFunds(import)).await?;
     let Outcome::Funds(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };

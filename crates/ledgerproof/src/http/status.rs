@@ -155,6 +155,7 @@ impl Status {
         let confirmed = confirmed.ok().and_then(std::result::Result::ok);
         let is_confirmed = confirmed.is_some();
         let Caller { view, .. } = Caller::identify(confirmed.unwrap_or_else(|| node.ledger.view()), headers)?;
+        let index_backlog = node.holdings.backlog().await;
         let (nodes, under_replicated) = survey_nodes(node, &view);
         let (log, decoders) = (&view.log, &view.decoders);
         let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
@@ -178,7 +179,7 @@ impl Status {
             stored_events: log.stored_events,
             stored_bytes: view.files.bytes,
             ranges_left: log.pending.len() + leased_ranges,
-            index_backlog: holdings::backlog(&view),
+            index_backlog,
             fenced_commits: view.leases.fenced_commits,
             funds_version: view.funds.version.0,
             decoder_version: decoders.active.0,

@@ -1,0 +1,66 @@
+//! Keeps the list of jobs up to date at a cost that follows what changed, and not the length of history.
+
+use crate::schedule::{self, Job, versions};
+use corvid::{Height, Span};
+use imbl::{OrdMap, ordmap::DiffItem};
+use ledger::{File, FundsVersion, Ledger, State, View};
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+pub struct Agenda {
+    ledger: Arc<dyn Ledger>,
+    last: Mutex<Option<Look>>,
+}
+
+/// What the last look at the ledger found.
+struct Look {
+    /// A copy shares its memory with the ledger's. A [`View`] would keep replaced files from being collected.
+    state: State,
+    oldest_to_patch: FundsVersion,
+    /// No work was owed for the blocks below this.
+    done_below: Height,
+}
+
+impl Agenda {
+    pub fn new(ledger: Arc<dyn Ledger>) -> Self {
+        Self { ledger, last: Mutex::new(None) }
+    }
+
+    /// The newest view, and every job that is ready in it. Pure CPU.
+    pub fn look(&self) -> (View, Vec<Job>) {
+        let mut last = self.last.lock();
+        let view = self.ledger.view();
+        let (start, oldest_to_patch) = match last.take().filter(|last| versions(&last.state) == versions(&view)) {
+            Some(last) => (first_change(&last.state, &view).min(last.done_below), last.oldest_to_patch),
+            None => (0, schedule::oldest_to_patch(&view.funds)),
+        };
+        let owed = schedule::owed(&view, Span::new(start, Height::MAX), oldest_to_patch);
+        let done_below = owed.iter().map(|job| job.task().span().start).fold(view.log.watermark_end(), Height::min);
+        *last = Some(Look { state: State::clone(&view), oldest_to_patch, done_below });
+        (view, schedule::ready(owed))
+    }
+}
+
+/// The lowest block whose segment or folds differ. A file does not say where it belongs, so a loss counts as block 0.
+fn first_change(old: &State, new: &State) -> Height {
+    let is_lost = |file: &File| file.copies.is_empty();
+    let changes_losses = |change: DiffItem<_, File>| match change {
+        DiffItem::Add(_, file) => is_lost(file),
+        DiffItem::Update { old, new } => is_lost(old.1) != is_lost(new.1),
+        DiffItem::Remove(..) => false,
+    };
+    if old.files.all().diff(new.files.all()).any(changes_losses) {
+        return 0;
+    }
+    let folds = old.index.levels.iter().zip(&new.index.levels).map(|(old, new)| first_difference(old, new));
+    folds.fold(first_difference(&old.log.segments, &new.log.segments), Height::min)
+}
+
+fn first_difference<T: PartialEq>(old: &OrdMap<Height, T>, new: &OrdMap<Height, T>) -> Height {
+    match old.diff(new).next() {
+        Some(DiffItem::Add(&start, _) | DiffItem::Update { new: (&start, _), .. } | DiffItem::Remove(&start, _)) => {
+            start
+        }
+        None => Height::MAX,
+    }
+}
