@@ -1,0 +1,55 @@
+# The PostgreSQL interface: our own session, and a catalogue by rewriting
+
+## The server
+
+datafusion-postgres had been tried before this work: it refused 256-bit decimals, and let psql read and write files.
+That left pgwire, either its server or only its messages. We took only its encoders. A transaction here owns a bound, a
+portal owns a running query, and each statement must be logged before its rows, which is most of a server anyway. Its
+decoder for Bind reads counts and lengths without checking them against the message, which would panic, and it replaces
+bytes that are not UTF-8, which would change a parameter silently. So `wire.rs` decodes the ten messages that a client
+sends.
+
+## The catalogue
+
+The plan was datafusion-pg-catalog. Reading it changed that. It derives column types from Arrow's, where our exact
+numbers are bytes, and it answers the queries that DataFusion cannot plan by matching their exact tokens, so each new
+version of a client can break it. SQLite and a small interpreter were considered too. None of the three was built.
+
+Nearly every query that DataFusion cannot plan reads a table that is empty here: indexes, defaults, policies,
+publications. So one rule replaces the list of known queries: a SELECT that inner-joins an empty table has no rows,
+whatever else it says. The other tables are views in one SQL file, put into the statement that names them. An ordinary
+statement pays for two walks over its syntax tree, and a connection pays nothing.
+
+What the real clients then found:
+
+- psql's `\d transfers` failed because the rule took an aggregate inside a subquery for one of the outer SELECT.
+- JDBC's `getTypeInfo` and psql's `\dT` have a correlated subquery on a table that does have rows. It is wrapped in `max`.
+- SQLAlchemy 2.1 escapes LIKE with a slash, and passes a setting's name as a parameter. 1.4 does neither.
+- pandas 1.5's `read_sql_table` gave floats for NUMERIC even with `coerce_float=False`. The driver had exact decimals.
+
+## A transaction's bound
+
+Holding the ledger's view for a whole transaction would keep its files for as long as a notebook stays open, since psycopg
+opens a transaction unasked. Ending idle transactions would break those notebooks. So the view is dropped after a minute,
+and the block is found again by number and checked by hash. After 70 s idle, a transaction still read block 1343 while W
+was at 1535.
+
+## Speed
+
+A release build, three nodes and 5M events, on a 32-core machine under a load of about 100 from other work. Latencies are
+medians of 200, alternating between the interfaces, from Python. Exports are three runs of 2.25M transfers, 556 MB.
+
+| | HTTP | PostgreSQL |
+|---|---|---|
+| Connect and `SELECT 1` | | 2.1 ms |
+| `SELECT 1` | 1.5 ms | 1.1 ms |
+| One block by number | 1.9 ms | 1.6 ms |
+| Export as CSV | 2.6 to 3.3 s, 2.9 CPU-s | `\copy`: 1.5 s, 1.8 CPU-s |
+| The same rows printed by `psql -At` | | 3.6 to 4.1 s, 1.9 CPU-s |
+
+CPU is the node's. It is the same for `\copy` and for a plain SELECT, so the difference is probably psql's own buffering
+and printing. Nothing was tuned after these runs: rows were written in place and encoded four batches ahead from the start.
+
+Testing here found two faults in the engine. A sum of 19,000 terms overflowed the stack, because it was cloned before its
+depth was checked. And a nested-loop join kept every wide thread busy after its client had gone, although the test of
+cancellation passed: that test saw only that the client got its error.
