@@ -121,8 +121,13 @@ fn time_large_request(cluster: &Cluster, mirror: usize) {
     let wallet = |from_block| Ownership { wallet: [7; 20].into(), from_block, to_block: None };
     let import = Command::ImportFunds([("giant".into(), (0..800_000).map(wallet).collect())].into());
     let (node, leader) = (cluster.node(mirror), cluster.leader());
+    let started = Instant::now();
     let took = time(|| _ = node.block_on(node.ledger.submit(import)).unwrap());
-    println!("a 20 MB request: {took:.1?}; the leader stayed: {}", cluster.leader() == leader);
+    let revision = node.ledger.view().revision;
+    let has_it = |n: &usize| cluster.node(*n).ledger.view().revision >= revision;
+    rig::eventually("every node has it", || cluster.up().iter().all(has_it).then_some(()));
+    let (everywhere, stayed) = (started.elapsed(), cluster.leader() == leader);
+    println!("a 20 MB request: {took:.1?}, on every node in {everywhere:.1?}; the leader stayed: {stayed}");
 }
 
 fn time_faults(cluster: &mut Cluster, mirror: usize) {

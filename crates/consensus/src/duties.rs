@@ -18,8 +18,9 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 const DEAF_AFTER: Duration = Duration::from_millis(1200);
 
 /// A leader that no quorum has answered for this long resigns. If only the answers are lost, its calls would otherwise
-/// go on holding off an election. A slow disk does not delay the answers to Raft's heartbeats.
-const UNANSWERED_AFTER: Duration = Duration::from_millis(800);
+/// go on holding off an election. It is longer than an election timeout, so that a stall which the followers
+/// would sit out does not cost an election.
+const UNANSWERED_AFTER: Duration = Duration::from_secs(2);
 
 /// The longest that the leader waits for its own proposals before it looks again.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(400);

@@ -1,8 +1,8 @@
 //! Replicates the ledger with Raft, and mirrors it to every other node.
 //!
 //! A node with the ledger role runs a Raft member (`member`), which must first pass the restart rule (`restart`). Any
-//! other node applies a member's feed of committed requests (`feed`). Either way the state lands in `replica`, and the
-//! node reaches the leader through `client`. The leader's side is in `duties` and `seating`.
+//! other node applies a member's feed of committed requests (`feed`, `mirror`). Either way the state lands in `replica`,
+//! and the node reaches the leader through `client`. The leader's side is in `duties` and `seating`.
 
 mod client;
 mod disk;
@@ -13,6 +13,7 @@ mod folder;
 mod log;
 mod machine;
 mod member;
+mod mirror;
 mod replica;
 mod restart;
 mod seating;
@@ -71,8 +72,8 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     });
     if post.node.roles.ledger {
         post.start_member(folder::Folder::open(&dir)?, routes);
-        feed::serve(post.clone(), routes);
     }
+    feed::serve(post.clone(), routes);
     let asked = post.clone();
     routes.handle(move |ask: duties::Ask| {
         let post = asked.clone();
@@ -84,7 +85,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     tokio::spawn(consensus.clone().find_leader());
     tokio::spawn(consensus.clone().send_heartbeats());
     tokio::spawn(consensus.clone().stay_registered());
-    tokio::spawn(consensus.clone().mirror());
+    tokio::spawn(mirror::run(consensus.clone()));
     Ok(consensus)
 }
 

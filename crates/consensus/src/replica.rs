@@ -13,13 +13,16 @@ use tokio::sync::watch;
 const RECENT_REQUESTS: usize = 30_000;
 const RECENT_BYTES: usize = 64 << 20;
 
+/// The same number on a node that is no member, and so only passes on what it has just received.
+const RELAYED_REQUESTS: usize = 2 * BATCH_REQUESTS;
+
 /// The most requests handed to a mirror at once, so that it publishes as it catches up.
 const BATCH_REQUESTS: usize = 1024;
 
 pub struct Replica {
     newest: watch::Sender<View>,
     history: Mutex<History>,
-    keeps_requests: bool,
+    most_requests: usize,
 }
 
 #[derive(Default)]
@@ -32,10 +35,11 @@ struct History {
 }
 
 impl Replica {
-    pub fn new(keeps_requests: bool) -> Self {
+    pub fn new(is_member: bool) -> Self {
+        let most_requests = if is_member { RECENT_REQUESTS } else { RELAYED_REQUESTS };
         let newest = watch::Sender::<View>::default();
         let views = [(Revision(0), Arc::downgrade(&newest.borrow()))].into();
-        Self { newest, history: Mutex::new(History { views, ..History::default() }), keeps_requests }
+        Self { newest, history: Mutex::new(History { views, ..History::default() }), most_requests }
     }
 
     pub fn view(&self) -> View {
@@ -59,8 +63,8 @@ impl Replica {
         if first_new.is_none() {
             (history.requests, history.bytes) = Default::default();
         }
-        if self.keeps_requests {
-            applied[first_new.unwrap_or(0)..].iter().for_each(|request| history.remember(request.clone()));
+        for request in &applied[first_new.unwrap_or(0)..] {
+            history.remember(request.clone(), self.most_requests);
         }
         let view = Arc::new(state.clone());
         history.views.push_back((view.revision, Arc::downgrade(&view)));
@@ -87,10 +91,10 @@ impl Replica {
 }
 
 impl History {
-    fn remember(&mut self, request: Encoded) {
+    fn remember(&mut self, request: Encoded, most_requests: usize) {
         self.bytes += request.0.len();
         self.requests.push_back(request);
-        while self.requests.len() > RECENT_REQUESTS || self.bytes > RECENT_BYTES {
+        while self.requests.len() > most_requests || self.bytes > RECENT_BYTES {
             self.bytes -= self.requests.pop_front().map_or(0, |oldest| oldest.0.len());
         }
     }

@@ -184,3 +184,31 @@ fn a_process_displaced_by_a_late_registration_registers_again() {
     let third = before.incarnation.next().next();
     eventually("a new incarnation", || (node.ledger.vitals().incarnation() == third).then_some(()));
 }
+
+#[test]
+fn mirrors_pass_a_large_request_on_and_get_past_one_that_is_gone() {
+    let mut cluster = Cluster::running(1);
+    let mirrors: Vec<usize> = (0..8).map(|_| cluster.add(false)).collect();
+    let import = |cluster: &Cluster, wallets| {
+        let node = cluster.node(0);
+        eventually("the import", || node.block_on(node.ledger.submit(import_of(wallets))).ok());
+    };
+    let assert_has = |cluster: &Cluster, n, wallets| {
+        let view = cluster.read(n);
+        assert_eq!(view.funds.get("giant", view.funds.version).unwrap().1.len(), wallets);
+    };
+    import(&cluster, 50_000);
+    // The member offers the first mirror to the next ones, not knowing that it has died.
+    cluster.start(mirrors[0]);
+    assert_has(&cluster, mirrors[0], 50_000);
+    cluster.kill(mirrors[0]);
+    mirrors[1..].iter().for_each(|&n| cluster.start(n));
+    mirrors[1..].iter().for_each(|&n| assert_has(&cluster, n, 50_000));
+    cluster.while_paused(mirrors[1], || {
+        import(&cluster, 60_000);
+        mirrors[2..].iter().for_each(|&n| assert_has(&cluster, n, 60_000));
+    });
+    mirrors[1..]
+        .iter()
+        .for_each(|&n| eventually("equal states", || (cluster.read(n) == cluster.read(0)).then_some(())));
+}

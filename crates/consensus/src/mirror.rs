@@ -1,0 +1,114 @@
+//! Mirroring: keeping this node's view fresh from another's feed.
+
+use crate::feed::{Asks, Ending, Follow};
+use crate::{Consensus, replica};
+use futures::StreamExt;
+use ledger::State;
+use rand::seq::SliceRandom;
+use std::{error::Error, sync::Arc, time::Duration};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+/// Silence after which a mirror turns to the next member.
+const PATIENCE: Duration = Duration::from_millis(700);
+
+/// Each silence doubles a mirror's patience, up to this, so that busy members are not buried in handshakes.
+/// Each message takes a tenth off again.
+const MAX_PATIENCE: Duration = Duration::from_secs(6);
+
+/// How long a relay may have nothing to pass on. It may be cut off from the members, or be waiting for this mirror.
+const RELAY_PATIENCE: Duration = Duration::from_secs(8);
+
+/// The pause before a mirror tries the members again, or looks whether it is needed.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The longest such pause. While no leader answers, members have nothing to give, and an election to hold.
+const LEADERLESS_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Mirror {
+    consensus: Arc<Consensus>,
+    patience: Duration,
+    /// False from a referral that brought nothing until the next message that does.
+    takes_referrals: bool,
+}
+
+/// Keeps the view fresh whenever Raft does not: always on a node without the ledger role.
+pub async fn run(consensus: Arc<Consensus>) {
+    let post = consensus.post.clone();
+    let mut mirror = Mirror { consensus, patience: PATIENCE, takes_referrals: true };
+    loop {
+        mirror.try_members().await;
+        let latest = Instant::now() + LEADERLESS_INTERVAL;
+        sleep(RETRY_INTERVAL).await;
+        while !post.leader.is_answering() && Instant::now() < latest {
+            sleep(RETRY_INTERVAL / 4).await;
+        }
+    }
+}
+
+impl Mirror {
+    fn is_needed(&self) -> bool {
+        let post = &self.consensus.post;
+        !post.node.roles.ledger || (post.is_left_out() && post.leader.is_answering())
+    }
+
+    /// Asks the members in turn, the leader last, until one has brought something and stopped.
+    async fn try_members(&mut self) {
+        let post = self.consensus.post.clone();
+        let leader = post.leader.newest().map(|lead| lead.seat.address);
+        let mut members = self.consensus.member_addresses();
+        members.shuffle(&mut rand::rng());
+        members.sort_by_key(|address| Some(address) == leader.as_ref());
+        for asks in [Asks::Follower, Asks::Member] {
+            for member in &members {
+                let seen = post.replica.revision();
+                while let Some(relay) = self.follow(member, asks).await {
+                    self.takes_referrals = false;
+                    self.follow(&relay, Asks::Relay).await;
+                }
+                if post.replica.revision() > seen {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Follows one node until it stops or is not needed. Returns the relay that it named, if any.
+    async fn follow(&mut self, address: &str, asks: Asks) -> Option<String> {
+        let followed = self.try_follow(address, asks).await;
+        followed.inspect_err(|error| tracing::debug!(address, error, "the ledger's feed broke")).ok().flatten()
+    }
+
+    async fn try_follow(&mut self, address: &str, asks: Asks) -> Result<Option<String>, Box<dyn Error + Send + Sync>> {
+        let post = self.consensus.post.clone();
+        let mut state = State::clone(&post.replica.view());
+        let own = self.takes_referrals.then(|| post.node.address.clone());
+        let follow = Follow { seen: state.revision, asks, address: own };
+        let mut pieces = post.peers.stream(address, &follow, 2 * MAX_PATIENCE);
+        let (began, mut whole, mut relay) = (Instant::now(), Vec::new(), None);
+        while self.is_needed() {
+            let next = timeout(self.patience, pieces.next()).await;
+            let silence = |_: &_| self.patience = MAX_PATIENCE.min(2 * self.patience);
+            let Some(piece) = next.inspect_err(silence)? else { break };
+            let (bytes, ending) = piece?;
+            self.patience = PATIENCE.max(self.patience.mul_f32(0.9));
+            whole.extend_from_slice(&bytes);
+            match ending {
+                Ending::More if whole.is_empty() && asks == Asks::Relay && began.elapsed() > RELAY_PATIENCE => break,
+                Ending::More => {}
+                Ending::Referral => relay = Some(String::from_utf8(std::mem::take(&mut whole))?),
+                Ending::Requests => {
+                    let requests = postcard::from_bytes(&std::mem::take(&mut whole))?;
+                    replica::advance(&post.replica, &mut state, requests).await?;
+                }
+                Ending::Snapshot => {
+                    let (replica, whole) = (post.replica.clone(), std::mem::take(&mut whole));
+                    let install = move || postcard::from_bytes(&whole).inspect(|state| replica.publish(state, &[]));
+                    state = spawn_blocking(install).await??;
+                }
+            }
+            self.takes_referrals |= state.revision > follow.seen && relay.is_none();
+        }
+        Ok(relay)
+    }
+}
