@@ -149,8 +149,7 @@ impl State {
         if let Some(from) = rollback_from {
             require!(unsettled.contains(from), "block {from} is settled and cannot be rolled back");
             removed.extend(self.log.segments_in(Span::new(from, Height::MAX)).cloned());
-            orphans = self.log.remove_segments(Span::new(from, Height::MAX));
-            self.log.clear_gaps(Span::new(from, Height::MAX));
+            orphans = self.log.roll_back(from);
         }
         for segment in segments {
             let (span, summary) = (segment.span(), &segment.summary);

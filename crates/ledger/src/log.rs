@@ -10,6 +10,7 @@ use crate::{DecoderVersion, FileId, Gap, Refusal, Segment};
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Millis, Span, ends_on_checkpoint};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Everything through `checkpoint` is here.
@@ -123,7 +124,11 @@ impl IngestLog {
     /// Moves the frontier over the tip's segments as far as a checkpoint signs them.
     pub(crate) fn settle_tip(&mut self) {
         let parent = self.hash_before(self.frontier).expect("the frontier stands on a checkpoint");
-        let signed = self.chain_from(self.frontier, parent).filter_map(|segment| self.signer_of(segment)).last();
+        let is_undisputed = |segment: &&Arc<Segment>| {
+            self.checkpoints.get(&segment.span().last()).is_none_or(|signed| signed.hash == segment.summary.last_hash)
+        };
+        let linked = self.chain_from(self.frontier, parent).take_while(is_undisputed);
+        let signed = linked.filter_map(|segment| self.signer_of(segment)).last();
         self.frontier = signed.map_or(self.frontier, Checkpoint::end);
     }
 
@@ -179,17 +184,46 @@ impl IngestLog {
         }
     }
 
-    /// Makes the blocks from the frontier to `end` pending. Returns the files of the tip's segments, which all go.
-    pub(crate) fn hand_to_backfill(&mut self, end: Height, cuts: &[Height]) -> Vec<FileId> {
-        let orphans = self.remove_segments(Span::new(self.frontier, Height::MAX));
-        self.clear_gaps(Span::new(end, Height::MAX));
-        for &cut in cuts.iter().filter(|&&cut| cut < end && ends_on_checkpoint(cut)).chain([&end]) {
-            if cut > self.frontier {
-                self.make_pending(Span::new(self.frontier, cut), false);
-                self.frontier = cut;
+    /// Moves the frontier to `newest`, and makes the blocks that it passes pending, in ranges that end at `cuts`.
+    ///
+    /// The tip's segments stay if they fill a checkpoint's blocks and it signs them, or stand above `newest` and do not
+    /// contradict it. The others cannot be told from orphans, so they go, and their files are returned.
+    pub(crate) fn hand_to_backfill(&mut self, newest: Checkpoint, cuts: &[Height]) -> Vec<FileId> {
+        let (start, end) = (self.frontier, newest.end());
+        let known = || self.checkpoints.range(start..).map(|(_, checkpoint)| checkpoint);
+        let signed: Vec<Span> = known().filter_map(|checkpoint| self.run_signed_by(checkpoint)).collect();
+        // A range ends on each checkpoint known, so that its blocks are held against it.
+        let mut borders: BTreeSet<Height> = known().map(Checkpoint::end).collect();
+        borders.extend(signed.iter().map(|span| span.start).chain(cuts.iter().copied()));
+
+        let mut orphans = Vec::new();
+        for border in
+            borders.into_iter().filter(|&border| start < border && border <= end && ends_on_checkpoint(border))
+        {
+            let span = Span::new(self.frontier, border);
+            if !signed.contains(&span) {
+                orphans.extend(self.remove_segments(span));
+                self.make_pending(span, false);
             }
+            self.frontier = border;
+        }
+        if self.segments.get(&end).is_some_and(|above| above.summary.parent != newest.hash) {
+            orphans.extend(self.roll_back(end));
         }
         orphans
+    }
+
+    /// The blocks since the checkpoint before this one, if all are stored and link to it.
+    fn run_signed_by(&self, checkpoint: &Checkpoint) -> Option<Span> {
+        let span = Span::new(checkpoint.end() - CHECKPOINT_INTERVAL, checkpoint.end());
+        let mut run = self.chain_from(span.start, self.segments.get(&span.start)?.summary.parent);
+        self.signer_of(run.find(|segment| segment.span().end == span.end)?).map(|_| span)
+    }
+
+    /// Removes the segments and gaps that reach `from` or higher, and returns the segments' files.
+    pub(crate) fn roll_back(&mut self, from: Height) -> Vec<FileId> {
+        self.clear_gaps(Span::new(from, Height::MAX));
+        self.remove_segments(Span::new(from, Height::MAX))
     }
 
     pub(crate) fn make_pending(&mut self, span: Span, faulty: bool) {

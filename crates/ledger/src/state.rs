@@ -176,11 +176,7 @@ impl State {
             if let Some(tip) = self.leases.tip() {
                 self.revoke(tip.epoch);
             }
-            // A range ends on each checkpoint known, so that its blocks are held against it.
-            let known = self.log.checkpoints.range(self.log.frontier..).map(|(_, checkpoint)| checkpoint.end());
-            let mut cuts: Vec<Height> = cuts.iter().copied().chain(known).collect();
-            cuts.sort_unstable();
-            let orphans = self.log.hand_to_backfill(newest.end(), &cuts);
+            let orphans = self.log.hand_to_backfill(newest, cuts);
             self.files.unlist(orphans, self.revision);
         }
         Ok(())

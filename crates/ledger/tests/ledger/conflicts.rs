@@ -48,3 +48,15 @@ fn the_lowest_dispute_is_kept() {
     }
     assert_eq!(ledger.state.log.certified_end(), 64);
 }
+
+#[test]
+fn the_tip_does_not_settle_over_a_checkpoint_that_contradicts_it() {
+    let mut ledger = Fixture::with_ranges(&[128]);
+    ledger.store_next();
+    let owner = ledger.acquire(ledger::Task::Tip);
+    ledger.commit(&owner, owner.tip(&ledger.branch, None, &[span(128, 192), span(192, 256)])).unwrap();
+    let rival = ledger.branch.fork_at(170).checkpoint(192);
+    ledger.settle(rival).unwrap();
+    ledger.settle(ledger.branch.checkpoint(256)).unwrap();
+    assert_eq!(ledger.watermark_end(), 128);
+}

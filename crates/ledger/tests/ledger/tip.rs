@@ -102,3 +102,27 @@ fn a_fork_is_remembered_but_blocks_stored_again_are_not() {
     let forks: Vec<_> = ledger.state.forks.iter().map(|fork| (fork.orphaned, fork.events)).collect();
     assert_eq!(forks, [(span(140, 150), 110)]);
 }
+
+#[test]
+fn a_handover_keeps_the_tip_blocks_that_a_checkpoint_signs_or_that_follow_it() {
+    let (mut ledger, owner) = at_tip();
+    let stored = [span(128, 130), span(131, 192), span(192, 200), span(200, 256), span(256, 280)];
+    ledger.commit(&owner, owner.tip(&ledger.branch, None, &stored)).unwrap();
+    ledger.settle(ledger.branch.checkpoint(192)).unwrap();
+    ledger.settle(ledger.branch.checkpoint(256)).unwrap();
+    let kept: Vec<_> = ledger.state.log.segments_in(span(128, 320)).map(|segment| segment.span()).collect();
+    assert_eq!(kept, stored[2..]);
+    assert_eq!(ledger.watermark_end(), 128);
+    ledger.store_next();
+    assert_eq!((ledger.watermark_end(), ledger.state.log.linked_end()), (256, 280));
+    assert!(ledger.state.log.pending.is_empty());
+}
+
+#[test]
+fn a_handover_drops_the_tip_blocks_that_a_checkpoint_contradicts() {
+    let (mut ledger, owner) = at_tip();
+    let doomed = ledger.branch.fork_at(240);
+    ledger.commit(&owner, owner.tip(&doomed, None, &[span(192, 256), span(256, 270)])).unwrap();
+    ledger.settle(ledger.branch.checkpoint(256)).unwrap();
+    assert_eq!(ledger.state.log.segments_in(span(128, 320)).count(), 0);
+}

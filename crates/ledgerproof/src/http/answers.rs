@@ -62,6 +62,21 @@ pub struct Question {
 }
 
 impl Question {
+    /// Refuses the parameters that only some calls take, other than those `taken`: to ignore one would mislead.
+    pub fn check_takes(&self, taken: &[&str]) -> Result<()> {
+        let given = [
+            ("wallet", self.wallet.is_some()),
+            ("after", self.after.is_some()),
+            ("token", self.token.is_some()),
+            ("cursor", self.cursor.is_some()),
+            ("limit", self.limit.is_some()),
+        ];
+        match given.into_iter().find(|(name, is_given)| *is_given && !taken.contains(name)) {
+            Some((name, _)) => Err(ApiError::invalid(format!("this call does not take `{name}`"))),
+            None => Ok(()),
+        }
+    }
+
     pub fn subject(&self, caller: &Caller) -> Result<Subject> {
         match (&self.fund, self.wallet) {
             (Some(fund), None) => caller.check_fund(fund).map(|()| Subject::Fund(fund.clone())),
@@ -193,6 +208,7 @@ async fn get_holdings(
     uri: Uri,
     Params(question): Params<Question>,
 ) -> Result<Response> {
+    question.check_takes(&["wallet"])?;
     logged(&node, &caller, uri.to_string(), async {
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
         stamped(&bound, node.holdings.holdings(&as_of(&bound), &subject).await?)
@@ -207,6 +223,7 @@ async fn get_holdings(
     ApiError,
 ))]
 async fn statement(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+    question.check_takes(&["wallet", "after"])?;
     logged(&node, &caller, uri.to_string(), async {
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
         let first = question.first_block(&node, &caller).await?;
@@ -242,7 +259,8 @@ async fn resume(node: &Node, caller: &Caller, cursor: Cursor) -> Result<(Bound, 
         caller.check_fund(fund)?;
     }
     let (funds_version, decoder_version) = (Some(cursor.funds), Some(cursor.decoder));
-    let ask = Ask { at: Some(At::Block(cursor.block)), provisional: true, funds_version, decoder_version };
+    let provisional = cursor.block >= caller.view.log.certified_end();
+    let ask = Ask { at: Some(At::Block(cursor.block)), provisional, funds_version, decoder_version };
     Ok((Bound::resolve(caller.view.clone(), &*node.store, ask).await?, cursor))
 }
 
@@ -262,6 +280,7 @@ async fn reconcile(
     Params(question): Params<Question>,
     Body(file): Body,
 ) -> Result<Response> {
+    question.check_takes(&[])?;
     logged(&node, &caller, with_file(uri, &file), async {
         let books = block_in_place(|| holdings::import::books(&file))?;
         match &question.fund {

@@ -233,8 +233,10 @@ fn survey_nodes(this: &Node, view: &ledger::State) -> (Vec<NodeStatus>, usize) {
 /// The first reason why W cannot advance.
 fn stall(view: &ledger::State) -> Option<String> {
     if let Some(conflict) = view.log.conflict {
-        let (lower, other) = (conflict.lower.height, conflict.other.height);
-        return Some(format!("the chain has signed conflicting checkpoints, at blocks {lower} and {other}"));
+        return Some(format!(
+            "the chain has signed conflicting checkpoints, which differ on block {}",
+            conflict.lower.height
+        ));
     }
     let unsettled = view.log.settled_tip().map_or(0, |tip| tip.end());
     if let Some(gap) = view.log.gaps.values().flatten().next().filter(|gap| gap.blocks.start < unsettled) {
