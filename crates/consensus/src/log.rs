@@ -7,10 +7,13 @@ use openraft::{EntryPayload, OptionalSend};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::{fmt::Debug, io, ops::RangeBounds, sync::Arc};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 /// A batch for a follower ends with the entry that takes it past this size.
 const BATCH_BYTES: usize = 2 << 20;
+
+/// The time that an election is given after a vote is saved, in multiples of what the saving took.
+const SYNCS_PER_ELECTION: u32 = 3;
 
 #[derive(Clone)]
 pub struct Log {
@@ -21,6 +24,7 @@ pub struct Log {
 struct Memory {
     header: Header,
     entries: BTreeMap<u64, Entry>,
+    election_ends: Instant,
 }
 
 pub fn size(entry: &Entry) -> usize {
@@ -29,7 +33,8 @@ pub fn size(entry: &Entry) -> usize {
 
 impl Log {
     pub fn new(disk: Disk, header: Header, entries: BTreeMap<u64, Entry>) -> Self {
-        Self { memory: Arc::new(Mutex::new(Memory { header, entries })), disk: Arc::new(disk) }
+        let memory = Memory { header, entries, election_ends: Instant::now() };
+        Self { memory: Arc::new(Mutex::new(memory)), disk: Arc::new(disk) }
     }
 
     pub fn header(&self) -> Header {
@@ -45,6 +50,11 @@ impl Log {
             self.disk.write(vec![Write::Header(header.clone())], |result| drop(done.send(result)));
         }
         synced.await.map_err(io::Error::other)?
+    }
+
+    /// Whether the election that this member last voted in may still be waiting for disks as slow as its own.
+    pub fn awaits_election(&self) -> bool {
+        Instant::now() < self.memory.lock().election_ends
     }
 
     pub fn last(&self) -> Option<LogId> {
@@ -100,7 +110,15 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.amend(|header| header.vote = *vote).await
+        // Only the ballot must survive: a start forgets whether it was won.
+        if self.header().vote.leader_id == vote.leader_id {
+            self.memory.lock().header.vote = *vote;
+            return Ok(());
+        }
+        let began = Instant::now();
+        self.amend(|header| header.vote = *vote).await?;
+        self.memory.lock().election_ends = Instant::now() + began.elapsed() * SYNCS_PER_ELECTION;
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

@@ -18,6 +18,9 @@ use tokio::task::spawn_blocking;
 /// The wait for a reply to a small message. It is also how long a healed partition can go unnoticed.
 const BASE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The wait for a vote, which comes only after a sync. Nothing else waits on it.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The slowest rate at which a large message is expected to be sent, synced and applied.
 const SLOWEST_BYTES_PER_SECOND: f64 = 2e6;
 
@@ -200,7 +203,7 @@ impl Link {
         let read =
             spawn_blocking(move || file.read().and_then(|sealed| check_snapshot(sealed.clone()).map(|_| sealed)));
         match read.await.unwrap_or_else(|cancelled| Err(cancelled.into())) {
-            Ok(sealed) => self.send(Install(vote), std::slice::from_ref(&sealed), sealed.len()).await,
+            Ok(sealed) => self.send(Install(vote), std::slice::from_ref(&sealed), timeout_for(sealed.len())).await,
             Err(error) => {
                 tracing::warn!(%error, "the ledger's snapshot cannot be read, so a new one is made");
                 if let Some(raft) = from.raft.get() {
@@ -211,15 +214,20 @@ impl Link {
         }
     }
 
-    async fn send<M: Message>(&self, message: M, body: &[Bytes], bytes: usize) -> Result<M::Reply, Unreachable<Types>> {
+    async fn send<M: Message>(
+        &self,
+        message: M,
+        body: &[Bytes],
+        timeout: Duration,
+    ) -> Result<M::Reply, Unreachable<Types>> {
         let (from, peers, address) = (self.from()?, &self.network.peers, &self.address);
         let mut envelope = Envelope { to: self.to, starts: from.log.header().starts.digest(), message };
         let pulse = net::Pulse::default();
-        let mut reply = peers.upload(address, &envelope, body, &pulse, timeout_for(bytes)).await;
+        let mut reply = peers.upload(address, &envelope, body, &pulse, timeout).await;
         if let Ok(Err(Declined::Unaware)) = reply {
             from.exchange(peers, address).await;
             envelope.starts = from.log.header().starts.digest();
-            reply = peers.upload(address, &envelope, body, &pulse, timeout_for(bytes)).await;
+            reply = peers.upload(address, &envelope, body, &pulse, timeout).await;
         }
         reply.map_err(|error| Unreachable::new(&error))?.map_err(|declined| Unreachable::new(&declined))
     }
@@ -236,15 +244,19 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
         let bytes = request.entries.iter().map(crate::log::size).sum();
-        Ok(self.send(request, &[], bytes).await?.map_err(|Rejection(error)| error))
+        Ok(self.send(request, &[], timeout_for(bytes)).await?.map_err(|Rejection(error)| error))
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.send(Poll { request, is_pre_vote: false }, &[], 0).await?)
+        Ok(self.send(Poll { request, is_pre_vote: false }, &[], VOTE_TIMEOUT).await?)
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.send(Poll { request, is_pre_vote: true }, &[], 0).await?)
+        // Raft's election timeout is fixed. On slow disks each campaign would otherwise cut the last one short.
+        if self.from()?.log.awaits_election() {
+            return Err(Unreachable::new(&std::io::Error::other("an election is under way")).into());
+        }
+        Ok(self.send(Poll { request, is_pre_vote: true }, &[], BASE_TIMEOUT).await?)
     }
 
     async fn transfer_leader(
@@ -252,7 +264,7 @@ impl RaftNetworkV2<Types> for Link {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Sent<TransferLeaderResponse<Types>> {
-        Ok(self.send(request, &[], 0).await?)
+        Ok(self.send(request, &[], BASE_TIMEOUT).await?)
     }
 
     async fn full_snapshot(

@@ -1,0 +1,32 @@
+//! Every member's disk takes longer to sync than Raft's election timeout.
+
+#![cfg(target_os = "linux")]
+
+#[allow(dead_code)]
+#[path = "cluster/rig.rs"]
+mod rig;
+
+use std::ffi::c_int;
+use std::time::Duration;
+
+const SYNC_TIME: Duration = Duration::from_millis(800);
+
+/// Takes the place of the C library's, in this test's program only.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(_: c_int) -> c_int {
+    std::thread::sleep(SYNC_TIME);
+    0
+}
+
+#[test]
+fn leaders_are_still_elected_and_commit() {
+    let mut cluster = rig::Cluster::running(3);
+    let leader = cluster.leader();
+    let began = std::time::Instant::now();
+    let first = cluster.write(leader);
+    assert!(began.elapsed() >= SYNC_TIME, "a write was acknowledged before it could have been synced");
+    cluster.kill(leader);
+    let survivor = (leader + 1) % 3;
+    cluster.assert_holds(survivor, &[first, cluster.write(survivor)]);
+}
