@@ -107,7 +107,7 @@ def running_total(scope: Scope) -> Rows:
 
 @query(
     "select (select count(*) from events), (select sum(committed_events) from tx_counts), "
-    "(select max(block) from blocks), count(*), sum(amount) from transfers"
+    "(select max(block) from events), count(*), sum(amount) from transfers"
 )
 def whole_history(scope: Scope) -> Rows:
     events, transfers = len(between(scope.chain.events, 0, scope.bound)), between(scope.chain.transfers, 0, scope.bound)
