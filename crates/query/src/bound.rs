@@ -31,7 +31,7 @@ pub struct Bound {
 }
 
 /// How an answer names its bound. Only `gaps`, `funds` and provisional `blocks` can be answered with no block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub certified: bool,
     pub block: Option<Height>,

@@ -2,15 +2,17 @@
 
 use crate::exact::sum::Summing;
 use crate::plan::functions::{Planner, deferred};
+use crate::plan::{logic::SimplifyWithUnknowns, stars::SharedFirst};
 use crate::scatter::Cluster;
 use crate::tables::order::ReadInOrder;
-use crate::threads::{HomeStore, Threads};
+use crate::threads::{HomeStore, Threads, YieldAfterJoins};
 use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::GreedyMemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults as Defaults};
 use datafusion::logical_expr::{AggregateUDF, planner::ExprPlanner};
+use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 use ledger::{Ledger, User};
@@ -42,6 +44,8 @@ pub struct Config {
     pub queue_limit: Duration,
     /// The rows to be read from which a query counts as wide.
     pub wide_rows: u64,
+    /// How long any other query may run before it counts as wide after all.
+    pub quick_time: Duration,
     /// The size of a JSON reply, which is held whole. CSV and Parquet stream, and have no limit.
     pub json_bytes: usize,
     /// Without it there is no `holdings('fund')`.
@@ -60,6 +64,7 @@ impl Config {
             wide_queries: 4,
             queue_limit: Duration::from_secs(60),
             wide_rows: 500_000,
+            quick_time: Duration::from_secs(1),
             json_bytes: 256 << 20,
             holdings: None,
         }
@@ -178,12 +183,19 @@ fn exact_state(plain: SessionState) -> SessionState {
     aggregates.retain(|function| !matches!(function.name(), "sum" | "avg"));
     aggregates.extend([Summing::Sum, Summing::Average].map(|summing| Arc::new(AggregateUDF::from(summing))));
     let planners = [vec![Arc::new(Planner) as Arc<dyn ExprPlanner>], Defaults::default_expr_planners()].concat();
-    let rules = [vec![Arc::new(ReadInOrder) as _], PhysicalOptimizer::new().rules].concat();
+    let rules =
+        [vec![Arc::new(ReadInOrder) as _], PhysicalOptimizer::new().rules, vec![Arc::new(YieldAfterJoins)]].concat();
+    let mut logical_rules = Optimizer::new().rules;
+    for rule in logical_rules.iter_mut().filter(|rule| rule.name() == SimplifyWithUnknowns.name()) {
+        *rule = Arc::new(SimplifyWithUnknowns);
+    }
     SessionStateBuilder::new_from_existing(plain)
         .with_scalar_functions(scalars)
         .with_aggregate_functions(aggregates)
         .with_expr_planners(planners)
         .with_type_planner(Arc::new(Planner))
+        .with_relation_planners(vec![Arc::new(SharedFirst)])
+        .with_optimizer_rules(logical_rules)
         .with_physical_optimizer_rules(rules)
         .build()
 }

@@ -25,7 +25,7 @@ pub use error::QueryError;
 pub use exact::{ADDRESS, HASH, NUMERIC};
 pub use gaps::{GapCursor, GapPage, GapRow, gaps};
 pub use plan::syntax::{Param, parse};
-pub use render::{Answer, defused, text, type_name};
+pub use render::{Answer, Csv, defused, text, type_name};
 pub use session::{Description, Session, Sql};
 pub use snapshot::Snapshot;
 pub use tables::registries::{Extra, HoldingsSource};

@@ -1,6 +1,6 @@
 //! Plans and runs one user's statements at one bound.
 
-use crate::plan::{exactness, limits::Checker, names, narrowing::narrow, size, syntax};
+use crate::plan::{exactness, limits::Checker, logic::guarded, names, narrowing::narrow, size, syntax};
 use crate::scatter::Scattering;
 use crate::tables::{Tables, registries::HoldingsFunction, scan::work};
 use crate::threads::{forward, produce_on, run_on};
@@ -15,9 +15,13 @@ use datafusion::execution::{SessionState, context::SQLOptions};
 use datafusion::logical_expr::{LogicalPlan, simplify::SimplifyContext};
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::sql::{parser, sqlparser::ast::Statement};
-use futures::StreamExt;
+use futures::{StreamExt, stream::BoxStream};
 use ledger::User;
 use std::sync::Arc;
+use tokio::sync::mpsc::Sender;
+use tokio::time::{Instant, timeout_at};
+
+type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
 
 /// One statement, as text or already parsed.
 pub enum Sql {
@@ -130,6 +134,7 @@ impl Session {
         let lane = if is_wide { &engine.wide } else { &engine.quick };
         let turn = lane.admit(engine.config.queue_limit).await?;
         let mut columns = shown(logical.schema().as_arrow());
+        let unspread = (!is_wide && !is_explained).then(|| logical.clone());
         if is_wide {
             physical = run_on(&lane.threads.handle, within(time_limit, self.clone().spread(logical))).await?;
         }
@@ -137,19 +142,59 @@ impl Session {
             physical = explanation(&*physical)?;
             columns = physical.schema();
         }
-        let (context, schema, held) = (self.state.task_ctx(), columns.clone(), (turn, engine.clone()));
+        let (session, schema) = (self.clone(), columns.clone());
         let batches = produce_on(&lane.threads.handle, |sender| {
             within(time_limit, async move {
-                let _held = held;
-                let rename = |batch: RecordBatch| {
-                    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-                    Ok(RecordBatch::try_new_with_options(schema.clone(), batch.columns().to_vec(), &options)?)
-                };
-                forward(execute_stream(physical, context)?.map(|batch| rename(batch?)), sender).await
+                let (_turn, batches) = (turn, session.execute(physical, schema.clone())?);
+                match unspread {
+                    Some(logical) => session.run_while_quick(batches, logical, schema, sender).await,
+                    None => forward(batches, sender).await,
+                }
             })
         });
         let (threads, json_bytes) = (lane.threads.handle.clone(), engine.config.json_bytes);
         Ok(Answer { bound: self.snapshot().stamp, columns, batches, threads, json_bytes })
+    }
+
+    fn execute(&self, plan: Arc<dyn ExecutionPlan>, columns: SchemaRef) -> Result<Batches, QueryError> {
+        let rename = move |batch: RecordBatch| {
+            let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+            Ok(RecordBatch::try_new_with_options(columns.clone(), batch.columns().to_vec(), &options)?)
+        };
+        Ok(execute_stream(plan, self.state.task_ctx())?.map(move |batch| rename(batch?)).boxed())
+    }
+
+    /// Joins, series and recursion can make much work of few rows. Such a query ends on the low-priority threads. If it
+    /// has given no row yet, it waits for a turn there and starts again, so that the tasks it spawned move too.
+    async fn run_while_quick(
+        self,
+        mut batches: Batches,
+        logical: LogicalPlan,
+        columns: SchemaRef,
+        sender: Sender<RecordBatch>,
+    ) -> Result<(), QueryError> {
+        let (engine, mut has_rows) = (self.engine.clone(), false);
+        let deadline = Instant::now() + engine.config.quick_time;
+        while let Ok(next) = timeout_at(deadline, batches.next()).await {
+            let Some(batch) = next.transpose()? else { return Ok(()) };
+            has_rows |= batch.num_rows() > 0;
+            if sender.send(batch).await.is_err() {
+                return Ok(());
+            } else if Instant::now() > deadline {
+                break;
+            }
+        }
+        let threads = &engine.wide.threads.handle;
+        if has_rows {
+            return run_on(threads, forward(batches, sender)).await;
+        }
+        drop(batches);
+        let _turn = engine.wide.admit(engine.config.queue_limit).await?;
+        run_on(
+            threads,
+            async move { forward(self.execute(self.clone().spread(logical).await?, columns)?, sender).await },
+        )
+        .await
     }
 
     async fn parse(&self, sql: Sql, params: Option<&[Param]>) -> Result<LogicalPlan, QueryError> {
@@ -190,7 +235,7 @@ impl Session {
             other => (other, false),
         };
         let logical = self.state.optimizer().optimize(plan, &*self.state, |_, _| {})?;
-        let physical = self.state.query_planner().create_physical_plan(&logical, &*self.state).await?;
+        let physical = self.state.query_planner().create_physical_plan(&guarded(&logical)?, &*self.state).await?;
         Ok(Planned { logical, physical, is_explained })
     }
 

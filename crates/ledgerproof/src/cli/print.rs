@@ -2,6 +2,7 @@
 
 use anyhow::{Result, bail};
 use comfy_table::{CellAlignment, Table, presets};
+use serde::Deserialize;
 use serde_json::Value;
 use std::io::{Write, stdout};
 
@@ -61,20 +62,11 @@ impl Format {
     }
 }
 
-fn csv(reply: &Value, rows: &Rows) -> Result<Vec<u8>> {
-    let fields = ["certified", "block", "block_hash", "funds_version", "decoder_version"];
-    let fields = fields.iter().filter(|_| names_bound(reply));
-    let bound: Vec<_> = fields.map(|field| (format!("bound_{field}"), text(&reply[field]))).collect();
-    let mut out = csv::Writer::from_writer(Vec::new());
-    out.write_record(rows.columns.iter().chain(bound.iter().map(|(column, _)| column)))?;
-    for row in &rows.rows {
-        out.write_record(
-            row.iter()
-                .map(|value| query::defused(&text(value)).into_owned())
-                .chain(bound.iter().map(|(_, value)| value.clone())),
-        )?;
-    }
-    Ok(out.into_inner()?)
+fn csv(reply: &Value, rows: &Rows) -> Result<bytes::Bytes> {
+    let bound = names_bound(reply).then(|| query::Stamp::deserialize(reply)).transpose()?;
+    let mut out = query::Csv::new(&rows.columns, bound);
+    rows.rows.iter().for_each(|row| out.row(row.iter().map(text)));
+    Ok(out.take())
 }
 
 fn names_bound(reply: &Value) -> bool {

@@ -9,7 +9,7 @@ use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, Int64Array, StringBuilder, new_null_array,
 };
 use datafusion::arrow::compute::{CastOptions, cast_with_options, concat};
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
 use std::sync::Arc;
 
 /// Arrow's cast, but failing where its default gives NULL.
@@ -35,6 +35,9 @@ pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Query
         to_numbers(array)
     } else if is_hex(to) {
         to_bytes(array, to)
+    } else if to.is_integer() && from.is_floating() {
+        let floats = strict_cast(array, &DataType::Float64)?;
+        strict_cast(&floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even), to)
     } else if to.is_integer() {
         strict_cast(&to_integers(&convert(array, &NUMERIC)?)?, to)
     } else if to.is_string() {

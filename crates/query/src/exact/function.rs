@@ -2,6 +2,8 @@
 
 use super::arithmetic::Operation;
 use super::convert::{convert, try_convert};
+use super::text::{Size, with_backslashes};
+use super::time::Clock;
 use datafusion::arrow::array::{ArrayRef, Int64Array};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
@@ -19,6 +21,13 @@ pub(crate) enum Exact {
     Apply(Operation),
     Cast(#[serde(serialize_with = "write_type", deserialize_with = "read_type")] DataType),
     TryCast(#[serde(serialize_with = "write_type", deserialize_with = "read_type")] DataType),
+    Time(Clock),
+    /// A `LIKE` pattern with this escape character, as one with a backslash.
+    Pattern(char),
+    /// Its argument, unless that is too large.
+    Limited(Size),
+    /// Its argument, which the simplifier then cannot combine with its neighbours.
+    Hidden,
 }
 
 fn write_type<S: Serializer>(data_type: &DataType, out: S) -> Result<S::Ok, S::Error> {
@@ -47,7 +56,17 @@ impl ScalarUDFImpl for Exact {
             Self::Cast(_) => "exact_cast",
             Self::TryCast(_) => "exact_try_cast",
             Self::Apply(operation) => operation.name(),
+            Self::Time(Clock::ToWall(name) | Clock::FromWall(name)) => name,
+            Self::Time(_) => "exact_time",
+            Self::Pattern(_) => "pattern",
+            Self::Limited(_) => "limited",
+            Self::Hidden => "hidden",
         }
+    }
+
+    fn schema_name(&self, args: &[Expr]) -> Result<String> {
+        let names: Vec<_> = args.iter().map(|arg| arg.schema_name().to_string()).collect();
+        Ok(if *self == Self::Hidden { names.concat() } else { format!("{}({})", self.name(), names.join(",")) })
     }
 
     fn signature(&self) -> &Signature {
@@ -58,6 +77,9 @@ impl ScalarUDFImpl for Exact {
         Ok(match self {
             Self::Apply(operation) => operation.result_type(args),
             Self::Cast(to) | Self::TryCast(to) => to.clone(),
+            Self::Time(clock) => clock.result_type(),
+            Self::Pattern(_) => DataType::Utf8,
+            Self::Limited(_) | Self::Hidden => args[0].clone(),
         })
     }
 
@@ -71,6 +93,10 @@ impl ScalarUDFImpl for Exact {
         let result = match self {
             Self::Cast(to) => convert(&args[0], to)?,
             Self::TryCast(to) => try_convert(&args[0], to)?,
+            Self::Time(clock) => clock.apply(&args[0])?,
+            Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,
+            Self::Limited(size) => size.check(&args[0], is_constant).map(|()| args[0].clone())?,
+            Self::Hidden => args[0].clone(),
             Self::Apply(operation) => {
                 let right = args.get(1).cloned().unwrap_or_else(|| Arc::new(Int64Array::from(vec![0])));
                 operation.apply(&args[0], &right, if is_constant { 1 } else { call.number_rows })?

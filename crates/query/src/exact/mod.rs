@@ -5,6 +5,8 @@ pub(crate) mod convert;
 pub(crate) mod function;
 pub(crate) mod number;
 pub(crate) mod sum;
+pub(crate) mod text;
+pub(crate) mod time;
 
 use crate::QueryError;
 use datafusion::arrow::array::{ArrayRef, LargeBinaryArray, NullBufferBuilder};

@@ -25,10 +25,11 @@ pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
         {
             compare_rows(left, op.clone(), right)?
         }
-        Expr::IsDistinctFrom(left, right) => bind(*right, is_logic, |right| Expr::IsDistinctFrom(left, right.into())),
-        Expr::IsNotDistinctFrom(left, right) => {
-            bind(*right, is_logic, |right| Expr::IsNotDistinctFrom(left, right.into()))
+        // Only as an operator does it reach our planner, which lets it compare numbers with integers.
+        Expr::IsDistinctFrom(left, right) => {
+            bind(*right, is_logic, |right| Expr::Nested(not(grouped(*left, Op::Spaceship, right)).into()))
         }
+        Expr::IsNotDistinctFrom(left, right) => bind(*right, is_logic, |right| grouped(*left, Op::Spaceship, right)),
         Expr::UnaryOp { op: UnaryOperator::Not, expr } => bind(*expr, is_logic, not),
         Expr::BinaryOp { left, op: Op::And, right } => {
             bind(*right, |op| *op == Op::Or, |right| binary(*left, Op::And, right))

@@ -6,13 +6,15 @@
 
 use super::functions::Deferred;
 use super::membership::{Place, with_unknowns};
+use super::{logic, refusals, repeats, texts, times};
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
 use crate::exact::number::Number;
 use crate::exact::sum::Summing;
+use crate::exact::text::Size;
 use crate::exact::{NUMERIC, is_hex, is_ours};
-use datafusion::arrow::datatypes::{DataType, FieldRef, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, TableReference};
 use datafusion::functions_aggregate::{average::avg_udaf, sum::sum_udaf};
@@ -21,7 +23,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     AggregateUDF, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, TryCast, Union,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use std::sync::Arc;
@@ -48,6 +50,11 @@ fn exact_plan(plan: LogicalPlan, outer: &[&DFSchema]) -> Result<Transformed<Logi
         Ok(exact.update_data(|expr| name.restore(expr)))
     })?;
     let plan = match plan.data {
+        // A lateral one, or the wrapping in which any other is visited.
+        LogicalPlan::Subquery(subquery) => {
+            refusals::check_correlated(&subquery, false)?;
+            LogicalPlan::Subquery(subquery)
+        }
         LogicalPlan::Union(union) => exact_union(union)?,
         LogicalPlan::Filter(mut filter) => {
             filter.predicate = with_unknowns(filter.predicate, Place::Required, &schema)?;
@@ -58,7 +65,7 @@ fn exact_plan(plan: LogicalPlan, outer: &[&DFSchema]) -> Result<Transformed<Logi
                 exact_join_keys(left, join.left.schema(), right, join.right.schema())?;
             }
             join.filter = join.filter.map(|filter| with_unknowns(filter, Place::Alternative, &schema)).transpose()?;
-            LogicalPlan::Join(join)
+            repeats::counted(join)?
         }
         other => other,
     };
@@ -115,6 +122,12 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Cast(Cast { expr: inner, field }) if involves_ours(inner, field.data_type(), schema)? => {
             return conversion(std::mem::take(inner), field.data_type(), schema);
         }
+        Expr::Cast(Cast { expr: inner, field }) => {
+            let (from, to) = (inner.get_type(schema)?, field.data_type());
+            if from.is_temporal() || to.is_temporal() {
+                return times::converted(std::mem::take(inner), &from, to);
+            }
+        }
         Expr::TryCast(TryCast { expr: inner, field }) if involves_ours(inner, field.data_type(), schema)? => {
             return Ok(Exact::TryCast(field.data_type().clone()).call(vec![std::mem::take(inner)]));
         }
@@ -124,13 +137,26 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             }
         }
         Expr::BinaryExpr(binary) if is_comparison(binary.op) => {
-            compare(vec![&mut binary.left, &mut binary.right], schema)?
+            compare(vec![&mut binary.left, &mut binary.right], schema)?;
+            // In a join DataFusion leaves the constant on the left, and then takes `1 = x and x = 1` for false.
+            if let Some(swapped) = binary.op.swap().filter(|_| is_constant(&binary.left)) {
+                std::mem::swap(&mut binary.left, &mut binary.right);
+                binary.op = swapped;
+            }
         }
         Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {}
-        Expr::BinaryExpr(binary) => as_text(vec![&mut binary.left, &mut binary.right], schema)?,
-        Expr::Like(like) | Expr::SimilarTo(like) => {
+        Expr::BinaryExpr(binary) => {
+            as_text(vec![&mut binary.left, &mut binary.right], schema)?;
+            match binary.op {
+                Operator::StringConcat => return Ok(texts::limited(expr, Size::Result)),
+                operator if is_regex(operator) => texts::keep_regex(&mut binary.right),
+                _ => {}
+            }
+        }
+        Expr::Like(like) => {
             as_text(vec![&mut like.expr, &mut like.pattern], schema)?;
             lower_hex_literals(&mut [&mut like.expr, &mut like.pattern], schema);
+            texts::use_backslashes(like);
         }
         Expr::Between(between) => compare(vec![&mut between.expr, &mut between.low, &mut between.high], schema)?,
         Expr::InList(list) => compare([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?,
@@ -141,9 +167,11 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             if let Some(subject) = &mut case.expr {
                 compare([&mut **subject].into_iter().chain(whens).collect(), schema)?;
             }
+            logic::keep_lazy(case);
         }
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => exact_subquery(expr, subquery, schema)?,
+        Expr::Exists(test) => refusals::check_correlated(&test.subquery, true)?,
         Expr::AggregateFunction(call) => exact_aggregate(&mut call.func, &mut call.params.args, schema)?,
         Expr::WindowFunction(call) => exact_window(call, schema)?,
         _ => {}
@@ -156,8 +184,15 @@ fn is_comparison(operator: Operator) -> bool {
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }
 
+fn is_regex(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch)
+}
+
+/// DataFusion would cut a float's fraction off, where PostgreSQL rounds.
 fn involves_ours(expr: &Expr, to: &DataType, schema: &DFSchema) -> Result<bool> {
-    Ok(is_ours(to) || is_ours(&expr.get_type(schema)?))
+    let from = expr.get_type(schema)?;
+    Ok(is_ours(to) || is_ours(&from) || from.is_floating() && to.is_integer())
 }
 
 /// A literal is converted now, so that a malformed one is an error even where no row would reach it.
@@ -215,7 +250,7 @@ pub(crate) fn unify(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()
 pub(crate) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
     let types = types_of(&exprs, schema)?;
     let has_integer = types.iter().any(DataType::is_integer);
-    let zone = types.iter().find_map(|other| if let DataType::Timestamp(_, zone) = other { Some(zone) } else { None });
+    times::compare(&mut exprs, &types)?;
     for expr in &mut exprs {
         match &**expr {
             // `block < 1e6` stays a comparison of integers, which a scan can use.
@@ -226,10 +261,6 @@ pub(crate) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Res
             }
             Expr::Literal(ScalarValue::Utf8(Some(text)), _) if has_integer && text.parse::<i64>().is_err() => {
                 coerce(expr, &NUMERIC, schema)?
-            }
-            // DataFusion would read it in nanoseconds, which end in 2262.
-            Expr::Literal(ScalarValue::Utf8(_), _) if let Some(zone) = zone => {
-                **expr = cast(std::mem::take(*expr), DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
             }
             _ => {}
         }
@@ -289,6 +320,7 @@ fn with_types(plan: &Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<Arc
 }
 
 fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -> Result<()> {
+    refusals::check_correlated(subquery, true)?;
     let [field] = &subquery.subquery.schema().fields()[..] else { return Ok(()) };
     let Some(common) = common_type(&[expr.get_type(schema)?, field.data_type().clone()]) else { return Ok(()) };
     coerce(expr, &common, schema)?;

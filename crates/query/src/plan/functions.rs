@@ -4,13 +4,14 @@
 //! and operators are only noted here, and [`super::exactness`] picks their final form.
 
 use super::exactness::{coerce, holds_ours, is_constant, unify};
+use super::{texts, times};
 use crate::error::invalid;
 use crate::exact::arithmetic::Operation;
 use crate::exact::function::Exact;
 use crate::exact::{ADDRESS, HASH, NUMERIC, is_hex, is_ours};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{Column, DFSchema, ExprSchema, Result, ScalarValue, internal_err};
-use datafusion::functions::{math, unicode};
+use datafusion::functions::{datetime, math, unicode};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, TypePlanner};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
@@ -22,6 +23,8 @@ use std::sync::{Arc, LazyLock};
 
 /// The function that unary minus is parsed into.
 pub(crate) const NEGATE: &str = "negate";
+/// The function that `AT TIME ZONE` is parsed into.
+pub(crate) const TIMEZONE: &str = "timezone";
 
 /// These could forge a number's bytes, or fill memory that no pool accounts for.
 const WITHHELD: [&str; 10] = [
@@ -48,7 +51,7 @@ const BYTE_READERS: [&str; 5] = ["encode", "md5", "sha256", "sha512", "digest"];
 pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
     let offered = functions.into_iter().filter(|function| !WITHHELD.contains(&function.name()));
     let ours = [Operation::Div, Operation::Remainder, Operation::Sign].map(Deferred::Operation);
-    let all = offered.map(Deferred::Function).chain(ours).chain([Deferred::Negate]);
+    let all = offered.map(Deferred::Function).chain(ours).chain([Deferred::Negate, Deferred::Zone]);
     all.map(|function| Arc::new(function.into())).collect()
 }
 
@@ -58,13 +61,14 @@ pub(crate) enum Deferred {
     Function(Arc<ScalarUDF>),
     Operation(Operation),
     Negate,
+    Zone,
 }
 
 impl Deferred {
     fn operation(&self) -> Option<Operation> {
         match self {
             Self::Operation(operation) => Some(*operation),
-            Self::Negate => None,
+            Self::Negate | Self::Zone => None,
             Self::Function(function) => match function.name() {
                 "abs" => Some(Operation::Abs),
                 "round" => Some(Operation::Round),
@@ -96,11 +100,19 @@ impl Deferred {
                 let characters = function.call(adapt(function, args, &types, schema)?);
                 Ok(cast(characters, DataType::Int64) / lit(2i64) - lit(1i64))
             }
-            (Self::Function(function), _) => Ok(function.call(adapt(function, args, &types, schema)?)),
+            (Self::Zone, _) => times::in_zone(&args, &types),
+            (Self::Function(function), _)
+                if function.name() == "date_part"
+                    && let Some(part) = times::part(function, &args, schema)? =>
+            {
+                Ok(part)
+            }
+            (Self::Function(function), _) => Ok(texts::call(function, adapt(function, args, &types, schema)?)),
             (Self::Operation(operation), [_, _]) if let Some(operator) = operator_of(*operation) => {
                 if types.iter().any(DataType::is_floating) {
                     unify(args.iter_mut().collect(), schema)?;
                 }
+                times::widen_dates(&mut args, &types);
                 Ok(binary_expr(args.remove(0), operator, args.remove(0)))
             }
             _ => invalid!("{} takes exact numbers", self.name()),
@@ -150,7 +162,9 @@ fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Result<Ex
 fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: &dyn ExprSchema) -> Result<Vec<Expr>> {
     static MATHS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(math::functions);
     let name = function.name();
-    if CHOOSERS.contains(&name) || name == "make_array" {
+    if name == "to_char" {
+        times::translate_format(&mut args, types)?;
+    } else if CHOOSERS.contains(&name) || name == "make_array" {
         unify(args.iter_mut().collect(), schema)?;
     } else if name == LIST_TO_TEXT || !(CONTAINERS.contains(&name) || name.starts_with("array_")) {
         if let Some(nested) = types.iter().find(|data_type| data_type.is_nested() && holds_ours(data_type)) {
@@ -175,6 +189,7 @@ impl ScalarUDFImpl for Deferred {
             Self::Function(function) => function.name(),
             Self::Operation(operation) => operation.name(),
             Self::Negate => NEGATE,
+            Self::Zone => TIMEZONE,
         }
     }
 
@@ -259,6 +274,10 @@ impl ExprPlanner for Planner {
         Ok(PlannerResult::Planned(defer(Deferred::Function(unicode::substr()), args)))
     }
 
+    fn plan_extract(&self, args: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        Ok(PlannerResult::Planned(defer(Deferred::Function(datetime::date_part()), args)))
+    }
+
     fn plan_position(&self, args: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
         Ok(PlannerResult::Planned(defer(Deferred::Function(unicode::strpos()), args)))
     }
@@ -296,7 +315,8 @@ impl TypePlanner for Planner {
             },
             // As in PostgreSQL. DataFusion's FLOAT has 32 bits, and its nanoseconds end in 2262.
             ast::DataType::Float(ast::ExactNumberInfo::None) => Some(DataType::Float64),
-            ast::DataType::Timestamp(None, zone) => {
+            ast::DataType::Timestamp(Some(..6), _) => return invalid!("times are not rounded: use date_trunc"),
+            ast::DataType::Timestamp(_, zone) => {
                 let is_zoned = matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
                 Some(DataType::Timestamp(TimeUnit::Microsecond, is_zoned.then(|| "UTC".into())))
             }

@@ -87,6 +87,9 @@ impl Checker {
             Expr::InList(list) => {
                 check(&list.expr, Operator::Eq, negated != list.negated, &|| list.list.iter().flat_map(of).collect())?
             }
+            Expr::Case(case) if let Some(subject) = &case.expr => check(subject, Operator::Eq, false, &|| {
+                case.when_then_expr.iter().flat_map(|(when, _)| of(when)).collect()
+            })?,
             Expr::InSubquery(test) => {
                 check(&test.expr, Operator::Eq, negated != test.negated, &|| self.column(&test.subquery.subquery, 0))?
             }
@@ -275,12 +278,13 @@ fn is_steady(expr: &Expr, nth: usize) -> bool {
         (_, Some((Exact::Apply(Add | Subtract | Multiply), _))) => true,
         (_, Some((Exact::Apply(Divide | Div | Round | Trunc | Floor | Ceil | Abs), _))) => nth == 0,
         (_, Some((Exact::Cast(to) | Exact::TryCast(to), _))) => keeps_order(to),
+        (_, Some((Exact::Time(clock), _))) => *clock != crate::exact::time::Clock::Text,
         (Expr::Cast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::TryCast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::BinaryExpr(binary), _) => matches!(binary.op, Operator::Plus | Operator::Minus | Operator::Multiply),
         (Expr::ScalarFunction(call), _) => match (call.func.name(), call.args.first()) {
             ("date_part", Some(Expr::Literal(part, _))) => {
-                part.try_as_str().flatten().is_some_and(|part| ["year", "epoch"].contains(&&*part.to_lowercase()))
+                part.try_as_str().flatten().is_some_and(|part| part.eq_ignore_ascii_case("year"))
             }
             (name, _) => {
                 matches!(name, "date_trunc" | "date_bin" | "to_unixtime" | "to_date" | "to_local_time" | "coalesce")

@@ -33,8 +33,13 @@ pub(super) fn name_of(expr: &Expr) -> Option<String> {
 
 /// Gives an alias to each computed or repeated column that has none.
 pub(crate) fn name_columns(items: &mut [SelectItem]) {
-    let has_all_columns =
-        items.iter().any(|item| matches!(item, SelectItem::Wildcard(options) if options.to_string().is_empty()));
+    let is_star = |item: &SelectItem| match item {
+        SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => options.to_string().is_empty(),
+        _ => false,
+    };
+    let stars: Vec<String> =
+        items.iter().filter(|item| is_star(item)).map(|star| star.to_string().to_lowercase()).collect();
+    let is_in_star = |column: &str| stars.iter().any(|star| column.starts_with(star.trim_end_matches('*')));
     let given_name = |item: &SelectItem| match item {
         SelectItem::ExprWithAlias { alias, .. } => Some(normalized(alias)),
         SelectItem::UnnamedExpr(column @ (Expr::Identifier(_) | Expr::CompoundIdentifier(_))) => name_of(column),
@@ -44,7 +49,8 @@ pub(crate) fn name_columns(items: &mut [SelectItem]) {
     for (nth, item) in items.iter_mut().enumerate() {
         let SelectItem::UnnamedExpr(expr) = item else { continue };
         let is_column = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-        if is_column && !has_all_columns && columns.insert(expr.to_string().to_lowercase()) {
+        let written = expr.to_string().to_lowercase();
+        if is_column && !is_in_star(&written) && columns.insert(written) {
             continue;
         }
         let name = name_of(expr).unwrap_or_else(|| "?column?".into());

@@ -1,9 +1,10 @@
 //! Parsing, and the rewrites that must come before DataFusion reads a statement.
 
+use super::refusals;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator as Op, CastKind, DataType, ExactNumberInfo, Expr, Fetch, LimitClause, Query, SetExpr, SetOperator,
-    SetQuantifier, Statement, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
+    BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Fetch, LimitClause, Query,
+    SetExpr, Statement, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
@@ -90,15 +91,19 @@ impl VisitorMut for Preparer<'_> {
         flow(select.into.is_none().then_some(()).ok_or_else(read_only))
     }
 
+    fn post_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
+        super::stars::mark(select);
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
         flow(
-            check_set_operations(&query.body)
-                .and_then(|()| super::using::resolve(&mut query.body, query.order_by.as_mut())),
+            refusals::check_order(query).and_then(|()| super::using::resolve(&mut query.body, query.order_by.as_mut())),
         )
     }
 
     fn pre_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
-        flow(super::using::check_nested(relation))
+        flow(refusals::check_relation(relation).and_then(|()| super::using::check_nested(relation)))
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
@@ -123,7 +128,11 @@ impl VisitorMut for Preparer<'_> {
 
 impl Preparer<'_> {
     fn rewrite(&self, expr: Expr) -> Result<Expr, QueryError> {
+        refusals::check_expr(&expr)?;
         Ok(match expr {
+            Expr::AtTimeZone { timestamp, time_zone } => {
+                super::names::call(super::functions::TIMEZONE, vec![*time_zone, *timestamp])
+            }
             Expr::Value(value) => match (value.value, self.params) {
                 (Value::Number(digits, _), _) => number(digits),
                 (Value::Placeholder(name), Some(params)) => {
@@ -143,10 +152,10 @@ impl Preparer<'_> {
                 super::names::call(super::functions::NEGATE, vec![*expr])
             }
             Expr::Cast { kind, expr, data_type, array, format } => {
-                let places = places_of(&data_type);
+                let fitting = fitting(&data_type);
                 let cast = Expr::Cast { kind, expr, data_type, array, format };
-                match places {
-                    Some(places) => super::names::call("round", vec![cast, number(places.to_string())]),
+                match fitting {
+                    Some((function, size)) => super::names::call(function, vec![cast, number(size.to_string())]),
                     None => cast,
                 }
             }
@@ -191,24 +200,17 @@ pub(crate) fn exact_number_info(data_type: &DataType) -> Option<&ExactNumberInfo
     None
 }
 
-fn places_of(data_type: &DataType) -> Option<i64> {
+/// The function that fits a value to the size that a type declares, and that size.
+fn fitting(data_type: &DataType) -> Option<(&'static str, i128)> {
+    use DataType::{Char, CharVarying, Character, CharacterVarying, Varchar};
+    if let Char(size) | Character(size) | Varchar(size) | CharVarying(size) | CharacterVarying(size) = data_type {
+        let CharacterLength::IntegerLength { length, .. } = (*size)? else { return None };
+        return Some(("left", length.into()));
+    }
     match exact_number_info(data_type)? {
         ExactNumberInfo::None => None,
-        ExactNumberInfo::Precision(_) => Some(0),
-        ExactNumberInfo::PrecisionAndScale(_, places) => Some(*places),
-    }
-}
-
-/// DataFusion runs these as an anti-join and a semi-join, which get the number of repeats wrong.
-fn check_set_operations(body: &SetExpr) -> Result<(), QueryError> {
-    match body {
-        SetExpr::SetOperation { op, set_quantifier: SetQuantifier::All, .. } if *op != SetOperator::Union => {
-            invalid!("{op} ALL is not supported: leave out ALL, or compare counts with GROUP BY")
-        }
-        SetExpr::SetOperation { left, right, .. } => {
-            check_set_operations(left).and_then(|()| check_set_operations(right))
-        }
-        _ => Ok(()),
+        ExactNumberInfo::Precision(_) => Some(("round", 0)),
+        ExactNumberInfo::PrecisionAndScale(_, places) => Some(("round", (*places).into())),
     }
 }
 

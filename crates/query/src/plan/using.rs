@@ -200,6 +200,10 @@ fn side_of(operator: &mut JoinOperator) -> Option<(Side, &mut JoinConstraint)> {
     }
 }
 
+pub(super) fn is_by_name(join: &mut Join) -> bool {
+    matches!(side_of(&mut join.join_operator), Some((_, JoinConstraint::Using(_) | JoinConstraint::Natural)))
+}
+
 /// The name that qualifies a relation's columns. A subquery or table function that has none is given one.
 fn qualifier(relation: &mut TableFactor) -> Option<Ident> {
     let start = relation.span().start;

@@ -1,8 +1,8 @@
 //! Answers as files, streamed. Each names its bound, and one that fails midway ends with the error.
 
-use super::{Answer, text, type_name};
+use super::{Answer, Csv, text, type_name};
+use crate::QueryError;
 use crate::threads::produce_on;
-use crate::{QueryError, Stamp};
 use bytes::Bytes;
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
@@ -11,7 +11,7 @@ use datafusion::parquet::basic::{Compression, ZstdLevel};
 use datafusion::parquet::file::{metadata::KeyValue, properties::WriterProperties};
 use datafusion::parquet::{arrow::ArrowWriter, errors::ParquetError};
 use futures::{TryStreamExt, stream::BoxStream};
-use std::{borrow::Cow, collections::HashSet, sync::Arc};
+use std::{collections::HashSet, sync::Arc};
 
 /// The key of the bound, as JSON, in a Parquet file's metadata.
 const BOUND_KEY: &str = "ledgerproof.bound";
@@ -19,23 +19,17 @@ const BOUND_KEY: &str = "ledgerproof.bound";
 const ROW_GROUP_ROWS: usize = 128 << 10;
 
 impl Answer {
-    /// The bound is the heading of a last, empty column: any reader takes that, and it is there with no rows too.
     pub fn csv(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
         produce_on(&self.threads.clone(), async move |sender| {
-            let bound = heading(self.bound);
-            let names = self.columns.fields().iter().map(|field| defused(field.name()));
-            let mut out = csv::Writer::from_writer(Vec::new());
-            write_record(&mut out, names.chain([bound.into()]));
+            let mut out = Csv::new(self.columns.fields().iter().map(|field| field.name()), Some(self.bound));
             while let Some(batch) = self.batches.try_next().await? {
                 let columns = batch.columns().iter().map(text).collect::<Result<Vec<_>, _>>()?;
                 for row in 0..batch.num_rows() {
-                    let cells =
-                        columns.iter().map(|texts| defused(if texts.is_valid(row) { texts.value(row) } else { "" }));
-                    write_record(&mut out, cells.chain(["".into()]));
+                    out.row(columns.iter().map(|texts| if texts.is_valid(row) { texts.value(row) } else { "" }));
                 }
-                sender.send(take(&mut out)).await.ok();
+                sender.send(out.take()).await.ok();
             }
-            sender.send(take(&mut out)).await.ok();
+            sender.send(out.take()).await.ok();
             Ok(())
         })
     }
@@ -65,35 +59,6 @@ impl Answer {
             Ok(())
         })
     }
-}
-
-fn heading(bound: Stamp) -> String {
-    let standing = if bound.certified { "certified" } else { "provisional" };
-    let block =
-        bound.block.zip(bound.block_hash).map_or("no block".into(), |(block, hash)| format!("block {block} {hash}"));
-    format!("{standing} at {block} (funds version {}; decoder version {})", bound.funds_version, bound.decoder_version)
-}
-
-fn write_record<'a>(out: &mut csv::Writer<Vec<u8>>, cells: impl Iterator<Item = Cow<'a, str>>) {
-    cells
-        .into_iter()
-        .try_for_each(|cell| out.write_field(&*cell))
-        .and_then(|()| out.write_record(None::<&[u8]>))
-        .expect("a vector takes any write");
-}
-
-fn take(out: &mut csv::Writer<Vec<u8>>) -> Bytes {
-    std::mem::replace(out, csv::Writer::from_writer(Vec::new())).into_inner().expect("a vector takes any write").into()
-}
-
-/// Puts an apostrophe before text that a spreadsheet would run as a formula. A negative number is left alone.
-pub fn defused(cell: &str) -> Cow<'_, str> {
-    let is_number = || {
-        cell.strip_prefix('-')
-            .is_some_and(|digits| digits.bytes().all(|c| b"0123456789.e-".contains(&c)) && cell.parse::<f64>().is_ok())
-    };
-    let is_formula = cell.starts_with(['\t', '\r']) || cell.trim_start().starts_with(['=', '+', '-', '@']);
-    if is_formula && !is_number() { format!("'{cell}").into() } else { cell.into() }
 }
 
 /// Whether Parquet has the type as it is.

@@ -1,9 +1,10 @@
 //! An answer, and the formats that it is sent in.
 
+mod csv;
 mod export;
 mod json;
 
-pub use export::defused;
+pub use csv::{Csv, defused};
 
 use crate::exact::{convert::convert, is_ours};
 use crate::{QueryError, Stamp};

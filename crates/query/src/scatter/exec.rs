@@ -37,7 +37,7 @@ pub(super) struct ScatterExec {
 }
 
 impl ScatterExec {
-    /// `None` if the fragment uses something that cannot be sent.
+    /// `None` if the fragment uses something that cannot be sent, or reads nothing: `ROLLUP` has a row even then.
     pub fn plan(
         cluster: &Arc<Cluster>,
         fragment: Arc<dyn ExecutionPlan>,
@@ -47,7 +47,7 @@ impl ScatterExec {
     ) -> Option<Arc<dyn ExecutionPlan>> {
         let codec = Codec { source: scan.source.clone(), pieces: Arc::new([]) };
         let description = displayable(&*fragment).indent(false).to_string();
-        let bytes = codec.encode(fragment).ok()?;
+        let bytes = codec.encode(fragment).ok().filter(|_| !scan.pieces.is_empty())?;
         codec
             .decode(&bytes, &cluster.context)
             .ok()

@@ -7,7 +7,7 @@ mod codec;
 mod exec;
 mod task;
 
-use crate::{tables::scan::ScanExec, threads::Threads};
+use crate::{plan::logic::guarded, tables::scan::ScanExec, threads::Threads};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SessionState, TaskContext};
@@ -49,7 +49,8 @@ impl Scattering {
     }
 
     pub async fn plan(&self, plan: LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
-        self.cluster.scatter(self.state.query_planner().create_physical_plan(&self.optimize(plan)?, &self.state).await?)
+        let plan = guarded(&self.optimize(plan)?)?;
+        self.cluster.scatter(self.state.query_planner().create_physical_plan(&plan, &self.state).await?)
     }
 }
 

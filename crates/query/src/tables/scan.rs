@@ -1,13 +1,13 @@
 //! Reads pieces of segments as one table. Piece `n` goes to partition `n` modulo their number.
 
-use crate::exact::{NUMERIC, convert::from_words, convert::strict_cast};
+use crate::exact::{NUMERIC, convert::from_words, convert::strict_cast, time::instant_type};
 use crate::{QueryError, error::invalid};
 use corvid::{B256, Span};
 use datafusion::arrow::array::{
     ArrayRef, AsArray, RecordBatch, RecordBatchOptions, TimestampMillisecondArray, UInt32Array,
 };
 use datafusion::arrow::compute::{SortOptions, take_record_batch};
-use datafusion::arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimeUnit};
+use datafusion::arrow::datatypes::{Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::stats::Precision;
 use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -29,23 +29,18 @@ const PIECE_COST: u64 = 2000;
 /// A guess, for ordering joins, at how many rows there are for each that passes a filter on addresses.
 const ROWS_PER_MATCH: u64 = 1000;
 
-/// Literals have microseconds, and DataFusion would cut them to a column's coarser unit before comparing.
-fn time_type() -> DataType {
-    DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
-}
-
 /// A table's columns as SQL sees them.
 pub(crate) fn sql_schema(table: &Table) -> SchemaRef {
     let field = |column: &segment::Column| {
         let data_type = match column.kind {
             Kind::Uint(_) | Kind::Int(_) => NUMERIC,
-            Kind::Time => time_type(),
+            Kind::Time => instant_type(),
             other => other.data_type(),
         };
         Field::new(&column.name, data_type, column.nullable)
     };
     let has_time = table.columns.iter().any(|column| column.kind == Kind::Time || column.name == BLOCK_TIME);
-    let time = (!has_time).then(|| Field::new(BLOCK_TIME, time_type(), false));
+    let time = (!has_time).then(|| Field::new(BLOCK_TIME, instant_type(), false));
     Arc::new(Schema::new(table.columns.iter().map(field).chain(time).collect::<Vec<_>>()))
 }
 
@@ -237,13 +232,13 @@ impl ScanExec {
                 let blocks = batch.column(0).as_primitive::<Int64Type>();
                 let times: TimestampMillisecondArray =
                     blocks.unary(|block| times[(block as u64 - scan.span.start) as usize]);
-                return strict_cast(&times.with_timezone("UTC"), &time_type());
+                return strict_cast(&times.with_timezone("UTC"), &instant_type());
             };
             let values = batch.column(scan.projection.partition_point(|&read| read < nth));
             match column.kind {
                 Kind::Uint(_) => from_words(values.as_fixed_size_binary(), false),
                 Kind::Int(_) => from_words(values.as_fixed_size_binary(), true),
-                Kind::Time => strict_cast(values, &time_type()),
+                Kind::Time => strict_cast(values, &instant_type()),
                 _ => Ok(values.clone()),
             }
         };

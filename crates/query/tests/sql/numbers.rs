@@ -99,7 +99,10 @@ async fn arithmetic_is_exact_or_fails() {
             "select 2::float * 1.5, sqrt(6.25), percentile_cont(0.5) within group (order by block) from m",
             "3.0 2.5 13.0",
         ),
-        ("select date '2026-01-31' + interval '1 day', -interval '1 day' < interval '0 day'", "2026-02-01 true"),
+        (
+            "select date '2026-01-31' + interval '1 day', -interval '1 day' < interval '0 day'",
+            "2026-02-01T00:00:00 true",
+        ),
     ]);
     Cluster::new().await.expect(&cases).await;
 }
@@ -166,7 +169,7 @@ async fn numbers_meet_other_types_without_loss() {
         ),
         ("select array_to_string(array_agg(amount), ',') from m", "!cast its items"),
         ("select 1 union all values (3), (4.5) order by 1 desc offset 0 fetch first row only", "4.5"),
-        ("select amount from m except all select MAX", "!not supported"),
+        ("select count(*) from (select amount from m except all select MAX) t", "2"),
         ("select 0 intersect select amount from e", "0"),
         ("select sum(x) from (values (1), (MAX), (-1.0)) v(x)", "MAX"),
         ("select array_agg(amount), string_agg(amount, '+') from m where block = 12", r#"["MAX"] MAX"#),

@@ -13,7 +13,7 @@ const ROUNDS: usize = 8;
 const SCHEMA: &str = r"
 create temp table blocks (block bigint, time timestamptz, committed_events bigint);
 create temp table events (block bigint, tx_index bigint, event_index bigint, tx_hash text, contract text,
-    topic0 text, topic1 text, topic2 text, topic3 text, data text);
+    topic0 text, topic1 text, topic2 text, topic3 text, data text, block_time timestamptz);
 create temp table funds (fund text, wallet text);
 create function pg_temp.word(data text) returns numeric language sql as $$
     select sum(get_byte(decode(substr(data, 3), 'hex'), i) * trunc(power(256::numeric, 31 - i))) from generate_series(0, 31) i $$;
@@ -23,14 +23,16 @@ set timezone = 'UTC';
 const DECODE: &str = "
 create temp table transfers as
 select block, tx_index, event_index, tx_hash, contract as token, '0x' || right(topic1, 40) as sender,
-    '0x' || right(topic2, 40) as recipient, pg_temp.word(data) as amount
+    '0x' || right(topic2, 40) as recipient, pg_temp.word(data) as amount, block_time
 from events
 where topic0 = '0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef' and topic3 is null
     and length(data) = 66 and topic1 ~ '^0x0{24}' and topic2 ~ '^0x0{24}';
+create index on events (block);
+create index on transfers (block);
 analyze;
 ";
 
-/// `$A` and `$B` are blocks, `$N` an amount, `$T` a token and `$W` a wallet. Every question orders its rows fully.
+/// Every question orders its rows fully.
 const QUESTIONS: &str = include_str!("questions.sql");
 
 fn load() -> String {
@@ -45,10 +47,11 @@ fn load() -> String {
                 [&event.tx_hash[..], &event.contract[..], event.data].map(hex::encode_prefixed);
             writeln!(
                 events,
-                "{height},{},{},{tx_hash},{contract},{},{data}",
+                "{height},{},{},{tx_hash},{contract},{},{data},{}",
                 event.tx_index,
                 event.event_index,
-                topics.join(",")
+                topics.join(","),
+                time(height, 0)
             )
             .unwrap();
         }
@@ -58,16 +61,43 @@ fn load() -> String {
     [SCHEMA, &copy("blocks", &headers), &copy("events", &events), &copy("funds", &funds), DECODE].concat()
 }
 
-/// Each question's rows, as lines.
-fn postgres_answers(questions: &[String]) -> Vec<String> {
+/// Each question's rows, or `None` if PostgreSQL refuses it.
+pub fn postgres_answers(questions: &[String]) -> Vec<Option<Vec<String>>> {
     let url = std::env::var("LEDGERPROOF_TEST_POSTGRES").expect("LEDGERPROOF_TEST_POSTGRES names a server");
     let script = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&script, load() + &questions.iter().map(|sql| format!("{sql};\n\\echo END\n")).collect::<String>())
-        .unwrap();
+    let asking: String = questions.iter().map(|sql| format!("{sql};\n\\echo :ERROR END\n")).collect();
+    std::fs::write(&script, load() + "\\unset ON_ERROR_STOP\n" + &asking).unwrap();
     let flags = ["-XqAt", "--pset=null=null", "--set=ON_ERROR_STOP=1", "--file"];
     let output = std::process::Command::new("psql").args(flags).arg(script.path()).arg(url).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap().split_terminator("END\n").map(String::from).collect()
+    let line = |row: &str| row.split('|').map(plain).collect::<Vec<_>>().join("|");
+    let rows = |answer: &str| Some(answer.strip_suffix("false")?.lines().map(line).collect());
+    let answers: Vec<_> = String::from_utf8(output.stdout).unwrap().split_terminator(" END\n").map(rows).collect();
+    assert_eq!(answers.len(), questions.len());
+    answers
+}
+
+pub async fn our_answer(cluster: &Cluster, sql: &str) -> Result<Vec<String>, query::QueryError> {
+    let answer = cluster.ask(sql, Default::default()).await?;
+    Ok(answer["rows"].as_array().unwrap().iter().map(|row| joined(row.as_array().unwrap(), "|")).collect())
+}
+
+pub fn difference(sql: &str, ours: &[String], theirs: &[String]) -> Option<String> {
+    let row = (0..ours.len().max(theirs.len())).find(|&row| ours.get(row) != theirs.get(row))?;
+    Some(format!("{}\n  row {row}: {:?}\n  PostgreSQL: {:?}", sql.trim(), ours.get(row), theirs.get(row)))
+}
+
+/// The amount, token and recipient of each transfer.
+pub async fn samples(cluster: &Cluster) -> Vec<[String; 3]> {
+    let sql = "select amount, token, recipient from transfers order by block, tx_index, event_index";
+    serde_json::from_value(cluster.rows(sql).await).unwrap()
+}
+
+/// Puts values in place of `$A` and `$B` (blocks), `$M` (a moment), `$N` (an amount), `$T` (a token) and `$W` (a wallet).
+pub fn filled(question: &str, [amount, token, wallet]: &[String; 3], first: u64, last: u64) -> String {
+    let quoted = [("$M", &time(first, 0).to_string()), ("$T", token), ("$W", wallet)];
+    let question = question.replace("$A", &first.to_string()).replace("$B", &last.to_string()).replace("$N", amount);
+    quoted.iter().fold(question, |question, (name, value)| question.replace(name, &format!("'{value}'")))
 }
 
 /// PostgreSQL pads a fraction with zeros, and spells truth differently.
@@ -75,7 +105,7 @@ fn plain(cell: &str) -> &str {
     match cell {
         "t" => "true",
         "f" => "false",
-        _ if cell.contains('.') => cell.trim_end_matches('0').trim_end_matches('.'),
+        _ if cell.contains('.') && !cell.contains(':') => cell.trim_end_matches('0').trim_end_matches('.'),
         _ => cell,
     }
 }
@@ -84,38 +114,19 @@ fn plain(cell: &str) -> &str {
 #[ignore = "needs a PostgreSQL server"]
 async fn audit_questions_get_the_answers_that_postgres_gives() {
     let clusters = [Cluster::new().await, Cluster::wide().await];
-    let samples =
-        clusters[0].rows("select amount, token, recipient from transfers order by block, tx_index, event_index").await;
-    let (mut rng, mut questions) = (StdRng::seed_from_u64(7), Vec::new());
+    let (samples, mut rng, mut questions) = (samples(&clusters[0]).await, StdRng::seed_from_u64(7), Vec::new());
     for question in std::iter::repeat_n(QUESTIONS, ROUNDS).flat_map(|all| all.trim().split_terminator(';')) {
-        let sample = samples.as_array().unwrap().choose(&mut rng).unwrap();
+        let sample = samples.choose(&mut rng).unwrap();
         let first = if rng.random() { 0 } else { rng.random_range(0..W) };
-        let blocks = question.replace("$A", &first.to_string()).replace("$B", &rng.random_range(first..=W).to_string());
-        let [amount, token, wallet] = [0, 1, 2].map(|nth| sample[nth].as_str().unwrap());
-        questions.push(
-            blocks.replace("$N", amount).replace("$T", &format!("'{token}'")).replace("$W", &format!("'{wallet}'")),
-        );
+        questions.push(filled(question, sample, first, rng.random_range(first..=W)));
     }
-    let (answers, mut wrong) = (postgres_answers(&questions), Vec::new());
-    assert_eq!(answers.len(), questions.len());
+    let answers: Vec<_> = postgres_answers(&questions).into_iter().map(Option::unwrap).collect();
     assert!(answers.iter().filter(|rows| rows.is_empty()).count() < answers.len() / 5, "too many answers are empty");
+    let mut wrong = Vec::new();
     for (sql, theirs) in questions.iter().zip(answers) {
-        let theirs: Vec<_> =
-            theirs.lines().map(|row| row.split('|').map(plain).collect::<Vec<_>>().join("|")).collect();
         for cluster in &clusters {
-            let lines = |answer: serde_json::Value| {
-                answer["rows"].as_array().unwrap().iter().map(|row| joined(row.as_array().unwrap(), "|")).collect()
-            };
-            let ours: Vec<String> =
-                cluster.ask(sql, Default::default()).await.map_or_else(|error| vec![error.to_string()], lines);
-            if let Some(row) = (0..ours.len().max(theirs.len())).find(|&row| ours.get(row) != theirs.get(row)) {
-                wrong.push(format!(
-                    "{}\n  row {row}: {:?}\n  PostgreSQL: {:?}",
-                    sql.trim(),
-                    ours.get(row),
-                    theirs.get(row)
-                ));
-            }
+            let ours = our_answer(cluster, sql).await.unwrap_or_else(|error| vec![error.to_string()]);
+            wrong.extend(difference(sql, &ours, &theirs));
         }
     }
     assert!(wrong.is_empty(), "{} answers differ:\n{}", wrong.len(), wrong.join("\n"));

@@ -1,0 +1,111 @@
+//! Times and intervals as PostgreSQL treats them.
+
+use super::convert::strict_cast;
+use crate::{QueryError, error::invalid};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringArray};
+use datafusion::arrow::datatypes::{
+    DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+};
+use jiff::{Timestamp, fmt::temporal::Pieces, tz::Offset, tz::TimeZone};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+const DAY_MICROS: i128 = 86_400_000_000;
+/// What a year has beyond twelve months of 30 days.
+const YEAR_REST_MICROS: i128 = DAY_MICROS * 21 / 4;
+
+/// A reading of a clock, in no zone.
+pub(crate) const WALL_TIME: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+/// Literals have microseconds, and DataFusion would cut them to a column's coarser unit before comparing.
+pub(crate) fn instant_type() -> DataType {
+    DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Clock {
+    /// What the clocks of this zone show at an instant.
+    ToWall(String),
+    /// When the clocks of this zone show a time. Of two candidates it is the later.
+    FromWall(String),
+    /// An interval in microseconds. A month has 30 days, and a year 360 in comparisons, or else 365.25.
+    Length {
+        is_compared: bool,
+    },
+    Text,
+}
+
+impl Clock {
+    pub fn result_type(&self) -> DataType {
+        match self {
+            Self::ToWall(_) => WALL_TIME,
+            Self::FromWall(_) => instant_type(),
+            Self::Length { .. } => DataType::Int64,
+            Self::Text => DataType::Utf8,
+        }
+    }
+
+    pub fn apply(&self, values: &ArrayRef) -> Result<ArrayRef, QueryError> {
+        let micros: Int64Array = match self {
+            Self::ToWall(name) => {
+                let zone = zone(name)?;
+                each_time(values, |time| {
+                    Offset::UTC.to_timestamp(zone.to_datetime(time)).map(Timestamp::as_microsecond)
+                })?
+            }
+            Self::FromWall(name) => {
+                let zone = zone(name)?;
+                let instant = |wall| zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(wall)).later();
+                each_time(values, |wall| instant(wall).map(Timestamp::as_microsecond))?
+            }
+            Self::Length { is_compared } => {
+                let intervals = strict_cast(values, &INTERVAL)?;
+                let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+                intervals.try_unary(|interval| length(interval, *is_compared))?
+            }
+            Self::Text => {
+                let is_zoned = matches!(values.data_type(), DataType::Timestamp(_, Some(_)));
+                let format = if is_zoned { "%F %T%.f+00" } else { "%F %T%.f" };
+                let texts: StringArray = each_time(values, |time| Ok(time.strftime(format).to_string()))?;
+                return Ok(Arc::new(texts));
+            }
+        };
+        strict_cast(&micros, &self.result_type())
+    }
+}
+
+/// PostgreSQL reads `+09:00` as west of Greenwich, and `CET` as having no summer time. Few users expect either.
+pub(crate) fn zone(name: &str) -> Result<TimeZone, QueryError> {
+    let is_plain = name.contains('/') || ["utc", "gmt"].contains(&&*name.to_lowercase());
+    match TimeZone::get(name) {
+        Ok(zone) if is_plain => Ok(zone),
+        _ => invalid!("'{name:.100}' is not UTC or the name of a time zone, such as Europe/London"),
+    }
+}
+
+fn each_time<T, A: FromIterator<Option<T>>>(
+    times: &ArrayRef,
+    result: impl Fn(Timestamp) -> Result<T, jiff::Error>,
+) -> Result<A, QueryError> {
+    let micros = strict_cast(&strict_cast(times, &instant_type())?, &DataType::Int64)?;
+    let one = |micros| Timestamp::from_microsecond(micros).and_then(&result);
+    let all: Result<A, _> = micros.as_primitive::<Int64Type>().iter().map(|time| time.map(one).transpose()).collect();
+    all.map_err(|error| QueryError::Invalid(error.to_string()))
+}
+
+fn length(interval: IntervalMonthDayNano, is_compared: bool) -> Result<i64, QueryError> {
+    let months = i128::from(interval.months);
+    let years = if is_compared { 0 } else { months / 12 };
+    let days = months * 30 + i128::from(interval.days);
+    let micros = days * DAY_MICROS + years * YEAR_REST_MICROS + i128::from(interval.nanoseconds / 1000);
+    i64::try_from(micros).or_else(|_| invalid!("an interval is too long"))
+}
+
+/// A written time in microseconds, if it has the usual form. Its offset counts only for a type that has a zone.
+pub(crate) fn parse(text: &str, is_zoned: bool) -> Option<i64> {
+    let pieces = Pieces::parse(text.trim()).ok().filter(|pieces| pieces.time_zone_annotation().is_none())?;
+    let offset = pieces.to_numeric_offset().filter(|_| is_zoned).unwrap_or(Offset::UTC);
+    let time = offset.to_timestamp(pieces.date().to_datetime(pieces.time().unwrap_or_default())).ok()?;
+    Some(time.round(jiff::Unit::Microsecond).ok()?.as_microsecond())
+}

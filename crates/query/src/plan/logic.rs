@@ -1,0 +1,136 @@
+//! Keeps `AND`, `OR` and `CASE` true to SQL: unknown where an operand makes them so, and guarding what may fail.
+
+use crate::exact::{ADDRESS, arithmetic::Operation, function::Exact};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::{merge_schema, split_binary_owned};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
+use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+/// DataFusion's simplifier, kept from merging two `IN` lists as sets. That is wrong where the value may be NULL, and
+/// where an item is NULL or not a literal. It makes such lists of other conditions too, so all of those are hidden.
+#[derive(Debug)]
+pub(crate) struct SimplifyWithUnknowns;
+
+impl OptimizerRule for SimplifyWithUnknowns {
+    fn name(&self) -> &str {
+        "simplify_expressions"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let is_branching = |expr: &Expr| Ok(is_logic(expr) || matches!(expr, Expr::InList(_)));
+        let mut has_logic = false;
+        plan.apply_expressions(|expr| {
+            has_logic |= expr.exists(is_branching)?;
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        if !has_logic {
+            return SimplifyExpressions::new().rewrite(plan, config);
+        }
+        let schema = match &plan {
+            LogicalPlan::TableScan(scan) => {
+                DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
+            }
+            other => merge_schema(&other.inputs()),
+        };
+        let names = NamePreserver::new(&plan);
+        let hide_in = |expr: Expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_up(|expr| hide(expr, &schema))?.update_data(|expr| name.restore(expr)))
+        };
+        let hidden = plan.map_expressions(hide_in)?.data;
+        let show = |expr| match expr {
+            Expr::ScalarFunction(mut call) if call.func.inner().downcast_ref() == Some(&Exact::Hidden) => {
+                Ok(Transformed::yes(call.args.remove(0)))
+            }
+            other => Ok(Transformed::no(other)),
+        };
+        let simplified = SimplifyExpressions::new().rewrite(hidden, config)?;
+        simplified.transform_data(|plan| plan.map_expressions(|expr| expr.transform_up(show)))
+    }
+}
+
+fn is_logic(expr: &Expr) -> bool {
+    matches!(expr, Expr::BinaryExpr(binary) if binary.op.is_logic_operator())
+}
+
+fn hide(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let hidden = |expr| Transformed::yes(Exact::Hidden.call(vec![expr]));
+    let is_known = |item: &Expr| item.as_literal().is_some_and(|value| !value.is_null());
+    match &expr {
+        Expr::InList(list) if !list.list.iter().all(is_known) => Ok(hidden(expr)),
+        _ if is_logic(&expr) => expr.map_children(|operand| {
+            let is_safe = is_logic(&operand) || !operand.nullable(schema).unwrap_or(true);
+            Ok(if is_safe { Transformed::no(operand) } else { hidden(operand) })
+        }),
+        _ => Ok(Transformed::no(expr)),
+    }
+}
+
+/// Whether `expr` divides by a value of the row, or converts one to a type that may not hold it.
+fn may_fail(expr: &Expr) -> bool {
+    use Operation::{Div, Divide, Remainder};
+    let fails = |expr: &Expr| {
+        Ok(match (expr, Exact::of(expr)) {
+            (_, Some((Exact::Apply(Divide | Div | Remainder), [_, divisor]))) => {
+                !super::exactness::is_constant(divisor)
+            }
+            (_, Some((Exact::Cast(to), _))) => *to == ADDRESS || to.is_integer(),
+            _ => false,
+        })
+    };
+    expr.exists(fails).unwrap_or(false)
+}
+
+/// The simplifier turns a `CASE` of truth values into `AND` and `OR`, which evaluate every branch. It leaves
+/// `CASE true WHEN` alone.
+pub(super) fn keep_lazy(branches: &mut Case) {
+    let parts = branches.when_then_expr.iter().flat_map(|(when, then)| [when, then]).chain(&branches.else_expr);
+    if branches.expr.is_none() && parts.skip(1).any(|part| may_fail(part)) {
+        branches.expr = Some(Box::new(lit(true)));
+    }
+}
+
+/// Evaluates the terms of an `AND` or `OR` that may fail only for rows that the other terms leave open. This hides
+/// them from the optimiser, so it comes last.
+pub(crate) fn guarded(plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let guard_node = |node: LogicalPlan| {
+        let names = NamePreserver::new(&node);
+        node.map_expressions(|expr| {
+            if !may_fail(&expr) || matches!(expr, Expr::GroupingSet(_)) {
+                return Ok(Transformed::no(expr));
+            }
+            let name = names.save(&expr);
+            Ok(expr.transform_down(guard)?.update_data(|expr| name.restore(expr)))
+        })
+    };
+    Ok(plan.clone().transform_up_with_subqueries(guard_node)?.data)
+}
+
+fn guard(expr: Expr) -> Result<Transformed<Expr>> {
+    let operator = match &expr {
+        Expr::BinaryExpr(binary) if is_logic(&expr) && may_fail(&expr) => binary.op,
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let (risky, safe): (Vec<_>, Vec<_>) = split_binary_owned(expr, operator).into_iter().partition(may_fail);
+    let join = |left, right| binary_expr(left, operator, right);
+    let deciding = operator == Operator::Or;
+    let mut before = safe.into_iter().reduce(join);
+    let mut terms = Vec::from_iter(before.clone());
+    for term in risky {
+        let inner = term.clone().transform_down(guard)?.data;
+        terms.push(match before.clone() {
+            Some(before) => case(before).when(lit(deciding), lit(deciding)).otherwise(inner.clone())?,
+            None => inner.clone(),
+        });
+        // With no safe term, the first is all that can guard the rest.
+        before.get_or_insert(inner);
+    }
+    Ok(Transformed::new(terms.into_iter().reduce(join).unwrap_or_default(), true, TreeNodeRecursion::Jump))
+}

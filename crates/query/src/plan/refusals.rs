@@ -1,0 +1,93 @@
+//! What DataFusion accepts, and then ignores or misreads.
+
+use super::names::normalized;
+use crate::{QueryError, error::invalid};
+use datafusion::common::{JoinType, Result, tree_node::TreeNode, tree_node::TreeNodeRecursion};
+use datafusion::logical_expr::{Distinct, LogicalPlan, Subquery};
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, Value, visit_expressions,
+};
+use std::ops::ControlFlow;
+
+pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
+    match expr {
+        Expr::SimilarTo { .. } => invalid!("SIMILAR TO is not supported: use LIKE or ~"),
+        Expr::IsNull(row) | Expr::IsNotNull(row) if matches!(**row, Expr::Tuple(_)) => {
+            invalid!("a row cannot be tested for NULL: test its values")
+        }
+        Expr::Value(value)
+            if let Value::SingleQuotedString(text) = &value.value
+                && text.len() > crate::exact::text::MAX_CONSTANT_BYTES =>
+        {
+            Err(QueryError::Limit(format!("a literal may have {} bytes", crate::exact::text::MAX_CONSTANT_BYTES)))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check_relation(relation: &TableFactor) -> Result<(), QueryError> {
+    match relation {
+        TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
+            invalid!("TABLESAMPLE is not supported: filter with random(), or on a hash")
+        }
+        TableFactor::Table { with_ordinality: true, .. } | TableFactor::Function { with_ordinality: true, .. } => {
+            invalid!("WITH ORDINALITY is not supported: use row_number()")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// In `select -x as x ... order by abs(x) + x`, the standard means the input's `x` and DataFusion the output's.
+pub(super) fn check_order(query: &Query) -> Result<(), QueryError> {
+    let (SetExpr::Select(select), Some(order)) = (&*query.body, &query.order_by) else { return Ok(()) };
+    let OrderByKind::Expressions(keys) = &order.kind else { return Ok(()) };
+    let is_grouped = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    for item in select.projection.iter().filter(|_| !is_grouped) {
+        let SelectItem::ExprWithAlias { expr, alias } = item else { continue };
+        let computes_with_it = |expr: &Expr| {
+            let is_it = |part: &Expr| match part {
+                Expr::Identifier(name) if normalized(name) == normalized(alias) => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            };
+            !matches!(expr, Expr::Identifier(_)) && visit_expressions(expr, is_it).is_break()
+        };
+        if computes_with_it(expr) && keys.iter().any(|key| computes_with_it(&key.expr)) {
+            return invalid!("{alias} in ORDER BY could be the column or the result: name the result differently");
+        }
+    }
+    Ok(())
+}
+
+/// DataFusion makes a join of a correlated subquery by lifting the conditions that name the outer row to its top. They
+/// must not pass a step that would then see other rows. `is_test` is for `EXISTS` and `IN`, which also lose the row of
+/// an aggregate over nothing.
+pub(super) fn check_correlated(subquery: &Subquery, is_test: bool) -> Result<()> {
+    let is_correlated = |plan: &LogicalPlan| !plan.all_out_ref_exprs().is_empty();
+    let has_limit = |plan: &LogicalPlan| plan.exists(|step| Ok(matches!(step, LogicalPlan::Limit(_))));
+    subquery.subquery.apply(|plan| {
+        let step = match plan {
+            _ if !is_correlated(plan) => return Ok(TreeNodeRecursion::Jump),
+            LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => "a window or DISTINCT ON",
+            LogicalPlan::Aggregate(rows)
+                if matches!(rows.group_expr[..], [datafusion::prelude::Expr::GroupingSet(_)]) =>
+            {
+                "grouping sets"
+            }
+            LogicalPlan::Aggregate(rows) if is_test && rows.group_expr.is_empty() => "an aggregate without GROUP BY",
+            LogicalPlan::Limit(limit) if limit.skip.is_some() => "OFFSET",
+            LogicalPlan::Join(join) => {
+                let (is_left, is_right) = (is_correlated(&join.left), is_correlated(&join.right));
+                match join.join_type {
+                    _ if is_left && has_limit(&join.right)? => "a join with a LIMIT",
+                    JoinType::Inner => return Ok(TreeNodeRecursion::Continue),
+                    JoinType::Left if !is_right => return Ok(TreeNodeRecursion::Continue),
+                    _ if !is_left && !is_right => return Ok(TreeNodeRecursion::Continue),
+                    _ => "an outer join or a set operation",
+                }
+            }
+            _ => return Ok(TreeNodeRecursion::Continue),
+        };
+        invalid!("a correlated subquery cannot have {step} over its correlated rows: write a join")
+    })?;
+    Ok(())
+}

@@ -1,0 +1,29 @@
+//! `EXCEPT ALL` and `INTERSECT ALL`. DataFusion plans them as an anti-join and a semi-join, in which one row on the
+//! right matches every repeat on the left. Numbering the repeats on each side makes it match one.
+
+use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::functions_window::expr_fn::row_number;
+use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder};
+use std::sync::Arc;
+
+/// `join` must come straight from the SQL planner, for which only set operations match NULL with NULL.
+pub(super) fn counted(mut join: Join) -> Result<LogicalPlan> {
+    let is_set_operation = join.null_equality == NullEquality::NullEqualsNull
+        && matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftSemi);
+    if !is_set_operation || matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) {
+        return Ok(LogicalPlan::Join(join));
+    }
+    let columns: Vec<Expr> = join.left.schema().columns().into_iter().map(Expr::Column).collect();
+    let (left_keys, right_keys) = join.on.iter().cloned().unzip();
+    let (left, right) = (numbered(&mut join.left, left_keys, "left")?, numbered(&mut join.right, right_keys, "right")?);
+    join.on.push((left, right));
+    LogicalPlanBuilder::from(LogicalPlan::Join(join).recompute_schema()?).project(columns)?.build()
+}
+
+/// Adds a column that numbers the rows with equal `keys`, and gives that column.
+fn numbered(plan: &mut Arc<LogicalPlan>, keys: Vec<Expr>, side: &str) -> Result<Expr> {
+    let name = format!("{side} repeat");
+    let number = row_number().partition_by(keys).build()?.alias(&name);
+    *plan = Arc::new(LogicalPlanBuilder::from(plan.clone()).window([number])?.build()?);
+    Ok(datafusion::logical_expr::ident(name))
+}

@@ -1,0 +1,88 @@
+//! Random queries from `grammar.txt`, run locally and scattered. Each gets PostgreSQL's answer, or is refused.
+//!
+//! `LEDGERPROOF_TEST_SEEDS=1000..9000` tries other queries. See `postgres` for the server.
+
+use crate::fixture::*;
+use crate::postgres::{difference, filled, our_answer, postgres_answers, samples};
+use futures::{StreamExt, stream};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use std::collections::HashMap;
+
+const SEEDS: &str = "0..600";
+const QUERIES_AT_ONCE: usize = 4;
+/// Ends a query whose rows have one right order.
+const ORDERED: &str = "/* ordered */";
+
+/// Each rule's lines, and how many of the first may be used at any depth.
+struct Grammar(HashMap<&'static str, (Vec<&'static str>, usize)>);
+
+impl Grammar {
+    fn read() -> Self {
+        let (mut rules, mut name) = (HashMap::<_, (Vec<_>, _)>::new(), "");
+        for line in include_str!("grammar.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+            match (line.strip_prefix("    "), rules.get_mut(name)) {
+                (Some("--"), Some((lines, shallow))) => *shallow = lines.len(),
+                (Some(line), Some((lines, _))) => lines.push(line),
+                _ => {
+                    let words;
+                    (name, words) = line.split_once(':').unwrap();
+                    rules.insert(name, (words.split_terminator('|').map(str::trim).collect(), usize::MAX));
+                }
+            }
+        }
+        Self(rules)
+    }
+
+    /// `scope` has a letter for each table that a column may come from.
+    fn expand(&self, text: &str, scope: &str, depth: u32, rng: &mut StdRng) -> String {
+        let Some(at) = text.find(['<', '{', '@']) else { return text.into() };
+        let (mark, after) = text[at..].split_at(1);
+        let (made, rest) = match (mark, after.split_once(if mark == "{" { '}' } else { '>' })) {
+            ("@", _) => (char::from(*scope.as_bytes().choose(rng).unwrap()).into(), after),
+            ("{", Some((inner, rest))) => {
+                let (scope, inner) = inner.split_once(' ').unwrap();
+                (self.expand(inner, scope, depth, rng), rest)
+            }
+            (_, Some((name, rest))) if let Some((lines, shallow)) = self.0.get(name) => {
+                let usable = if depth == 0 { &lines[..lines.len().min(*shallow)] } else { lines };
+                let depth = if *shallow < lines.len() { depth.saturating_sub(1) } else { depth };
+                (self.expand(usable.choose(rng).unwrap(), scope, depth, rng), rest)
+            }
+            _ => (mark.into(), after),
+        };
+        [&text[..at], &made, &self.expand(rest, scope, depth, rng)].concat()
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs a PostgreSQL server"]
+async fn random_queries_get_the_answers_that_postgres_gives() {
+    let clusters = [Cluster::new().await, Cluster::wide().await];
+    let (grammar, samples) = (Grammar::read(), samples(&clusters[0]).await);
+    let seeds = std::env::var("LEDGERPROOF_TEST_SEEDS").unwrap_or(SEEDS.into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let question = |seed: u64| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (sql, block) = (grammar.expand("<query>", "x", 1 + seed as u32 % 3, rng), rng.random_range(0..W / 2));
+        let sql = filled(&sql, samples.choose(rng).unwrap(), block, rng.random_range(block..W));
+        format!("/* {seed} */ {sql}")
+    };
+    let questions: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).map(question).collect();
+    let answered = questions.iter().zip(postgres_answers(&questions)).filter_map(|(sql, rows)| Some((sql, rows?)));
+    let runs = answered.flat_map(|(sql, rows)| clusters.iter().map(move |cluster| (cluster, sql, rows.clone())));
+    let run = async |(cluster, sql, mut theirs): (_, &String, Vec<String>)| {
+        let mut ours =
+            our_answer(cluster, sql).await.inspect_err(|error| println!("refused: {error:?}\n  {sql}")).ok()?;
+        if !sql.ends_with(ORDERED) {
+            ours.sort();
+            theirs.sort();
+        }
+        Some(difference(sql, &ours, &theirs))
+    };
+    let compared: Vec<_> =
+        stream::iter(runs).map(run).buffered(QUERIES_AT_ONCE).filter_map(async |it| it).collect().await;
+    let wrong: Vec<_> = compared.iter().flatten().cloned().collect();
+    println!("{} of {} answers were compared", compared.len(), 2 * questions.len());
+    assert!(wrong.is_empty(), "{} answers differ:\n{}", wrong.len(), wrong.join("\n"));
+    assert!(compared.len() > 2 * questions.len() * 9 / 10, "too many queries were refused");
+}

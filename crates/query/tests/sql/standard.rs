@@ -1,0 +1,105 @@
+//! What DataFusion alone would answer differently from PostgreSQL, or would let take all of a node.
+
+use crate::fixture::*;
+use std::time::Duration;
+
+#[tokio::test]
+async fn sets_conditions_and_joins_follow_the_standard() {
+    let x = "(values (null::bigint), (0)) t(x)";
+    let cases = [
+        ("select count(*) from (values (1), (1), (1), (null), (null) except all values (1), (null)) t".into(), "3"),
+        ("select count(*) from (values (1), (1), (1) intersect all values (1.0), (1), (2)) t".into(), "2"),
+        ("select count(*) from (select block from events except all select block from events where block <> 10 or tx_index + event_index > 0) t".into(), "1"),
+        ("select token, count(*) from transfers where block < 0 group by rollup (token)".into(), "null 0"),
+        ("select token, count(*) from transfers where amount < 0 group by cube (token)".into(), "null 0"),
+        (format!("select count(*) from {x} where not (x in (1) and x in (2))"), "1"),
+        (format!("select count(*) from {x} where x not in (1) or x not in (2)"), "1"),
+        (format!("select count(*) from {x} where x in (0, 1, 2, 3) and x in (x * 2, 7, 8, 9)"), "1"),
+        ("select count(*) > 0 from events where tx_index <> 0 and 100 / tx_index > 1".into(), "true"),
+        ("select count(*) > 0 from events where tx_index = 0 or 100 / tx_index > 1".into(), "true"),
+        (format!("select count(*) from {x} where case when x = 0 then true else 1 / x > 1 end"), "1"),
+        ("select * from (select 1 a, 2 k) l join (select 3 b, 2 k) r using (k)".into(), "2 1 3"),
+        ("select * from (select 1 a, 2 k) l natural join (select 3 b, 2 k) r".into(), "2 1 3"),
+        ("select * from (select 1 a, 2 k) l right join (select 3 b, 4 k) r using (k)".into(), "4 null 3"),
+        ("select b.block, b.* from (select block from blocks) b order by 1".into(), "0 0"),
+        ("select count(*) from (values (1)) a(x) join (select * from (values (1), (2)) t(y) where y = 1) b on 1 = y".into(), "1"),
+        ("select 1 from funds f where exists (select count(*) from funds where fund > f.fund)".into(), "!correlated"),
+        (format!("select -x as x from {x} order by x + 0"), "!name the result differently"),
+        ("select * from blocks tablesample bernoulli (1)".into(), "!not supported"),
+        ("select * from generate_series(1, 3) with ordinality".into(), "!not supported"),
+        ("select (null, null) is null".into(), "!test its values"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn times_and_text_follow_postgres() {
+    let cases = [
+        ("select (timestamptz '2025-03-30 20:00Z' at time zone 'Asia/Tokyo')::text", "2025-03-31 05:00:00"),
+        ("select (timestamp '2025-10-26 01:30' at time zone 'Europe/London')::text", "2025-10-26 01:30:00+00"),
+        ("select timestamptz '2025-05-31 16:00Z' at time zone 'Asia/Tokyo' < date '2025-06-01'", "false"),
+        ("select now() at time zone '+09:00'", "!name of a time zone"),
+        (
+            "select '2025-03-30 02:00+09'::date, '2025-03-30 02:00+09'::timestamp::text",
+            "2025-03-30 2025-03-30 02:00:00",
+        ),
+        ("select (date '2025-01-31' - interval '1 second')::text", "2025-01-30 23:59:59"),
+        ("select timestamp '2025-03-31 10:00' - timestamp '2025-03-30' > interval '1 day'", "true"),
+        ("select interval '1 day' = interval '24 hours', interval '1 month' < '40 days'", "true true"),
+        ("select extract(epoch from timestamp '2025-03-01 00:00:01.5' - timestamp '2025-03-01')", "1.5"),
+        (
+            "select extract(second from timestamp '2025-03-01 00:00:01.5'), date_part('epoch', date '1970-01-02')",
+            "1.5 86400",
+        ),
+        ("select extract(hour from now() - timestamptz '2025-03-01')", "!only day and epoch"),
+        ("select count(*) from blocks where time > 1700000000", "!do not mix"),
+        (
+            "select to_char(timestamp '2025-03-01 14:05', 'YYYY-MM-DD HH24:MI'), to_char(date '2025-03-01', '%Y')",
+            "2025-03-01 14:05 2025",
+        ),
+        ("select to_char(now(), 'Month')", "!no pattern"),
+        ("select 2.7::float8::bigint, 2.5::float8::int, 'abcdef'::varchar(3)", "3 2 abc"),
+        (
+            r"select 'a%' like 'a/%' escape '/', 'ab' like 'a/%' escape '/', 'a\b' like '%' || '\b' escape '/'",
+            "true false true",
+        ),
+        (r"select x ~ '.*', y ~ 'a\\c' from (values (null::text, 'a\c')) t(x, y)", "null true"),
+        (r"select regexp_replace('abc', '(b)', '$1\&\1')", "a$1bbc"),
+        ("select 'abc' similar to 'a%'", "!not supported"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn no_function_builds_without_limit() {
+    let doubled = (0..20).fold("select hash x from blocks".into(), |inner: String, _| {
+        format!("select concat(x, x) x from ({inner} limit 9) t")
+    });
+    let cases = [
+        "select lpad('', 2000000000, 'x')".into(),
+        "select rpad(tx_hash, block * 1000000) from events".into(),
+        "select replace(tx_hash, '0', lpad('', 4000, '0')) from events".into(),
+        "with recursive r(x) as (select 'a' union all select x || x from r) select count(x) from r".into(),
+        "with recursive r(x) as (select array[1] union all select array_concat(x, x) from r) select count(x) from r"
+            .into(),
+        doubled,
+        format!("select '{}' from events", "x".repeat(100_000)),
+    ];
+    Cluster::new().await.expect(&cases.map(|sql: String| (sql, "!limit"))).await;
+}
+
+#[tokio::test]
+async fn endless_work_over_few_rows_counts_as_wide_and_can_be_stopped() {
+    let endless = [
+        "select count(*) from blocks a, blocks b, blocks c, blocks d, blocks e where a.block + b.block + c.block + d.block <> e.block",
+        "select max(value) from generate_series(1, 9000000000000000000)",
+        "with recursive r(x) as (select 1 union all select x from r) select max(x) from r",
+    ];
+    let no_turns = |config: &mut query::Config| {
+        (config.quick_time, config.wide_queries, config.queue_limit) = (Duration::ZERO, 0, Duration::ZERO)
+    };
+    let short = |config: &mut query::Config| config.time_limit = Duration::from_secs(2);
+    Cluster::empty(None, no_turns).await.filled().await.expect(&endless.map(|sql| (sql, "!busy"))).await;
+    Cluster::empty(None, short).await.filled().await.expect(&endless.map(|sql| (sql, "!ran for longer"))).await;
+}
