@@ -133,7 +133,7 @@ class Analyst(Visitor):
 
     def sql(self) -> None:
         name, last = self.random.choice(sorted(QUERIES)), self.block()
-        first = max(0, last - self.random.choice([0, 3, 100, last]))
+        first = max(0, last - self.random.choice([0, 3, 100, 3000]))
         constants = {"first": first, "last": last, "wallet": self.random.choice(self.shared.wallets)}
         ask = {"sql": QUERIES[name][0].format(**constants), "note": {"query": name, **constants}} | self.bound(
             last or 1

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from itertools import accumulate
+from itertools import accumulate, islice
 from typing import NamedTuple
 
 from checker.chain import Chain, Event, Transfer, address_in, between
@@ -45,7 +45,7 @@ QUERIES: dict[str, tuple[str, Callable[[Scope], Rows]]] = {}
 
 def query(sql: str) -> Callable[[Callable[[Scope], Rows]], None]:
     def register(rows: Callable[[Scope], Rows]) -> None:
-        QUERIES[rows.__name__] = (f"{sql} limit {ROW_LIMIT}", lambda scope: list(rows(scope))[:ROW_LIMIT])
+        QUERIES[rows.__name__] = (f"{sql} limit {ROW_LIMIT}", lambda scope: islice(rows(scope), ROW_LIMIT))
 
     return register
 
@@ -55,7 +55,7 @@ def query(sql: str) -> Callable[[Callable[[Scope], Rows]], None]:
     f"from events where {SPAN} order by 1, 2, 3"
 )
 def raw_events(scope: Scope) -> Rows:
-    return [(*event[:5], *[*event.topics, None, None, None, None][:4], event.data) for event in scope.events]
+    return ((*event[:5], *[*event.topics, None, None, None, None][:4], event.data) for event in scope.events)
 
 
 @query(
@@ -110,8 +110,9 @@ def running_total(scope: Scope) -> Rows:
     "(select max(block) from events), count(*), sum(amount) from transfers"
 )
 def whole_history(scope: Scope) -> Rows:
-    events, transfers = len(between(scope.chain.events, 0, scope.bound)), between(scope.chain.transfers, 0, scope.bound)
-    return [(events, events, scope.bound, len(transfers), sum(t.amount for t in transfers) if transfers else None)]
+    events, transfers = between(scope.chain.events, 0, scope.bound), between(scope.chain.transfers, 0, scope.bound)
+    newest, total = events[-1].block if events else None, sum(t.amount for t in transfers) if transfers else None
+    return [(len(events), len(events), newest, len(transfers), total)]
 
 
 @query(
