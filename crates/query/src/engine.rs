@@ -2,7 +2,7 @@
 
 use crate::exact::sum::Summing;
 use crate::plan::functions::{Planner, deferred};
-use crate::plan::{logic::SimplifyWithUnknowns, stars::SharedFirst};
+use crate::plan::{logic::SimplifyWithUnknowns, refusals::NoCorrelationLeft, stars::SharedFirst};
 use crate::scatter::Cluster;
 use crate::tables::order::ReadInOrder;
 use crate::threads::{HomeStore, Threads, YieldAfterJoins};
@@ -183,19 +183,22 @@ fn exact_state(plain: SessionState) -> SessionState {
     aggregates.retain(|function| !matches!(function.name(), "sum" | "avg"));
     aggregates.extend([Summing::Sum, Summing::Average].map(|summing| Arc::new(AggregateUDF::from(summing))));
     let planners = [vec![Arc::new(Planner) as Arc<dyn ExprPlanner>], Defaults::default_expr_planners()].concat();
-    let rules =
-        [vec![Arc::new(ReadInOrder) as _], PhysicalOptimizer::new().rules, vec![Arc::new(YieldAfterJoins)]].concat();
-    let mut logical_rules = Optimizer::new().rules;
-    for rule in logical_rules.iter_mut().filter(|rule| rule.name() == SimplifyWithUnknowns.name()) {
-        *rule = Arc::new(SimplifyWithUnknowns);
-    }
+    let mut rules = PhysicalOptimizer::new().rules;
+    // It finds columns by their bare names, so it confuses the two sides of a join. The logical rule has run already.
+    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+    let rules = [vec![Arc::new(ReadInOrder) as _], rules, vec![Arc::new(YieldAfterJoins)]].concat();
+    let mended = |rule: Arc<dyn OptimizerRule + Send + Sync>| match rule.name() {
+        "simplify_expressions" => vec![Arc::new(SimplifyWithUnknowns) as _],
+        "decorrelate_lateral_join" => vec![rule, Arc::new(NoCorrelationLeft)],
+        _ => vec![rule],
+    };
     SessionStateBuilder::new_from_existing(plain)
         .with_scalar_functions(scalars)
         .with_aggregate_functions(aggregates)
         .with_expr_planners(planners)
         .with_type_planner(Arc::new(Planner))
         .with_relation_planners(vec![Arc::new(SharedFirst)])
-        .with_optimizer_rules(logical_rules)
+        .with_optimizer_rules(Optimizer::new().rules.into_iter().flat_map(mended).collect())
         .with_physical_optimizer_rules(rules)
         .build()
 }

@@ -9,6 +9,8 @@ use std::error::Error;
 const TYPE_NAMES: [(&str, &str); 3] =
     [("LargeBinary", "NUMERIC"), ("FixedSizeBinary(20)", "ADDRESS"), ("FixedSizeBinary(32)", "HASH")];
 
+pub(crate) const UNSUPPORTED_SUBQUERY: &str = "this subquery is not supported here: write a join, or a window";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum QueryError {
     /// Ask again later, or for provisional data.
@@ -89,6 +91,7 @@ impl From<DataFusionError> for QueryError {
             (None, root @ (DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_))) => {
                 return Self::Unavailable(root.strip_backtrace());
             }
+            (None, DataFusionError::NotImplemented(what)) if what.contains("<subquery>") => UNSUPPORTED_SUBQUERY.into(),
             (None, root) => root.strip_backtrace(),
         };
         Self::Invalid(TYPE_NAMES.iter().fold(message, |message, (arrow, sql)| message.replace(arrow, sql)))

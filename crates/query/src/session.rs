@@ -72,7 +72,12 @@ impl Session {
         if let Some(source) = engine.config.holdings.clone() {
             state.register_udtf(
                 "holdings",
-                Arc::new(HoldingsFunction { source, snapshot: snapshot.clone(), user: user.clone() }),
+                Arc::new(HoldingsFunction {
+                    source,
+                    home: engine.cluster.home.clone(),
+                    snapshot: snapshot.clone(),
+                    user: user.clone(),
+                }),
             );
         }
         let (catalog, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());

@@ -41,10 +41,14 @@ fn membership(test: InSubquery, place: Place, schema: &DFSchema) -> Result<Expr>
         false => place != Place::Other,
     };
     let columns = test.subquery.subquery.schema();
-    if is_right || columns.fields().len() != 1 || !(test.expr.nullable(schema)? || columns.field(0).is_nullable()) {
+    if is_right || columns.fields().len() != 1 {
         return Ok(Expr::InSubquery(test));
     }
     let is_found = Expr::InSubquery(InSubquery { negated: false, ..test.clone() });
+    if !(test.expr.nullable(schema)? || columns.field(0).is_nullable()) {
+        // A plain NOT IN would count a NULL in the correlated columns as one in the operand.
+        return Ok(if test.negated { is_found.is_not_true() } else { is_found });
+    }
     three_valued(is_found, test.negated, *test.expr, &test.subquery)
 }
 

@@ -13,7 +13,7 @@ pub(crate) mod logic;
 mod membership;
 pub(crate) mod names;
 pub(crate) mod narrowing;
-mod refusals;
+pub(crate) mod refusals;
 mod repeats;
 pub(crate) mod size;
 pub(crate) mod stars;

@@ -1,9 +1,11 @@
 //! What DataFusion accepts, and then ignores or misreads.
 
 use super::names::normalized;
-use crate::{QueryError, error::invalid};
-use datafusion::common::{JoinType, Result, tree_node::TreeNode, tree_node::TreeNodeRecursion};
+use crate::error::{QueryError, UNSUPPORTED_SUBQUERY, invalid};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::{Distinct, LogicalPlan, Subquery};
+use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, Value, visit_expressions,
 };
@@ -90,4 +92,23 @@ pub(super) fn check_correlated(subquery: &Subquery, is_test: bool) -> Result<()>
         invalid!("a correlated subquery cannot have {step} over its correlated rows: write a join")
     })?;
     Ok(())
+}
+
+/// Follows the rules that turn subqueries into joins. What they leave, a later pass would try again after its conditions
+/// have moved inside, where a table may have the same name as the outer one.
+#[derive(Debug)]
+pub(crate) struct NoCorrelationLeft;
+
+impl OptimizerRule for NoCorrelationLeft {
+    fn name(&self) -> &str {
+        "no_correlation_left"
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        plan.apply_with_subqueries(|step| match step {
+            LogicalPlan::Filter(_) if step.contains_outer_reference() => invalid!("{UNSUPPORTED_SUBQUERY}"),
+            _ => Ok(TreeNodeRecursion::Continue),
+        })?;
+        Ok(Transformed::no(plan))
+    }
 }

@@ -30,7 +30,7 @@ pub(crate) struct Cluster {
     /// The functions that a fragment may name, and the memory that it may use.
     context: Arc<TaskContext>,
     /// The node's own runtime, which has the sockets.
-    home: Handle,
+    pub home: Handle,
     workers: Handle,
     /// Bounds the segments that are open for tasks, however many nodes send them.
     turns: Semaphore,

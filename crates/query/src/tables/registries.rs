@@ -1,6 +1,7 @@
 //! The small tables that come from the ledger's state, from the holdings index or with a request.
 
 use crate::exact::{ADDRESS, HASH, NUMERIC, convert::convert};
+use crate::threads::run_on;
 use crate::{Bound, QueryError, Snapshot, error::invalid};
 use async_trait::async_trait;
 use corvid::{Address, Height};
@@ -173,6 +174,8 @@ pub trait HoldingsSource: Send + Sync {
 
 pub(crate) struct HoldingsFunction {
     pub source: Arc<dyn HoldingsSource>,
+    /// The node's own runtime, since the source may open sockets.
+    pub home: tokio::runtime::Handle,
     pub snapshot: Snapshot,
     pub user: User,
 }
@@ -194,12 +197,12 @@ impl TableFunctionImpl for HoldingsFunction {
         if let Some(fund) = fund.as_ref().filter(|fund| !self.user.may_see(fund)) {
             return Err(QueryError::Forbidden(format!("{} may not see the fund {fund}", self.user.name)).into());
         }
-        let (source, snapshot) = (self.source.clone(), self.snapshot.clone());
+        let (source, snapshot, home) = (self.source.clone(), self.snapshot.clone(), self.home.clone());
         Ok(lazy(&[("token", ADDRESS), ("amount", NUMERIC)], move || {
-            let (source, snapshot, fund) = (source.clone(), snapshot.clone(), fund.clone());
+            let (source, snapshot, fund, home) = (source.clone(), snapshot.clone(), fund.clone(), home.clone());
             async move {
                 let Some(fund) = fund else { return invalid!("no value is given for the fund") };
-                let held = source.holdings(snapshot.bound()?, &fund).await?;
+                let held = run_on(&home, async move { source.holdings(snapshot.bound()?, &fund).await }).await?;
                 Ok(vec![
                     bytes(held.iter().map(|(token, _)| Some(token))),
                     texts(held.iter().map(|(_, amount)| Some(amount))),

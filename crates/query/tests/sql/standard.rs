@@ -25,6 +25,13 @@ async fn sets_conditions_and_joins_follow_the_standard() {
         ("select count(*) from (values (1)) a(x) join (select * from (values (1), (2)) t(y) where y = 1) b on 1 = y".into(), "1"),
         ("select 1 from funds f where exists (select count(*) from funds where fund > f.fund)".into(), "!correlated"),
         (format!("select -x as x from {x} order by x + 0"), "!name the result differently"),
+        (
+            "with t as (select block, nullif(tx_count, 1) n from blocks) select count(*) from (select a.block, b.n \
+             from t a left join t b on a.block = b.block and a.n < 0 where (a.n <> 1 and b.n <> 1) or a.block = 3) z"
+                .into(),
+            "1",
+        ),
+        (format!("select count(*) from {x} where 5 not in (select block from blocks where tx_count = t.x + 9999)"), "2"),
         ("select * from blocks tablesample bernoulli (1)".into(), "!not supported"),
         ("select * from generate_series(1, 3) with ordinality".into(), "!not supported"),
         ("select (null, null) is null".into(), "!test its values"),
