@@ -54,7 +54,7 @@ unverified hints: a wrong one makes a range large, not wrong.
 
 ## What the first version got wrong
 
-Each was found by someone else reading it.
+These were found in review.
 
 - **Any name could take a lease.** A removed node kept working and committing. Leases now go only to listed nodes, and a
   removed name stays removed.
@@ -63,3 +63,13 @@ Each was found by someone else reading it.
   command, and counts only against the stored one that the reporter reads from the record page and sends with it.
 - **A restored cluster looked like its predecessor.** It has the same chain and keys, and counts epochs from 1 again, so it
   would have collected an old store folder as garbage. A cluster is now named by the request that founded it.
+- **The tip could settle over a checkpoint that contradicted it.** With a rival checkpoint known at 191 and a matching one
+  at 255, the frontier took the highest match and W passed 191 with no conflict raised. The walk now stops at the first
+  contradiction, and backfill's seam check finds the conflict.
+- **A handover threw away good blocks.** It dropped every tip segment, for simplicity, so one withheld event took the signed
+  blocks above it out of the log until they were fetched again. Runs that a checkpoint signs, and blocks above the newest
+  checkpoint, now stay. Only the 64 blocks with the hole are fetched again.
+
+The deterministic simulation found one more, at seed 255. A revoked range became *faulty* if it had a gap, and faulty ranges
+are only probed, by the gap's block hash. When that gap was the tip's, on a block since orphaned, no endpoint ever served the
+hash, and W stood still for good. Only a worker's commit now marks a range faulty.

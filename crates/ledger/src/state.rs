@@ -198,8 +198,8 @@ impl State {
 
     fn revoke(&mut self, epoch: Epoch) {
         if let Some(Lease { task: Task::Range(span), .. }) = self.leases.take(epoch) {
-            let faulty = self.log.gaps.range(span.heights()).next().is_some();
-            self.log.make_pending(span, faulty);
+            // Any gaps in it may be the tip's, and so about orphans: only a worker's commit shows it to be faulty.
+            self.log.make_pending(span, false);
         }
     }
 

@@ -126,3 +126,15 @@ fn a_handover_drops_the_tip_blocks_that_a_checkpoint_contradicts() {
     ledger.settle(ledger.branch.checkpoint(256)).unwrap();
     assert_eq!(ledger.state.log.segments_in(span(128, 320)).count(), 0);
 }
+
+#[test]
+fn a_range_is_not_taken_for_faulty_on_the_tips_word() {
+    let (mut ledger, owner) = at_tip();
+    let report = Work::Tip { rollback_from: None, segments: Vec::new(), gaps: vec![gap(span(150, 151))] };
+    ledger.commit(&owner, report).unwrap();
+    ledger.settle(ledger.branch.checkpoint(256)).unwrap();
+    ledger.next_range();
+    let epoch = ledger.state.leases.iter().next().unwrap().epoch;
+    ledger.run(ledger::Command::Revoke(epoch)).unwrap();
+    assert_eq!(ledger.pending(), [(span(128, 256), false)]);
+}
