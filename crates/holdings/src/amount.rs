@@ -52,6 +52,12 @@ impl Amount {
         if self.is_negative() { odd.wrapping_neg() } else { odd }
     }
 
+    /// The amount of one transfer. That of a sum may not fit.
+    pub(crate) fn as_word(&self) -> U256 {
+        let [a, b, c, d, _] = self.0.into_limbs();
+        U256::from_limbs([a, b, c, d])
+    }
+
     /// A count that is kept as an amount.
     pub(crate) fn as_count(&self) -> u64 {
         self.0.low_u64()

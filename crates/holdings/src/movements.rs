@@ -7,10 +7,11 @@ use crate::service::label;
 use crate::totals::Totals;
 use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements, Undecoded};
 use crate::{compute, scan};
-use corvid::{Address, Height, Position, Span};
+use corvid::{Address, Height, Position, Span, U256};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledger::Segment;
+use segment::{Reader, WholeTransfer};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
@@ -33,8 +34,8 @@ struct Outline {
     token: Option<Address>,
     /// At the start of `span`.
     balances: HashMap<Address, Amount>,
-    /// How many transfers each block has.
-    transfers: BTreeMap<Height, usize>,
+    /// The amounts of each block's transfers.
+    transfers: BTreeMap<Height, Vec<U256>>,
     /// Balances brought and taken by wallets, at blocks that may lie beyond `span`.
     carried: BTreeMap<(Height, Kind, Address), Amount>,
 }
@@ -53,7 +54,9 @@ impl Outline {
         let only = Outline { token: self.token, ..Outline::default() };
         only.postings(pieces, |token, posting| match posting.kind {
             _ if posting.effective < self.span.start => *self.balances.entry(token).or_default() += posting.change(),
-            kind if kind.is_transfer() => *self.transfers.entry(posting.source).or_default() += 1,
+            kind if kind.is_transfer() => {
+                self.transfers.entry(posting.source).or_default().push(posting.amount.as_word())
+            }
             kind => *self.carried.entry((posting.effective, kind, token)).or_default() += posting.amount,
         })?;
         self.span.end = end;
@@ -63,8 +66,8 @@ impl Outline {
     /// Ends the outline with the block that gives it more than `limit` transfers beyond its first block's, if any does.
     fn cut_after(&mut self, limit: usize) -> bool {
         let mut sum = 0;
-        let is_enough = |(_, count): &(&Height, &usize)| {
-            sum += *count;
+        let is_enough = |(_, amounts): &(&Height, &Vec<U256>)| {
+            sum += amounts.len();
             sum > limit
         };
         let Some((&last, _)) = self.transfers.range(self.span.start + 1..).find(is_enough) else { return false };
@@ -146,12 +149,11 @@ impl Holdings {
         outline: Outline,
         count: usize,
     ) -> Result<Vec<Movement>, HoldingsError> {
-        let wallets: Vec<Address> = definition.stakes.iter().map(|stake| stake.wallet).dedup().collect();
         let reads: Vec<_> = (active_segments(as_of, &outline).into_iter())
-            .map(|(segment, span)| self.transfers(as_of, definition, &wallets, outline.token, segment, span).boxed())
+            .map(|(segment, span)| self.transfers(as_of, definition, &outline, segment, span).boxed())
             .collect();
         let transfers: Vec<Movement> = stream::iter(reads).buffered(SEGMENTS_AT_ONCE).try_concat().boxed().await?;
-        if transfers.len() != outline.transfers.values().sum::<usize>() {
+        if transfers.len() != outline.transfers.values().map(Vec::len).sum::<usize>() {
             let span = outline.span;
             return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
         }
@@ -177,39 +179,35 @@ impl Holdings {
         &self,
         as_of: &AsOf,
         definition: &Definition,
-        wallets: &[Address],
-        only: Option<Address>,
+        outline: &Outline,
         segment: &Segment,
         span: Span,
     ) -> Result<Vec<Movement>, HoldingsError> {
-        // Every version finds the same transfers, and the active one has its outcomes stored.
-        let decoder = as_of.view.decoders.active;
-        let found = scan::transfers(&*self.store, &as_of.view, segment, decoder, span, Some(wallets)).await?;
-        let movement = |transfer: &segment::Transfer| {
-            let Position { block, tx_index, event_index } = transfer.position;
-            let token = Some(found.contracts[transfer.token as usize])
-                .filter(|&token| only.is_none_or(|only| only == token))?;
-            let [sender, recipient] = [transfer.sender, transfer.recipient].map(|id| found.accounts[id as usize]);
+        let blocks = outline.transfers.range(span.heights());
+        let wanted = blocks.flat_map(|(&block, amounts)| amounts.iter().map(move |&amount| (block, amount))).collect();
+        let decoder = scan::decoder(&as_of.view, as_of.decoder)?;
+        let found = Reader::new(&*self.store, &as_of.view, segment).transfers_of(&decoder, wanted).await?;
+        let movement = |WholeTransfer { position, tx_hash, token, sender, recipient, amount }| {
+            let Position { block, tx_index, event_index } = position;
             let kind = match (definition.owns(sender, block), definition.owns(recipient, block)) {
                 (true, true) => MovementKind::Internal,
                 (true, false) => MovementKind::Out,
                 (false, true) => MovementKind::In,
                 (false, false) => return None,
             };
-            let (tx_index, event_index, sender, recipient) =
-                (Some(tx_index), Some(event_index), Some(sender), Some(recipient));
-            let row = Movement {
+            let (tx_index, event_index, tx_hash) = (Some(tx_index), Some(event_index), Some(tx_hash));
+            let (sender, recipient) = (Some(sender), Some(recipient));
+            Some(Movement {
                 tx_index,
                 event_index,
+                tx_hash,
                 sender,
                 recipient,
-                ..row(block, kind, token, transfer.amount.into())
-            };
-            Some((transfer.position, row))
+                ..row(block, kind, token, amount.into())
+            })
         };
-        let (positions, rows): (Vec<Position>, Vec<Movement>) = found.rows.iter().filter_map(movement).unzip();
-        let hashes = segment::Reader::new(&*self.store, &as_of.view, segment).tx_hashes(&positions).await?;
-        Ok(rows.into_iter().zip_eq(hashes).map(|(row, hash)| Movement { tx_hash: Some(hash), ..row }).collect())
+        let found = found.into_iter().filter(|transfer| outline.token.is_none_or(|only| only == transfer.token));
+        Ok(found.filter_map(movement).collect())
     }
 }
 

@@ -180,9 +180,11 @@ pub async fn transfers(
     span: Span,
     wallets: Option<&[corvid::Address]>,
 ) -> Result<Transfers, HoldingsError> {
-    let decoder = Decoder::of(&view.decoders, decoder);
-    let decoder = decoder.map_err(|error| HoldingsError::Unavailable(error.to_string()))?;
-    Ok(Reader::new(store, view, segment).transfers(&decoder, span, wallets).await?)
+    Ok(Reader::new(store, view, segment).transfers(&self::decoder(view, decoder)?, span, wallets).await?)
+}
+
+pub fn decoder(view: &State, version: DecoderVersion) -> Result<Arc<Decoder>, HoldingsError> {
+    Decoder::of(&view.decoders, version).map_err(|error| HoldingsError::Unavailable(error.to_string()))
 }
 
 fn sections(roster: &Roster, target: Target, transfers: &Transfers) -> Result<Vec<Bytes>, HoldingsError> {

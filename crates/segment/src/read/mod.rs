@@ -1,10 +1,12 @@
 //! Reads stored segments.
 
 mod fetch;
+mod pick;
 mod scan;
 mod search;
 mod sieve;
 
+pub use pick::WholeTransfer;
 pub use scan::{AnyOf, Scan, scan};
 pub(crate) use sieve::Wanted;
 

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// Pages read in one step: about 3 MB, which bounds a search's memory and is worth a round trip.
-const STEP_PAGES: usize = 8;
+pub const STEP_PAGES: usize = 8;
 /// Events unpacked at once, so that they stay in the cache.
 const PIECE_EVENTS: usize = 4096;
 

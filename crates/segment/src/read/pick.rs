@@ -1,0 +1,120 @@
+//! Fetches transfers whose block and amount are known, as they are from the holdings index.
+//!
+//! A search by wallet reads much of the address dictionary, and the addresses of every page. This reads only the pages
+//! of those blocks, and only the dictionary pieces that the matching transfers use.
+
+use super::fetch::{Remote, blocking};
+use super::search::STEP_PAGES;
+use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, Unpacked, Unpacker};
+use crate::pages::{Content, File};
+use crate::{Damage, Decoder, Outcome, ReadError, Reader, decode::types::address};
+use corvid::{Address, B256, Height, Position, Span, U256, body::Event};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// An ERC-20 transfer with all its fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WholeTransfer {
+    pub position: Position,
+    pub tx_hash: B256,
+    pub token: Address,
+    pub sender: Address,
+    pub recipient: Address,
+    pub amount: U256,
+}
+
+struct Picker {
+    decoder: Arc<Decoder>,
+    shapes: Shapes,
+    wanted: BTreeSet<(Height, U256)>,
+}
+
+impl Reader<'_> {
+    /// Every transfer whose block and amount are among `wanted`, in chain order.
+    pub async fn transfers_of(
+        self,
+        decoder: &Arc<Decoder>,
+        wanted: BTreeSet<(Height, U256)>,
+    ) -> Result<Vec<WholeTransfer>, ReadError> {
+        let events = Remote::open(self, self.segment.events, Content::Events).await?;
+        let page_of = |&(block, _): &_| events.directory().page_of(block).ok_or_else(|| self.no_block(block));
+        let mut pages: Vec<_> = wanted.iter().map(page_of).collect::<Result<_, _>>()?;
+        pages.dedup();
+        let mut dictionaries = events.head.clone();
+        events.pieces(&mut dictionaries, SHAPE, 0..events.head.dictionary(SHAPE)?.pieces()).await?;
+        let (file, decoder) = (dictionaries.clone(), decoder.clone());
+        let picker = Arc::new(blocking(move || Ok(Picker { decoder, shapes: Shapes::read(&file)?, wanted })).await?);
+        let (mut transfers, columns) = (Vec::new(), [Needs::ALL.index_columns(), Needs::ALL.value_columns()].concat());
+        for step in pages.chunks(STEP_PAGES).map(<[usize]>::to_vec) {
+            let file = events.pages(step.iter().copied(), &columns).await?;
+            let (this, values) = (picker.clone(), file.clone());
+            let (picked, pieces) = blocking(move || this.pick(&values, &step)).await?;
+            for (column, marks) in [CONTRACT, ADDRESS].into_iter().zip(pieces) {
+                events.pieces(&mut dictionaries, column, (0..marks.len()).filter(|&piece| marks[piece])).await?;
+            }
+            let (this, dictionaries) = (picker.clone(), dictionaries.clone());
+            transfers.extend(blocking(move || this.unpack(&file, &dictionaries, &picked)).await?);
+        }
+        Ok(transfers)
+    }
+}
+
+/// A page, with the numbers of its events that may be wanted.
+type Picked = (Index, Vec<u32>);
+
+impl Picker {
+    /// The events whose data is a wanted amount, and the pieces of the contract and address dictionaries that they use.
+    fn pick(&self, file: &File, pages: &[usize]) -> Result<(Vec<Picked>, [Vec<bool>; 2]), Damage> {
+        let marks = |column| file.dictionary(column).map(|dictionary| vec![false; dictionary.pieces()]);
+        let (mut picked, mut contracts, mut addresses) = (Vec::new(), marks(CONTRACT)?, marks(ADDRESS)?);
+        let mut room = Unpacked::default();
+        for &page in pages {
+            let (span, mut numbers) = (file.directory.pages[page].cut.span, Vec::new());
+            let index = Index::read(file, &self.shapes, page, Needs { numbers: true, ..Needs::default() })?;
+            let unpacker = Unpacker::new(file, file, &self.shapes, &index)?;
+            let wanted = self.wanted.range((span.start, U256::ZERO)..(span.end, U256::ZERO));
+            for block in wanted.map(|&(block, _)| block).collect::<BTreeSet<_>>() {
+                let all = index.events_in(Span::single(block));
+                let may_match = |event: &Event<'_>| {
+                    // An amount of 129 to 160 bits is stored as an address, and comes out as zero here.
+                    amount(event).is_some_and(|amount| amount.is_zero() || self.wanted.contains(&(block, amount)))
+                };
+                let events = all.clone().zip(unpacker.events(all, &mut room)?);
+                numbers.extend(events.filter(|(_, event)| may_match(event)).map(|(number, _)| number));
+            }
+            let index = Index::read(file, &self.shapes, page, Needs::ALL)?;
+            index.mark_pieces(&self.shapes, &numbers, &mut contracts, &mut addresses);
+            picked.push((index, numbers));
+        }
+        Ok((picked, [contracts, addresses]))
+    }
+
+    fn unpack(&self, file: &File, dictionaries: &File, picked: &[Picked]) -> Result<Vec<WholeTransfer>, Damage> {
+        let (mut transfers, mut room) = (Vec::new(), Unpacked::default());
+        for (index, numbers) in picked {
+            let unpacker = Unpacker::new(file, dictionaries, &self.shapes, index)?;
+            let events = numbers.iter().zip(unpacker.events(numbers.iter().copied(), &mut room)?);
+            transfers.extend(events.filter_map(|(&number, event)| self.transfer(index.position(number), &event)));
+        }
+        Ok(transfers)
+    }
+
+    fn transfer(&self, position: Position, event: &Event<'_>) -> Option<WholeTransfer> {
+        let amount = amount(event).filter(|&amount| self.wanted.contains(&(position.block, amount)))?;
+        let (sender, recipient) = (address(&event.topics[1])?.into(), address(&event.topics[2])?.into());
+        let (tx_hash, token) = (event.tx_hash.into(), event.contract.into());
+        (self.decoder.outcome(event) == Outcome::TRANSFER).then_some(WholeTransfer {
+            position,
+            tx_hash,
+            token,
+            sender,
+            recipient,
+            amount,
+        })
+    }
+}
+
+/// The data of an event that has a transfer's layout.
+fn amount(event: &Event<'_>) -> Option<U256> {
+    event.data.try_into().ok().filter(|_| event.topics.len() == 3).map(U256::from_be_bytes::<32>)
+}
