@@ -13,6 +13,10 @@ use store::Store;
 /// The first read of a file. It holds the directory of 1,600 funds, and the whole of most files at the tip.
 const HEAD_BYTES: u64 = 32 << 10;
 
+/// A look-up reads and keeps whole windows of this size. The store checks that much for any read, and the neighbours of
+/// one fund's section are then at hand when every fund is asked in turn.
+const WINDOW_BYTES: usize = store::CHUNK_BYTES;
+
 /// Two wanted sections are read together if no more lies between them. It is about what one more request costs.
 const GAP_BYTES: usize = 64 << 10;
 
@@ -28,32 +32,39 @@ pub fn weight(bytes: &Bytes) -> u32 {
 pub struct Sections {
     store: Arc<dyn Store>,
     heads: Cache<FileId, Head>,
-    sections: Cache<(FileId, Key), Bytes>,
+    windows: Cache<(FileId, Range<usize>), Bytes>,
 }
 
 impl Sections {
     pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let heads = Cache::builder().max_capacity(cache_bytes / 3).weigher(|_, head: &Head| weight(&head.bytes));
-        let sections = Cache::builder().max_capacity(cache_bytes / 3 * 2).weigher(|_, bytes| weight(bytes));
-        Self { store, heads: heads.build(), sections: sections.build() }
+        let windows = Cache::builder().max_capacity(cache_bytes / 3 * 2).weigher(|_, bytes| weight(bytes));
+        Self { store, heads: heads.build(), windows: windows.build() }
     }
 
     /// The section of each key. One key is a look-up, and is kept. Many are a sweep, which would only evict those.
     pub async fn read(&self, file: &File, keys: &[Key]) -> Result<Vec<Bytes>, HoldingsError> {
         let head = self.heads.try_get_with(file.id, self.read_head(file)).await.map_err(Arc::unwrap_or_clone)?;
         let ranges = keys.iter().map(|&key| head.find(key)).collect::<Result<Vec<_>, _>>()?;
-        match (keys, &ranges[..]) {
-            (&[key], [range]) => match head.slice(range) {
-                Some(section) => Ok(vec![section]),
-                None => {
-                    // A copy, because what the store returns may be a slice of something larger.
-                    let read = async { Ok(Bytes::copy_from_slice(&self.read_range(file, range).await?)) };
-                    let section = self.sections.try_get_with((file.id, key), read).await;
-                    Ok(vec![section.map_err(Arc::<HoldingsError>::unwrap_or_clone)?])
-                }
-            },
+        match &ranges[..] {
+            [range] => Ok(vec![self.look_up(file, &head, range).await?]),
             _ => self.sweep(file, &head, &ranges).await,
         }
+    }
+
+    async fn look_up(&self, file: &File, head: &Head, range: &Range<usize>) -> Result<Bytes, HoldingsError> {
+        if let Some(section) = head.slice(range) {
+            return Ok(section);
+        }
+        // A malformed range beyond the file's end stays so, and the store refuses it.
+        let end = range.end.next_multiple_of(WINDOW_BYTES).min(file.bytes as usize).max(range.end);
+        let window = range.start / WINDOW_BYTES * WINDOW_BYTES..end;
+        // A copy, because what the store returns may be a slice of something larger.
+        let read = async { Ok(Bytes::copy_from_slice(&self.read_range(file, &window).await?)) };
+        let bytes = self.windows.try_get_with((file.id, window.clone()), read).await;
+        Ok(bytes
+            .map_err(Arc::<HoldingsError>::unwrap_or_clone)?
+            .slice(range.start - window.start..range.end - window.start))
     }
 
     async fn read_head(&self, file: &File) -> Result<Head, HoldingsError> {
