@@ -19,6 +19,7 @@ use std::sync::Arc;
 pub const MAX_PAGE_ROWS: usize = 10_000;
 
 /// The most segments whose legs are fetched at once. The number starts at one and doubles, so a busy fund reads few.
+/// It starts again after a quiet stretch longer than this, since the next is likely to be as long.
 const MAX_WINDOW_SEGMENTS: usize = 32;
 
 /// The most segments whose events one page reads. A page of a quiet fund is cut short there, to bound its time.
@@ -132,6 +133,10 @@ impl Holdings {
             let next =
                 compute(move || only.postings(&ahead, |_, posting| next = next.min(posting.source)).map(|()| next));
             let mut window = Span::new(next.await?, end);
+            if as_of.view.log.segments_in(Span::new(outline.span.end, window.start)).nth(MAX_WINDOW_SEGMENTS).is_some()
+            {
+                width = 1;
+            }
             window.end = as_of.view.log.segments_in(window).nth(width).map_or(end, |beyond| beyond.span().start);
             let legs = self.gatherer.pieces(&as_of.view, definition, as_of.decoder, window, Detail::Legs).await?;
             outline = compute(move || outline.add(&legs, window.end)).await?;

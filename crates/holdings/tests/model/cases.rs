@@ -128,6 +128,27 @@ async fn pages_of_one_row_join_up_within_a_block() {
     assert_eq!(balances, ["100", "70", "100", "100", "100", "98", "33"]);
 }
 
+/// Rows are fetched by block and amount, and an amount that looks like an address is stored as one.
+#[tokio::test]
+async fn movements_are_told_from_other_events_with_the_same_amount() {
+    let amounts = [U256::ZERO, U256::from(7), U256::ONE << 128, U256::ONE << 159, U256::ONE << 160, U256::MAX];
+    let approval = format!("{:#x}", keccak256("Approval(address,address,uint256)"));
+    let mut events = String::new();
+    for (block, amount) in (10..).zip(amounts) {
+        let own = transfer(block, TOKEN, STRANGER, ONE, amount);
+        events += &own.replace(&format!("{:#x}", keccak256("Transfer(address,address,uint256)")), &approval);
+        events += &transfer(block, TOKEN, STRANGER, TWO, amount);
+        events += &(own.repeat(2) + &transfer(block, OTHER_TOKEN, STRANGER, ONE, amount));
+    }
+    let mut world = World::new(1, &events, false).await;
+    world.backfill(2).await;
+    let as_of = world.as_of(100, FundsVersion(0));
+    let cursor = Cursor::first(&as_of, Subject::Wallet(ONE), 0, Some(TOKEN));
+    let page = world.nodes[0].movements(&as_of, &cursor, 100).await.unwrap();
+    let expected = amounts.iter().flat_map(|&amount| [(TOKEN, Some(ONE), amount.into()); 2]);
+    assert!(page.movements.iter().map(|row| (row.token, row.recipient, row.amount)).eq(expected), "{page:?}");
+}
+
 #[tokio::test]
 async fn bad_questions_are_refused() {
     let world = oak().await;

@@ -5,7 +5,7 @@
 
 use super::fetch::{Remote, blocking};
 use super::search::STEP_PAGES;
-use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, Unpacked, Unpacker};
+use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, Unpacked, Unpacker, is_address};
 use crate::pages::{Content, File};
 use crate::{Damage, Decoder, Outcome, ReadError, Reader, decode::types::address};
 use corvid::{Address, B256, Height, Position, Span, U256, body::Event};
@@ -73,14 +73,15 @@ impl Picker {
             let index = Index::read(file, &self.shapes, page, Needs { numbers: true, ..Needs::default() })?;
             let unpacker = Unpacker::new(file, file, &self.shapes, &index)?;
             let wanted = self.wanted.range((span.start, U256::ZERO)..(span.end, U256::ZERO));
-            for block in wanted.map(|&(block, _)| block).collect::<BTreeSet<_>>() {
-                let all = index.events_in(Span::single(block));
-                let may_match = |event: &Event<'_>| {
-                    // An amount of 129 to 160 bits is stored as an address, and comes out as zero here.
-                    amount(event).is_some_and(|amount| amount.is_zero() || self.wanted.contains(&(block, amount)))
-                };
+            for same in wanted.collect::<Vec<_>>().chunk_by(|a, b| a.0 == b.0) {
+                let all = index.events_in(Span::single(same[0].0));
+                let amounts: BTreeSet<_> = same.iter().map(|wanted| without_addresses(wanted.1)).collect();
                 let events = all.clone().zip(unpacker.events(all, &mut room)?);
-                numbers.extend(events.filter(|(_, event)| may_match(event)).map(|(number, _)| number));
+                numbers.extend(
+                    events
+                        .filter(|(_, event)| amount(event).is_some_and(|amount| amounts.contains(&amount)))
+                        .map(|(number, _)| number),
+                );
             }
             let index = Index::read(file, &self.shapes, page, Needs::ALL)?;
             index.mark_pieces(&self.shapes, &numbers, &mut contracts, &mut addresses);
@@ -117,4 +118,9 @@ impl Picker {
 /// The data of an event that has a transfer's layout.
 fn amount(event: &Event<'_>) -> Option<U256> {
     event.data.try_into().ok().filter(|_| event.topics.len() == 3).map(U256::from_be_bytes::<32>)
+}
+
+/// How a transfer's amount reads before addresses are unpacked. One that looks like an address is stored as one.
+fn without_addresses(amount: U256) -> U256 {
+    if is_address(3, 2, &amount.to_be_bytes()) { U256::ZERO } else { amount }
 }
