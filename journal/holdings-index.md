@@ -59,6 +59,7 @@ which is corrected twice drops out of the patch, and is scanned if anyone asks f
 | Index in token order, and look accounts up in a sorted table in place of a hash map (`399cc49`) | 96 ns an event | 49 |
 | Keep large funds' net balances at fold borders in memory (`27c70d9`), p99 at 40M events | 7.0 ms | 4.2 |
 | A new fund's first question waits for the patches, in place of scanning beside them (`156f697`): 33,334 wallets, 100M events, three nodes. The segment reader's search for many wallets got faster between the two runs as well | 9.0 s, 40 CPU-s | 2.9 s, 12 CPU-s |
+| A look-up keeps the whole 64 KiB chunk that the store read and hashed for it, which holds the neighbouring funds too. First answers for 1,200 funds on three nodes, 50M events, two runs each | 2.8-3.0 CPU-s, 837 MB read | 1.9-2.0 CPU-s, 136 MB |
 | Read only the stretches of a segment that have a quiet fund's movements (`156f697`), 587 rows. **Reverted** (`d0a03ac`): each read opens the segment's dictionaries again | 2.8 CPU-s | 3.9 |
 
 The estimate for indexing had been about 30 ns, from counting instructions. The profile had no hot spot: the time was
@@ -75,6 +76,38 @@ has, but only 11M events. They made 3,140 folds on four levels. Look-ups took 0.
 nothing of the network. One walk of that catalogue for work took 11 ms, and all folding 82 CPU-seconds, which would be
 7 ns an event on the full chain.
 
+## Looking for work
+
+That walk ran for every `/v1/status`, on every worker, and once more inside each job. A node now keeps the state that it
+last looked at, which shares its memory with the ledger's, and starts at the lowest block that differs or was still owed
+(`e61fb1c`). A new version of either registry, or a lost file, sends it back to block 0. With 22,000 segments and one more
+committed before each look, a look takes 0.17 ms at p50 in place of 12.4 (a lightly optimised build). The model test
+compares the two counts after every disturbance. While much is owed, a look still walks all of it.
+
+## Movements of a quiet fund
+
+A page took 3 CPU-seconds at 100M events, and the first guess was that it visited segments without postings. It did not:
+sums keep their first block, so quiet stretches were already skipped. A quarter of the profile was the kernel copying and
+BLAKE3 hashing what the store read. Each segment was searched by wallet, which reads much of its address dictionary and the
+address column of every page between the first row and the last.
+
+A posting already has the block and the amount, so the reader now takes those, looks at the numbers of just those blocks,
+and reads dictionary pieces only for the matches. Medians of seven, 50M events, three nodes:
+
+| Wallets, rows | By wallet | By amount, first try | By amount |
+|---|---|---|---|
+| 16,667, 1,000 | 40 CPU-ms, 12 MB | 30-40, 11 | 40, 11 |
+| 168, 1,000 | 720-790, 660 | 680-770, 600 | 620, 470 |
+| 56, 1,000 | 1,160, 1,060 | 860-890, 907 | 720, 615 |
+| 18, 256 | 460-500, 383 | 430, 477 | 240, 194 |
+
+The first try was nearly thrown away. An amount of 129 to 160 bits is stored as an address and reads as zero until the
+dictionary is at hand, so it took every zero in the block for a candidate, and fetched their dictionary pieces.
+
+What is left is about 1 MB for each page of events that has a row: eight columns and some three dictionary pieces, each
+rounded up to the store's 64 KiB chunks. Only keeping whole rows in the index would remove that. At some 55 bytes a leg, it
+would be paid on every ingested transfer of every fund, so it was not built.
+
 ## Mistakes
 
 - The first version assumed that a contract with an undecoded event is among the segment's token contracts, and panicked
@@ -90,7 +123,9 @@ nothing of the network. One walk of that catalogue for work took 11 ms, and all 
 ## Left undone
 
 - Scans of stray wallets are kept in one node's memory, and not stored.
-- Undecoded events are counted with the ABIs of the time. Recounting them for each decoder version would mean indexing
-  everything again after every `abi add`. The error is on the safe side: a warning that stays.
+- The largest fund's look-up has no hot spot left. At 50M events and random blocks it takes 3.3 ms of CPU, of which the
+  merge is about a fifth, JSON about a sixth, and the rows' labels and marks a tenth each. Its slow answers are presumably
+  the first at a fold border. At full size there are too many borders to keep, so that will be the usual case; keeping
+  openings at the borders of higher folds should help, and was not built.
 - A patch is rewritten whole by each import, so imports cost more as corrections pile up, until half of the funds have
   changed and everything is indexed anew.

@@ -1,7 +1,7 @@
 //! Which contracts have emitted undecoded events by a block, at the cost of one probe for each token of an answer.
 
 use crate::definition::Name;
-use crate::gather::Gatherer;
+use crate::gather::{Gatherer, PATIENCE};
 use crate::plan::Detail;
 use crate::{AsOf, HoldingsError, compute, section};
 use corvid::{Address, Height, Span};
@@ -86,7 +86,8 @@ impl Emitters {
         if let Some(known) = enough() {
             return Ok(known);
         }
-        let _turn = version.extending.lock().await;
+        let turn = tokio::time::timeout(PATIENCE, version.extending.lock()).await;
+        let _turn = turn.map_err(|_| HoldingsError::NotReady(Name::Emitters.to_string()))?;
         if let Some(known) = enough() {
             return Ok(known);
         }

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use corvid::Span;
 use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use imbl::ordmap::DiffItem;
 use itertools::Itertools;
-use ledger::{DecoderVersion, File, FileId, Ledger, State, Task, View};
+use ledger::{DecoderVersion, File, FileId, Ledger, Segment, State, Task, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use store::Store;
@@ -31,14 +32,14 @@ const LONG_SCANS_AT_ONCE: usize = 2;
 /// No patch is coming if no job on the index has been under way for this long.
 const FOLDING_IDLE: Duration = Duration::from_secs(1);
 
-/// Nor if jobs run, but no fold has changed for this long.
+/// Nor if jobs run, but none has finished for this long.
 const FOLDING_STUCK: Duration = Duration::from_secs(4);
 
 /// How often a question that waits for patches looks for them.
 const PATCH_POLL: Duration = Duration::from_millis(50);
 
 /// How long a question waits for patches, or for a long scan, before it is told that the answer is not ready.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A place in the result that is still to be filled: a definition's number, and the blocks wanted.
 type Slot = (usize, Span);
@@ -163,17 +164,17 @@ impl Gatherer {
     }
 
     async fn steps_once_patched(&self, order: &mut Order) -> Result<Steps, HoldingsError> {
-        let [mut last_job, mut last_fold] = [Instant::now(); 2];
+        let [mut last_job, mut last_progress] = [Instant::now(); 2];
         loop {
-            let may_wait = last_job.elapsed() < FOLDING_IDLE && last_fold.elapsed() < FOLDING_STUCK;
+            let may_wait = last_job.elapsed() < FOLDING_IDLE && last_progress.elapsed() < FOLDING_STUCK;
             if let Some(steps) = self.steps(order, may_wait)? {
                 return Ok(steps);
             }
-            let before = self.ledger.view().index.clone();
+            let before = self.ledger.view();
             tokio::time::sleep(PATCH_POLL).await;
             let view = self.ledger.view();
-            if view.index != before {
-                [last_job, last_fold] = [Instant::now(); 2];
+            if has_progressed(&before, &view) {
+                [last_job, last_progress] = [Instant::now(); 2];
             } else if view.leases.iter().any(|lease| matches!(lease.task, Task::Index(_))) {
                 last_job = Instant::now();
             }
@@ -276,6 +277,12 @@ impl Gatherer {
         }
         Ok(())
     }
+}
+
+/// Whether a fold has changed, or a segment's own file has been written again.
+fn has_progressed(before: &State, after: &State) -> bool {
+    let is_reindexed = |change: DiffItem<_, Arc<Segment>>| matches!(change, DiffItem::Update { old, new } if old.1.events == new.1.events && old.1.index != new.1.index);
+    before.index != after.index || before.log.segments.diff(&after.log.segments).any(is_reindexed)
 }
 
 /// The numbers of the definitions that need a scan, in order.

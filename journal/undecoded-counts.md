@@ -1,0 +1,35 @@
+# Undecoded counts and decoder versions
+
+**Problem.** Answers say how many undecoded events touch their wallets and tokens, and certificates attest it. The index
+counted them with whichever ABIs were active when a file was made. That had been judged safe, as a warning that stays too
+long. It was worse: a rebuilt file, a compaction or a scan counted again with newer ABIs, so one block and one pair of
+versions gave different answers. The outside checker saw a row's mark vanish within 20 seconds. The model test had not,
+because it never added an ABI and never compared the counts.
+
+## Options
+
+Only the last was built.
+
+- *Count under the founding version for ever.* Stable and free, but the answer would name one version and count by
+  another, and would disagree with the table `undecoded`.
+- *Tag each posting with the version that explains it,* so that one file serves a range of versions. Old versions would
+  stay fast. It needs a wider posting, sums by tag, and the first version that decodes each event, which the segment reader
+  does not give. Nor would it end the pause at a takeover, unless the takeover waited for the index, which gates nothing.
+- *A file names one decoder version, and answers for no other* (`75d999d`). The planner passes over the rest, so what it
+  lacks is scanned under the version asked for, as for a fund that no file has. The scheduler treats a file of an older
+  version as it does a lost one. It adds no kind of file or job, and nothing to ingest or to a look-up.
+
+## What it costs
+
+After a takeover the whole index is written again, and questions about history wait for it or get `not_ready`. On three
+nodes with 50M events, the new version took over about 2.6 s after `abi add`, and the question asked at that moment was
+answered 1.8 s later. The pause grows with history and shrinks with workers. An older version is scanned, once by each
+node that is asked.
+
+Two faults of that pause were found by reading the code afterwards. A waiting question took only a changed fold for
+progress, but every segment's file is written before the first fold, so on a long chain all questions would have given up
+and started scans beside the recount. And questions queued without a time limit for the list of contracts with undecoded
+events.
+
+The model test now adds ABIs among its other disturbances, asks under old and new versions, and compares every count and
+mark, of all four kinds of answer, with a pass of that version's decoder over the raw blocks.
