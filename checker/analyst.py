@@ -104,7 +104,10 @@ class Analyst(Visitor):
         for _ in range(PAGES_PER_WALK):
             if not page.answered or page.reply["next"] is None:
                 return
-            following = ask | {"cursor": page.reply["next"], "note": {"orphanable": orphanable}}
+            following = ask | {
+                "cursor": page.reply["next"],
+                "note": {"orphanable": orphanable, "block": page.reply["block"]},
+            }
             for _ in range(TRIES_PER_PAGE):
                 if not (page := self.call("movements", following)).undecided:
                     break

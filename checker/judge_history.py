@@ -34,7 +34,7 @@ def watermark_never_falls(case: Case) -> Verdicts:
         elif entry.kind == "watermark" and entry.answered:
             yield entry, fault if floor(entry) >= 0 else None
         elif entry.status == 409 and "decoder_version" not in entry.ask:
-            at = entry.ask.get("at", 0)
+            at = entry.ask.get("at", entry.ask.get("note", {}).get("block", 0))
             yield entry, fault if isinstance(at, int) and at <= floor(entry) else None
 
 

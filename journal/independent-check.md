@@ -1,0 +1,60 @@
+# An independent check of the promises
+
+**Problem.** The harness judges the brief's promises: rows, holdings, W and gaps. The manual promises much more: that an
+import survives, that a revoked token is dead everywhere, that an answer can be had again, that pages join up. Those had
+tests, but by the authors of the code, and mostly on a calm cluster. So `checker/` was written from the brief, the manual
+and the binary's replies, without reading the product's source.
+
+## Decisions
+
+**Whole replies in the record, and no digests.** The harness keeps digests so that it can judge billions of events. Here
+the chain is small and every field is kept. That found the one bug that lay in a minor field, and a failure shows the row.
+
+**No packages.** It has to run on bare machines, so it has its own PostgreSQL client (simple queries only) and its own
+Ed25519 check. It does not verify Merkle proofs: it builds the log from the chain's headers and compares, which also shows
+that the root is the chain's. JSON-RPC has no milliseconds and no headers, so those come from the native endpoint, and
+are believed only if they hash to JSON-RPC's block hashes.
+
+**An import with no reply may have happened.** Each import has a wallet of its own, so each makes a version. An answer at
+version V must match the last acknowledged import at or below V. It may match an unacknowledged one only if some version
+since then is unaccounted for.
+
+**A promise that was never put to the test fails the check.** Otherwise a cluster that answers nothing passes.
+
+## What it found
+
+No run gave a wrong amount, a lost import, a leak between analysts, or a W that fell.
+
+| Finding | How |
+|---|---|
+| The `undecoded` marks of one pinned answer changed within 20 s, after an ABI was added. They were counted with the ABIs of the moment, and the index is rewritten now and then. | `same_answer_again`, first run: 6 of 530 repeats |
+| Every page of movements after the first said `"certified": false` | A doctored-record test, which could find no certified second page to doctor |
+| `holdings('F')` in SQL panicked when it had to open a new connection to a peer: its runtime had no I/O driver | The nodes' logs, in 2 of 4 runs. To a client it looked like one more killed node. |
+| `holdings('F')` was in the manual and not wired in | `clean_errors` |
+| `to_char(time, 'YYYY-MM')` returned its pattern, so a monthly report had one row | About 160 odd queries, by hand |
+| `time at time zone 'Asia/Tokyo' < date '...'` cut at UTC's midnight, and the same with a string at Tokyo's | The same |
+| `SIMILAR TO 'a%'` matched nothing, `TABLESAMPLE` was ignored, and floats were cut where PostgreSQL rounds | The same |
+| Holdings took `token` and `after`, and ignored them. Importing `FUND-0001` beside `fund-0001` made a second fund. | By hand |
+| A limit past W that is compared as text is answered | By hand. It stands, and is in the [guarantees](../docs/guarantees.md#where-they-end). |
+
+These gave right answers or clean refusals: a 64-block history, a chain with no events, 40,000 nearly empty blocks with
+two outsized ones, balances below zero and past 256 bits, 3 to 7 nodes, conflicting checkpoints across a restart, and
+about 35 malformed files. With every stored file deleted on every node and the source down, questions got 503 or a
+cached right answer. Ten seconds after the source returned, the answers were byte for byte the earlier ones.
+
+## Where the checker was wrong
+
+- **Too lenient.** It let any page with a cursor be uncertified, since a provisional walk is. It passed the second bug
+  above in every run. Testing the checker found what running it had not.
+- **Blind.** A request with no reply is legal under faults, so it cannot see a panic. `run` now searches the logs.
+  `record` against another cluster still cannot.
+- **Too strict, three times.** Twice it took provisional `blocks` to end at the answer's block, where the interface says
+  that it lists records beyond a hole. Once it read a refused cursor as a refusal of block 0; the cursor's block was above W,
+  and was being fetched again.
+- **One node "ended by itself"**, of SIGHUP, while paused. The shell that had started the run exited at that moment. A
+  stopped `sleep` started in the same way died in the same way.
+
+## Not covered
+
+It cuts no network and no power, and its faults begin only once a first block is certified. It checks that undecoded
+counts repeat, and not that they are right. Its oracle is plain Python: judging a run on 1.7M events took minutes.
