@@ -77,6 +77,47 @@ Two things stayed slow. A total restart took 13.2 s with P-384 keys, and 3.8 s i
 sent 400 times and applied 405 times on those cores, took 12 to 14 s and cost the leader its place four times: nothing paces the
 feed.
 
+## Large messages
+
+Three feeds were built and measured in the same benchmark, with a 5 MB request, on 32 cores at a load of 50 to 160. The
+figure is the time until every node had applied it, three requests each:
+
+| Feed | 200 mirrors | 400 mirrors | Copies that the members send |
+|---|---|---|---|
+| Unpaced | 0.4 to 1.0 s | 1.6 to 1.7 s | One a mirror, all at once |
+| Paced: 62.5 MB/s a member, and none from the leader (e34c4f2) | 7.2 to 7.3 s | 9.6 to 9.8 s | One a mirror, in turn |
+| Paced, and passed down a tree of mirrors | 1.2 to 1.6 s | 1.6 to 2.1 s | One each, unless a relay fails |
+
+The unpaced feed is quickest only because loopback has no limit. Between machines that send 140 MB/s, 200 copies would fill
+all five members' links for 1.4 s, as long as an election timeout. That is a calculation: none of this was run on separate machines.
+Pacing alone protects Raft and leaves mirrors stale for too long, so the tree stayed. It needed no tracker: a member hands each asker
+the address of an earlier one, and a mirror already had the code to serve whatever it has applied.
+
+With 20 MB, 400 mirrors and 8 of those cores, the limit is the processor. The unpaced feed cost two elections in one run and four in another. The
+paced one cost none in one run and one in the other, in which the last mirror waited 49 s. The tree took 42 s and lost its leader at a
+load of 156, and 20 s with no election at a load of 45 to 75.
+
+Most elections under load began with the leader resigning after 0.8 s without answers, sooner than its followers would have given up on
+it. It now waits 2 s. Mirrors also asked every member twice each 0.1 s while there was no leader, and now once a second. The real
+listener had a backlog of 128, where the benchmark's had 1,024. With all these changed, and P-256 keys, 405 real processes started at once
+with one election (one run). In the benchmark on 8 busy cores, a start still sometimes costs a second one.
+
+## Slow disks
+
+An election took four syncs in a row: the candidate's vote, the voters', and then each side's note that the vote was won. openraft's
+election timeout is fixed, here at 0.4 to 0.7 s. A test that founds five members, kills the leader and restarts it needs three terms. With every
+`fdatasync` delayed, one run each:
+
+| Delay | Before | After |
+|---|---|---|
+| 0.2 s | 6 terms, 14 s | 3 terms, 10 s |
+| 0.35 s | 28 terms, 42 s | 3 terms, 16 s |
+| 0.7 s | 26 terms, unfinished at 50 s | 3 terms, 32 s |
+| 1.2 s | No leader in 50 s | 3 terms, 57 s |
+
+Longer timeouts would have slowed every fail-over. Instead the note of a win is no longer synced, since a start discards it anyway, and a
+member does not campaign for three times as long as its last vote took to save. On a quick disk that is milliseconds.
+
 ## What turned out wrong
 
 - **A wiped member looked healed too early.** It replays the log from the start, so for a moment its membership lists its
@@ -90,7 +131,7 @@ feed.
 - **Raft's heartbeats are answered while the disk hangs**, so they do not show that a member is current. A follower now also
   looks at how long its sync has been running.
 - **A leader whose calls arrive but whose answers are lost** could hold off an election for as long as its open connections
-  lasted. Found by reading, and not reproduced. It now resigns after 0.8 s without a quorum.
+  lasted. Found by reading, and not reproduced. It now resigns when no quorum answers it.
 - **The format version was the one stored byte without a checksum.** The fault harness flipped a bit in it, and the node never
   started again. The version is now in a file's name.
 - **A way for the operator to refound a cluster from one survivor** was planned and dropped. Entries lost with the majority

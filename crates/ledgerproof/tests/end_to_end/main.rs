@@ -2,6 +2,7 @@
 
 mod decoding;
 mod demo;
+mod forks;
 mod interface;
 mod operations;
 mod promises;

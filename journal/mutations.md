@@ -1,0 +1,48 @@
+# Showing that the checks can fail
+
+A test that has never failed may be testing nothing. So each safeguard was removed in turn, as a patch in
+[mutations/](../mutations/README.md), which lists the tests that catch each.
+
+Patches were chosen over feature flags or environment switches, so that the product holds no way to turn a safeguard off.
+The price is a rebuild for each, and that they go stale: one did within twenty minutes, when the rollback moved into a
+function of its own. The script runs each test unchanged first, and counts only a test that ran and failed, so a patch
+that no longer compiles cannot pass for a catch.
+
+## What nothing caught
+
+**Any missing sync.** Every fault until then killed processes, and the kernel keeps a killed process's writes. Now each node
+runs on its own ext4 image. All are frozen, their file systems are shut down without flushing data or journal, and they
+restart with the sources gone. The unchanged system passed. Without the store's sync, `check` found damaged copies after the
+first cut. Without the log's, the ledger never found a leader again.
+
+The mount is made inside each node's own mount namespace, so it cannot outlive the process. That was tried by killing the
+test with SIGKILL: no loop device remained. The shutdown is aimed at a file that exists only inside the image, because the same
+call on an unmounted folder would stop the machine's own disk.
+
+The log's sync is removed by a storage backend that ignores it. Every write is still made, so the patch changes nothing that a
+killed process could show.
+
+**The four parts of the restart rule.** The model showed each to be needed, but no test aimed at one of them in the real code.
+Some matter only when a message is delayed across a restart, which a test cannot arrange among real members. Four tests now run one
+real member and play the others.
+
+**The tip owner's rollback, end to end.** The 30-block fork test passed with it removed. The tip owner simply stuck, and two
+checkpoints later the handover to backfill replaced the orphans. Every certified answer was right, only late, and the test has no
+limit on time. The tests in one process did catch it. A new end-to-end test requires an orphan to be replaced before its height
+settles.
+
+## What was caught only just
+
+- Without fencing, the simulation failed on only two of its default seeds. A stale commit usually overlaps its successor's
+  and is refused for that. The end-to-end test failed because it never saw a refusal counted, not because of a wrong answer.
+- With all three content checks gone, the simulation failed because it named a gap wrongly.
+- Syncs of folders are still shown by nothing. ext4 makes a new file's name durable with the file.
+
+## Found by reading the trusted core beside it
+
+Both were shown by a failing test and then fixed.
+
+- The tip settled as far as the *highest* checkpoint that signed it, and passed over a lower one that contradicted it. A chain that
+  signed two histories could so be certified with no conflict raised.
+- The handover to backfill dropped all of the tip's segments, even whole signed windows above a gap. The harness could not see it,
+  as it counts only the records of blocks that were settled when it began.
