@@ -42,7 +42,7 @@ def settings(names: str, *values: tuple[int, ...]) -> list[Setting]:
 
 CRYO_SETTINGS = settings(
     "request_blocks chunk_blocks chunks_at_once",
-    (8, 64, 12), (1, 1000, 4), (20, 200, 4), (20, 200, 12), (4, 16, 24), (32, 32, 24), (64, 512, 12),
+    (32, 32, 24), (16, 16, 24), (8, 64, 12), (4, 16, 24), (20, 200, 4), (64, 512, 12), (1, 1000, 4),
 )  # fmt: skip
 ENVIO_SETTINGS = settings(
     "request_blocks batch_events",
