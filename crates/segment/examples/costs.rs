@@ -100,7 +100,9 @@ async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
     let middle = Span::single(span.start + span.len() / 2);
     let token = transfers.contracts[transfers.rows[transfers.rows.len() / 2].token as usize].into_word();
     let of_token = AnyOf { columns: columns(&all, &["token"]), values: vec![token] };
-    let hashes = reader.tx_hashes(&[transfers.rows[transfers.rows.len() / 2].position]).await?;
+    let row = transfers.rows[transfers.rows.len() / 2];
+    let alike = reader.transfers_of(decoder, [(row.position.block, row.amount)].into()).await?;
+    let hashes = vec![alike[0].tx_hash];
     let of_tx = AnyOf { columns: columns(&all, &["tx_hash"]), values: hashes };
     for (name, scan) in [
         ("scan events", whole(decoder, "events")),

@@ -186,15 +186,6 @@ impl Index {
         Position { block: tx.block, tx_index: tx.index, event_index: event - tx.first_event }
     }
 
-    pub fn find(&self, position: Position) -> Option<u32> {
-        let tx = self
-            .transactions
-            .binary_search_by_key(&(position.block, position.tx_index), |tx| (tx.block, tx.index))
-            .ok()?;
-        let event = self.transactions[tx].first_event.checked_add(position.event_index)?;
-        (self.tx_of.get(event as usize) == Some(&(tx as u32))).then_some(event)
-    }
-
     /// The IDs of an event's addresses, in the order of its words.
     #[inline]
     pub fn addresses(&self, event: u32) -> &[u32] {

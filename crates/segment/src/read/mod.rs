@@ -11,18 +11,17 @@ pub use scan::{AnyOf, Scan, scan};
 pub(crate) use sieve::Wanted;
 
 use crate::decode::types::Scalar;
-use crate::events::{Index, Needs, Shapes, Unpacked, Unpacker};
+use crate::events::Needs;
 use crate::pages::Content;
 use crate::table::Source;
 use crate::transfers::Collector;
 use crate::{Damage, Decoder, ReadError, Record, Transfers, records, unseal};
-use corvid::{Address, B256, Checkpoint, Height, Millis, Position, Span, VerifiedBlock, body::Event};
+use corvid::{Address, B256, Checkpoint, Height, Millis, Span, VerifiedBlock, body::Event};
 use fetch::{BySize, Remote, blocking};
 use foldhash::HashSet;
 use ledger::{FileId, Segment, State};
 use quick_cache::sync::Cache;
 use search::{Keep, Query, Search};
-use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 use store::Store;
 
@@ -123,33 +122,6 @@ impl<'a> Reader<'a> {
         }
         let dictionaries = search.dictionaries;
         blocking(move || collector.finish(&dictionaries)).await
-    }
-
-    /// The transaction hash of the event at each of `positions`.
-    pub async fn tx_hashes(self, positions: &[Position]) -> Result<Vec<B256>, ReadError> {
-        let remote = Remote::open(self, self.segment.events, Content::Events).await?;
-        let page_of = |at: &Position| remote.directory().page_of(at.block).ok_or_else(|| self.no_block(at.block));
-        let pages: BTreeSet<_> = positions.iter().map(page_of).collect::<Result<_, _>>()?;
-        let needs = Needs { tx_hash: true, ..Needs::default() };
-        let file =
-            remote.pages(pages.iter().copied(), &[needs.index_columns(), needs.value_columns()].concat()).await?;
-        let positions = positions.to_vec();
-        let found = blocking(move || {
-            let (mut hashes, shapes) = (vec![None; positions.len()], Shapes::default());
-            for page in pages {
-                let index = Index::read(&file, &shapes, page, needs)?;
-                let span = file.directory.pages[page].cut.span;
-                let own = positions.iter().enumerate().filter(|(_, at)| span.contains(at.block));
-                let (places, numbers): (Vec<_>, Vec<_>) =
-                    own.filter_map(|(place, &at)| Some((place, index.find(at)?))).unzip();
-                let (unpacker, mut room) = (Unpacker::new(&file, &file, &shapes, &index)?, Unpacked::default());
-                for (place, event) in places.into_iter().zip(unpacker.events(numbers.into_iter(), &mut room)?) {
-                    hashes[place] = Some(B256::from(event.tx_hash));
-                }
-            }
-            Ok(hashes.into_iter().collect::<Option<_>>())
-        });
-        found.await?.ok_or_else(|| ReadError::Invalid("a position has no event".into()))
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::chain::{Log, SIMULATED, TRANSFER, account, blocks, decoder, log, word};
 use crate::stored::{Stored, whole};
 use bytes::Bytes;
-use corvid::{Address, Position};
+use corvid::{Address, U256};
 use segment::{Decoder, ReadError, SealError, Sealed, seal, unseal, verify};
 use std::sync::Arc;
 
@@ -32,9 +32,7 @@ async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
     results.push(reader.transfers(decoder, summary.span(), None).await.map(drop));
     results.push(reader.transfers(decoder, summary.span(), Some(&[Address::repeat_byte(9)])).await.map(drop));
     results.push(reader.record_at(summary.last_time).await.map(drop));
-    results.push(
-        reader.tx_hashes(&[Position { block: summary.span().start, tx_index: 0, event_index: 0 }]).await.map(drop),
-    );
+    results.push(reader.transfers_of(decoder, [(summary.span().start, U256::from(5))].into()).await.map(drop));
     // A panic on a blocking thread comes back as this error.
     assert!(!results.iter().any(|it| matches!(it, Err(ReadError::Invalid(cause)) if cause.contains("stopped"))));
     let outcomes = [(decoder.clone(), sealed.outcomes[0].file.clone())];

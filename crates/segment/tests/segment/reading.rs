@@ -3,9 +3,9 @@
 use crate::chain::{self, SIMULATED, TRANSFER, decoder, event_rows, rows};
 use crate::stored::{Stored, columns, whole};
 use alloy_primitives::{hex, keccak256};
-use corvid::{Address, B256, Position, Span, U256, VerifiedBlock};
+use corvid::{Address, B256, Span, U256, VerifiedBlock};
 use segment::{AnyOf, Kind, ReadError, Scan, Sealed, Transfers, seal};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 async fn simulated() -> (Sealed, Stored) {
     let sealed = seal(&SIMULATED.blocks, &SIMULATED.checkpoints, std::slice::from_ref(&SIMULATED.decoder)).unwrap();
@@ -158,14 +158,15 @@ async fn transfers_of_some_wallets() {
 }
 
 #[tokio::test]
-async fn transaction_hashes_by_position() {
-    let (_, stored) = simulated().await;
-    let sample = chain::events(&SIMULATED.blocks).step_by(997).map(|(at, event)| (at, B256::from(event.tx_hash)));
-    let (mut positions, mut hashes): (Vec<_>, Vec<_>) = sample.unzip();
-    positions.reverse();
-    hashes.reverse();
-    assert_eq!(stored.reader().tx_hashes(&positions).await, Ok(hashes));
-    for absent in [Position { event_index: 99_999, ..positions[0] }, Position { block: 640, ..positions[0] }] {
-        assert!(matches!(stored.reader().tx_hashes(&[absent]).await, Err(ReadError::Invalid(_))));
-    }
+async fn transfers_by_block_and_amount_come_with_their_transaction_hashes() {
+    let ((_, stored), decoder) = (simulated().await, &SIMULATED.decoder);
+    let all = stored.reader().transfers(decoder, stored.segment.span(), None).await.unwrap().rows;
+    let wanted: BTreeSet<_> = all.iter().step_by(997).map(|it| (it.position.block, it.amount)).collect();
+    let hashes: BTreeMap<_, _> =
+        chain::events(&SIMULATED.blocks).map(|(at, event)| (at, B256::from(event.tx_hash))).collect();
+    let expected = all.iter().filter(|it| wanted.contains(&(it.position.block, it.amount)));
+    let expected: Vec<_> = expected.map(|it| (it.position, hashes[&it.position])).collect();
+    let found = stored.reader().transfers_of(decoder, wanted).await.unwrap();
+    assert!(expected.len() > 1);
+    assert_eq!(found.iter().map(|it| (it.position, it.tx_hash)).collect::<Vec<_>>(), expected);
 }
