@@ -2,17 +2,23 @@
 
 use super::{Endpoint, SourceError};
 use corvid::wire::{Compression, Decoder, Frame, Request};
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use reqwest::{Client, Response, StatusCode, Url, redirect};
 use std::net::IpAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 use store::Priority;
 use tokio::time::{Instant, timeout_at};
 
 /// How long a reply may be silent. A long poll is silent for one second.
 const SILENCE: Duration = Duration::from_secs(2);
+
+/// The longest that an endpoint may take to begin its replies, when there is no better one.
+const MOST_LATENCY: Duration = Duration::from_secs(30);
 
 /// A time-out that is noticed this late shows that the node was paused or starved, and says nothing of the endpoint.
 const LATE_TIMER: Duration = Duration::from_millis(200);
@@ -28,6 +34,15 @@ pub struct HttpEndpoint {
     /// Each has its own connections, so that the tip never waits for a low-priority thread to read its socket.
     tip: Client,
     bulk: Client,
+    latency: Arc<Mutex<Latency>>,
+}
+
+/// What is known of the time until a reply begins.
+#[derive(Default)]
+struct Latency {
+    /// It is added to [`SILENCE`], until a reply begins without need of it.
+    allowance: Duration,
+    has_timed_out: bool,
 }
 
 impl HttpEndpoint {
@@ -45,6 +60,7 @@ impl HttpEndpoint {
             compression: if compress.unwrap_or(!is_local) { Compression::Zstd } else { Compression::None },
             tip: client()?,
             bulk: client()?,
+            latency: Arc::default(),
         })
     }
 }
@@ -58,14 +74,32 @@ impl Endpoint for HttpEndpoint {
         self.is_local
     }
 
+    fn allow_for_latency(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            if !std::mem::take(&mut self.latency.lock().has_timed_out) {
+                return;
+            }
+            let (asked, probe) = (Instant::now(), self.tip.get(format!("{}{}", self.base, Request::ChainId.path())));
+            if probe.timeout(MOST_LATENCY).send().await.is_ok() {
+                self.latency.lock().allowance = 2 * asked.elapsed();
+            }
+        })
+    }
+
     fn request(&self, mut request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
         if let Request::Blocks { compression, .. } = &mut request {
             *compression = self.compression;
         }
         let client = if priority == Priority::Tip { &self.tip } else { &self.bulk };
         let sending = client.get(format!("{}{}", self.base, request.path())).send();
+        let latency = self.latency.clone();
         let opening = async move {
-            let response = before(&mut (Instant::now() + SILENCE), sending).await?;
+            let (asked, allowance) = (Instant::now(), latency.lock().allowance);
+            let response = before(&mut (asked + SILENCE + allowance), sending).await;
+            let response = response.inspect_err(|_| latency.lock().has_timed_out = true)?;
+            if asked.elapsed() < SILENCE {
+                *latency.lock() = Latency::default();
+            }
             let response = response.map_err(|_| SourceError::Unreachable)?;
             match response.status() {
                 StatusCode::OK => Ok(stream::try_unfold((response, Decoder::default()), next_frames)),

@@ -10,6 +10,7 @@ pub(crate) use round::Round;
 use crate::turns;
 use corvid::wire::{Frame, Request, Tip};
 use corvid::{Chain, Checkpoint, Span};
+use futures::future::{BoxFuture, join_all};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use ledger::Ledger;
@@ -66,6 +67,11 @@ pub trait Endpoint: Send + Sync {
     /// Whether it runs on this machine, and so shares its cores.
     fn is_local(&self) -> bool {
         false
+    }
+
+    /// If it has been silent, finds out whether it is only slow, and if so waits longer for its replies from now on.
+    fn allow_for_latency(&self) -> BoxFuture<'_, ()> {
+        Box::pin(std::future::ready(()))
     }
 
     /// The frames of a reply. Each comes within a bounded time, or the stream ends with an error.
@@ -252,8 +258,18 @@ impl Source {
 
     /// Admits endpoints, at first and after each rest, and keeps the status current. It never returns.
     pub async fn tend(&self) {
-        let admitting = futures::future::join_all(self.endpoints().map(|endpoint| self.admit(endpoint)));
-        futures::future::join(admitting, self.problems.tend()).await;
+        let admitting = join_all(self.endpoints().map(|endpoint| self.admit(endpoint)));
+        let allowing = join_all(self.endpoints().map(|endpoint| self.allow_for_latency(endpoint)));
+        futures::future::join3(admitting, allowing, self.problems.tend()).await;
+    }
+
+    /// A slow endpoint is better than none. This runs beside admission, so a real outage ends no later for it.
+    async fn allow_for_latency(&self, endpoint: usize) {
+        loop {
+            self.until(|all| all.iter().all(|other| !other.ready && other.failures > 0)).await;
+            self.endpoints[endpoint].allow_for_latency().await;
+            sleep(SHORT_REST).await;
+        }
     }
 
     async fn admit(&self, endpoint: usize) {

@@ -44,6 +44,14 @@ async fn a_lone_endpoint_that_fails_now_and_then_is_retried() {
 }
 
 #[tokio::test]
+async fn a_lone_endpoint_that_takes_seconds_to_reply_is_used() {
+    let rig = Rig::history(1).await;
+    rig.control_all("latency", json!({"ms": 2200})).await;
+    rig.start();
+    rig.certifies(HISTORY).await;
+}
+
+#[tokio::test]
 async fn an_outage_is_named_in_the_status_and_ends_by_itself() {
     let causes = [
         ("silent", "is silent"),
