@@ -23,8 +23,8 @@ Only the last was built.
 
 After a takeover the whole index is written again, and questions about history wait for it or get `not_ready`. On three
 nodes with 50M events, the new version took over about 2.6 s after `abi add`, and the question asked at that moment was
-answered 1.8 s later. The pause grows with history and shrinks with workers. An older version is scanned, once by each
-node that is asked.
+answered 1.8 s later. With 100M events it was 2.7 s and 3.8 s. That ABI explained no event, which saves the recount
+nothing. An older version is scanned, once by each node that is asked.
 
 Two faults of that pause were found by reading the code afterwards. A waiting question took only a changed fold for
 progress, but every segment's file is written before the first fold, so on a long chain all questions would have given up
