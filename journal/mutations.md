@@ -22,9 +22,9 @@ call on an unmounted folder would stop the machine's own disk.
 The log's sync is removed by a storage backend that ignores it. Every write is still made, so the patch changes nothing that a
 killed process could show.
 
-**The four parts of the restart rule.** The model showed each to be needed, but no test aimed at one of them in the real code.
-Some matter only when a message is delayed across a restart, which a test cannot arrange among real members. Four tests now run one
-real member and play the others.
+**Three parts of the restart rule.** The model showed all four to be needed. In the real code, all 29 cluster tests still passed
+with part 1, 2 or 3 removed, and one failed without the floor. Those three matter only when a message is delayed across a restart, which
+those tests cannot arrange. Four tests now run one real member and play the rest.
 
 **The tip owner's rollback, end to end.** The 30-block fork test passed with it removed. The tip owner simply stuck, and two
 checkpoints later the handover to backfill replaced the orphans. Every certified answer was right, only late, and the test has no
