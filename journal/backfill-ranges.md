@@ -36,3 +36,5 @@ first 24 seeds.
 
 Still open: all lanes begin to fetch at once, so the first seal starts only after 0.2 to 0.6 s, and later on a starved
 machine. Small first ranges would shorten that. I did not try them.
+
+The lanes and the sizes of ranges have changed since: see [backfill-cost.md](backfill-cost.md).

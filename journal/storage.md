@@ -67,7 +67,8 @@ name, picks one holder to act and one store to receive. Repair, draining, surplu
 files a first pass takes 26 ms, a pass after 20 changes 0.12 ms, and an idle one 0.05 ms.
 
 Stable partners keep connections few, and make it unlikely that three random losses share a file. They also mean that
-only a dead node's four neighbours hold its data, so it is rebuilt at 200 MB/s however large the cluster is.
+only a dead node's four neighbours hold its data, so it is rebuilt at 200 MB/s however large the cluster is. That is still
+so. But a file with one live copy left at first waited out the same 30 s as any other, and is now copied at once.
 
 Mistakes on the way:
 
