@@ -240,7 +240,7 @@ async fn statement(State(node): App, caller: Caller, uri: Uri, Params(question):
 async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
     logged(&node, &caller, uri.to_string(), async {
         let (bound, cursor) = match &question.cursor {
-            Some(cursor) => resume(&node, &caller, cursor.parse()?).await?,
+            Some(cursor) => resume(&node, &caller, &question, cursor.parse()?).await?,
             None => {
                 let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
                 let first = question.first_block(&node, &caller).await?;
@@ -254,7 +254,15 @@ async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question):
     .await
 }
 
-async fn resume(node: &Node, caller: &Caller, cursor: Cursor) -> Result<(Bound, Cursor)> {
+async fn resume(node: &Node, caller: &Caller, question: &Question, cursor: Cursor) -> Result<(Bound, Cursor)> {
+    let names_subject = question.fund.is_some() || question.wallet.is_some();
+    let contradicts = (names_subject && question.subject(caller)? != cursor.subject)
+        || (question.at.is_some() && question.bound(node, caller).await?.block != cursor.block)
+        || question.funds_version.is_some_and(|version| version != cursor.funds.0)
+        || question.decoder_version.is_some_and(|version| version != cursor.decoder.0);
+    if contradicts {
+        return Err(ApiError::invalid("the cursor belongs to another fund, wallet, block or version"));
+    }
     if let Subject::Fund(fund) = &cursor.subject {
         caller.check_fund(fund)?;
     }

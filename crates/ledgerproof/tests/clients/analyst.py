@@ -6,7 +6,7 @@ TOTAL is the sum of all transfers through BLOCK.
 import sys
 import threading
 import warnings
-from datetime import date, datetime, timedelta, timezone
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
 import pandas
@@ -18,7 +18,7 @@ ENDLESS = "SELECT count(*) FROM events a, events b, events c WHERE a.block + b.b
 
 
 def values_are_exact(url: str) -> None:
-    moment = datetime(2024, 2, 29, 1, 2, 3, 450000, timezone.utc)
+    moment = datetime(2024, 2, 29, 1, 2, 3, 450000, UTC)
     values = (LARGEST, -LARGEST, Decimal("-0.000012345"), 7, True, "it's \\ é", None, 1.5, moment)
     values += (date(1999, 12, 31), timedelta(days=2, seconds=5))
     with psycopg.connect(url, autocommit=True) as connection:

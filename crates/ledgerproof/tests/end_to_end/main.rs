@@ -7,4 +7,5 @@ mod interface;
 mod operations;
 mod promises;
 mod sources;
+mod stored;
 mod world;

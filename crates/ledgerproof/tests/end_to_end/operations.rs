@@ -11,7 +11,7 @@ use std::path::Path;
 const HISTORY_END: u64 = 1279;
 
 /// Runs the product as a user of the cluster in `manifest`. A failure is an error with what it printed.
-async fn cli_as(manifest: &Manifest, token: &str, arguments: &[&str]) -> Result<Value> {
+pub async fn cli_as(manifest: &Manifest, token: &str, arguments: &[&str]) -> Result<Value> {
     let urls: Vec<_> = manifest.nodes.iter().map(|node| node.http.as_str()).collect();
     let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_ledgerproof"));
     let output = command.args(arguments).args(["--url", &urls.join(","), "--token", token, "--format=json"]).output();
@@ -20,11 +20,11 @@ async fn cli_as(manifest: &Manifest, token: &str, arguments: &[&str]) -> Result<
     Ok(serde_json::from_slice(&output.stdout).unwrap_or_default())
 }
 
-async fn cli(manifest: &Manifest, arguments: &[&str]) -> Result<Value> {
+pub async fn cli(manifest: &Manifest, arguments: &[&str]) -> Result<Value> {
     cli_as(manifest, &manifest.token, arguments).await
 }
 
-fn text(path: &Path) -> &str {
+pub fn text(path: &Path) -> &str {
     path.to_str().expect("scratch paths are UTF-8")
 }
 
@@ -40,9 +40,9 @@ async fn certified_world() -> Result<World> {
     Ok(world)
 }
 
-fn start_nodes(world: &World, manifest: &Manifest, from: usize) -> Result<Vec<Process>> {
+pub fn start_nodes(site: &harness::chain::Site, manifest: &Manifest, from: usize) -> Result<Vec<Process>> {
     let start = |node: &harness::cluster::ManifestNode| {
-        let process = Process::new(&world.turn.site.family, node.command.clone(), world.turn.site.log(&node.name));
+        let process = Process::new(&site.family, node.command.clone(), site.log(&node.name));
         process.start().map(|()| process)
     };
     manifest.nodes[from..].iter().map(start).collect()
@@ -141,7 +141,7 @@ async fn a_backup_outlives_the_whole_cluster() -> Result<()> {
     cli(old, &["restore", text(&backup), "--dir", text(&dir), "--source", source, &nodes[0], &nodes[1], &nodes[2]])
         .await?;
     let new = Manifest::read(&dir)?;
-    let _running = start_nodes(&world, &new, 0)?;
+    let _running = start_nodes(&world.turn.site, &new, 0)?;
     let client = &new.clients()?[0];
     assert!(until("the first W shown", || client.watermark()).await? >= issued);
     assert_eq!(cli_as(&new, &token, &question).await?, answer);
@@ -171,7 +171,7 @@ async fn a_member_is_replaced_and_credentials_are_rotated_under_load() -> Result
     let spec = format!("n4=127.0.0.1:{},roles=ledger+worker+store+query,workers=1", free_ports(3));
     cli(admin, &["add-node", "--dir", text(&dir), &spec]).await?;
     let grown = Manifest::read(&dir)?;
-    let _added = start_nodes(&world, &grown, 3)?;
+    let _added = start_nodes(&world.turn.site, &grown, 3)?;
     certified(&grown.clients()?[3], HISTORY_END).await?;
     let node = async |name: &str| {
         let nodes = cli(admin, &["status"]).await?["nodes"].take();
@@ -185,6 +185,25 @@ async fn a_member_is_replaced_and_credentials_are_rotated_under_load() -> Result
     assert!(node("n3").await.is_err());
     assert_eq!(cli(admin, &["check"]).await?["clean"], true);
     world.judge(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_pages_are_certified_and_no_parameter_is_ignored() -> Result<()> {
+    let world = certified_world().await?;
+    let (client, funds) = (world.client(), world.chain.funds()?.names());
+    let first = client.get("/v1/movements", &[("fund", funds[0].clone()), ("limit", "1".into())]).await?.ok()?;
+    let cursor = ("cursor", first["next"].as_str().context("a cursor")?.to_owned());
+    let second = client.get("/v1/movements", &[cursor.clone(), ("fund", funds[0].clone())]).await?.ok()?;
+    assert_eq!((&second["certified"], &second["block"]), (&json!(true), &first["block"]));
+    for (path, query) in [
+        ("/v1/movements", [cursor.clone(), ("fund", funds[1].clone())]),
+        ("/v1/movements", [cursor.clone(), ("at", "5".into())]),
+        ("/v1/holdings", [("fund", funds[0].clone()), ("after", "5".into())]),
+        ("/v1/holdings", [("fund", funds[0].clone()), ("block", "5".into())]),
+    ] {
+        assert_eq!(client.get(path, &query).await?.error_code(), "invalid", "{path} {query:?}");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

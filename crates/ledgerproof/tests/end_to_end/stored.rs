@@ -1,0 +1,133 @@
+//! What released versions stored must open whole in this one.
+//!
+//! Each archive in `tests/stored` has three nodes' data folders, a backup, and the answers that they gave. Never replace
+//! one. To add one for a new release: `cargo test --test end_to_end -- --ignored store_for_later_versions`.
+
+use crate::operations::{cli, cli_as, start_nodes, text};
+use crate::world::Turn;
+use anyhow::{Context, Result, ensure};
+use harness::chain::Chain;
+use harness::cluster::{Manifest, certified};
+use harness::process::run;
+use harness::wait::until;
+use serde_json::{Value, json};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
+
+/// Enough segments for a fold of the holdings index, once some of the tip is settled and compacted.
+const PROFILE: &str = "
+    history_blocks = 640
+    history_events = 3000
+    block_time_ms = 50
+    tip_events = [0, 3]
+    funds = 5
+";
+
+const QUESTIONS: &[&[&str]] = &[
+    &[
+        "sql",
+        "select count(*), md5(string_agg(concat(tx_hash, contract, topic0, data), '' order by block, tx_index, event_index)) from events",
+        "--at=1151",
+    ],
+    &["sql", "select count(*), sum(amount) from transfers", "--at=1151"],
+    &["sql", "select reason, count(*) from undecoded group by 1 order by 1", "--at=1151"],
+    &["sql", "select * from blocks where block = 700", "--at=1151"],
+    &["holdings", "fund-0001", "--at=1151"],
+    &["holdings", "fund-0001", "--at=300", "--funds-version=1"],
+    &["statement", "added", "--after=100", "--at=1151"],
+    &["keys", "list"],
+];
+
+/// Members are known by their addresses, so these stay the same in every version.
+fn layout(dir: &Path, source: &str) -> Vec<String> {
+    let nodes = (1..=3).map(|n| format!("--node=n{n}=127.0.77.{n}:7401,workers=1"));
+    nodes.chain([format!("--dir={}", dir.display()), format!("--source={source}")]).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result<()> {
+    let archives: Vec<PathBuf> = fs::read_dir(ARCHIVES)?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
+    ensure!(!archives.is_empty(), "there are no archives");
+    for archive in archives {
+        let turn = Turn::take().await?;
+        let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
+        run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&site.dir))?;
+        // This gives configuration and credentials. No source answers, so nothing can be fetched again.
+        let no_source = format!("http://127.0.0.1:{}", harness::process::free_ports(1));
+        run(Command::new(&site.binary)
+            .arg("restore")
+            .arg(site.dir.join("backup.json"))
+            .args(layout(&dir, &no_source)))?;
+        let manifest = Manifest::read(&dir)?;
+        for node in &manifest.nodes {
+            fs::remove_dir_all(&node.dir)?;
+            fs::rename(site.dir.join(&node.name), &node.dir)?;
+        }
+        let _running = start_nodes(site, &manifest, 0)?;
+
+        let then: Value = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
+        let token = then["token"].as_str().context("a token")?;
+        certified(&manifest.clients()?[0].with_token(token), 1151).await?;
+        for pair in then["answers"].as_array().context("answers")? {
+            let question: Vec<&str> = pair[0].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
+            assert_eq!(cli_as(&manifest, token, &question).await?, pair[1], "{question:?} in {}", archive.display());
+        }
+        assert_eq!(cli_as(&manifest, token, &["check"]).await?["clean"], true);
+        let log = cli_as(&manifest, token, &["log"]).await?;
+        assert_eq!(log["entries"][0], then["first_log_entry"]);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "writes the archive of a new release"]
+async fn store_for_later_versions() -> Result<()> {
+    let archive = Path::new(ARCHIVES).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.gz"));
+    ensure!(!archive.exists(), "this version has its archive");
+    let turn = Turn::take().await?;
+    let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
+    let chain = Chain::prepare(site, site.write("profile.toml", PROFILE)?, "127.0.0.1", 1)?;
+    let about = &chain.description;
+    let mut init = Command::new(&site.binary);
+    init.args(["init", "--chain-id", &about.chain_id.to_string(), "--chain-key", &about.chain_key]);
+    run(init
+        .args(layout(&dir, chain.rpc().url()))
+        .arg("--funds")
+        .arg(&about.funds_csv)
+        .arg("--abi")
+        .args(&about.abis))?;
+    let manifest = Manifest::read(&dir)?;
+    chain.start().await?;
+    let running = start_nodes(site, &manifest, 0)?;
+    certified(&manifest.clients()?[0], 1151).await?;
+    chain.replicas[0].process.kill();
+
+    let busiest =
+        cli(&manifest, &["sql", "select recipient from transfers group by 1 order by count(*) desc limit 1"]).await?;
+    let funds = format!("fund,wallet,from_block\nadded,{},200\n", busiest["rows"][0][0].as_str().context("a wallet")?);
+    cli(&manifest, &["funds", "import", text(&site.write("added.csv", &funds)?)]).await?;
+    let mut answers = Vec::new();
+    for question in QUESTIONS {
+        answers.push(json!([question, cli(&manifest, question).await?]));
+    }
+    let first_log_entry = cli(&manifest, &["log"]).await?["entries"][0].take();
+    let then = json!({"token": manifest.token, "answers": answers, "first_log_entry": first_log_entry});
+    fs::write(dir.join("answers.json"), then.to_string())?;
+    cli(&manifest, &["backup", "--out", text(&dir.join("backup.json"))]).await?;
+    let is_idle = || async {
+        let status = cli(&manifest, &["status"]).await?;
+        ensure!(status["index_backlog"] == 0, "the index is busy");
+        Ok(())
+    };
+    until("the index", is_idle).await?;
+    drop(running);
+    run(Command::new("tar")
+        .arg("-czf")
+        .arg(archive)
+        .args(["n1", "n2", "n3", "backup.json", "answers.json"])
+        .current_dir(dir))?;
+    Ok(())
+}
