@@ -56,13 +56,12 @@ as an analyst would write them and by comparing with PostgreSQL:
 | `full join ... using (token)` | NULL for tokens on the right only: the very rows that a reconciliation looks for | The name is replaced with what it stands for |
 | `a or x not in (select ...)`, with NULLs | 5,919 rows where PostgreSQL has 847 | Rewritten with counts, to stay unknown |
 | `x < any (...) and not x >= all (...)` | No rows where PostgreSQL has 932 | Rewritten with `min`, `max` and counts |
-| `except all`, `intersect all` | 0 and 3 rows for {1,1,1} and {1} | Refused |
+| `except all`, `intersect all` | 0 and 3 rows for {1,1,1} and {1} | Repeats are numbered |
 | `a is distinct from b or c` | Parsed as `a is distinct from (b or c)` | Regrouped |
 | `time >= '...33.802001Z'` | The literal cut to milliseconds, and one block too many | Times have microseconds |
 | `array_to_string` of amounts | An empty string | Refused |
 
-Two remain. `ROLLUP` over no rows gives no grand total, and `not (x in (a) and x in (b))` is simplified to true even
-where `x` is NULL.
+A later search, with random queries, is in [sql-against-postgres.md](sql-against-postgres.md).
 
 One was ours. The planner gives a `CASE` the type of its first branch, and a correlated subquery kept that stale type
 for its outer column, so a join compared integers with numbers. Outer references are now typed again.

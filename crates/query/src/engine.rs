@@ -3,9 +3,10 @@
 use crate::exact::sum::Summing;
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{logic::SimplifyWithUnknowns, refusals::NoCorrelationLeft, stars::SharedFirst};
+use crate::restraint::{ForgetBelowGroupingSets, Restrain};
 use crate::scatter::Cluster;
 use crate::tables::order::ReadInOrder;
-use crate::threads::{HomeStore, Threads, YieldAfterJoins};
+use crate::threads::{HomeStore, Threads};
 use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::GreedyMemoryPool;
@@ -162,6 +163,8 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
         .with_round_robin_repartition(false);
     let options = session.options_mut();
     options.execution.time_zone = Some("UTC".into());
+    // It allocates room for as many groups as the LIMIT names, and a failed allocation ends the process.
+    options.optimizer.enable_topk_aggregation = false;
     options.optimizer.enable_dynamic_filter_pushdown = false;
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
@@ -180,13 +183,17 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
 fn exact_state(plain: SessionState) -> SessionState {
     let scalars = deferred(Defaults::default_scalar_functions());
     let mut aggregates = Defaults::default_aggregate_functions();
-    aggregates.retain(|function| !matches!(function.name(), "sum" | "avg"));
+    // An approximate percentile allocates as many centroids as it is asked for.
+    aggregates
+        .retain(|function| !matches!(function.name(), "sum" | "avg") && !function.name().starts_with("approx_perc"));
     aggregates.extend([Summing::Sum, Summing::Average].map(|summing| Arc::new(AggregateUDF::from(summing))));
     let planners = [vec![Arc::new(Planner) as Arc<dyn ExprPlanner>], Defaults::default_expr_planners()].concat();
     let mut rules = PhysicalOptimizer::new().rules;
     // It finds columns by their bare names, so it confuses the two sides of a join. The logical rule has run already.
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
-    let rules = [vec![Arc::new(ReadInOrder) as _], rules, vec![Arc::new(YieldAfterJoins)]].concat();
+    let rules =
+        [vec![Arc::new(ReadInOrder) as _, Arc::new(ForgetBelowGroupingSets) as _], rules, vec![Arc::new(Restrain)]]
+            .concat();
     let mended = |rule: Arc<dyn OptimizerRule + Send + Sync>| match rule.name() {
         "simplify_expressions" => vec![Arc::new(SimplifyWithUnknowns) as _],
         "decorrelate_lateral_join" => vec![rule, Arc::new(NoCorrelationLeft)],

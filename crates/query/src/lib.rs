@@ -12,6 +12,7 @@ mod exact;
 mod gaps;
 mod plan;
 mod render;
+mod restraint;
 mod scatter;
 mod session;
 mod snapshot;

@@ -3,10 +3,6 @@
 use crate::QueryError;
 use async_trait::async_trait;
 use bytes::Bytes;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Result, config::ConfigOptions};
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::{ExecutionPlan, coop::CooperativeExec, unnest::UnnestExec};
 use futures::{Stream, StreamExt, stream, stream::BoxStream};
 use ledger::{CopyName, File};
 use std::{io, ops::Range, sync::Arc};
@@ -90,33 +86,6 @@ pub(crate) async fn forward<T>(
         }
     }
     Ok(())
-}
-
-/// A join can give rows without end from inputs that it already holds. DataFusion yields the thread only at scans, so
-/// such a query could be neither timed out nor cancelled.
-#[derive(Debug)]
-pub(crate) struct YieldAfterJoins;
-
-impl PhysicalOptimizerRule for YieldAfterJoins {
-    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
-        let yielding = |node: Arc<dyn ExecutionPlan>| {
-            let multiplies = node.children().len() > 1 || node.is::<UnnestExec>();
-            Ok(if multiplies {
-                Transformed::yes(Arc::new(CooperativeExec::new(node)) as _)
-            } else {
-                Transformed::no(node)
-            })
-        };
-        Ok(plan.transform_up(yielding)?.data)
-    }
-
-    fn name(&self) -> &str {
-        "YieldAfterJoins"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
 }
 
 /// A store that is read on the node's own runtime, whichever thread asks.

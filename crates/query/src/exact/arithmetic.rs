@@ -59,7 +59,10 @@ impl Operation {
     /// Integers stay integers as in PostgreSQL, so their quotient has no fraction.
     pub fn result_type(self, operands: &[DataType]) -> DataType {
         let keeps_integers = !matches!(self, Self::Power | Self::Div);
-        let are_integers = operands.iter().all(|operand| operand.is_integer() || operand.is_null());
+        // The type in which DataFusion lets a rank, which is unsigned, meet other integers.
+        let mixed = DataType::Decimal128(20, 0);
+        let are_integers =
+            operands.iter().all(|operand| operand.is_integer() || operand.is_null() || *operand == mixed);
         if keeps_integers && are_integers { DataType::Int64 } else { NUMERIC }
     }
 

@@ -99,7 +99,7 @@ fn length(interval: IntervalMonthDayNano, is_compared: bool) -> Result<i64, Quer
     let years = if is_compared { 0 } else { months / 12 };
     let days = months * 30 + i128::from(interval.days);
     let micros = days * DAY_MICROS + years * YEAR_REST_MICROS + i128::from(interval.nanoseconds / 1000);
-    i64::try_from(micros).or_else(|_| invalid!("an interval is too long"))
+    i64::try_from(micros).map_err(|_| QueryError::Invalid("an interval is too long".into()))
 }
 
 /// A written time in microseconds, if it has the usual form. Its offset counts only for a type that has a zone.

@@ -16,6 +16,10 @@ pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
         }
         // Only a statement that is being described still has parameters, and its list's items are not known.
         Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if is_parameter(&right) => Expr::IsNull(right),
+        // Over an array, only DataFusion's ALL stays unknown for a NULL item.
+        Expr::AnyOp { left, compare_op, right, .. } if !matches!(*right, Expr::Subquery(_)) => {
+            Expr::Nested(not(Expr::AllOp { left, compare_op: opposite(compare_op)?, right }).into())
+        }
         Expr::InList { expr, list, negated } if matches!(*expr, Expr::Tuple(_)) => {
             let any = in_rows(&expr, &list)?;
             if negated { not(any) } else { any }
@@ -40,6 +44,12 @@ pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
 
 fn is_parameter(expr: &Expr) -> bool {
     matches!(expr, Expr::Value(value) if matches!(value.value, Value::Placeholder(_)))
+}
+
+fn opposite(op: Op) -> Result<Op, QueryError> {
+    let pairs = [(Op::Eq, Op::NotEq), (Op::Lt, Op::GtEq), (Op::Gt, Op::LtEq)];
+    let other = |(a, b)| if a == op { Some(b) } else { (b == op).then_some(a) };
+    pairs.into_iter().find_map(other).map_or_else(|| invalid!("ANY takes a comparison"), Ok)
 }
 
 fn binary(left: Expr, op: Op, right: Expr) -> Expr {

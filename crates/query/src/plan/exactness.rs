@@ -82,8 +82,12 @@ fn retyped(expr: Expr, outer: &[&DFSchema]) -> Expr {
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     let check_node = |node: &LogicalPlan| {
         let schema = merge_schema(&node.inputs());
+        if let LogicalPlan::Sort(sort) = node {
+            times::check_ordered(sort.expr.iter().map(|key| &key.expr), &schema)?;
+        }
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
+                times::check_ordered(ordered_by(expr), &schema)?;
                 if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = expr {
                     let (from, to) = (expr.get_type(&schema)?, field.data_type());
                     if !from.is_null() && !from.equals_datatype(to) && (holds_ours(&from) || holds_ours(to)) {
@@ -95,6 +99,18 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
         })
     };
     plan.apply_with_subqueries(check_node).map(drop)
+}
+
+/// The operands that `expr` puts in order.
+fn ordered_by(expr: &Expr) -> Vec<&Expr> {
+    let (name, args, keys) = match expr {
+        Expr::ScalarFunction(call) => (call.name(), &call.args, &[][..]),
+        Expr::AggregateFunction(call) => (call.func.name(), &call.params.args, &call.params.order_by[..]),
+        Expr::WindowFunction(call) => (call.fun.name(), &call.params.args, &call.params.order_by[..]),
+        _ => return Vec::new(),
+    };
+    let picks_one = matches!(name, "min" | "max" | "least" | "greatest");
+    args.iter().filter(|_| picks_one).chain(keys.iter().map(|key| &key.expr)).collect()
 }
 
 pub(crate) fn holds_ours(data_type: &DataType) -> bool {
@@ -128,7 +144,11 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 return times::converted(std::mem::take(inner), &from, to);
             }
         }
-        Expr::TryCast(TryCast { expr: inner, field }) if involves_ours(inner, field.data_type(), schema)? => {
+        // In a comparison DataFusion would drop a cast between integers, and with it the NULL.
+        Expr::TryCast(TryCast { expr: inner, field })
+            if involves_ours(inner, field.data_type(), schema)?
+                || field.data_type().is_integer() && inner.get_type(schema)?.is_integer() =>
+        {
             return Ok(Exact::TryCast(field.data_type().clone()).call(vec![std::mem::take(inner)]));
         }
         Expr::ScalarFunction(call) => {
@@ -355,6 +375,9 @@ fn exact_aggregate(function: &mut Arc<AggregateUDF>, args: &mut [Expr], schema: 
 fn exact_window(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
     let params = &mut call.params;
     match (&mut call.fun, &mut params.args[..]) {
+        (function, _) if matches!(function.name(), "array_agg" | "string_agg") => {
+            return invalid!("{function} over a window would copy its rows into every row: use GROUP BY");
+        }
         (WindowFunctionDefinition::AggregateUDF(function), args) => exact_aggregate(function, args, schema)?,
         // The default of `lag` and `lead`.
         (WindowFunctionDefinition::WindowUDF(_), [value, _, default]) => unify(vec![value, default], schema)?,

@@ -26,8 +26,10 @@ pub(crate) const NEGATE: &str = "negate";
 /// The function that `AT TIME ZONE` is parsed into.
 pub(crate) const TIMEZONE: &str = "timezone";
 
-/// These could forge a number's bytes, or fill memory that no pool accounts for.
-const WITHHELD: [&str; 10] = [
+/// These could forge a number's bytes, add integers as floats, or fill memory that no pool accounts for.
+const WITHHELD: [&str; 12] = [
+    "array_sum",
+    "array_product",
     "arrow_cast",
     "arrow_try_cast",
     "cast_to_type",
@@ -100,6 +102,9 @@ impl Deferred {
                 let characters = function.call(adapt(function, args, &types, schema)?);
                 Ok(cast(characters, DataType::Int64) / lit(2i64) - lit(1i64))
             }
+            (Self::Function(function), [_]) if function.name() == "to_timestamp" && !types[0].is_string() => {
+                Ok(times::from_seconds(args.remove(0)))
+            }
             (Self::Zone, _) => times::in_zone(&args, &types),
             (Self::Function(function), _)
                 if function.name() == "date_part"
@@ -170,7 +175,7 @@ fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: 
         if let Some(nested) = types.iter().find(|data_type| data_type.is_nested() && holds_ours(data_type)) {
             return invalid!("{name} cannot read a {nested}: cast its items to text first");
         }
-        let is_maths = MATHS.iter().any(|maths| maths.name() == name) || name == "to_timestamp";
+        let is_maths = MATHS.iter().any(|maths| maths.name() == name);
         for (arg, data_type) in args.iter_mut().zip(types).filter(|(_, data_type)| is_ours(data_type)) {
             let wanted = match is_hex(data_type) {
                 true if BYTE_READERS.contains(&name) => DataType::Binary,

@@ -1,13 +1,13 @@
 //! What DataFusion accepts, and then ignores or misreads.
 
-use super::names::normalized;
+use super::names::{name_of, normalized};
 use crate::error::{QueryError, UNSUPPORTED_SUBQUERY, invalid};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
-use datafusion::logical_expr::{Distinct, LogicalPlan, Subquery};
+use datafusion::logical_expr::{self, Distinct, LogicalPlan, Subquery};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, Value, visit_expressions,
+    Expr, GroupByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, Value, visit_expressions, visit_relations,
 };
 use std::ops::ControlFlow;
 
@@ -60,19 +60,41 @@ pub(super) fn check_order(query: &Query) -> Result<(), QueryError> {
     Ok(())
 }
 
+/// A CTE is run again wherever it is named, so each use would draw other random values.
+pub(super) fn check_ctes(query: &Query) -> Result<(), QueryError> {
+    for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
+        let draws = |expr: &Expr| match (expr, name_of(expr).as_deref()) {
+            (Expr::Function(_), Some("random" | "rand" | "uuid")) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        if visit_expressions(&cte.query, draws).is_continue() {
+            continue;
+        }
+        let (name, mut uses) = (Some(normalized(&cte.alias.name)), 0);
+        let ControlFlow::Continue(()) = visit_relations(query, |table| {
+            uses += usize::from(table.0.last().and_then(|part| part.as_ident()).map(normalized) == name);
+            ControlFlow::<std::convert::Infallible>::Continue(())
+        });
+        if uses > 1 {
+            return invalid!("{} has random values, so it can be used only once: sample by a hash", cte.alias.name);
+        }
+    }
+    Ok(())
+}
+
 /// DataFusion makes a join of a correlated subquery by lifting the conditions that name the outer row to its top. They
 /// must not pass a step that would then see other rows. `is_test` is for `EXISTS` and `IN`, which also lose the row of
 /// an aggregate over nothing.
 pub(super) fn check_correlated(subquery: &Subquery, is_test: bool) -> Result<()> {
     let is_correlated = |plan: &LogicalPlan| !plan.all_out_ref_exprs().is_empty();
+    let is_shadowed = |outer: &logical_expr::Expr, plan: &LogicalPlan| matches!(outer, logical_expr::Expr::OuterReferenceColumn(_, column) if plan.schema().columns().contains(column));
     let has_limit = |plan: &LogicalPlan| plan.exists(|step| Ok(matches!(step, LogicalPlan::Limit(_))));
     subquery.subquery.apply(|plan| {
         let step = match plan {
             _ if !is_correlated(plan) => return Ok(TreeNodeRecursion::Jump),
+            _ if plan.all_out_ref_exprs().iter().any(|outer| is_shadowed(outer, plan)) => "the outer table's name",
             LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => "a window or DISTINCT ON",
-            LogicalPlan::Aggregate(rows)
-                if matches!(rows.group_expr[..], [datafusion::prelude::Expr::GroupingSet(_)]) =>
-            {
+            LogicalPlan::Aggregate(rows) if matches!(rows.group_expr[..], [logical_expr::Expr::GroupingSet(_)]) => {
                 "grouping sets"
             }
             LogicalPlan::Aggregate(rows) if is_test && rows.group_expr.is_empty() => "an aggregate without GROUP BY",

@@ -3,7 +3,9 @@
 use crate::QueryError;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::sqlparser::ast::{Expr, Query, SetExpr, Statement, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, Query, Select, SetExpr, Statement, TableFactor, Visit, Visitor,
+};
 use std::ops::ControlFlow;
 
 /// Of expressions and set operations together.
@@ -12,13 +14,15 @@ pub(super) const MAX_DEPTH: usize = 500;
 const MAX_RELATIONS: usize = 1000;
 /// A CTE is planned again wherever it is named, so a short statement can have a vast plan.
 const MAX_PLAN_NODES: usize = 10_000;
+/// Each batch of rows is copied for each of them, and a `CUBE` has two to the power of its columns.
+const MAX_GROUPING_SETS: usize = 256;
 
 pub(super) fn check_statement(statement: &Statement) -> Result<(), QueryError> {
     match statement.visit(&mut Gauge::default()) {
         ControlFlow::Continue(()) => Ok(()),
-        ControlFlow::Break(()) => {
-            Err(QueryError::Limit(format!("a statement may be {MAX_DEPTH} deep, and name {MAX_RELATIONS} tables")))
-        }
+        ControlFlow::Break(()) => Err(QueryError::Limit(format!(
+            "a statement may be {MAX_DEPTH} deep, name {MAX_RELATIONS} tables, and have {MAX_GROUPING_SETS} grouping sets"
+        ))),
     }
 }
 
@@ -57,6 +61,15 @@ fn levels(expr: &Expr) -> usize {
     if matches!(expr, Expr::BinaryOp { op: Plus | Minus | Multiply | Divide | Modulo, .. }) { 4 } else { 1 }
 }
 
+fn grouping_sets(key: &Expr) -> usize {
+    match key {
+        Expr::Cube(columns) => 2usize.saturating_pow(columns.len() as u32),
+        Expr::Rollup(columns) => columns.len() + 1,
+        Expr::GroupingSets(sets) => sets.len(),
+        _ => 1,
+    }
+}
+
 fn set_operations(query: &Query) -> usize {
     let (mut count, mut open) = (0, vec![&*query.body]);
     while let Some(body) = open.pop() {
@@ -78,6 +91,12 @@ impl Visitor for Gauge {
     fn post_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
         self.depth -= set_operations(query);
         ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        let GroupByExpr::Expressions(keys, _) = &select.group_by else { return ControlFlow::Continue(()) };
+        let sets = keys.iter().map(grouping_sets).fold(1, usize::saturating_mul);
+        if sets > MAX_GROUPING_SETS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<()> {

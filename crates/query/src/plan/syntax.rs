@@ -98,7 +98,9 @@ impl VisitorMut for Preparer<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
         flow(
-            refusals::check_order(query).and_then(|()| super::using::resolve(&mut query.body, query.order_by.as_mut())),
+            refusals::check_order(query)
+                .and_then(|()| refusals::check_ctes(query))
+                .and_then(|()| super::using::resolve(&mut query.body, query.order_by.as_mut())),
         )
     }
 

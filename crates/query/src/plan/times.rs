@@ -54,6 +54,21 @@ pub(super) fn in_zone(args: &[Expr], types: &[DataType]) -> Result<Expr> {
     })
 }
 
+/// `to_timestamp` of a number. DataFusion's has no zone, and stops at the year 2262.
+pub(super) fn from_seconds(seconds: Expr) -> Expr {
+    let micros =
+        Exact::Apply(Operation::Multiply).call(vec![Exact::Cast(NUMERIC).call(vec![seconds]), lit(1_000_000i64)]);
+    cast(Exact::Cast(Int64).call(vec![micros]), instant_type())
+}
+
+/// Only comparisons can order intervals by their length. Differences of times have a type that always does.
+pub(super) fn check_ordered<'a>(keys: impl IntoIterator<Item = &'a Expr>, schema: &dyn ExprSchema) -> Result<()> {
+    if keys.into_iter().any(|key| matches!(key.get_type(schema), Ok(Interval(_)))) {
+        return invalid!("these intervals cannot be ordered: use extract(epoch from ...)");
+    }
+    Ok(())
+}
+
 /// A cast that the user wrote, from or to a time.
 pub(super) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
     let written = |is_zoned| time::parse(text_of(&expr)?, is_zoned);

@@ -32,6 +32,20 @@ async fn sets_conditions_and_joins_follow_the_standard() {
             "1",
         ),
         (format!("select count(*) from {x} where 5 not in (select block from blocks where tx_count = t.x + 9999)"), "2"),
+        ("select 2 = any(a), 0 > any(a), 1 = any(a) from (values (array[1, null])) t(a)".into(), "null null true"),
+        ("select coalesce(rank() over (), 0) / 2".into(), "0"),
+        ("select count(*) from blocks where try_cast(block * 1000000000 as int) > 0".into(), "2"),
+        ("with t as (select random() r) select * from t a, t b".into(), "!only once"),
+        (
+            "select 1 from blocks t where exists (select * from (select * from blocks where block = t.block + 1) t)".into(),
+            "!outer table's name",
+        ),
+        (
+            "select count(*) from (select distinct j from (select j, a from (select * from (values (1, 1), (2, 1), \
+             (null, 2), (null, null)) v(j, a) order by j nulls last limit 9) s group by rollup (j, a)) r) d"
+                .into(),
+            "3",
+        ),
         ("select * from blocks tablesample bernoulli (1)".into(), "!not supported"),
         ("select * from generate_series(1, 3) with ordinality".into(), "!not supported"),
         ("select (null, null) is null".into(), "!test its values"),
@@ -65,6 +79,8 @@ async fn times_and_text_follow_postgres() {
             "select to_char(timestamp '2025-03-01 14:05', 'YYYY-MM-DD HH24:MI'), to_char(date '2025-03-01', '%Y')",
             "2025-03-01 14:05 2025",
         ),
+        ("select to_timestamp(1766396754.929)::text", "2025-12-22 09:45:54.929+00"),
+        ("select greatest(interval '1 day', interval '25 hours')", "!cannot be ordered"),
         ("select to_char(now(), 'Month')", "!no pattern"),
         ("select 2.7::float8::bigint, 2.5::float8::int, 'abcdef'::varchar(3)", "3 2 abc"),
         (
@@ -91,6 +107,7 @@ async fn no_function_builds_without_limit() {
         "with recursive r(x) as (select array[1] union all select array_concat(x, x) from r) select count(x) from r"
             .into(),
         doubled,
+        format!("select count(*) from blocks group by cube ({}block)", "block, ".repeat(40)),
         format!("select '{}' from events", "x".repeat(100_000)),
     ];
     Cluster::new().await.expect(&cases.map(|sql: String| (sql, "!limit"))).await;
@@ -109,4 +126,16 @@ async fn endless_work_over_few_rows_counts_as_wide_and_can_be_stopped() {
     let short = |config: &mut query::Config| config.time_limit = Duration::from_secs(2);
     Cluster::empty(None, no_turns).await.filled().await.expect(&endless.map(|sql| (sql, "!busy"))).await;
     Cluster::empty(None, short).await.filled().await.expect(&endless.map(|sql| (sql, "!ran for longer"))).await;
+}
+
+#[tokio::test]
+async fn windows_and_limits_stay_within_the_memory_for_queries() {
+    let cluster = Cluster::empty(None, |config| config.memory_bytes = 1 << 20).await.filled().await;
+    let cases = [
+        ("select max(data), max(n) from (select data, sum(block) over () n from events) t", "!more memory"),
+        ("select max(n) from (select count(block) over () n from blocks) t", "512"),
+        ("select max(block) from blocks group by tx_count order by 1 desc limit 1000000000000", "511"),
+        ("select array_agg(block) over () from events", "!use GROUP BY"),
+    ];
+    cluster.expect(&cases).await;
 }
