@@ -33,7 +33,7 @@ pub enum Command {
         node: NodeName,
         draining: bool,
     },
-    /// Forgets a node and its copies. Refused while it holds a file's only copy, unless `force` is set.
+    /// Forgets a node and its copies. Unless `force` is set, each of its files needs a copy on another node that is up.
     RemoveNode {
         node: NodeName,
         force: bool,

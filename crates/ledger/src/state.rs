@@ -211,7 +211,12 @@ impl State {
 
     fn remove_node(&mut self, node: &NodeName, force: bool) -> Result<(), Refusal> {
         for file in self.files.all().clone().values().filter(|file| file.copy_on(node).is_some()) {
-            require!(force || file.copies.len() > 1, "{node} holds the only copy of file {}: drain it first", file.id);
+            let is_elsewhere = file.copies.iter().any(|copy| copy.node != *node && self.nodes.is_up(&copy.node));
+            require!(
+                force || is_elsewhere,
+                "{node} holds the only copy of file {} that may be read: drain it",
+                file.id
+            );
             self.files.drop_copies(file.id, |copy| copy.node == *node, self.revision);
         }
         self.revoke_all_of(node);

@@ -111,3 +111,12 @@ fn the_last_holder_of_a_file_is_removed_only_by_force_and_w_stays() {
     assert!(holders(&ledger, file).is_empty());
     assert_eq!(ledger.watermark_end(), 128);
 }
+
+#[test]
+fn copies_on_nodes_that_are_down_do_not_let_the_last_live_holder_go() {
+    let (mut ledger, _) = stored();
+    ["a", "b"].into_iter().for_each(|name| mark_down(&mut ledger, name));
+    let remove = |name: &str| Command::RemoveNode { node: name.into(), force: false };
+    assert_invalid(ledger.run(remove("c")), "only copy");
+    ledger.run(remove("a")).unwrap();
+}
