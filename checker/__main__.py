@@ -44,7 +44,7 @@ def run(options: argparse.Namespace) -> bool:
         recorded = history.load(folder / "record.jsonl")
         chain = read_chain(recorded, corvid)
     passed = check(recorded, chain)
-    # To a client, a panic in one request looks like a node that was killed.
+    # To a client, a panic in one request looks like any other 503.
     for log in folder.rglob("*.log"):
         if b"panicked at" in log.read_bytes():
             print(f"PANIC in {log}")

@@ -29,13 +29,17 @@ No run gave a wrong amount, a lost import, a leak between analysts, or a W that 
 |---|---|
 | The `undecoded` marks of one pinned answer changed within 20 s, after an ABI was added. They were counted with the ABIs of the moment, and the index is rewritten now and then. | `same_answer_again`, first run: 6 of 530 repeats |
 | Every page of movements after the first said `"certified": false` | A doctored-record test, which could find no certified second page to doctor |
-| `holdings('F')` in SQL panicked when it had to open a new connection to a peer: its runtime had no I/O driver | The nodes' logs, in 2 of 4 runs. To a client it looked like one more killed node. |
+| `holdings('F')` in SQL panicked when it had to open a new connection to a peer: its runtime had no I/O driver | The nodes' logs, in 2 of 4 runs. The client got an ordinary 503. |
 | `holdings('F')` was in the manual and not wired in | `clean_errors` |
 | `to_char(time, 'YYYY-MM')` returned its pattern, so a monthly report had one row | About 160 odd queries, by hand |
 | `time at time zone 'Asia/Tokyo' < date '...'` cut at UTC's midnight, and the same with a string at Tokyo's | The same |
 | `SIMILAR TO 'a%'` matched nothing, `TABLESAMPLE` was ignored, and floats were cut where PostgreSQL rounds | The same |
-| Holdings took `token` and `after`, and ignored them. Importing `FUND-0001` beside `fund-0001` made a second fund. | By hand |
+| Holdings took `token` and `after`, and ignored them. A cursor silently overrode `fund` and `at`. Importing `FUND-0001` beside `fund-0001` made a second fund. | By hand |
 | A limit past W that is compared as text is answered | By hand. It stands, and is in the [guarantees](../docs/guarantees.md#where-they-end). |
+
+All but the last were fixed. Four runs on 3, 5, 6 and 7 nodes, at 17467e6, then kept every promise through 142 faults.
+The panic was too rare for those to show it gone, so it had a test of its own: kill a node, then ask each other one for a
+fund that it has not read yet. That gave 8 panics in 25 questions before the fix, and none after.
 
 These gave right answers or clean refusals: a 64-block history, a chain with no events, 40,000 nearly empty blocks with
 two outsized ones, balances below zero and past 256 bits, 3 to 7 nodes, conflicting checkpoints across a restart, and
@@ -46,7 +50,7 @@ cached right answer. Ten seconds after the source returned, the answers were byt
 
 - **Too lenient.** It let any page with a cursor be uncertified, since a provisional walk is. It passed the second bug
   above in every run. Testing the checker found what running it had not.
-- **Blind.** A request with no reply is legal under faults, so it cannot see a panic. `run` now searches the logs.
+- **Blind.** A 503 is legal under faults, so it cannot see a panic. `run` now searches the logs.
   `record` against another cluster still cannot.
 - **Too strict, three times.** Twice it took provisional `blocks` to end at the answer's block, where the interface says
   that it lists records beyond a hole. Once it read a refused cursor as a refusal of block 0; the cursor's block was above W,
