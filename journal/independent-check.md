@@ -1,8 +1,8 @@
 # An independent check of the promises
 
-**Problem.** The harness judges the brief's promises: rows, holdings, W and gaps. The manual promises much more: that an
+**Problem.** The harness judges the core promises: rows, holdings, W and gaps. The manual promises much more: that an
 import survives, that a revoked token is dead everywhere, that an answer can be had again, that pages join up. Those had
-tests, but by the authors of the code, and mostly on a calm cluster. So `checker/` was written from the brief, the manual
+tests, but written with the code in view, and mostly on a calm cluster. So `checker/` was written from the requirements, the manual
 and the binary's replies, without reading the product's source.
 
 ## Decisions

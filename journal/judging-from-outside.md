@@ -1,7 +1,7 @@
 # Judging the cluster from outside
 
 **Problem.** The promises are about what clients see while things fail. The product's own tests share its assumptions,
-so something had to judge it knowing only the brief, the HTTP interface and Corvid's JSON-RPC.
+so something had to judge it knowing only the requirements, the HTTP interface and Corvid's JSON-RPC.
 
 ## Decisions
 

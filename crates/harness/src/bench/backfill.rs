@@ -19,7 +19,7 @@ const CONCURRENT_QUESTIONS: usize = 16;
 /// How long a backfill may take before it counts as stuck.
 const BACKFILL_LIMIT: Duration = Duration::from_secs(3600);
 
-/// The brief's pause, which is long enough to lose a lease.
+/// Long enough to lose a lease.
 const PAUSE: Duration = Duration::from_secs(20);
 
 /// The share of history that is stored when workers are paused.

@@ -1,0 +1,53 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what went wrong on the way. Figures
+here compare designs as they stood then. The product's own are in [docs/performance.md](../docs/performance.md).
+
+## The chain
+
+- [header-commitments](header-commitments.md): what a header must commit to for a gap to be named cheaply
+- [chain-generator](chain-generator.md): generating any of 45 million blocks without the ones before it
+
+## The ledger
+
+- [ledger-core](ledger-core.md): leases, commits and W as a pure state machine
+- [consensus](consensus.md): who runs Raft, how 400 other nodes follow, and how fast a leader is replaced
+- [restart-rule](restart-rule.md): keeping a member with an older disk from losing acknowledged writes
+- [calls-between-nodes](calls-between-nodes.md): heartbeats and large uploads on one port
+
+## Ingest
+
+- [backfill-ranges](backfill-ranges.md): cutting history into ranges from estimates that may be wrong
+- [source-cost](source-cost.md): what compression and hashing cost when fetching
+- [backfill-cost](backfill-cost.md): why a whole cluster spent more than the sum of its stages
+- [tip](tip.md): following forks with one step that keeps no memory
+- [gaps](gaps.md): naming a missing event when the source controls the evidence
+- [anti-join](anti-join.md): a decoding check that can fail
+
+## Storage
+
+- [segment-format](segment-format.md): the layout of stored events, and where its bytes go
+- [derived-tables](derived-tables.md): whether decoded tables are stored or built on reading
+- [storage](storage.md): writing, reading, collecting and repairing copies
+- [erasure-coding](erasure-coding.md): three copies against erasure coding
+
+## Answers
+
+- [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
+- [undecoded-counts](undecoded-counts.md): keeping counts of undecoded events repeatable as ABIs are added
+- [query-bounds](query-bounds.md): finding the limits in a query that reach past W
+- [exact-numbers](exact-numbers.md): 256-bit amounts in SQL with no rounding
+- [distributed-scans](distributed-scans.md): running scans where the data is
+- [sql-against-postgres](sql-against-postgres.md): holding SQL to PostgreSQL's answers
+- [postgres-protocol](postgres-protocol.md): the server, its catalogue, and a transaction's bound
+- [proof-scheme](proof-scheme.md): what a certificate proves, and with which accumulator
+- [console](console.md): a console with no build step
+
+## Checks and comparisons
+
+- [judging-from-outside](judging-from-outside.md): the oracle and the fault harness
+- [simulation](simulation.md): running the real ingest code by seed
+- [independent-check](independent-check.md): a second checker, written without reading the source
+- [mutations](mutations.md): removing each safeguard to see a test fail
+- [baseline](baseline.md): against the first version that ran end to end
+- [peers](peers.md): against cryo and Envio
