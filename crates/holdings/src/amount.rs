@@ -30,18 +30,6 @@ impl Amount {
         self.0.into_raw().bit(Wide::BITS - 1)
     }
 
-    /// In whole tokens, exactly: 1500 with 3 decimals is `1.5`.
-    pub fn in_units(&self, decimals: u8) -> String {
-        let decimals = usize::from(decimals);
-        let digits = format!("{:0>width$}", self.0.unsigned_abs().to_string(), width = decimals + 1);
-        let (whole, fraction) = digits.split_at(digits.len() - decimals);
-        let sign = if self.is_negative() { "-" } else { "" };
-        match fraction.trim_end_matches('0') {
-            "" => format!("{sign}{whole}"),
-            fraction => format!("{sign}{whole}.{fraction}"),
-        }
-    }
-
     /// A hash for checksums. That of `-x` is the negative of that of `x`, and that of zero is zero.
     #[inline]
     pub(crate) fn digest(&self) -> u64 {
@@ -211,14 +199,5 @@ mod tests {
             bytes[length..].fill(0xff);
             assert_eq!(Amount::from_magnitude(&bytes, length, amount.is_negative()), Some(amount));
         }
-    }
-
-    #[test]
-    fn units_are_exact() {
-        let units = |text: &str, decimals| text.parse::<Amount>().unwrap().in_units(decimals);
-        assert_eq!(
-            [units("1500", 3), units("-1", 6), units("0", 2), units("100", 0)],
-            ["1.5", "-0.000001", "0", "100"]
-        );
     }
 }

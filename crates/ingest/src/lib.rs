@@ -63,7 +63,12 @@ pub struct Sizes {
 
 impl Default for Sizes {
     fn default() -> Self {
-        Self { range_events: 500_000, least_range_events: 64_000, range_blocks: 16_384, segment_bytes: 144 << 20 }
+        Self {
+            range_events: segment::SEGMENT_EVENTS,
+            least_range_events: 64_000,
+            range_blocks: 16_384,
+            segment_bytes: 144 << 20,
+        }
     }
 }
 
