@@ -81,8 +81,8 @@ fn beyond_replay(report: &Report) -> Vec<String> {
         ));
     }
     attested.push(format!(
-        "The decoder version is {decoder_version}. Events that no ABI explained when they were indexed are in no \
-         balance. Those that name these wallets: {}. Tokens here that have emitted any: {}.",
+        "The decoder version is {decoder_version}. Events that none of its ABIs explains are in no balance. \
+         Those that name these wallets: {}. Tokens here that have emitted any: {}.",
         undecoded.wallet_events, undecoded.tokens
     ));
     attested.push("Token symbols and decimals are from the cluster's list, and enter no sum.".into());
