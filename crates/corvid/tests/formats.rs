@@ -5,6 +5,7 @@ use corvid::{
     wire::{self, Compression, Decoder, Frame, Request, Tip, WireError},
 };
 use ed25519_dalek::SigningKey;
+use proptest::{collection::vec, prelude::*};
 
 const EVENT: Event =
     Event { tx_index: 1, event_index: 0, tx_hash: &[1; 32], contract: &[2; 20], topics: &[[3; 32]], data: b"data" };
@@ -59,6 +60,61 @@ fn a_damaged_reply_is_never_taken_for_the_original() {
         }
     }
     assert_eq!(wire::decode(&[0, 1, 0, 0, 0, 255, 255, 255, 255]), Err(WireError::TooLarge(u32::MAX as usize)));
+}
+
+#[test]
+fn a_chunk_cannot_open_to_more_than_it_declares() {
+    for codec in Compression::ALL {
+        let mut reply = wire::encode(&[Frame::Density(vec![0; 100_000])], codec).to_vec();
+        reply[5..9].copy_from_slice(&13u32.to_le_bytes());
+        assert_eq!(wire::decode(&reply), Err(WireError::Chunk));
+    }
+}
+
+/// A well-formed chunk head, so that `stored` reaches the decompressor and the frame parser.
+fn chunk(codec: Compression, stored: &[u8], plain_len: usize) -> Vec<u8> {
+    [&[codec as u8][..], &(stored.len() as u32).to_le_bytes(), &(plain_len as u32).to_le_bytes(), stored].concat()
+}
+
+/// Bytes that are mostly small, and so often pass for counts and lengths.
+fn noise() -> impl Strategy<Value = Vec<u8>> {
+    vec(prop_oneof![6 => Just(0), 1 => 1..4u8, 1 => any::<u8>()], 0..400)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+
+    #[test]
+    fn a_random_frame_is_refused_or_encodes_back(kind in 0..9u8, payload in noise()) {
+        let frame = [&[kind][..], &(payload.len() as u32).to_le_bytes(), &payload].concat();
+        let reply = chunk(Compression::None, &frame, frame.len());
+        match wire::decode(&reply) {
+            Ok(frames) => prop_assert_eq!(wire::encode(&frames, Compression::None), reply),
+            Err(error) => prop_assert_eq!(error, WireError::Frame),
+        }
+    }
+
+    #[test]
+    fn random_compressed_bytes_open_to_their_declared_size_or_not_at_all(stored in noise(), plain_len in 0..2000usize) {
+        for codec in Compression::ALL {
+            match wire::decode(&chunk(codec, &stored, plain_len)) {
+                Ok(frames) => prop_assert_eq!(wire::encode(&frames, Compression::None).len(), 9 + plain_len),
+                Err(error) => prop_assert!(matches!(error, WireError::Chunk | WireError::Frame)),
+            }
+        }
+    }
+
+    #[test]
+    fn a_changed_body_ends_at_its_first_error_or_encodes_back(edits in vec(any::<(prop::sample::Index, u8)>(), 1..4)) {
+        let mut body = block().body.to_vec();
+        for (at, byte) in edits {
+            *at.get_mut(&mut body) = byte;
+        }
+        match body::events(&body).collect::<Result<Vec<_>, _>>() {
+            Ok(events) => prop_assert_eq!(&body::encode(&events), &body),
+            Err(_) => prop_assert!(body::events(&body).last().unwrap().is_err()),
+        }
+    }
 }
 
 #[test]

@@ -70,3 +70,58 @@ impl FromStr for Cursor {
         parse().ok_or_else(|| HoldingsError::Invalid("that is not a cursor: pass a page's `next` unchanged".into()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{collection::vec, prelude::*};
+
+    fn sound() -> Cursor {
+        Cursor {
+            subject: Subject::Fund("oak".into()),
+            block: 9000,
+            block_hash: B256::repeat_byte(1),
+            funds: FundsVersion(2),
+            decoder: DecoderVersion(3),
+            token: Some(Address::repeat_byte(4)),
+            from_block: 500,
+            skip: 6,
+        }
+    }
+
+    fn with_check(fields: &[u8]) -> String {
+        hex::encode([fields, &blake3::hash(fields).as_bytes()[..CHECK_BYTES]].concat())
+    }
+
+    #[test]
+    fn a_cursor_that_is_cut_or_mistyped_is_refused() {
+        let text = sound().to_string();
+        assert_eq!(text.parse(), Ok(sound()));
+        for at in 0..text.len() {
+            assert!(text[..at].parse::<Cursor>().is_err());
+            for typo in "0123456789abcdefé".chars() {
+                let typed = format!("{}{typo}{}", &text[..at], &text[at + 1..]);
+                assert_eq!(typed.parse::<Cursor>().is_ok(), typed == text);
+            }
+        }
+    }
+
+    #[test]
+    fn an_oversized_cursor_gets_a_short_refusal() {
+        let endless_name = with_check(&[&[FORMAT_VERSION, 0][..], &[0xff; 9], &[1]].concat());
+        for text in [endless_name, "01".repeat(1_000_000)] {
+            assert!(text.parse::<Cursor>().unwrap_err().to_string().len() < 100);
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn random_fields_are_refused_or_read_back(fields in vec(prop_oneof![3 => 0..34u8, 1 => any::<u8>()], 0..120)) {
+            if let Ok(cursor) = with_check(&[&[FORMAT_VERSION][..], &fields].concat()).parse::<Cursor>() {
+                prop_assert_eq!(cursor.to_string().parse(), Ok(cursor));
+            }
+        }
+    }
+}

@@ -64,3 +64,75 @@ impl Head {
         (range.end <= self.bytes.len()).then(|| self.bytes.slice(range.clone()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::section::{Kind, Piece, Posting, SectionWriter, merge};
+    use corvid::{Address, Span, U256};
+    use proptest::{collection::vec, prelude::*};
+
+    const KEYS: [Key; 2] = [3, 8];
+
+    fn sound() -> Vec<u8> {
+        let mut writer = SectionWriter::new(1000);
+        for (token, kind, effective, amount) in [(1, Kind::In, 1200, U256::MAX), (2, Kind::Left, 9000, U256::from(7))] {
+            let posting = Posting { kind, source: 1200, effective, amount: amount.into() };
+            writer.push(Address::repeat_byte(token), [posting].into_iter());
+        }
+        let section = writer.finish();
+        write(&KEYS.map(|key| (key, section.clone()))).into()
+    }
+
+    /// Counts a section's postings. Each takes at least two bytes, whatever the counts in it claim.
+    fn read_section(section: Bytes) -> Result<usize, Malformed> {
+        let (mut count, most) = (0, section.len() / 2);
+        merge(&[Piece { section, sources: Span::new(0, u64::MAX) }], |_, postings| count += postings.len())?;
+        assert!(count <= most);
+        Ok(count)
+    }
+
+    fn read(file: &[u8]) -> Result<usize, Malformed> {
+        let head = Head::new(Bytes::copy_from_slice(file))?;
+        KEYS.iter().map(|&key| read_section(head.slice(&head.find(key)?).ok_or(Malformed)?)).sum()
+    }
+
+    #[test]
+    fn a_file_that_is_cut_short_or_of_a_later_version_is_refused() {
+        let mut file = sound();
+        assert_eq!(read(&file), Ok(4));
+        assert!((0..file.len()).all(|length| read(&file[..length]) == Err(Malformed)));
+        file[3] += 1;
+        assert_eq!(read(&file), Err(Malformed));
+    }
+
+    #[test]
+    fn oversized_counts_and_amounts_are_refused() {
+        assert_eq!(read(&[&MAGIC[..], &[0xff; 100]].concat()), Err(Malformed));
+        let section = |rest: &[&[u8]]| read_section([&[0; 21][..], &rest.concat()].concat().into());
+        assert_eq!(section(&[&[1, 0, 32], &[0xff; 32]]), Ok(1));
+        assert_eq!(section(&[&[1, 0, 41], &[0xff; 41]]), Err(Malformed));
+        assert_eq!(section(&[&[0xff; 9], &[1, 0, 0]]), Err(Malformed));
+        assert_eq!(section(&[&[0xff; 100]]), Err(Malformed));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        /// The store's hashes catch such damage, so a changed amount may pass here.
+        #[test]
+        fn changed_bytes_are_read_within_bounds(edits in vec(any::<(prop::sample::Index, u8)>(), 1..4)) {
+            let mut file = sound();
+            for (at, byte) in edits {
+                *at.get_mut(&mut file) = byte;
+            }
+            prop_assert!(read(&file).unwrap_or(0) < file.len());
+        }
+
+        #[test]
+        fn random_bytes_are_read_within_bounds(bytes in vec(prop_oneof![0..6u8, any::<u8>()], 0..200)) {
+            prop_assert!(read(&[&MAGIC[..], &bytes].concat()).unwrap_or(0) <= bytes.len());
+            prop_assert!(read_section(bytes.clone().into()).unwrap_or(0) <= bytes.len());
+        }
+    }
+}

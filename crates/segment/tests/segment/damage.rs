@@ -3,7 +3,7 @@
 use crate::chain::{Log, SIMULATED, TRANSFER, account, blocks, decoder, log, word};
 use crate::stored::{Stored, whole};
 use bytes::Bytes;
-use corvid::{Address, U256};
+use corvid::{Address, Header, U256};
 use segment::{Decoder, ReadError, SealError, Sealed, seal, unseal, verify};
 use std::sync::Arc;
 
@@ -39,18 +39,20 @@ async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
     verify(&stored.segment, &sealed.records, &sealed.events, &outcomes).is_ok()
 }
 
+/// Applies `damage` at each byte of each file in turn, and counts the results that a scrub refuses. The others must
+/// still hold the same blocks.
+///
 /// The store's hashes stop such damage long before, so this is about bugs and about files from elsewhere.
-#[tokio::test]
-async fn any_changed_byte_is_caught_or_harmless() {
+async fn caught(damage: impl Fn(&mut [u8])) -> usize {
     let (blocks, decoder) = (small(5), decoder(&[]).unwrap());
     let sound = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
     assert!(exercise(&sound, &decoder).await);
     let mut caught = 0;
     for file in 0..3 {
         let bytes = files(&mut sound.clone())[file].to_vec();
-        for (at, change) in (0..bytes.len()).flat_map(|at| [(at, 0x01), (at, 0xf0)]) {
+        for at in 0..bytes.len() {
             let (mut damaged, mut bytes) = (sound.clone(), bytes.clone());
-            bytes[at] ^= change;
+            damage(&mut bytes[at..]);
             *files(&mut damaged)[file] = bytes.into();
             if exercise(&damaged, &decoder).await {
                 assert_eq!(unseal(&sound.summary, &damaged.records, &damaged.events).unwrap().0, blocks);
@@ -59,7 +61,34 @@ async fn any_changed_byte_is_caught_or_harmless() {
             }
         }
     }
-    assert!(caught > 1000, "{caught}");
+    caught
+}
+
+fn overwrite(bytes: &mut [u8], run: &[u8]) {
+    bytes.iter_mut().zip(run).for_each(|(byte, new)| *byte = *new);
+}
+
+#[tokio::test]
+async fn any_changed_byte_is_caught_or_harmless() {
+    assert!(caught(|rest| rest[0] ^= 0x01).await + caught(|rest| rest[0] ^= 0xf0).await > 1000);
+}
+
+#[tokio::test]
+async fn any_run_of_random_bytes_is_caught_or_harmless() {
+    assert!(
+        caught(|rest| {
+            let noise = Header::hash_content(rest);
+            overwrite(rest, noise.as_slice())
+        })
+        .await
+            > 500
+    );
+}
+
+/// These bytes are the largest 32-bit number, both at a fixed width and as a varint.
+#[tokio::test]
+async fn any_oversized_count_or_offset_is_caught_or_harmless() {
+    assert!(caught(|rest| overwrite(rest, &[0xff, 0xff, 0xff, 0xff, 0x0f])).await > 500);
 }
 
 #[tokio::test]
