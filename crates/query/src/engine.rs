@@ -2,8 +2,10 @@
 
 use crate::exact::sum::Summing;
 use crate::plan::functions::{Planner, deferred};
-use crate::plan::{logic::SimplifyWithUnknowns, refusals::NoCorrelationLeft, stars::SharedFirst};
-use crate::restraint::{ForgetBelowGroupingSets, Restrain};
+use crate::plan::{
+    logic::PushFiltersToTotals, logic::SimplifyWithUnknowns, refusals::NoCorrelationLeft, stars::SharedFirst,
+};
+use crate::restraint::{ForgetAboveGroupingSets, Restrain};
 use crate::scatter::Cluster;
 use crate::tables::order::ReadInOrder;
 use crate::threads::{HomeStore, Threads};
@@ -192,10 +194,11 @@ fn exact_state(plain: SessionState) -> SessionState {
     // It finds columns by their bare names, so it confuses the two sides of a join. The logical rule has run already.
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
     let rules =
-        [vec![Arc::new(ReadInOrder) as _, Arc::new(ForgetBelowGroupingSets) as _], rules, vec![Arc::new(Restrain)]]
+        [vec![Arc::new(ReadInOrder) as _, Arc::new(ForgetAboveGroupingSets) as _], rules, vec![Arc::new(Restrain)]]
             .concat();
     let mended = |rule: Arc<dyn OptimizerRule + Send + Sync>| match rule.name() {
         "simplify_expressions" => vec![Arc::new(SimplifyWithUnknowns) as _],
+        "push_down_filter" => vec![Arc::new(PushFiltersToTotals) as _],
         "decorrelate_lateral_join" => vec![rule, Arc::new(NoCorrelationLeft)],
         _ => vec![rule],
     };

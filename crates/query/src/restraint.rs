@@ -43,23 +43,21 @@ impl PhysicalOptimizerRule for Restrain {
 /// DataFusion takes what it knows of a column's order, value or partition to hold above `ROLLUP`, which adds NULLs to
 /// it. This rule must come before those that use such knowledge.
 #[derive(Debug)]
-pub(crate) struct ForgetBelowGroupingSets;
+pub(crate) struct ForgetAboveGroupingSets;
 
-impl PhysicalOptimizerRule for ForgetBelowGroupingSets {
+impl PhysicalOptimizerRule for ForgetAboveGroupingSets {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         let forget = |node: Plan| {
             let has_sets =
                 node.downcast_ref::<AggregateExec>().is_some_and(|step| step.group_expr().has_grouping_set());
-            if !has_sets {
-                return Ok(Transformed::no(node));
-            }
-            node.map_children(|input| Ok(Transformed::yes(Arc::new(FenceExec::new(input, Fence::Unknown)) as _)))
+            let fenced = |node| Arc::new(FenceExec::new(node, Fence::Unknown)) as _;
+            Ok(if has_sets { Transformed::yes(fenced(node)) } else { Transformed::no(node) })
         };
         Ok(plan.transform_up(forget)?.data)
     }
 
     fn name(&self) -> &str {
-        "ForgetBelowGroupingSets"
+        "ForgetAboveGroupingSets"
     }
 
     fn schema_check(&self) -> bool {

@@ -55,16 +55,17 @@ fn exact_plan(plan: LogicalPlan, outer: &[&DFSchema]) -> Result<Transformed<Logi
             refusals::check_correlated(&subquery, false)?;
             LogicalPlan::Subquery(subquery)
         }
+        LogicalPlan::Unnest(unnest) => repeats::unkeyed(unnest)?,
         LogicalPlan::Union(union) => exact_union(union)?,
         LogicalPlan::Filter(mut filter) => {
-            filter.predicate = with_unknowns(filter.predicate, Place::Required, &schema)?;
+            filter.predicate = with_unknowns(filter.predicate, Place::Tested, &schema)?;
             LogicalPlan::Filter(filter)
         }
         LogicalPlan::Join(mut join) => {
             for (left, right) in &mut join.on {
                 exact_join_keys(left, join.left.schema(), right, join.right.schema())?;
             }
-            join.filter = join.filter.map(|filter| with_unknowns(filter, Place::Alternative, &schema)).transpose()?;
+            join.filter = join.filter.map(|filter| with_unknowns(filter, Place::Tested, &schema)).transpose()?;
             repeats::counted(join)?
         }
         other => other,

@@ -278,18 +278,23 @@ fn is_steady(expr: &Expr, nth: usize) -> bool {
         (_, Some((Exact::Apply(Add | Subtract | Multiply), _))) => true,
         (_, Some((Exact::Apply(Divide | Div | Round | Trunc | Floor | Ceil | Abs), _))) => nth == 0,
         (_, Some((Exact::Cast(to) | Exact::TryCast(to), _))) => keeps_order(to),
-        (_, Some((Exact::Time(clock), _))) => *clock != crate::exact::time::Clock::Text,
+        (_, Some((Exact::Time(_), _))) => true,
         (Expr::Cast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::TryCast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::BinaryExpr(binary), _) => matches!(binary.op, Operator::Plus | Operator::Minus | Operator::Multiply),
-        (Expr::ScalarFunction(call), _) => match (call.func.name(), call.args.first()) {
-            ("date_part", Some(Expr::Literal(part, _))) => {
-                part.try_as_str().flatten().is_some_and(|part| part.eq_ignore_ascii_case("year"))
+        (Expr::ScalarFunction(call), _) => {
+            match (call.func.name(), call.args.first()) {
+                ("date_part", Some(Expr::Literal(part, _))) => {
+                    part.try_as_str().flatten().is_some_and(|part| part.eq_ignore_ascii_case("year"))
+                }
+                ("to_char", _) => call.args.get(1).and_then(super::times::text_of).is_some_and(|format| {
+                    "%Y%m%d%H%M%S".starts_with(&format.replace([' ', '-', '/', ':', '.', 'T'], ""))
+                }),
+                (name, _) => {
+                    matches!(name, "date_trunc" | "date_bin" | "to_unixtime" | "to_date" | "to_local_time" | "coalesce")
+                }
             }
-            (name, _) => {
-                matches!(name, "date_trunc" | "date_bin" | "to_unixtime" | "to_date" | "to_local_time" | "coalesce")
-            }
-        },
+        }
         _ => false,
     }
 }

@@ -6,6 +6,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{merge_schema, split_binary_owned};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
+use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -53,6 +54,34 @@ impl OptimizerRule for SimplifyWithUnknowns {
         };
         let simplified = SimplifyExpressions::new().rewrite(hidden, config)?;
         simplified.transform_data(|plan| plan.map_expressions(|expr| expr.transform_up(show)))
+    }
+}
+
+/// DataFusion's filter pushdown, kept above a grand total. It would move a condition that names no column below one, and
+/// the total of no rows would then appear though the condition is false.
+#[derive(Debug)]
+pub(crate) struct PushFiltersToTotals;
+
+impl OptimizerRule for PushFiltersToTotals {
+    fn name(&self) -> &str {
+        "push_down_filter"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::TopDown)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let mut filtered = &plan;
+        while let LogicalPlan::Filter(filter) = filtered {
+            filtered = &filter.input;
+        }
+        match filtered {
+            LogicalPlan::Aggregate(rows) if matches!(rows.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
+                Ok(Transformed::no(plan))
+            }
+            _ => PushDownFilter::new().rewrite(plan, config),
+        }
     }
 }
 

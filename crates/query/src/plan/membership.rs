@@ -1,7 +1,7 @@
 //! Keeps `IN`, `ANY` and `ALL` over a subquery unknown, and not false, where a NULL makes it so.
 //!
-//! DataFusion gets that right only for an uncorrelated `NOT IN` that a filter requires outright. Elsewhere it tests
-//! for a match alone, so `a OR x NOT IN (...)` would return rows that it must not.
+//! DataFusion gets that right only for an uncorrelated `NOT IN` that a filter requires outright, and only while its
+//! operand is not a constant. Elsewhere it tests for a match alone, and would return rows that it must not.
 
 use crate::error::invalid;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -14,19 +14,14 @@ use std::sync::Arc;
 /// What a filter does with one part of its condition.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Place {
-    /// It must be true.
-    Required,
-    /// It is one of several alternatives, so unknown is as good as false.
-    Alternative,
+    /// It is joined to the rest by `AND` and `OR` alone, so unknown is as good as false.
+    Tested,
     Other,
 }
 
 pub(super) fn with_unknowns(condition: Expr, place: Place, schema: &DFSchema) -> Result<Expr> {
-    let inner = match &condition {
-        Expr::BinaryExpr(binary) if binary.op == Operator::And => place,
-        Expr::BinaryExpr(binary) if binary.op == Operator::Or && place != Place::Other => Place::Alternative,
-        _ => Place::Other,
-    };
+    let is_logic = matches!(&condition, Expr::BinaryExpr(binary) if binary.op.is_logic_operator());
+    let inner = if is_logic { place } else { Place::Other };
     let condition = condition.map_children(|part| with_unknowns(part, inner, schema).map(Transformed::yes))?.data;
     match condition {
         Expr::InSubquery(test) => membership(test, place, schema),
@@ -36,10 +31,7 @@ pub(super) fn with_unknowns(condition: Expr, place: Place, schema: &DFSchema) ->
 }
 
 fn membership(test: InSubquery, place: Place, schema: &DFSchema) -> Result<Expr> {
-    let is_right = match test.negated {
-        true => place == Place::Required && test.subquery.outer_ref_columns.is_empty(),
-        false => place != Place::Other,
-    };
+    let is_right = !test.negated && place != Place::Other;
     let columns = test.subquery.subquery.schema();
     if is_right || columns.fields().len() != 1 {
         return Ok(Expr::InSubquery(test));
@@ -47,7 +39,8 @@ fn membership(test: InSubquery, place: Place, schema: &DFSchema) -> Result<Expr>
     let is_found = Expr::InSubquery(InSubquery { negated: false, ..test.clone() });
     if !(test.expr.nullable(schema)? || columns.field(0).is_nullable()) {
         // A plain NOT IN would count a NULL in the correlated columns as one in the operand.
-        return Ok(if test.negated { is_found.is_not_true() } else { is_found });
+        let is_plain = !test.negated || test.subquery.outer_ref_columns.is_empty();
+        return Ok(if is_plain { Expr::InSubquery(test) } else { is_found.is_not_true() });
     }
     three_valued(is_found, test.negated, *test.expr, &test.subquery)
 }

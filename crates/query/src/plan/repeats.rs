@@ -1,11 +1,14 @@
-//! `EXCEPT ALL` and `INTERSECT ALL`. DataFusion plans them as an anti-join and a semi-join, in which one row on the
-//! right matches every repeat on the left. Numbering the repeats on each side makes it match one.
+//! Steps after which DataFusion would miscount repeated rows.
 
+use crate::exact::function::Exact;
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
-use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder, Unnest};
 use std::sync::Arc;
 
+/// DataFusion plans `EXCEPT ALL` and `INTERSECT ALL` as an anti-join and a semi-join, in which one row on the right
+/// matches every repeat on the left. Numbering the repeats on each side makes it match one.
+///
 /// `join` must come straight from the SQL planner, for which only set operations match NULL with NULL.
 pub(super) fn counted(mut join: Join) -> Result<LogicalPlan> {
     let is_set_operation = join.null_equality == NullEquality::NullEqualsNull
@@ -26,4 +29,18 @@ fn numbered(plan: &mut Arc<LogicalPlan>, keys: Vec<Expr>, side: &str) -> Result<
     let number = row_number().partition_by(keys).build()?.alias(&name);
     *plan = Arc::new(LogicalPlanBuilder::from(plan.clone()).window([number])?.build()?);
     Ok(datafusion::logical_expr::ident(name))
+}
+
+/// DataFusion takes a unique column to stay unique through `unnest`, and then drops a `DISTINCT`. A cast to the type
+/// that the column already has makes it forget.
+pub(super) fn unkeyed(mut unnest: Unnest) -> Result<LogicalPlan> {
+    let schema = unnest.input.schema().clone();
+    if !schema.functional_dependencies().is_empty() {
+        let columns = schema.iter().map(|(table, field)| {
+            let same = Exact::Cast(field.data_type().clone()).call(vec![Expr::from((table, field))]);
+            same.alias_qualified(table.cloned(), field.name())
+        });
+        unnest.input = Arc::new(LogicalPlanBuilder::from(unnest.input).project(columns)?.build()?);
+    }
+    Ok(LogicalPlan::Unnest(unnest))
 }
