@@ -92,6 +92,9 @@ impl From<DataFusionError> for QueryError {
                 return Self::Unavailable(root.strip_backtrace());
             }
             (None, DataFusionError::NotImplemented(what)) if what.contains("<subquery>") => UNSUPPORTED_SUBQUERY.into(),
+            (None, DataFusionError::Plan(what)) if what.contains("does not satisfy order requirements") => {
+                "rows cannot be ordered by this expression here: compute it in a subquery".into()
+            }
             (None, root) => root.strip_backtrace(),
         };
         Self::Invalid(TYPE_NAMES.iter().fold(message, |message, (arrow, sql)| message.replace(arrow, sql)))

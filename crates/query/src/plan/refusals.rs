@@ -7,13 +7,19 @@ use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::{self, Distinct, LogicalPlan, Subquery};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, Value, visit_expressions, visit_relations,
+    BinaryOperator, Expr, GroupByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
+    visit_expressions, visit_relations,
 };
 use std::ops::ControlFlow;
 
 pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
     match expr {
         Expr::SimilarTo { .. } => invalid!("SIMILAR TO is not supported: use LIKE or ~"),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr }
+            if matches!(**expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) =>
+        {
+            invalid!("-a ^ b is ambiguous: write (-a) ^ b or -(a ^ b)")
+        }
         Expr::IsNull(row) | Expr::IsNotNull(row) if matches!(**row, Expr::Tuple(_)) => {
             invalid!("a row cannot be tested for NULL: test its values")
         }

@@ -87,6 +87,8 @@ async fn times_and_text_follow_postgres() {
         ("select greatest(interval '1 day', interval '25 hours')", "!cannot be ordered"),
         ("select count(*) from blocks where to_char(time, 'YYYY-MM') = '2100-02'", "!past_watermark"),
         ("select count(*) from blocks where to_char(time, 'YYYY-MM') = '2000-02' or to_char(time, 'DD') = '32'", "0"),
+        ("select -2 ^ 2", "!ambiguous"),
+        ("select (-2) ^ 2, -(2 ^ 2)", "4 -4"),
         ("select to_char(now(), 'Month')", "!no pattern"),
         ("select 2.7::float8::bigint, 2.5::float8::int, 'abcdef'::varchar(3)", "3 2 abc"),
         (
