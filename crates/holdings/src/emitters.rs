@@ -3,13 +3,14 @@
 use crate::definition::Name;
 use crate::gather::{Gatherer, PATIENCE};
 use crate::plan::Detail;
-use crate::{AsOf, HoldingsError, compute, section};
+use crate::{AsOf, HoldingsError, section};
 use corvid::{Address, Height, Span};
 use foldhash::HashMap;
 use ledger::{DecoderVersion, Ledger, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use store::blocking;
 
 /// Decoder versions kept in memory: the active one, and a few older ones that questions name.
 const VERSIONS_KEPT: u64 = 4;
@@ -93,7 +94,7 @@ impl Emitters {
         }
         let old = version.known.lock().clone();
         let mut firsts = firsts(gatherer, view, decoder, Span::new(old.end, end)).await?;
-        let known = compute(move || {
+        let known = blocking(move || {
             firsts.extend(&old.firsts);
             Arc::new(Known { end, firsts })
         });
@@ -114,7 +115,7 @@ async fn firsts(
     }
     let definition = gatherer.define(view, vec![Name::Emitters]).await.remove(0);
     let pieces = gatherer.pieces(view, &definition, decoder, span, Detail::SUMS).await?;
-    compute(move || {
+    blocking(move || {
         let mut firsts = Firsts::default();
         section::merge(&pieces, |contract, postings| {
             firsts.extend(postings.iter().map(|posting| (contract, posting.source)).min());

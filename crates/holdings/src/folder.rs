@@ -6,7 +6,7 @@ use crate::gather::{Gatherer, Order};
 use crate::plan::Detail;
 use crate::schedule::{self, Job, versions};
 use crate::section::{self, Piece};
-use crate::{HoldingsError, compute, file, index_segment, scan};
+use crate::{HoldingsError, file, index_segment, scan};
 use bytes::Bytes;
 use corvid::Span;
 use futures::{StreamExt, stream};
@@ -14,7 +14,7 @@ use ledger::index::{Cohort, IndexTask, IndexWork, Part};
 use ledger::{File, Grant, Ledger, LedgerError, Refusal, Task, View, Work};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use store::{Priority, Store};
+use store::{Priority, Store, blocking};
 
 /// Jobs that one node runs at once, so that one computes while another waits for disks and the ledger.
 const JOBS_AT_ONCE: usize = 2;
@@ -59,7 +59,7 @@ impl Folder {
         loop {
             let (vitals, agenda) = (self.ledger.vitals(), self.agenda.clone());
             let here = Some(vitals.node().clone()).filter(|_| vitals.incarnation().0 > 0);
-            let (jobs, indexed, seen, took) = compute(move || {
+            let (jobs, indexed, seen, took) = blocking(move || {
                 let started = Instant::now();
                 let (view, mut jobs) = agenda.look();
                 jobs.retain(|job| here.is_some() && job.owner(&view) == here.as_ref());
@@ -102,7 +102,7 @@ impl Folder {
     async fn perform(&self, grant: &Grant, task: IndexTask) -> Result<(), JobError> {
         let view = self.ledger.view();
         let scheduled = view.clone();
-        let job = compute(move || schedule::job_of(&scheduled, task));
+        let job = blocking(move || schedule::job_of(&scheduled, task));
         let (files, work) = match job.await {
             None => return Ok(()),
             Some(Job::Segment(span)) => self.index_again(grant, &view, span).await?,
@@ -123,7 +123,7 @@ impl Folder {
         let segment = &view.log.segments[&span.start];
         let transfers = scan::transfers(&*self.store, view, segment, view.decoders.active, span, None).await?;
         let view = view.clone();
-        let indexed = compute(move || index_segment(&view, span, &transfers)).await?;
+        let indexed = blocking(move || index_segment(&view, span, &transfers)).await?;
         let name = grant.next_name();
         let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await?;
         Ok((files, IndexWork::Segment(indexed.entry(name))))
@@ -152,8 +152,9 @@ impl Folder {
             let name = grant.next_name();
             part.files.push((if part.files.is_empty() { 0 } else { sections[0].0 }, name));
             let full = std::mem::take(&mut sections);
-            files
-                .extend(self.store.put(vec![(name, compute(move || file::write(&full)).await)], Priority::Bulk).await?);
+            files.extend(
+                self.store.put(vec![(name, blocking(move || file::write(&full)).await)], Priority::Bulk).await?,
+            );
         }
         Ok((files, part))
     }
@@ -169,7 +170,7 @@ impl Folder {
         let pieces = self.gatherer.for_fold(Order { view: view.clone(), definitions, decoder, span, detail }).await?;
         let combine: fn(&[Piece], Span) -> _ = if detail == Detail::Legs { section::join } else { section::sum };
         let sections =
-            compute(move || pieces.iter().map(|pieces| combine(pieces, span)).collect::<Result<Vec<_>, _>>());
+            blocking(move || pieces.iter().map(|pieces| combine(pieces, span)).collect::<Result<Vec<_>, _>>());
         Ok(batch.iter().map(|definition| definition.key).zip(sections.await?).collect())
     }
 }

@@ -1,11 +1,11 @@
 //! Gets the pieces that a plan names, from files or by scanning. Every answer and every fold is made from these.
 
+use crate::HoldingsError;
 use crate::cache::{Sections, weight};
 use crate::definition::{Definition, Key, Name};
 use crate::plan::{Detail, Source, plan};
 use crate::scan::{Scanner, Target};
 use crate::section::{self, Piece};
-use crate::{HoldingsError, compute};
 use bytes::Bytes;
 use corvid::Span;
 use foldhash::HashMap;
@@ -15,7 +15,7 @@ use itertools::Itertools;
 use ledger::{DecoderVersion, File, FileId, Ledger, Segment, State, Task, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use store::Store;
+use store::{Store, blocking};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
@@ -122,7 +122,7 @@ impl Gatherer {
         }
         let (cache, funds) = (self.definitions.clone(), view.funds.clone());
         let make = move |name: &Name| Arc::new(Definition::new(name.clone(), &funds).expect("the view named it"));
-        compute(move || names.iter().map(|name| cache.get_with_by_ref(name, || make(name))).collect()).await
+        blocking(move || names.iter().map(|name| cache.get_with_by_ref(name, || make(name))).collect()).await
     }
 
     /// [`Gatherer::for_question`] for one definition.
@@ -227,7 +227,7 @@ impl Gatherer {
         if let Some(whole) = order.whole() {
             for nth in lacking {
                 let all = pieces[nth].clone();
-                let sum = compute(move || section::sum(&all, whole.span)).await?;
+                let sum = blocking(move || section::sum(&all, whole.span)).await?;
                 self.scanned.insert((order.definitions[nth].key, whole), sum);
             }
         }
@@ -270,7 +270,7 @@ impl Gatherer {
                 let sum =
                     move |pieces: Vec<Piece>| Ok(vec![Piece { section: section::sum(&pieces, sources)?, sources }]);
                 steps.pieces =
-                    compute(move || pieces.into_iter().map(sum).collect::<Result<_, HoldingsError>>()).await?;
+                    blocking(move || pieces.into_iter().map(sum).collect::<Result<_, HoldingsError>>()).await?;
                 summed = steps.pieces.iter().map(|sum| sum[0].section.len()).sum();
                 (unsummed, remembers) = (0, false);
             }

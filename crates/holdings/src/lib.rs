@@ -38,13 +38,3 @@ pub use movements::MAX_PAGE_ROWS;
 pub use question::{AsOf, HoldingsError, Subject};
 pub use schedule::backlog;
 pub use service::{Config, Holdings};
-
-/// Runs CPU-heavy work off the async threads, where heartbeats live.
-async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and is about to drop this task too.
-        Err(Err(_)) => std::future::pending().await,
-    }
-}

@@ -2,11 +2,11 @@
 
 use crate::definition::Definition;
 use crate::plan::Detail;
+use crate::scan;
 use crate::section::{self, Kind, Malformed, Piece, Posting};
 use crate::service::label;
 use crate::totals::Totals;
 use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements, Undecoded};
-use crate::{compute, scan};
 use corvid::{Address, Height, Position, Span, U256};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -14,6 +14,7 @@ use ledger::Segment;
 use segment::{Reader, WholeTransfer};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use store::blocking;
 
 /// The most rows in a page of movements.
 pub const MAX_PAGE_ROWS: usize = 10_000;
@@ -102,7 +103,7 @@ impl Holdings {
 
         let pieces = self.pieces_below(as_of, &definition, as_of.block + 1).await?;
         let block = as_of.block;
-        let wallet_events = compute(move || Totals::at(&pieces, block)).await?.undecoded_events;
+        let wallet_events = blocking(move || Totals::at(&pieces, block)).await?.undecoded_events;
         let emitted = self.emitters.at(&self.gatherer, as_of).await?;
         movements.iter_mut().for_each(|row| row.undecoded = emitted.by(&row.token));
         let tokens = movements.iter().filter(|row| row.undecoded).map(|row| row.token).unique().count() as u64;
@@ -121,7 +122,7 @@ impl Holdings {
         let (start, end) = (cursor.from_block, as_of.block + 1);
         let outline = Outline { span: Span::new(start, start), token: cursor.token, ..Outline::default() };
         let before = self.pieces_below(as_of, definition, start).await?;
-        let mut outline = compute(move || outline.add(&before, start)).await?;
+        let mut outline = blocking(move || outline.add(&before, start)).await?;
         let mut width = 1;
         while outline.span.end < end
             && !outline.cut_after(limit)
@@ -131,7 +132,7 @@ impl Holdings {
             let ahead = self.pieces(as_of, definition, Span::new(outline.span.end, end)).await?;
             let (only, mut next) = (Outline { token: cursor.token, ..Outline::default() }, end);
             let next =
-                compute(move || only.postings(&ahead, |_, posting| next = next.min(posting.source)).map(|()| next));
+                blocking(move || only.postings(&ahead, |_, posting| next = next.min(posting.source)).map(|()| next));
             let mut window = Span::new(next.await?, end);
             if as_of.view.log.segments_in(Span::new(outline.span.end, window.start)).nth(MAX_WINDOW_SEGMENTS).is_some()
             {
@@ -139,7 +140,7 @@ impl Holdings {
             }
             window.end = as_of.view.log.segments_in(window).nth(width).map_or(end, |beyond| beyond.span().start);
             let legs = self.gatherer.pieces(&as_of.view, definition, as_of.decoder, window, Detail::Legs).await?;
-            outline = compute(move || outline.add(&legs, window.end)).await?;
+            outline = blocking(move || outline.add(&legs, window.end)).await?;
             width = MAX_WINDOW_SEGMENTS.min(width * 2);
         }
         outline.cut_after(limit);

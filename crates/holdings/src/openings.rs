@@ -5,12 +5,13 @@ use crate::definition::{Definition, Key};
 use crate::gather::Gatherer;
 use crate::plan::Detail;
 use crate::section::{self, Piece};
-use crate::{AsOf, HoldingsError, compute};
+use crate::{AsOf, HoldingsError};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use ledger::DecoderVersion;
 use moka::sync::Cache;
 use std::sync::Arc;
+use store::blocking;
 
 /// Pieces that weigh less than this together are summed again for every question, in a fraction of a millisecond.
 const WORTH_KEEPING_BYTES: u64 = 64 << 10;
@@ -54,7 +55,7 @@ impl Openings {
         if pieces.iter().map(|piece| u64::from(weight(&piece.section))).sum::<u64>() < WORTH_KEEPING_BYTES {
             return Ok(pieces);
         }
-        let section = compute(move || section::net(&pieces, sources).map(|net| Bytes::copy_from_slice(&net))).await?;
+        let section = blocking(move || section::net(&pieces, sources).map(|net| Bytes::copy_from_slice(&net))).await?;
         self.0.insert(key, section.clone());
         Ok(vec![Piece { section, sources }])
     }

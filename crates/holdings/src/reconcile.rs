@@ -7,11 +7,12 @@ use crate::plan::Detail;
 use crate::section::rank;
 use crate::service::label;
 use crate::totals::Totals;
-use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Reconciliation, Subject, compute, import::Books};
+use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Reconciliation, Subject, import::Books};
 use corvid::{Address, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
 use ledger::State;
+use store::blocking;
 
 /// Funds whose pieces are read together. More would hold more in memory, and fewer would make more requests.
 const FUNDS_PER_BATCH: usize = 64;
@@ -60,13 +61,13 @@ impl Holdings {
                     let compared = compare(&view, &emitted, &fund, &books, Totals::at(&pieces, block)?);
                     Ok::<_, HoldingsError>((fund, compared))
                 };
-                compute(|| pieces.into_iter().zip(books).map(compare).collect::<Result<Vec<_>, _>>()).await
+                blocking(|| pieces.into_iter().zip(books).map(compare).collect::<Result<Vec<_>, _>>()).await
             }
             .boxed()
         };
         let batches: Vec<_> = batches.into_iter().map(compare_batch).collect();
         let compared = stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE).try_concat().boxed().await?;
-        Ok(compute(|| report(compared, not_in_books)).await)
+        Ok(blocking(|| report(compared, not_in_books)).await)
     }
 }
 

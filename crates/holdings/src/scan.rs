@@ -1,9 +1,9 @@
 //! Makes sections from the stored events, for what the index lacks. The work goes to the nodes that hold the segments.
 
+use crate::HoldingsError;
 use crate::definition::{Definition, Name};
 use crate::roster::Roster;
 use crate::section::{self, Piece};
-use crate::{HoldingsError, compute};
 use bytes::Bytes;
 use corvid::Span;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
@@ -12,7 +12,7 @@ use segment::{Decoder, Reader, Transfers};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{num::NonZero, sync::Arc, time::Duration};
-use store::Store;
+use store::{Store, blocking};
 use tokio::sync::Semaphore;
 
 /// The most segments in one call. It bounds a reply's size, and the work lost with a node.
@@ -140,7 +140,7 @@ impl Scanner {
         let view = self.ledger.view();
         let funds = view.funds.clone();
         let define = move |name| Definition::new(name, &funds).map(Arc::new);
-        let definitions = compute(move || scan.names.into_iter().map(define).collect::<Option<Vec<_>>>()).await;
+        let definitions = blocking(move || scan.names.into_iter().map(define).collect::<Option<Vec<_>>>()).await;
         let definitions =
             definitions.ok_or_else(|| HoldingsError::Unavailable("the fund is not listed here".into()))?;
         self.scan_here(&view, definitions, &scan.targets).await
@@ -152,7 +152,7 @@ impl Scanner {
         definitions: Vec<Arc<Definition>>,
         targets: &[Target],
     ) -> Result<Vec<Vec<Bytes>>, HoldingsError> {
-        let (roster, wallets) = compute(|| {
+        let (roster, wallets) = blocking(|| {
             let roster = Roster::new(definitions);
             let wallets = roster.wallets();
             (Arc::new(roster), wallets)
@@ -164,7 +164,7 @@ impl Scanner {
                 let _slot = self.slots.acquire().await;
                 let transfers =
                     transfers(&*self.store, view, target.segment(view)?, target.decoder, target.span, wallets).await?;
-                compute(move || sections(&roster, target, &transfers)).await
+                blocking(move || sections(&roster, target, &transfers)).await
             }
         };
         stream::iter(targets.iter().copied()).map(scan).buffered(self.width).try_collect().boxed().await

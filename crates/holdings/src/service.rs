@@ -10,11 +10,11 @@ use crate::plan::Detail;
 use crate::scan::Scan;
 use crate::section::Piece;
 use crate::totals::{self, Totals};
-use crate::{AsOf, Balances, Holding, HoldingsError, Label, Statement, Subject, Undecoded, compute};
+use crate::{AsOf, Balances, Holding, HoldingsError, Label, Statement, Subject, Undecoded};
 use corvid::{Address, Height, Span};
 use ledger::{Ledger, State};
 use std::sync::Arc;
-use store::Store;
+use store::{Store, blocking};
 
 /// Pieces smaller than this together are summed on the async thread. It takes less time than changing threads.
 const INLINE_BYTES: usize = 32 << 10;
@@ -76,7 +76,7 @@ impl Holdings {
     /// How many pieces of background work the index could start now. It is 0 once folding has caught up with W.
     pub async fn backlog(&self) -> u64 {
         let agenda = self.agenda.clone();
-        compute(move || agenda.look().1.len() as u64).await
+        blocking(move || agenda.look().1.len() as u64).await
     }
 
     pub async fn holdings(&self, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {
@@ -93,7 +93,7 @@ impl Holdings {
             let tokens = holdings.iter().filter(|holding| holding.undecoded).count() as u64;
             Ok(Balances { holdings, undecoded: Undecoded { wallet_events: totals.undecoded_events, tokens } })
         };
-        if is_small { answer() } else { compute(answer).await }
+        if is_small { answer() } else { blocking(answer).await }
     }
 
     /// The roll-forward from the start of `from_block` through the bound.
@@ -112,7 +112,7 @@ impl Holdings {
         )?;
         pieces.extend(period);
         let (view, block) = (as_of.view.clone(), as_of.block);
-        compute(move || {
+        blocking(move || {
             let (mut lines, wallet_events) = totals::roll_forward(&pieces, from_block, block)?;
             lines
                 .iter_mut()

@@ -18,6 +18,7 @@ mod repair;
 mod scrub;
 
 pub use chunks::{CHUNK_BYTES, file_hash};
+pub use disk::blocking;
 pub use interface::{Priority, Store, StoreError};
 pub use memory::MemoryStore;
 pub use net::durable;
