@@ -128,7 +128,7 @@ impl Document {
         canonical::parse(file).map(|(document, _)| document)
     }
 
-    /// The keys that the file names. Passing [`verify`](crate::verify) with these shows nothing about who made it.
+    /// The keys that the file names. Passing [`verify`](crate::verify()) with these shows nothing about who made it.
     pub fn own_keys(&self) -> Keys {
         Keys { chain: self.chain_key, cluster: vec![self.cluster_key] }
     }
@@ -210,7 +210,7 @@ impl Draft {
     }
 }
 
-/// A file that has passed [`verify`](crate::verify).
+/// A file that has passed [`verify`](crate::verify()).
 #[derive(Clone, Debug)]
 pub struct Signed {
     pub(crate) document: Document,

@@ -1,6 +1,6 @@
 //! Certificates and proofs that can be checked with no cluster. `docs/certificates.md` specifies the files.
 //!
-//! Nothing here uses the index, the stores or the decoder, so a fault in those cannot hide from [`replay`].
+//! Nothing here uses the index, the stores or the decoder, so a fault in those cannot hide from [`replay()`].
 
 mod amount;
 mod canonical;

@@ -33,7 +33,7 @@ pub(crate) fn line(view: &State, key: u64) -> Vec<&NodeName> {
     line
 }
 
-/// How many nodes are ahead of `node` in [`line`].
+/// How many nodes are ahead of `node` in [`line()`].
 pub(crate) fn place(view: &State, node: &NodeName, key: u64) -> usize {
     line(view, key).into_iter().take_while(|&other| other != node).count()
 }

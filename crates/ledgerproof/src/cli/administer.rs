@@ -32,6 +32,7 @@ pub enum Administer {
     Nodes(Nodes),
     /// Shows who asked what, at which bound
     Log {
+        /// Shows only this user's entries
         #[arg(long)]
         user: Option<String>,
         /// Shows only the newest so many entries

@@ -24,6 +24,7 @@ pub struct Options {
     /// A query node. Several, repeated or with commas between, are tried in turn [default: the running demo's]
     #[arg(long = "url", value_name = "URL", global = true, env = "LEDGERPROOF_URL", value_delimiter = ',')]
     urls: Vec<String>,
+    /// A user's token. The first admin's is in cluster.json [default: the running demo's]
     #[arg(long, global = true, env = "LEDGERPROOF_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// The certificates to trust for https, such as the ca.pem that `init` wrote

@@ -15,7 +15,7 @@ pub struct Layout {
     /// Where to write
     #[arg(long)]
     pub dir: PathBuf,
-    /// A native endpoint of the chain. Give several
+    /// A native endpoint of the chain. Give several if you have them
     #[arg(long = "source", value_name = "URL", required = true)]
     pub sources: Vec<String>,
     /// NAME=HOST:PORT[,zone=ZONE][,roles=ledger+worker+store+query][,workers=N]. A node uses PORT and the two after it.

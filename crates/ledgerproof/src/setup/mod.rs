@@ -21,6 +21,7 @@ pub enum Setup {
     Init {
         #[command(flatten)]
         layout: Layout,
+        /// The ID in the chain's headers
         #[arg(long)]
         chain_id: u64,
         /// The public key that signs the chain's checkpoints. Get it from the chain's operator, not from an endpoint
@@ -31,6 +32,7 @@ pub enum Setup {
     },
     /// Writes the configuration of a cluster that takes over from a backup
     Restore {
+        /// A file that `backup` wrote
         backup: PathBuf,
         #[command(flatten)]
         layout: Layout,
@@ -51,6 +53,7 @@ pub enum Setup {
     },
     /// Vouches that a waiting ledger member's disk is its latest, when too few members are left to confirm that
     TrustDisk {
+        /// The waiting member's configuration
         #[arg(long)]
         config: PathBuf,
     },

@@ -38,7 +38,7 @@ pub struct Scan {
 pub struct AnyOf {
     /// Indexes of the table's [`Kind::Address`] or [`Kind::Hash`] columns, projected or not.
     pub columns: Vec<usize>,
-    /// An address is given as [`Address::into_word`] makes it.
+    /// An address is given as `Address::into_word` makes it.
     pub values: Vec<B256>,
 }
 
