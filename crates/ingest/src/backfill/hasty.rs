@@ -59,6 +59,7 @@ impl Intake {
             let endpoint = round.next().await?;
             let (span, windows) = (Span::new(self.next, self.span.end), self.signers.len());
             let request = Request::Blocks { span, compression: Compression::None };
+            let (asked, bytes_before) = (tokio::time::Instant::now(), self.bytes);
             let mut reply = source.open(endpoint, request, Priority::Bulk);
             loop {
                 match reply.next().await {
@@ -68,11 +69,13 @@ impl Intake {
                     Some(Err(_)) => break round.refund(endpoint),
                     None => break source.complain(endpoint, SourceError::Behind),
                 }
-                if self.signed_end() == self.span.end {
-                    // Finding the reply's end frees its connection for another request.
-                    reply.next().await;
-                    return Some(self);
-                } else if self.signed_bytes >= ingest.sizes.segment_bytes {
+                let is_whole = self.signed_end() == self.span.end;
+                if is_whole || self.signed_bytes >= ingest.sizes.segment_bytes {
+                    source.note_pace(endpoint, self.bytes - bytes_before, asked.elapsed());
+                    if is_whole {
+                        // Finding the reply's end frees its connection for another request.
+                        reply.next().await;
+                    }
                     return Some(self);
                 }
             }

@@ -1,6 +1,7 @@
 //! The chain's endpoints taken together: which to ask, when to ask again, and what to tell the operator.
 
 mod http;
+mod paces;
 mod problems;
 mod round;
 
@@ -14,6 +15,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use ledger::Ledger;
+use paces::Paces;
 use parking_lot::Mutex;
 use problems::Problems;
 use std::sync::Arc;
@@ -100,6 +102,7 @@ pub(crate) struct Source {
     /// Not a `watch` channel, which wakes its waiters in an order that no seed can replay.
     standings_changed: Notify,
     rotation: AtomicUsize,
+    paces: Paces,
     problems: Problems,
 }
 
@@ -108,7 +111,8 @@ impl Source {
         let standings = Mutex::new(vec![Standing::default(); endpoints.len()]);
         let rotation = AtomicUsize::new(turns::scatter(ledger.vitals().node().as_str()) as u32 as usize);
         let problems = Problems::new(endpoints.iter().map(|it| it.name().to_owned()).collect(), ledger.clone());
-        Self { endpoints, ledger, standings, standings_changed: Notify::new(), rotation, problems }
+        let paces = Paces::new(endpoints.len());
+        Self { endpoints, ledger, standings, standings_changed: Notify::new(), rotation, paces, problems }
     }
 
     pub fn endpoints(&self) -> std::ops::Range<usize> {
@@ -123,9 +127,14 @@ impl Source {
         self.ledger.view().chain.expect("ingest waits until the ledger is founded")
     }
 
-    /// Tries at one thing, starting with the endpoint whose turn it is.
+    /// Tries at one thing, starting with the endpoint whose turn it is, unless that one has been slow.
     pub fn round(&self, tries_each: u8) -> Round<'_> {
-        Round::new(self, self.rotation.fetch_add(1, Ordering::Relaxed), tries_each)
+        Round::new(self, self.paces.choose(self.rotation.fetch_add(1, Ordering::Relaxed)), tries_each)
+    }
+
+    /// Notes how long an endpoint took over blocks of this size.
+    pub fn note_pace(&self, endpoint: usize, bytes: usize, took: Duration) {
+        self.paces.note(endpoint, bytes, took);
     }
 
     pub fn is_ready(&self, endpoint: usize) -> bool {
