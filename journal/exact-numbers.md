@@ -44,7 +44,8 @@ a busy machine, CPU-seconds of the whole cluster, reading included:
 | 128-bit digits with a scale, and 18 places kept beside the 320 bits | 2.4 | 4.9 |
 
 The second row also had a quicker segment reader. In a profile of the grouped sum, adding took 6% and converting words
-another 6%.
+another 6%. Shorter paths for amounts under 128 bits, in both places, changed nothing that could be measured: 2.8
+CPU-seconds with and without, over about 9M transfers. They were taken out again. Most of the time is in unpacking events.
 
 ## What went wrong
 

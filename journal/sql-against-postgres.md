@@ -35,9 +35,11 @@ Two queries in the first 2,700 showed it. The rule is now off, since the logical
 The generator also found that a correlated `NOT IN` lost the rows whose correlated key was NULL, and that an integer
 division kept its fraction once a `CASE` mixed a rank with another integer. After 8,000 queries it found that
 `ROLLUP` over sorted rows was taken to be sorted too, which split the NULL group of a `GROUP BY` above it. Nothing is now
-promised about the rows that come out of grouping sets. Later it found that `NOT IN` ignored NULLs for a constant operand,
+promised about the rows that come out of grouping sets, or of outer joins, where a column filtered to one value was still
+taken for a constant and left out of a sort. Later it found that `NOT IN` ignored NULLs for a constant operand,
 and that a condition with no column was pushed below a grand total, which then appeared though the condition was false.
-Each new kind of line in the grammar found something, so more is likely to be there.
+The last find, after about 30,000 queries, was that a `CASE` in an `IN` list could be taken for a constant. Finds had
+slowed to about one in 8,000 queries and had not stopped, so more is likely to be there.
 
 Nine differences were PostgreSQL's. With `where j = 0 group by rollup (j) order by j`, version 15 takes `j` for a constant
 and does not sort. The grammar now writes `j between 1 and 1`.

@@ -5,7 +5,7 @@ use crate::plan::functions::{Planner, deferred};
 use crate::plan::{
     logic::PushFiltersToTotals, logic::SimplifyWithUnknowns, refusals::NoCorrelationLeft, stars::SharedFirst,
 };
-use crate::restraint::{ForgetAboveGroupingSets, Restrain};
+use crate::restraint::{ForgetAboveNulls, Restrain};
 use crate::scatter::Cluster;
 use crate::tables::order::ReadInOrder;
 use crate::threads::{HomeStore, Threads};
@@ -194,8 +194,7 @@ fn exact_state(plain: SessionState) -> SessionState {
     // It finds columns by their bare names, so it confuses the two sides of a join. The logical rule has run already.
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
     let rules =
-        [vec![Arc::new(ReadInOrder) as _, Arc::new(ForgetAboveGroupingSets) as _], rules, vec![Arc::new(Restrain)]]
-            .concat();
+        [vec![Arc::new(ReadInOrder) as _, Arc::new(ForgetAboveNulls) as _], rules, vec![Arc::new(Restrain)]].concat();
     let mended = |rule: Arc<dyn OptimizerRule + Send + Sync>| match rule.name() {
         "simplify_expressions" => vec![Arc::new(SimplifyWithUnknowns) as _],
         "push_down_filter" => vec![Arc::new(PushFiltersToTotals) as _],

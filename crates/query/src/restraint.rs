@@ -1,11 +1,14 @@
 //! Holds back the steps of a plan that would pass the limits on time and memory, or trust an order that is not there.
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, config::ConfigOptions};
+use datafusion::common::{Result, Statistics, config::ConfigOptions};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::{
+    ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
+};
 use datafusion::physical_plan::{aggregates::AggregateExec, unnest::UnnestExec, windows::WindowAggExec};
 use datafusion::physical_plan::{coop::CooperativeExec, stream::RecordBatchStreamAdapter};
 use futures::StreamExt;
@@ -40,29 +43,34 @@ impl PhysicalOptimizerRule for Restrain {
     }
 }
 
-/// DataFusion takes what it knows of a column's order, value or partition to hold above `ROLLUP`, which adds NULLs to
-/// it. This rule must come before those that use such knowledge.
+/// DataFusion takes what it knows of a column's order, value or partition to hold above `ROLLUP` and outer joins, which
+/// add NULLs to it. This rule must come before those that use such knowledge.
 #[derive(Debug)]
-pub(crate) struct ForgetAboveGroupingSets;
+pub(crate) struct ForgetAboveNulls;
 
-impl PhysicalOptimizerRule for ForgetAboveGroupingSets {
+impl PhysicalOptimizerRule for ForgetAboveNulls {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         let forget = |node: Plan| {
-            let has_sets =
-                node.downcast_ref::<AggregateExec>().is_some_and(|step| step.group_expr().has_grouping_set());
             let fenced = |node| Arc::new(FenceExec::new(node, Fence::Unknown)) as _;
-            Ok(if has_sets { Transformed::yes(fenced(node)) } else { Transformed::no(node) })
+            Ok(if adds_nulls(&node) { Transformed::yes(fenced(node)) } else { Transformed::no(node) })
         };
         Ok(plan.transform_up(forget)?.data)
     }
 
     fn name(&self) -> &str {
-        "ForgetAboveGroupingSets"
+        "ForgetAboveNulls"
     }
 
     fn schema_check(&self) -> bool {
         true
     }
+}
+
+fn adds_nulls(node: &Plan) -> bool {
+    let by_hash = node.downcast_ref::<HashJoinExec>().map(HashJoinExec::join_type);
+    let join = by_hash.or_else(|| node.downcast_ref::<NestedLoopJoinExec>().map(NestedLoopJoinExec::join_type));
+    join.is_some_and(|join| join.is_outer())
+        || node.downcast_ref::<AggregateExec>().is_some_and(|step| step.group_expr().has_grouping_set())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -121,6 +129,16 @@ impl ExecutionPlan for FenceExec {
         _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
     ) -> Result<TreeNodeRecursion> {
         Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn child_stats_requests(&self, partition: Option<usize>) -> Vec<ChildStats> {
+        vec![ChildStats::At(partition)]
+    }
+
+    /// The number of rows, by which joins are ordered, and nothing of their values.
+    fn statistics_from_inputs(&self, inputs: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
+        let unknown = Statistics::new_unknown(&self.schema());
+        Ok(Arc::new(unknown.with_num_rows(inputs[0].num_rows.to_inexact())))
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {

@@ -61,10 +61,7 @@ pub(crate) fn from_words(words: &FixedSizeBinaryArray, signed: bool) -> Result<A
     numbers(words.len(), |row, out| {
         if words.is_valid(row) {
             let word = words.value(row);
-            match word.as_chunks::<16>().0 {
-                [high, low] if *high == [0; 16] && low[0] < 0x80 => number::write_i128(i128::from_be_bytes(*low), out),
-                _ => number::write_whole(signed && word[0] >= 0x80, word, out),
-            }
+            number::write_whole(signed && word[0] >= 0x80, word, out);
         }
         Ok(())
     })

@@ -28,6 +28,8 @@ pub(crate) enum Exact {
     Limited(Size),
     /// Its argument, which the simplifier then cannot combine with its neighbours.
     Hidden,
+    /// Its argument, as a value for each row even where there are none.
+    Varying,
 }
 
 fn write_type<S: Serializer>(data_type: &DataType, out: S) -> Result<S::Ok, S::Error> {
@@ -61,6 +63,7 @@ impl ScalarUDFImpl for Exact {
             Self::Pattern(_) => "pattern",
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
+            Self::Varying => "varying",
         }
     }
 
@@ -79,7 +82,7 @@ impl ScalarUDFImpl for Exact {
             Self::Cast(to) | Self::TryCast(to) => to.clone(),
             Self::Time(clock) => clock.result_type(),
             Self::Pattern(_) => DataType::Utf8,
-            Self::Limited(_) | Self::Hidden => args[0].clone(),
+            Self::Limited(_) | Self::Hidden | Self::Varying => args[0].clone(),
         })
     }
 
@@ -96,7 +99,10 @@ impl ScalarUDFImpl for Exact {
             Self::Time(clock) => clock.apply(&args[0])?,
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,
             Self::Limited(size) => size.check(&args[0], is_constant).map(|()| args[0].clone())?,
-            Self::Hidden => args[0].clone(),
+            Self::Varying if is_constant => {
+                return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());
+            }
+            Self::Hidden | Self::Varying => args[0].clone(),
             Self::Apply(operation) => {
                 let right = args.get(1).cloned().unwrap_or_else(|| Arc::new(Int64Array::from(vec![0])));
                 operation.apply(&args[0], &right, if is_constant { 1 } else { call.number_rows })?

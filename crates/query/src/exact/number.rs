@@ -44,12 +44,6 @@ impl<'a> Number<'a> {
         })
     }
 
-    /// Nearly every amount is one.
-    pub fn to_u128(self) -> Option<u128> {
-        let fits = !self.negative && self.fraction.is_empty() && self.floor.len() <= size_of::<u128>();
-        fits.then(|| self.floor.iter().fold(0, |high, &byte| high << 8 | u128::from(byte)))
-    }
-
     pub fn to_i128(self) -> Option<i128> {
         self.to_be_bytes().map(i128::from_be_bytes)
     }
@@ -132,14 +126,8 @@ pub(crate) fn write_whole(negative: bool, bytes: &[u8], out: &mut Vec<u8>) {
     out.extend_from_slice(floor);
 }
 
-/// Copies all 16 bytes and then cuts, which is quicker than copying a length that varies.
 pub(crate) fn write_i128(value: i128, out: &mut Vec<u8>) {
-    let padding = (if value < 0 { !value } else { value }).leading_zeros() / 8;
-    let length = size_of::<i128>() - padding as usize;
-    out.push((ZERO + length as u8) ^ sign_byte(value < 0));
-    let end = out.len() + length;
-    out.extend_from_slice(&value.unbounded_shl(padding * 8).to_be_bytes());
-    out.truncate(end);
+    write_whole(value < 0, &value.to_be_bytes(), out);
 }
 
 pub(crate) fn write_decimal(value: &BigDecimal, out: &mut Vec<u8>) -> Result<(), QueryError> {

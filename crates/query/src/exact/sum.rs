@@ -113,10 +113,6 @@ impl Total {
     fn add(&mut self, bytes: &[u8], count: i64) -> Result<(), QueryError> {
         let number = Number::read(bytes)?;
         self.count += count;
-        if let Some(amount) = number.to_u128().filter(|_| count > 0) {
-            self.wide = self.wide.wrapping_add(Wide::from(amount));
-            return Ok(());
-        }
         let floor = Number { fraction: &[], ..number }.to_be_bytes::<40>().filter(|_| number.floor.len() <= 32);
         match floor.map(Wide::from_be_bytes).zip(number.fraction_in(PLACES)) {
             Some((floor, fraction)) if count < 0 => {

@@ -180,7 +180,10 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             texts::use_backslashes(like);
         }
         Expr::Between(between) => compare(vec![&mut between.expr, &mut between.low, &mut between.high], schema)?,
-        Expr::InList(list) => compare([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?,
+        Expr::InList(list) => {
+            compare([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?;
+            list.list.iter_mut().for_each(logic::keep_varying);
+        }
         Expr::Case(case) => {
             let (whens, thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();

@@ -126,6 +126,14 @@ pub(super) fn keep_lazy(branches: &mut Case) {
     }
 }
 
+/// DataFusion tries each item of an `IN` list on no rows, and takes one that then gives a single value for a constant.
+/// A `CASE` does.
+pub(super) fn keep_varying(item: &mut Expr) {
+    if item.any_column_refs() && item.try_as_col().is_none() {
+        *item = Exact::Varying.call(vec![std::mem::take(item)]);
+    }
+}
+
 /// Evaluates the terms of an `AND` or `OR` that may fail only for rows that the other terms leave open. This hides
 /// them from the optimiser, so it comes last.
 pub(crate) fn guarded(plan: &LogicalPlan) -> Result<LogicalPlan> {

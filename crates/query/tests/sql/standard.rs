@@ -50,6 +50,16 @@ async fn sets_conditions_and_joins_follow_the_standard() {
         ("select count(*) from (select distinct k from (select k, unnest([1, 2]) from (select 1 k group by k) a) b) c".into(), "1"),
         ("select count(*) from blocks having (select count(*) from funds) > 5".into(), "no rows"),
         ("select count(*) from blocks group by rollup (block) having (select count(*) from funds) > 5".into(), "no rows"),
+        (
+            "select y.j from (select block from blocks where block < 3) x full join (select block, tx_index j from events \
+             where block = 10 and tx_index = 0) y on x.block = y.block order by y.j nulls last limit 1"
+                .into(),
+            "0",
+        ),
+        (
+            "select count(*) from blocks where block + 0 in (case when block < 0 then 9 when block < 9 then block end, -1, -2, -3)".into(),
+            "9",
+        ),
         ("select * from blocks tablesample bernoulli (1)".into(), "!not supported"),
         ("select * from generate_series(1, 3) with ordinality".into(), "!not supported"),
         ("select (null, null) is null".into(), "!test its values"),
