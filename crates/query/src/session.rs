@@ -111,11 +111,6 @@ impl Session {
         self.catalog.register_schema(name, schema).expect("a catalog in memory takes any schema");
     }
 
-    /// For adding functions, and for the list of catalogs. Statements must still go through this session.
-    pub fn state_mut(&mut self) -> &mut SessionState {
-        Arc::make_mut(&mut self.state)
-    }
-
     /// Plans a statement without reading any data.
     pub async fn describe(&self, sql: impl Into<Sql>) -> Result<Description, QueryError> {
         let (session, sql) = (self.clone(), sql.into());
