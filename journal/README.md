@@ -50,4 +50,5 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [independent-check](independent-check.md): a second checker, written without reading the source
 - [mutations](mutations.md): removing each safeguard to see a test fail
 - [baseline](baseline.md): against the first version that ran end to end
+- [many-machines](many-machines.md): faults on separate machines, scaling, and the full chain
 - [peers](peers.md): against cryo and Envio

@@ -62,3 +62,18 @@ cached right answer. Ten seconds after the source returned, the answers were byt
 
 It cuts no network and no power, and its faults begin only once a first block is certified. It checks that undecoded
 counts repeat, and not that they are right. Its oracle is plain Python: judging a run on 1.7M events took minutes.
+
+## The repeat on the final code
+
+Every run is of b44f902, on seeds not used before (the long scenarios keep their own), and was made once. None broke a
+promise, and no node panicked.
+
+| Run | Faults | Requests |
+|---|---|---|
+| `checker run`, seeds 8273, 8275 and 8277, on 3, 5 and 7 nodes | 47, 45, 45 | 11,385, 14,119, 13,546 |
+| The harness's twelve long scenarios | 299 | 155,845 |
+| Seven separate machines with TLS, under both `harness load` and `checker record` | 13 | 11,187 and 11,249 |
+
+The separate machines lost power singly and all at once, and had partitions, a paused leader, three 30-block forks and a
+withheld event. Their chain had 653,000 events, and the faults came after its backfill. The harness could not judge the gaps
+of that run, so its 38 replies that listed one were read separately: each named only the withheld event.

@@ -14,10 +14,10 @@ pub const MAX_NODES: usize = 200;
 /// Rule priorities from 1 up to this come before the routing table, which has 32,766.
 const PRIORITIES: u16 = 32_765;
 
-pub const ROUTER: &str = "10.77.0.1";
+pub const ROUTER: &str = "10.42.0.1";
 
 pub fn address(node: usize) -> String {
-    format!("10.77.0.{}", node + 11)
+    format!("10.42.0.{}", node + 11)
 }
 
 /// The command that runs another on a node's host.
