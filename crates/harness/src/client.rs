@@ -5,13 +5,14 @@ use reqwest::RequestBuilder;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 /// How long a client waits for an answer, unless told otherwise.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// How long a client waits for `/v1/status`, which is polled, before it tries another node.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a client waits for something that it polls, before it tries another node.
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 pub struct Client {
@@ -19,6 +20,20 @@ pub struct Client {
     token: String,
     timeout: Duration,
     http: reqwest::Client,
+}
+
+/// A whole reply as it came. Reading a long one takes time that is not the node's.
+#[derive(Clone, Debug)]
+pub struct Unread {
+    pub status: u16,
+    pub bytes: Vec<u8>,
+}
+
+impl Unread {
+    pub fn read(self) -> Reply {
+        let text = |_| String::from_utf8_lossy(&self.bytes).into();
+        Reply { status: self.status, body: serde_json::from_slice(&self.bytes).unwrap_or_else(text) }
+    }
 }
 
 /// A whole reply, of any status. A body that is not JSON is kept as a string.
@@ -46,13 +61,20 @@ pub struct Status {
     pub leader: Option<String>,
     pub tip_owner: Option<String>,
     pub stalled: Option<String>,
+    pub watermark: Option<StatusWatermark>,
     pub under_replicated: u64,
+    pub gaps: u64,
     pub leases: Vec<Lease>,
     pub fenced_commits: u64,
     pub stored_events: u64,
     pub stored_bytes: u64,
     pub index_backlog: u64,
     pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct StatusWatermark {
+    pub block: Option<u64>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -66,6 +88,7 @@ pub struct Lease {
     pub epoch: u64,
     pub holder: String,
     pub task: String,
+    pub to: Option<u64>,
 }
 
 impl Client {
@@ -99,15 +122,23 @@ impl Client {
     }
 
     pub async fn get(&self, path: &str, query: &[(&str, String)]) -> Result<Reply> {
+        self.get_unread(path, query).await.map(Unread::read)
+    }
+
+    pub async fn get_unread(&self, path: &str, query: &[(&str, String)]) -> Result<Unread> {
         self.send(self.http.get(format!("{}{path}", self.url)).query(query)).await
     }
 
     pub async fn post(&self, path: &str, body: &Value) -> Result<Reply> {
+        self.post_unread(path, body).await.map(Unread::read)
+    }
+
+    pub async fn post_unread(&self, path: &str, body: &Value) -> Result<Unread> {
         self.send(self.http.post(format!("{}{path}", self.url)).json(body)).await
     }
 
     pub async fn upload(&self, path: &str, query: &[(&str, String)], file: Vec<u8>) -> Result<Reply> {
-        self.send(self.http.post(format!("{}{path}", self.url)).query(query).body(file)).await
+        self.send(self.http.post(format!("{}{path}", self.url)).query(query).body(file)).await.map(Unread::read)
     }
 
     /// The rows of a query that is bounded by W.
@@ -120,15 +151,36 @@ impl Client {
     }
 
     pub async fn status(&self) -> Result<Status> {
-        let status = self.with_timeout(STATUS_TIMEOUT).get("/v1/status", &[]).await?.ok()?;
+        let status = self.with_timeout(POLL_TIMEOUT).get("/v1/status", &[]).await?.ok()?;
         serde_json::from_value(status).context("/v1/status lacks a documented field")
     }
 
-    async fn send(&self, request: RequestBuilder) -> Result<Reply> {
+    async fn send(&self, request: RequestBuilder) -> Result<Unread> {
         let reply = request.bearer_auth(&self.token).timeout(self.timeout).send().await?;
-        let (status, bytes) = (reply.status().as_u16(), reply.bytes().await?);
-        let body = serde_json::from_slice(&bytes).unwrap_or_else(|_| String::from_utf8_lossy(&bytes).into());
-        Ok(Reply { status, body })
+        Ok(Unread { status: reply.status().as_u16(), bytes: reply.bytes().await?.into() })
+    }
+}
+
+/// Polls one node of many, and moves on to the next when that one fails. Polling them all would be a load of its own.
+#[derive(Debug)]
+pub struct Roaming {
+    clients: Vec<Client>,
+    current: AtomicUsize,
+}
+
+impl Roaming {
+    pub fn new(clients: &[Client]) -> Result<Self> {
+        ensure!(!clients.is_empty(), "no node has the query role");
+        Ok(Self {
+            clients: clients.iter().map(|client| client.with_timeout(POLL_TIMEOUT)).collect(),
+            current: 0.into(),
+        })
+    }
+
+    pub async fn ask<'a, T, F: Future<Output = Result<T>>>(&'a self, ask: impl FnOnce(&'a Client) -> F) -> Result<T> {
+        let current = self.current.load(Ordering::Relaxed);
+        let move_on = |_: &_| self.current.store((current + 1) % self.clients.len(), Ordering::Relaxed);
+        ask(&self.clients[current]).await.inspect_err(move_on)
     }
 }
 

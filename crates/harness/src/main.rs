@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use futures::{StreamExt, TryStreamExt, stream};
 use harness::Oracle;
-use harness::bench::{backfill, history_oracle, queries};
+use harness::bench::{backfill, gap, history_oracle, new_fund, queries};
 use harness::chain::Site;
 use harness::check::{Report, Timing, check, check_against_chain};
 use harness::client::Client;
@@ -33,6 +33,31 @@ enum Command {
         options: queries::Options,
         #[command(flatten)]
         place: Place,
+    },
+    /// Measures how soon a running cluster answers for newly registered funds, which stay registered.
+    NewFund {
+        #[command(flatten)]
+        remote: Remote,
+        /// A file from `harness oracle`.
+        #[arg(long)]
+        oracle: PathBuf,
+        /// The funds file.
+        #[arg(long)]
+        funds: PathBuf,
+        /// The funds to register again under new names [default: the median and the largest, by wallets].
+        #[arg(long, value_delimiter = ',')]
+        copy: Vec<String>,
+    },
+    /// Measures how soon a running cluster reports withheld events.
+    Gap {
+        #[command(flatten)]
+        remote: Remote,
+        /// Every Corvid replica that the cluster reads.
+        #[arg(long, value_delimiter = ',', required = true)]
+        source: Vec<String>,
+        /// A block of history that backfill has not reached [default: a coming block of the tip].
+        #[arg(long)]
+        block: Option<u64>,
     },
     /// Runs fault scenarios, and checks each record against the promises.
     Run(Run),
@@ -170,6 +195,10 @@ async fn execute(command: Command) -> Result<()> {
             Some(oracle) => queries::run_against(&options, &place.remote.clients()?, &Oracle::load(oracle)?).await,
             None => queries::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
+        Command::NewFund { remote, oracle, funds, copy } => {
+            new_fund::run(&remote.clients()?, &Oracle::load(&oracle)?, &funds, &copy).await
+        }
+        Command::Gap { remote, source, block } => gap::run(&remote.clients()?, &sources(&source)?, block).await,
         Command::Run(run) => run.all().await,
         Command::RunOne { scenario, binary, dir } => {
             conclude(&scenario::run(&Scenario::read(&scenario)?, &Site::new(&binary, &dir)?).await?)
@@ -180,6 +209,10 @@ async fn execute(command: Command) -> Result<()> {
             history_oracle(&profile, &dir, Funds::read(&dir.join("funds.csv"))?, marks)?.save(&out)
         }
     }
+}
+
+fn sources(urls: &[String]) -> Result<Vec<Rpc>> {
+    urls.iter().map(|url| Rpc::new(url)).collect()
 }
 
 fn conclude(report: &Report) -> Result<()> {
@@ -259,7 +292,7 @@ impl LoadCommand {
         };
         let target = Target {
             clients: self.remote.clients()?,
-            sources: self.source.iter().map(|url| Rpc::new(url)).collect::<Result<_>>()?,
+            sources: sources(&self.source)?,
             funds: Funds::read(&self.funds)?.names(),
             grid: self.oracle.as_deref().map(Oracle::load).transpose()?.map(|oracle| oracle.grid()),
         };

@@ -1,6 +1,6 @@
 //! The questions that the oracle can judge, how each is put to a node, and how its answer is summed up.
 
-use crate::client::{Client, Reply};
+use crate::client::{Client, Unread};
 use crate::digest::{Digest, Row};
 use crate::rpc::Position;
 use anyhow::{Context, Result, bail, ensure};
@@ -99,32 +99,32 @@ impl Question {
         self.outcome(self.send(client).await)
     }
 
-    pub async fn send(&self, client: &Client) -> Result<Reply> {
+    pub async fn send(&self, client: &Client) -> Result<Unread> {
         match self {
-            Self::Watermark => client.get("/v1/watermark", &[]).await,
-            Self::Gaps => client.get("/v1/gaps", &[]).await,
+            Self::Watermark => client.get_unread("/v1/watermark", &[]).await,
+            Self::Gaps => client.get_unread("/v1/gaps", &[]).await,
             Self::Records { through } => {
                 let sql = format!("SELECT count(*) FROM blocks WHERE block <= {through}");
-                client.post("/v1/sql", &json!({"sql": sql, "provisional": true})).await
+                client.post_unread("/v1/sql", &json!({"sql": sql, "provisional": true})).await
             }
             Self::Query { subject: Subject::Holdings { owner }, at, provisional } => {
                 let mut query = vec![(if owner.starts_with("0x") { "wallet" } else { "fund" }, owner.clone())];
                 query.extend(at.map(|at| ("at", at.to_string())));
                 query.extend(provisional.then(|| ("provisional", "true".into())));
-                client.get("/v1/holdings", &query).await
+                client.get_unread("/v1/holdings", &query).await
             }
             Self::Query { subject, at, provisional } => {
                 let mut request = json!({"sql": subject.sql(), "provisional": provisional});
                 if let Some(at) = at {
                     request["at"] = json!(at);
                 }
-                client.post("/v1/sql", &request).await
+                client.post_unread("/v1/sql", &request).await
             }
         }
     }
 
-    pub fn outcome(&self, reply: Result<Reply>) -> Outcome {
-        match reply {
+    pub fn outcome(&self, reply: Result<Unread>) -> Outcome {
+        match reply.map(Unread::read) {
             Err(error) => Outcome::Unanswered(error.root_cause().to_string()),
             Ok(reply) if reply.status != 200 => {
                 let message = reply.body["error"]["message"].as_str().map_or(reply.body.to_string(), str::to_owned);

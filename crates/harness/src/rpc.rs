@@ -121,15 +121,23 @@ impl Rpc {
 
     /// Seconds since a recent checkpoint was published, by the source's own clock.
     pub async fn age_of_checkpoint(&self, block: u64) -> Result<f64> {
-        let reply = self.http.get(format!("{}/control/state", self.url)).timeout(TIMEOUT).send().await?;
-        let state: Value = reply.error_for_status()?.json().await?;
+        let state = self.state().await?;
         let checkpoint = state["checkpoints"].as_array().into_iter().flatten().find(|each| each["block"] == block);
         let times = state["now_ms"].as_f64().zip(checkpoint.and_then(|checkpoint| checkpoint["published_ms"].as_f64()));
         times.map(|(now, published)| (now - published) / 1e3).context("Corvid does not list that checkpoint")
     }
 
+    pub async fn has_faults(&self) -> Result<bool> {
+        Ok(!self.state().await?["faults"][0].is_null())
+    }
+
     pub async fn control(&self, name: &str, body: &impl Serialize) -> Result<()> {
         self.post(&format!("control/{name}"), &serde_json::to_value(body)?).await.map(drop)
+    }
+
+    async fn state(&self) -> Result<Value> {
+        let reply = self.http.get(format!("{}/control/state", self.url)).timeout(TIMEOUT).send().await?;
+        Ok(reply.error_for_status()?.json().await?)
     }
 
     async fn block(&self, tag: &str) -> Result<Block> {

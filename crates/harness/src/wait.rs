@@ -6,7 +6,7 @@ use std::time::Duration;
 /// How long anything may take before it counts as stuck. It is generous, because it must hold on two busy cores.
 pub const PATIENCE: Duration = Duration::from_secs(240);
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Tries until an attempt succeeds. After [`PATIENCE`] it gives up with the last attempt's error.
 pub async fn until<T, F: Future<Output = Result<T>>>(what: &str, attempt: impl FnMut() -> F) -> Result<T> {

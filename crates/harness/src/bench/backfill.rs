@@ -1,23 +1,25 @@
 //! The main number: certified events per CPU-second, from an empty cluster to right holdings for every fund.
 
-use super::{Setup, history_oracle};
+use super::{BACKFILL_LIMIT, Setup, history_oracle};
 use crate::chain::Site;
-use crate::client::{Client, Status, any_status};
+use crate::client::{Client, Roaming, Status, Unread};
 use crate::cluster::Cluster;
 use crate::oracle::Oracle;
 use crate::process::Usage;
-use crate::question::{Answer, Question, Subject};
-use crate::record::Recorder;
-use crate::wait::{require, within};
+use crate::question::{Outcome, Question, Subject};
+use crate::record::{Recorder, now};
+use crate::wait::{PATIENCE, POLL_INTERVAL, require, within};
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 
-/// Holdings questions in flight at once.
-const CONCURRENT_QUESTIONS: usize = 16;
-
-/// How long a backfill may take before it counts as stuck.
-const BACKFILL_LIMIT: Duration = Duration::from_secs(3600);
+/// Holdings questions in flight at each node, as a pool of connections would have.
+const QUESTIONS_PER_NODE: usize = 6;
 
 /// Long enough to lose a lease.
 const PAUSE: Duration = Duration::from_secs(20);
@@ -56,64 +58,124 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     };
     let paused = if options.pause { options.setup.worker_nodes.div_ceil(10) } else { 0 };
     let pausing = pause_workers(&cluster, options.setup.nodes, paused, events * PAUSE_AT_PROGRESS);
-    let (([certified, answered], folded, status, usage), ()) = tokio::try_join!(timed, pausing)?;
+    let ((finish, folded, status, usage), ()) = tokio::try_join!(timed, pausing)?;
 
     check_totals(&cluster.clients[0], &oracle).await?;
     println!("{events} events in {} blocks, {} processes; every answer is right", block + 1, usage.len());
-    println!(
-        "W covered history after {certified:.2} s, all holdings after {answered:.2} s, folded after {folded:.2} s"
-    );
+    println!("{finish}, folded after {folded:.2} s");
     if paused > 0 {
         println!("{paused} workers were paused; {} commits were fenced", cluster.status().await?.fenced_commits);
     }
-    print_costs(events, answered, &status, &usage);
+    print_costs(events, finish.seconds(), &status, &usage);
     Ok(())
 }
 
 /// Waits for a running cluster to finish the oracle's history, and checks it.
 pub async fn run_against(clients: &[Client], oracle: &Oracle) -> Result<()> {
-    let [certified, answered] = finish(clients, oracle, Instant::now()).await?;
-    println!("W covered history after {certified:.2} s, all holdings after {answered:.2} s");
-    check_totals(&clients[0], oracle).await?;
+    println!("the clock starts at Unix time {:.2}", now());
+    println!("{}", finish(clients, oracle, Instant::now()).await?);
+    let nodes = Roaming::new(clients)?;
+    let working = || nodes.ask(async |client| client.watermark().await.map(|_| client));
+    check_totals(within(PATIENCE, "a node that answers", working).await?, oracle).await?;
     println!("every answer is right");
     Ok(())
 }
 
-/// Seconds from `started` until W covers history, and until every file has its copies and every fund is right.
-async fn finish(clients: &[Client], oracle: &Oracle, started: Instant) -> Result<[f64; 2]> {
-    let block = oracle.grid().through;
+/// Seconds from the start.
+struct Finish {
+    certified: f64,
+    copied: f64,
+    answered: f64,
+}
+
+impl Finish {
+    fn seconds(&self) -> f64 {
+        self.copied.max(self.answered)
+    }
+}
+
+impl std::fmt::Display for Finish {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { certified, copied, answered } = self;
+        write!(f, "W covered history after {certified:.2} s, all copies after {copied:.2} s, ")?;
+        write!(f, "all holdings after {answered:.2} s")
+    }
+}
+
+/// Waits until W covers history, every file has its copies and every fund is right.
+async fn finish(clients: &[Client], oracle: &Oracle, started: Instant) -> Result<Finish> {
+    let (nodes, block) = (Roaming::new(clients)?, oracle.grid().through);
+    let seconds = || started.elapsed().as_secs_f64();
     let covered = || async {
-        let watermark = clients[0].watermark().await?;
+        let watermark = nodes.ask(Client::watermark).await?;
         require(watermark >= Some(block), format!("W is {watermark:?}"))
     };
     within(BACKFILL_LIMIT, "W to cover history", covered).await?;
-    let certified = started.elapsed().as_secs_f64();
-    let copied = || async { require(any_status(clients).await?.under_replicated == 0, "some files lack copies") };
-    within(BACKFILL_LIMIT, "every file's copies", copied).await?;
-    let questions = stream::iter(oracle.owners().into_iter().zip(clients.iter().cycle()));
-    let answers =
-        questions.map(|(owner, client)| tokio::spawn(answer(client.clone(), Subject::Holdings { owner }, block)));
-    let answers: Vec<_> = answers.buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
-    let answered = started.elapsed().as_secs_f64();
-    answers.into_iter().try_for_each(|answer| verify(oracle, answer?))?;
-    Ok([certified, answered])
+    let certified = seconds();
+    let copied = || async { require(nodes.ask(Client::status).await?.under_replicated == 0, "some lack copies") };
+    let copied = async { within(BACKFILL_LIMIT, "every file's copies", copied).await.map(|()| seconds()) };
+    let subjects = oracle.owners().into_iter().map(|owner| Subject::Holdings { owner });
+    let replies = async { ask_all(clients, subjects.collect(), block).await.map(|replies| (replies, seconds())) };
+    let (copied, (replies, answered)) = tokio::try_join!(copied, replies)?;
+    replies.into_par_iter().try_for_each(|(subject, reply)| {
+        verify(oracle, &subject, Question::at(subject.clone(), block).outcome(Ok(reply)))
+    })?;
+    Ok(Finish { certified, copied, answered })
+}
+
+/// A reply for each subject, from whichever node is free. One that a node cannot answer now goes to another.
+async fn ask_all(clients: &[Client], subjects: VecDeque<Subject>, block: u64) -> Result<Vec<(Subject, Unread)>> {
+    let (wanted, queue) = (subjects.len(), Arc::new(Mutex::new(subjects)));
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let mut lanes = JoinSet::new();
+    for client in clients.iter().cycle().take(clients.len() * QUESTIONS_PER_NODE) {
+        lanes.spawn(ask_in_turn(client.clone(), queue.clone(), block, sender.clone()));
+    }
+    let mut replies = Vec::with_capacity(wanted);
+    while replies.len() < wanted {
+        let reply = tokio::time::timeout(PATIENCE, receiver.recv()).await;
+        replies.extend(reply.with_context(|| format!("only {} funds were answered", replies.len()))?);
+    }
+    Ok(replies)
+}
+
+async fn ask_in_turn(
+    client: Client,
+    queue: Arc<Mutex<VecDeque<Subject>>>,
+    block: u64,
+    replies: mpsc::UnboundedSender<(Subject, Unread)>,
+) {
+    let next = || queue.lock().pop_front();
+    // A node that is dead or stopped must take no question from the others.
+    while client.watermark().await.is_err() {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    loop {
+        while let Some(subject) = next() {
+            match Question::at(subject.clone(), block).send(&client).await {
+                Ok(reply) if reply.status != 503 => _ = replies.send((subject, reply)),
+                _ => {
+                    queue.lock().push_back(subject);
+                    break;
+                }
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn check_totals(client: &Client, oracle: &Oracle) -> Result<()> {
     for subject in [Subject::EventCount { from: 0 }, Subject::TransferSum { from: 0 }] {
-        verify(oracle, answer(client.with_timeout(BACKFILL_LIMIT), subject, oracle.grid().through).await?)?;
+        let question = Question::at(subject.clone(), oracle.grid().through);
+        let answer = Recorder::default().insist(&client.with_timeout(BACKFILL_LIMIT), question).await?;
+        verify(oracle, &subject, Outcome::Answer(answer))?;
     }
     Ok(())
 }
 
-async fn answer(client: Client, subject: Subject, block: u64) -> Result<(Subject, Answer)> {
-    let answer = Recorder::default().insist(&client, Question::at(subject.clone(), block)).await?;
-    Ok((subject, answer))
-}
-
-fn verify(oracle: &Oracle, (subject, answer): (Subject, Answer)) -> Result<()> {
-    let expected = oracle.answer(&subject, oracle.grid().through);
-    ensure!(Some(&answer) == expected.as_ref(), "the run is void: {subject:?} gave {answer:?}, not {expected:?}");
+fn verify(oracle: &Oracle, subject: &Subject, outcome: Outcome) -> Result<()> {
+    let expected = oracle.answer(subject, oracle.grid().through).map(Outcome::Answer);
+    ensure!(Some(&outcome) == expected.as_ref(), "the run is void: {subject:?} gave {outcome:?}, not {expected:?}");
     Ok(())
 }
 

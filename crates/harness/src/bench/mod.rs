@@ -2,6 +2,8 @@
 
 pub mod backfill;
 mod features;
+pub mod gap;
+pub mod new_fund;
 pub mod queries;
 
 use crate::chain::{Chain, Site};
@@ -10,6 +12,10 @@ use crate::oracle::{Funds, Grid, Oracle};
 use anyhow::{Context, Result};
 use corvid_sim::{Profile, Simulator};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// How long a backfill may take before it counts as stuck.
+const BACKFILL_LIMIT: Duration = Duration::from_secs(3600);
 
 /// The full chain's average, which `--events` keeps to.
 const EVENTS_PER_BLOCK: u64 = 244;

@@ -125,7 +125,7 @@ fn a_reply_with_a_repeated_or_missing_row_has_another_summary() {
     let summary = |blocks: &[u64]| {
         let rows: Vec<_> = blocks.iter().map(|&block| serde_json::json!([block, ORACLE.hash(block), 5, 5])).collect();
         let body = serde_json::json!({"certified": true, "block": 2, "block_hash": "", "rows": rows});
-        match question.outcome(Ok(crate::client::Reply { status: 200, body })) {
+        match question.outcome(Ok(crate::client::Unread { status: 200, bytes: body.to_string().into() })) {
             Outcome::Answer(answer) => Some(answer.summary),
             other => panic!("{other:?}"),
         }

@@ -1,0 +1,24 @@
+//! The benchmarks that work on a running cluster still run, and find its answers right. Nothing here is timed.
+
+use crate::world::{SMALL_CHAIN, THREE_NODES, World};
+use anyhow::Result;
+use harness::bench::{backfill, gap, history_oracle, new_fund};
+use harness::wait::{require, until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gap_in_history_every_fund_and_copies_of_two_come_out_right() -> Result<()> {
+    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
+    let (chain, clients) = (&world.chain, &world.cluster.clients);
+    let sources: Vec<_> = chain.replicas.iter().map(|replica| replica.rpc.clone()).collect();
+    let start_once_withheld = async {
+        for source in &sources {
+            until("the event to be withheld", || async { require(source.has_faults().await?, "it is not") }).await?;
+        }
+        world.cluster.start()
+    };
+    tokio::try_join!(gap::run(clients, &sources, Some(chain.history_end() - 10)), start_once_withheld)?;
+
+    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 1)?;
+    backfill::run_against(clients, &oracle).await?;
+    new_fund::run(clients, &oracle, &chain.description.funds_csv, &[]).await
+}
