@@ -77,7 +77,7 @@ async fn serve(config: Config, workers: usize) -> Result<()> {
     let credentials = Credentials::load(&config.keys)?;
     let peer_listener = listen((config.bind, config.peer_port()).into())?;
     let http_listener = listen((config.bind, config.port).into())?;
-    let postgres_listener = crate::postgres::bind(&config).await?;
+    let postgres_listener = crate::postgres::bind(&config)?;
     let client_credentials = Credentials::load(config.client_keys.as_ref().unwrap_or(&config.keys))?;
     let tls = config.uses_tls().then(|| client_credentials.server_config()).transpose()?;
 

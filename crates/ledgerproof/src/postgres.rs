@@ -5,7 +5,7 @@ use crate::setup::Config;
 use anyhow::Result;
 
 /// Listens at once, so that a port which is taken stops the node before it starts anything.
-pub async fn bind(config: &Config) -> Result<Option<tokio::net::TcpListener>> {
+pub fn bind(config: &Config) -> Result<Option<tokio::net::TcpListener>> {
     if !config.info().roles.query {
         return Ok(None);
     }

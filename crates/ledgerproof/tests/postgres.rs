@@ -25,13 +25,6 @@ const BLOCK: u64 = 500;
 const LARGEST: &str = "115792089237316195423570985008687907853269984665640564039457584007913129639935";
 const ENDLESS: &str = "SELECT count(*) FROM events a, events b, events c WHERE a.block + b.block <> c.block";
 
-async fn certified_world() -> Result<World> {
-    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
-    world.cluster.start()?;
-    world.cluster.certified(world.chain.history_end() - 1).await?;
-    Ok(world)
-}
-
 fn url(world: &World) -> &str {
     &world.cluster.manifest.nodes[0].pg
 }
@@ -102,7 +95,7 @@ impl FromSql<'_> for Words {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_are_exact_and_equal_those_over_http() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let Session { client, .. } = &Session::of_admin(&world).await?;
     let session = Session::of_admin(&world).await?;
     let sql = format!(
@@ -159,7 +152,7 @@ async fn answers_are_exact_and_equal_those_over_http() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_answer_names_its_bound_and_a_transaction_has_one() -> Result<()> {
     const LAST: &str = "SELECT max(block) FROM blocks";
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let mut session = Session::of_admin(&world).await?;
     assert_eq!(session.rows(&format!("SET block = {BLOCK}; SHOW ledgerproof.at; {LAST}")).await?, ["500", "500"]);
     assert_starts(&session.notices.try_recv()?, "certified through block 500 (0x");
@@ -186,7 +179,7 @@ async fn every_answer_names_its_bound_and_a_transaction_has_one() -> Result<()> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn mistakes_are_refused_and_the_connection_lives_on() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let (session, file) = (Session::of_admin(&world).await?, world.turn.site.dir.join("out.csv"));
     let refusals = [
         ("SELEC 1", "42601 invalid: "),
@@ -228,7 +221,7 @@ async fn mistakes_are_refused_and_the_connection_lives_on() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn users_are_checked_limited_and_logged() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let fund = world.chain.funds()?.names().remove(0);
     let address = format!("{}/v1/users/ana", world.client().url());
     let user = |method| reqwest::Client::new().request(method, &address).bearer_auth(&world.cluster.manifest.token);
@@ -307,7 +300,7 @@ async fn output(command: &mut Command) -> Result<String> {
 
 /// Runs one of the programs in `clients/`, which check their own answers.
 async fn run_client(program: &str, arguments: &[&str]) -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let total = world.client().rows(&format!("SELECT sum(amount) FROM transfers WHERE block <= {BLOCK}")).await?;
     let mut command = Command::new(program);
     command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients")).args(arguments);

@@ -160,6 +160,7 @@ async fn undrain_node(State(node): App, admin: Admin, Path(name): Path<String>) 
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct Removal {
     /// Even if it holds a file's only copy. Those blocks are then fetched again.
     #[serde(default)]
@@ -184,6 +185,7 @@ async fn remove_node(
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct LogFilter {
     user: Option<String>,
     /// Only entries at or after this RFC 3339 time.

@@ -2,6 +2,7 @@
 
 use super::App;
 use super::error::{ApiError, Result};
+use super::question::Question;
 use super::request::{Body, Caller, Params};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
@@ -9,15 +10,14 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{Uri, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use corvid::{Address, Height};
-use holdings::{Cursor, Subject};
+use holdings::Cursor;
 use ledger::{DecoderVersion, FundsVersion};
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::sync::Arc;
 use tokio::task::block_in_place;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const DEFAULT_PAGE_ROWS: usize = 1000;
@@ -29,81 +29,6 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(statement))
         .routes(routes!(movements))
         .routes(routes!(reconcile))
-}
-
-/// The parameters of all questions but SQL. An unknown one is refused, since a misspelt bound would change the answer.
-#[derive(Default, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct Question {
-    /// The fund that is asked about.
-    pub fund: Option<String>,
-    /// Any address, in place of a fund.
-    #[param(value_type = Option<String>)]
-    pub wallet: Option<Address>,
-    /// The bound: a block, or a date or time with its zone. By default, W.
-    pub at: Option<String>,
-    /// Allows a bound past W, and marks such an answer as not certified.
-    #[serde(default)]
-    pub provisional: bool,
-    /// By default, the newest.
-    pub funds_version: Option<u64>,
-    /// By default, the active one.
-    pub decoder_version: Option<u64>,
-    /// For statements and movements: where the opening balances stand, in the form of `at`. By default, before block 0.
-    pub after: Option<String>,
-    /// For movements: only this token's.
-    #[param(value_type = Option<String>)]
-    pub token: Option<Address>,
-    /// For movements: the `next` of the page before, which stands for all other parameters but `limit`.
-    pub cursor: Option<String>,
-    /// For movements: the rows in a page. 1,000 by default, and 10,000 at most.
-    pub limit: Option<usize>,
-}
-
-impl Question {
-    /// Refuses the parameters that only some calls take, other than those `taken`: to ignore one would mislead.
-    pub fn check_takes(&self, taken: &[&str]) -> Result<()> {
-        let given = [
-            ("wallet", self.wallet.is_some()),
-            ("after", self.after.is_some()),
-            ("token", self.token.is_some()),
-            ("cursor", self.cursor.is_some()),
-            ("limit", self.limit.is_some()),
-        ];
-        match given.into_iter().find(|(name, is_given)| *is_given && !taken.contains(name)) {
-            Some((name, _)) => Err(ApiError::invalid(format!("this call does not take `{name}`"))),
-            None => Ok(()),
-        }
-    }
-
-    pub fn subject(&self, caller: &Caller) -> Result<Subject> {
-        match (&self.fund, self.wallet) {
-            (Some(fund), None) => caller.check_fund(fund).map(|()| Subject::Fund(fund.clone())),
-            (None, Some(wallet)) => Ok(Subject::Wallet(wallet)),
-            _ => Err(ApiError::invalid("name either a fund or a wallet")),
-        }
-    }
-
-    pub async fn bound(&self, node: &Node, caller: &Caller) -> Result<Bound> {
-        self.resolve(self.at.as_deref(), node, caller).await
-    }
-
-    /// The first block of the period.
-    pub async fn first_block(&self, node: &Node, caller: &Caller) -> Result<Height> {
-        let Some(after) = &self.after else { return Ok(0) };
-        Ok(self.resolve(Some(after), node, caller).await?.block + 1)
-    }
-
-    async fn resolve(&self, at: Option<&str>, node: &Node, caller: &Caller) -> Result<Bound> {
-        let ask = Ask {
-            at: at.map(str::parse).transpose()?,
-            provisional: self.provisional,
-            funds_version: self.funds_version.map(FundsVersion),
-            decoder_version: self.decoder_version.map(DecoderVersion),
-        };
-        Ok(Bound::resolve(caller.view.clone(), &*node.store, ask).await?)
-    }
 }
 
 /// Runs `work`, and notes in the query log what it was bounded by, or why it failed.
@@ -240,7 +165,7 @@ async fn statement(State(node): App, caller: Caller, uri: Uri, Params(question):
 async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
     logged(&node, &caller, uri.to_string(), async {
         let (bound, cursor) = match &question.cursor {
-            Some(cursor) => resume(&node, &caller, &question, cursor.parse()?).await?,
+            Some(cursor) => question.resume(&node, &caller, cursor.parse()?).await?,
             None => {
                 let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
                 let first = question.first_block(&node, &caller).await?;
@@ -252,24 +177,6 @@ async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question):
         stamped(&bound, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
     })
     .await
-}
-
-async fn resume(node: &Node, caller: &Caller, question: &Question, cursor: Cursor) -> Result<(Bound, Cursor)> {
-    let names_subject = question.fund.is_some() || question.wallet.is_some();
-    let contradicts = (names_subject && question.subject(caller)? != cursor.subject)
-        || (question.at.is_some() && question.bound(node, caller).await?.block != cursor.block)
-        || question.funds_version.is_some_and(|version| version != cursor.funds.0)
-        || question.decoder_version.is_some_and(|version| version != cursor.decoder.0);
-    if contradicts {
-        return Err(ApiError::invalid("the cursor belongs to another fund, wallet, block or version"));
-    }
-    if let Subject::Fund(fund) = &cursor.subject {
-        caller.check_fund(fund)?;
-    }
-    let (funds_version, decoder_version) = (Some(cursor.funds), Some(cursor.decoder));
-    let provisional = cursor.block >= caller.view.log.certified_end();
-    let ask = Ask { at: Some(At::Block(cursor.block)), provisional, funds_version, decoder_version };
-    Ok((Bound::resolve(caller.view.clone(), &*node.store, ask).await?, cursor))
 }
 
 /// Compares a books file with the chain: every fund in it, or only `fund`.
@@ -290,14 +197,7 @@ async fn reconcile(
 ) -> Result<Response> {
     question.check_takes(&[])?;
     logged(&node, &caller, with_file(uri, &file), async {
-        let books = block_in_place(|| holdings::import::books(&file))?;
-        match &question.fund {
-            Some(fund) => caller.check_fund(fund)?,
-            None => books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?,
-        }
-        let bound = question.bound(&node, &caller).await?;
-        let mut result = node.holdings.reconcile(&as_of(&bound), books, question.fund.as_deref()).await?;
-        result.not_in_books.retain(|fund| caller.user.may_see(fund));
+        let (bound, result) = question.reconcile(&node, &caller, question.books(&file)?).await?;
         block_in_place(|| stamped(&bound, result))
     })
     .await

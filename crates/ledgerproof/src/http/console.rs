@@ -4,8 +4,9 @@ mod chart;
 mod map;
 
 use super::App;
-use super::answers::{Question, logged};
+use super::answers::logged;
 use super::error::{ApiError, Result};
+use super::question::Question;
 use super::request::{Caller, Params};
 use crate::node::Node;
 use axum::Json;

@@ -4,8 +4,9 @@ mod notary;
 mod report;
 
 use super::App;
-use super::answers::{Question, logged, with_file};
+use super::answers::{logged, with_file};
 use super::error::{ApiError, Result};
+use super::question::Question;
 use super::request::{Body, Caller, Params};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
@@ -95,6 +96,9 @@ async fn certify(
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
         let report = if kind == Some(Kind::Statement) {
             let first = question.first_block(&node, &caller).await?;
+            if first > bound.block {
+                return Err(ApiError::invalid("a certified statement needs a block: `after` must be below `at`"));
+            }
             let statement = node.holdings.statement(&as_of(&bound), &subject, first).await?;
             block_in_place(|| report::of_statement(&bound, subject, statement))
         } else {
@@ -123,14 +127,8 @@ async fn certify_books(
         let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {
             return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
         };
-        let mut books = block_in_place(|| holdings::import::books(&file))?;
-        if let Some(fund) = &question.fund {
-            books.funds = [(fund.clone(), books.funds.remove(fund).unwrap_or_default())].into();
-        }
-        books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?;
-        let bound = question.bound(&node, &caller).await?;
-        let mut result = node.holdings.reconcile(&as_of(&bound), books.clone(), question.fund.as_deref()).await?;
-        result.not_in_books.retain(|fund| caller.user.may_see(fund));
+        let books = question.books(&file)?;
+        let (bound, result) = question.reconcile(&node, &caller, books.clone()).await?;
         let report = block_in_place(|| report::of_reconciliation(&bound, &file, books, result));
         notary.issue(&*node.store, &bound, Content::Report(report), form).await
     })

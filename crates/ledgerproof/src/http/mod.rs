@@ -6,6 +6,7 @@ mod console;
 mod error;
 mod evidence;
 mod metrics;
+mod question;
 mod registries;
 mod request;
 pub mod status;

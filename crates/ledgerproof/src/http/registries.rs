@@ -111,6 +111,7 @@ async fn list_abis(Caller { view, .. }: Caller) -> Json<AbiList> {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct AbiName {
     /// Tells its tables from those of other ABIs with events of the same name.
     name: String,

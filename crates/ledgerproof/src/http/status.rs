@@ -289,6 +289,7 @@ async fn status(State(node): App, headers: HeaderMap) -> Result<Json<Status>> {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct GapParams {
     /// The `next` of the page before.
     after: Option<String>,

@@ -1,6 +1,6 @@
 //! What HTTP and the command line refuse, and how.
 
-use crate::world::{THREE_NODES, World};
+use crate::world::World;
 use anyhow::Result;
 use harness::Oracle;
 use harness::bench::queries::reconcile;
@@ -20,16 +20,9 @@ const STILL_CHAIN: &str = "
 
 const W: u64 = 639;
 
-async fn certified_world() -> Result<World> {
-    let world = World::new(STILL_CHAIN, THREE_NODES).await?;
-    world.cluster.start()?;
-    assert_eq!(world.cluster.certified(W).await?, W);
-    Ok(world)
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn questions_past_w_are_refused_or_marked_provisional() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(STILL_CHAIN).await?;
     let (client, fund) = (world.client(), world.chain.funds()?.names().remove(0));
     let count = |filter: &str| format!("SELECT count(*) FROM events WHERE {filter}");
     for request in [
@@ -66,7 +59,7 @@ async fn questions_past_w_are_refused_or_marked_provisional() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn strangers_writes_and_bad_requests_are_refused() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(STILL_CHAIN).await?;
     let client = world.client();
     let stranger = client.with_token("not-the-token");
     for path in ["/v1/watermark", "/v1/status", "/v1/gaps", "/v1/holdings"] {
@@ -99,7 +92,7 @@ async fn strangers_writes_and_bad_requests_are_refused() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_without_a_quorum_says_so_and_does_not_answer_from_the_past() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(STILL_CHAIN).await?;
     let leader =
         until("a leader", || async { world.cluster.node(&world.cluster.status().await?.leader.unwrap_or_default()) });
     let leader = leader.await?;
@@ -114,7 +107,7 @@ async fn a_node_without_a_quorum_says_so_and_does_not_answer_from_the_past() -> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reconciliation_finds_exactly_the_planted_breaks() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(STILL_CHAIN).await?;
     let oracle = Oracle::from_rpc(world.chain.rpc(), world.chain.funds()?, Grid::every_block(W - 10)).await?;
     reconcile(world.client(), &oracle).await
 }

@@ -33,13 +33,6 @@ fn assert_refused(result: Result<Value>, code: &str) {
     assert!(error.contains(code), "{error}");
 }
 
-async fn certified_world() -> Result<World> {
-    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
-    world.cluster.start()?;
-    world.cluster.certified(HISTORY_END).await?;
-    Ok(world)
-}
-
 pub fn start_nodes(site: &harness::chain::Site, manifest: &Manifest, from: usize) -> Result<Vec<Process>> {
     let start = |node: &harness::cluster::ManifestNode| {
         let process = Process::new(&site.family, node.command.clone(), site.log(&node.name));
@@ -50,7 +43,7 @@ pub fn start_nodes(site: &harness::chain::Site, manifest: &Manifest, from: usize
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_analyst_sees_only_their_funds_until_revoked_and_is_logged() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let (admin, funds) = (&world.cluster.manifest, world.chain.funds()?.names());
     let added = cli(admin, &["users", "add", "auditor", "--fund", &funds[0]]).await?;
     let token = added["token"].as_str().context("a token")?;
@@ -60,12 +53,19 @@ async fn an_analyst_sees_only_their_funds_until_revoked_and_is_logged() -> Resul
     assert_eq!(auditor(&own).await?, cli(admin, &own).await?);
     assert_eq!(auditor(&["sql", "select distinct fund from funds"]).await?["rows"], json!([[funds[0]]]));
     assert_eq!(auditor(&["funds", "list"]).await?["funds"].as_array().map(Vec::len), Some(1));
-    let books = world.turn.site.write("books.csv", &format!("fund,token,amount\n{},0x{:040x},1\n", funds[1], 1))?;
+    let books_of = |fund: &str| world.turn.site.write(fund, &format!("fund,token,amount\n{fund},0x{:040x},1\n", 1));
+    let (own_books, books) = (books_of(&funds[0])?, books_of(&funds[1])?);
+    let certificate = world.turn.site.dir.join("certificate.json");
+    auditor(&["certify", "--books", text(&own_books), "--out", text(&certificate)]).await?;
+    assert!(!std::fs::read_to_string(&certificate)?.contains(&funds[1]));
     for forbidden in [
         &["holdings", &funds[1]][..],
         &["statement", &funds[1]],
         &["statement", &funds[1], "--movements"],
         &["reconcile", text(&books)],
+        &["reconcile", text(&own_books), "--fund", &funds[1]],
+        &["certify", "--books", text(&books), "--out", text(&certificate)],
+        &["certify", &funds[1], "--books", text(&own_books), "--out", text(&certificate)],
         &["funds", "import", text(&world.chain.description.funds_csv)],
         &["users", "add", "another"],
         &["log"],
@@ -85,7 +85,7 @@ async fn an_analyst_sees_only_their_funds_until_revoked_and_is_logged() -> Resul
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_corrected_fund_and_a_new_abi_leave_earlier_answers_reproducible() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let (admin, site) = (&world.cluster.manifest, &world.turn.site);
     let fund = world.chain.funds()?.names().remove(0);
     let before = cli(admin, &["holdings", &fund, "--at", "1200"]).await?;
@@ -123,7 +123,7 @@ async fn a_corrected_fund_and_a_new_abi_leave_earlier_answers_reproducible() -> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_outlives_the_whole_cluster() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let (old, site) = (&world.cluster.manifest, &world.turn.site);
     let token = cli(old, &["users", "add", "auditor"]).await?["token"].as_str().context("a token")?.to_owned();
     let keys = cli(old, &["keys", "rotate"]).await?;
@@ -189,7 +189,7 @@ async fn a_member_is_replaced_and_credentials_are_rotated_under_load() -> Result
 
 #[tokio::test(flavor = "multi_thread")]
 async fn later_pages_are_certified_and_no_parameter_is_ignored() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let (client, funds) = (world.client(), world.chain.funds()?.names());
     let first = client.get("/v1/movements", &[("fund", funds[0].clone()), ("limit", "1".into())]).await?.ok()?;
     let cursor = ("cursor", first["next"].as_str().context("a cursor")?.to_owned());
@@ -200,15 +200,18 @@ async fn later_pages_are_certified_and_no_parameter_is_ignored() -> Result<()> {
         ("/v1/movements", [cursor.clone(), ("at", "5".into())]),
         ("/v1/holdings", [("fund", funds[0].clone()), ("after", "5".into())]),
         ("/v1/holdings", [("fund", funds[0].clone()), ("block", "5".into())]),
+        ("/v1/log", [("limit", "1".into()), ("usr", "admin".into())]),
     ] {
         assert_eq!(client.get(path, &query).await?.error_code(), "invalid", "{path} {query:?}");
     }
+    let empty = [("fund", funds[0].clone()), ("kind", "statement".into()), ("after", "5".into()), ("at", "5".into())];
+    assert_eq!(client.get("/v1/certificate", &empty).await?.error_code(), "invalid");
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn metrics_and_the_api_description_are_served() -> Result<()> {
-    let world = certified_world().await?;
+    let world = World::certified(SMALL_CHAIN).await?;
     let url = format!("{}/metrics", world.client().url());
     let request = reqwest::Client::builder().no_proxy().build()?.get(url).bearer_auth(&world.cluster.manifest.token);
     let metrics = request.send().await?.error_for_status()?.text().await?;

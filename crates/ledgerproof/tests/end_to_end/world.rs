@@ -65,6 +65,14 @@ impl World {
         Self::in_turn(Turn::take().await?, profile, nodes).await
     }
 
+    /// Three running nodes that have certified the chain's history.
+    pub async fn certified(profile: &str) -> Result<Self> {
+        let world = Self::new(profile, THREE_NODES).await?;
+        world.cluster.start()?;
+        world.cluster.certified(world.chain.history_end()).await?;
+        Ok(world)
+    }
+
     pub async fn in_turn(turn: Turn, profile: &str, nodes: &[&str]) -> Result<Self> {
         let chain = Chain::prepare(&turn.site, turn.site.write("profile.toml", profile)?, "127.0.0.1", 2)?;
         let specs: Vec<_> = nodes.iter().map(|options| NodeSpec::on_loopback(options)).collect();

@@ -1,0 +1,125 @@
+//! What a question names: whose balances, and at which bound. The caller's right to a fund is checked here.
+
+use super::error::{ApiError, Result};
+use super::request::Caller;
+use crate::node::Node;
+use crate::sql_holdings::as_of;
+use corvid::{Address, Height};
+use holdings::{Cursor, Reconciliation, Subject, import::Books};
+use ledger::{DecoderVersion, FundsVersion};
+use query::{Ask, At, Bound};
+use serde::Deserialize;
+use tokio::task::block_in_place;
+use utoipa::IntoParams;
+
+/// The parameters of all questions but SQL. An unknown one is refused, since a misspelt bound would change the answer.
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Question {
+    /// The fund that is asked about.
+    pub fund: Option<String>,
+    /// Any address, in place of a fund.
+    #[param(value_type = Option<String>)]
+    pub wallet: Option<Address>,
+    /// The bound: a block, or a date or time with its zone. By default, W.
+    pub at: Option<String>,
+    /// Allows a bound past W, and marks such an answer as not certified.
+    #[serde(default)]
+    pub provisional: bool,
+    /// By default, the newest.
+    pub funds_version: Option<u64>,
+    /// By default, the active one.
+    pub decoder_version: Option<u64>,
+    /// For statements and movements: where the opening balances stand, in the form of `at`. By default, before block 0.
+    pub after: Option<String>,
+    /// For movements: only this token's.
+    #[param(value_type = Option<String>)]
+    pub token: Option<Address>,
+    /// For movements: the `next` of the page before, which stands for all other parameters but `limit`.
+    pub cursor: Option<String>,
+    /// For movements: the rows in a page. 1,000 by default, and 10,000 at most.
+    pub limit: Option<usize>,
+}
+
+impl Question {
+    /// Refuses the parameters that only some calls take, other than those `taken`: to ignore one would mislead.
+    pub fn check_takes(&self, taken: &[&str]) -> Result<()> {
+        let given = [
+            ("wallet", self.wallet.is_some()),
+            ("after", self.after.is_some()),
+            ("token", self.token.is_some()),
+            ("cursor", self.cursor.is_some()),
+            ("limit", self.limit.is_some()),
+        ];
+        match given.into_iter().find(|(name, is_given)| *is_given && !taken.contains(name)) {
+            Some((name, _)) => Err(ApiError::invalid(format!("this call does not take `{name}`"))),
+            None => Ok(()),
+        }
+    }
+
+    pub fn subject(&self, caller: &Caller) -> Result<Subject> {
+        match (&self.fund, self.wallet) {
+            (Some(fund), None) => caller.check_fund(fund).map(|()| Subject::Fund(fund.clone())),
+            (None, Some(wallet)) => Ok(Subject::Wallet(wallet)),
+            _ => Err(ApiError::invalid("name either a fund or a wallet")),
+        }
+    }
+
+    pub async fn bound(&self, node: &Node, caller: &Caller) -> Result<Bound> {
+        self.resolve(self.at.as_deref(), node, caller).await
+    }
+
+    /// The first block of the period.
+    pub async fn first_block(&self, node: &Node, caller: &Caller) -> Result<Height> {
+        let Some(after) = &self.after else { return Ok(0) };
+        Ok(self.resolve(Some(after), node, caller).await?.block + 1)
+    }
+
+    /// The books in `file` of the fund that is asked about, or else of all.
+    pub fn books(&self, file: &[u8]) -> Result<Books> {
+        let mut books = block_in_place(|| holdings::import::books(file))?;
+        if let Some(fund) = &self.fund {
+            books.funds = [(fund.clone(), books.funds.remove(fund).unwrap_or_default())].into();
+        }
+        Ok(books)
+    }
+
+    /// Compares `books` with the chain, if the caller may see every fund in them. The result names no other's.
+    pub async fn reconcile(&self, node: &Node, caller: &Caller, books: Books) -> Result<(Bound, Reconciliation)> {
+        books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?;
+        let bound = self.bound(node, caller).await?;
+        let mut result = node.holdings.reconcile(&as_of(&bound), books, self.fund.as_deref()).await?;
+        result.not_in_books.retain(|fund| caller.user.may_see(fund));
+        Ok((bound, result))
+    }
+
+    /// The bound that an earlier page of movements had. Whatever else is named must agree with its cursor.
+    pub async fn resume(&self, node: &Node, caller: &Caller, cursor: Cursor) -> Result<(Bound, Cursor)> {
+        let names_subject = self.fund.is_some() || self.wallet.is_some();
+        let contradicts = (names_subject && self.subject(caller)? != cursor.subject)
+            || (self.at.is_some() && self.bound(node, caller).await?.block != cursor.block)
+            || self.funds_version.is_some_and(|version| version != cursor.funds.0)
+            || self.decoder_version.is_some_and(|version| version != cursor.decoder.0);
+        if contradicts {
+            return Err(ApiError::invalid("the cursor belongs to another fund, wallet, block or version"));
+        }
+        if let Subject::Fund(fund) = &cursor.subject {
+            caller.check_fund(fund)?;
+        }
+        let (funds_version, decoder_version) = (Some(cursor.funds), Some(cursor.decoder));
+        let provisional = cursor.block >= caller.view.log.certified_end();
+        let ask = Ask { at: Some(At::Block(cursor.block)), provisional, funds_version, decoder_version };
+        Ok((Bound::resolve(caller.view.clone(), &*node.store, ask).await?, cursor))
+    }
+
+    async fn resolve(&self, at: Option<&str>, node: &Node, caller: &Caller) -> Result<Bound> {
+        let ask = Ask {
+            at: at.map(str::parse).transpose()?,
+            provisional: self.provisional,
+            funds_version: self.funds_version.map(FundsVersion),
+            decoder_version: self.decoder_version.map(DecoderVersion),
+        };
+        Ok(Bound::resolve(caller.view.clone(), &*node.store, ask).await?)
+    }
+}
