@@ -1,6 +1,7 @@
 //! What stores ask of one another. A failure is a text: the caller's next move is always to try another store.
 
 use crate::disk::Stored;
+use crate::load::{Intake, Load};
 use crate::node::{ClusterStore, Local};
 use crate::{Priority, chunks::Sums, scrub};
 use bytes::Bytes;
@@ -24,6 +25,12 @@ pub(crate) const READ_BYTES: u64 = 1 << 20;
 pub(crate) struct Write {
     pub copies: Vec<Stored>,
     pub priority: Priority,
+}
+
+impl Write {
+    pub fn bytes(&self) -> u64 {
+        self.copies.iter().map(|copy| copy.bytes).sum()
+    }
 }
 
 impl Call for Write {
@@ -51,14 +58,24 @@ impl Call for Confirm {
     type Reply = Result<(), String>;
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskLoad;
+
+impl Call for AskLoad {
+    const NAME: &'static str = "store.load";
+    type Reply = Result<Load, String>;
+}
+
 pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
     let (own, admission) = (store.clone(), Arc::new(Semaphore::new(BULK_UPLOADS)));
     routes.handle_upload(move |write: Write, upload| {
         let (node, admission) = (own.node.clone(), admission.clone());
         async move {
-            let _place = if write.priority == Priority::Bulk { admission.acquire().await.ok() } else { None };
+            let is_bulk = write.priority == Priority::Bulk;
+            let intake = is_bulk.then(|| node.meter.begin(write.bytes()));
+            let _place = if is_bulk { admission.acquire().await.ok() } else { None };
             let copies = write.copies.into_iter().map(|copy| (copy, None)).collect();
-            node.write_here(copies, write.priority, Vec::new(), Some(upload)).await
+            node.write_here(copies, write.priority, Vec::new(), Some((upload, intake))).await
         }
     });
     let node = store.node.clone();
@@ -83,6 +100,11 @@ pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
         }
     });
     let node = store.node.clone();
+    routes.handle(move |AskLoad| {
+        let node = node.clone();
+        async move { node.disk().await.map(|disk| node.meter.load(disk.health.held_bytes(), disk.health.capacity_bytes())) }
+    });
+    let node = store.node.clone();
     routes.handle_stream(move |call| scrub::check_here(node.clone(), call));
 }
 
@@ -93,7 +115,7 @@ impl Local {
         copies: VecDeque<(Stored, Option<Sums>)>,
         priority: Priority,
         at_hand: Vec<Bytes>,
-        mut upload: Option<Upload>,
+        mut upload: Option<(Upload, Option<Intake<'_>>)>,
     ) -> Result<Incarnation, String> {
         if !self.config.keeps_files {
             return Err("it is not a store".into());
@@ -101,9 +123,10 @@ impl Local {
         let mut batch = self.disk().await?.batch(copies, priority);
         let incarnation = self.ledger.vitals().incarnation();
         let write = async {
-            while let Some(upload) = &mut upload
+            while let Some((upload, intake)) = &mut upload
                 && let Some(piece) = timeout(UPLOAD_PATIENCE, upload.recv()).await?
             {
+                intake.iter_mut().for_each(|intake| intake.took(piece.len() as u64));
                 batch = batch.append(vec![piece]).await?;
             }
             if !batch.is_complete() {

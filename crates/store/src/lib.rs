@@ -1,7 +1,8 @@
 //! Immutable, hash-checked files with copies on separate nodes.
 //!
-//! `put` and `read` are the callers' side, and `calls` is what a node answers from its `disk`. In the background each
-//! node looks after the copies that it holds, as the ledger directs: `collect`, `repair` and `scrub`.
+//! `put` and `read` are the callers' side, and `calls` is what a node answers from its `disk`. A write goes where
+//! `placement` allows and a `survey` finds the least `load`. In the background each node looks after the copies that it
+//! holds, as the ledger directs: `collect`, `repair` and `scrub`.
 
 mod calls;
 mod changes;
@@ -9,6 +10,7 @@ mod chunks;
 mod collect;
 mod disk;
 mod interface;
+mod load;
 mod memory;
 mod node;
 mod placement;
@@ -16,6 +18,7 @@ mod put;
 mod read;
 mod repair;
 mod scrub;
+mod survey;
 
 pub use chunks::{CHUNK_BYTES, file_hash};
 pub use disk::blocking;

@@ -1,6 +1,8 @@
 //! A node's store: what its parts share, and how they start.
 
 use crate::disk::{Disk, blocking};
+use crate::load::Meter;
+use crate::survey::Capacities;
 use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -33,7 +35,8 @@ pub struct Config {
 /// Adds the store's routes and starts its background work, which lasts as long as the routes or the result.
 pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> io::Result<Arc<dyn Store>> {
     Disk::prepare(&config.dir)?;
-    let node = Arc::new(Local { config, ledger, peers, disk: SetOnce::new(), suspects: Mutex::default() });
+    let (meter, capacities, suspects) = Default::default();
+    let node = Arc::new(Local { config, ledger, peers, meter, capacities, disk: SetOnce::new(), suspects });
     let mut background = JoinSet::new();
     background.spawn(node.clone().run());
     let store = Arc::new(ClusterStore { node, _background: background });
@@ -62,6 +65,8 @@ pub(crate) struct Local {
     pub config: Config,
     pub ledger: Arc<dyn Ledger>,
     pub peers: Peers,
+    pub meter: Meter,
+    pub capacities: Mutex<Capacities>,
     disk: SetOnce<Arc<Disk>>,
     suspects: Mutex<HashMap<NodeName, Instant>>,
 }
@@ -97,7 +102,7 @@ impl Local {
         self.disk.set(disk.clone()).ok();
         let watch = async {
             if self.config.keeps_files {
-                disk.clone().watch(self.ledger.vitals()).await;
+                tokio::join!(disk.clone().watch(self.ledger.vitals()), self.take_census());
             }
         };
         tokio::join!(watch, collect::run(&self, &disk), repair::run(&self, &disk), scrub::run(&self, &disk));

@@ -4,7 +4,7 @@ use crate::calls::Write;
 use crate::chunks::Sums;
 use crate::disk::{Stored, blocking};
 use crate::node::Local;
-use crate::placement::{preference, zone_mates};
+use crate::placement::{Ring, zone_mates};
 use crate::{Priority, StoreError};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -25,6 +25,9 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(5);
 /// The wait before a store that failed is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+/// A bulk write of this size is worth the calls that it takes to choose its stores.
+const LARGE_BYTES: u64 = 1 << 20;
+
 /// Files and their bytes, on the way to stores.
 pub(crate) struct Parcel {
     pub write: Write,
@@ -33,7 +36,7 @@ pub(crate) struct Parcel {
 
 impl Parcel {
     pub fn size(&self) -> u64 {
-        self.write.copies.iter().map(|copy| copy.bytes).sum()
+        self.write.bytes()
     }
 
     /// The silence after which a store counts as stalled.
@@ -93,7 +96,10 @@ impl Local {
             return Ok(Vec::new());
         }
         let (parcel, sums) = blocking(move || pack(files, priority)).await;
-        let receipts = self.replicate(&parcel, &sums).await?;
+        let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
+        let lease = parcel.write.copies[0].name.epoch;
+        let ring = if is_large { self.choose_ring(lease, parcel.size()).await } else { Ring::FIRST };
+        let receipts = self.replicate(&parcel, &sums, ring).await?;
         let file = |&Stored { name, hash, bytes, .. }| {
             let replica = |(store, incarnation): &(Node, Incarnation)| Replica {
                 node: store.info.name.clone(),
@@ -105,12 +111,32 @@ impl Local {
         Ok(parcel.write.copies.iter().map(file).collect())
     }
 
-    pub async fn send(&self, address: &str, parcel: &Parcel, pulse: &Pulse) -> Result<Incarnation, String> {
+    /// Sends to one store, and gives up if that falls silent.
+    pub async fn send_while_heard(&self, address: &str, parcel: &Parcel) -> Result<Incarnation, String> {
+        let pulse = Pulse::default();
+        let silence = async {
+            while let Some(left) = parcel.patience().checked_sub(pulse.silence()) {
+                tokio::time::sleep(left).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            receipt = self.send(address, parcel, &pulse) => receipt,
+            () = silence => Err("it fell silent".into()),
+        }
+    }
+
+    async fn send(&self, address: &str, parcel: &Parcel, pulse: &Pulse) -> Result<Incarnation, String> {
         let reply = self.peers.upload(address, &parcel.write, &parcel.bytes, pulse, parcel.limit()).await;
         reply.map_err(|error| error.to_string())?
     }
 
-    async fn replicate(&self, parcel: &Parcel, sums: &[Sums]) -> Result<Vec<(Node, Incarnation)>, StoreError> {
+    async fn replicate(
+        &self,
+        parcel: &Parcel,
+        sums: &[Sums],
+        ring: Ring,
+    ) -> Result<Vec<(Node, Incarnation)>, StoreError> {
         let started = Instant::now();
         let mut last_news = started;
         let mut attempts = Vec::<Attempt>::new();
@@ -125,7 +151,7 @@ impl Local {
                 return Ok(receipts);
             }
             while running.len() < MOST_RUNNING
-                && let Some(store) = self.next_store(&nodes, &attempts, parcel)
+                && let Some(store) = self.next_store(ring, &nodes, &attempts, parcel)
             {
                 let (nth, pulse) = (attempts.len(), (store.info.name != *self.name()).then(Arc::default));
                 let write = self.write_to(store.info.address.clone(), pulse.clone(), parcel, sums);
@@ -152,7 +178,7 @@ impl Local {
     }
 
     /// The store to try next, if those that have answered or are likely to are too few.
-    fn next_store<'a>(&self, nodes: &'a Nodes, attempts: &[Attempt], parcel: &Parcel) -> Option<&'a Node> {
+    fn next_store<'a>(&self, ring: Ring, nodes: &'a Nodes, attempts: &[Attempt], parcel: &Parcel) -> Option<&'a Node> {
         let counts = |attempt: &&Attempt| attempt.receipt(nodes).is_some() || attempt.is_promising(parcel);
         let counted: Vec<&Node> = attempts.iter().filter(counts).map(|attempt| &attempt.store).collect();
         if counted.len() >= nodes.copies_required() {
@@ -161,7 +187,7 @@ impl Local {
         let is_free = |store: &&Node| {
             !attempts.iter().any(|attempt| attempt.store.info.name == store.info.name && attempt.bars_retry())
         };
-        let stores = preference(nodes, self.name(), parcel.write.copies[0].name.epoch).into_iter().filter(is_free);
+        let stores = ring.after(self.name(), nodes).into_iter().filter(is_free);
         stores.min_by_key(|store| (self.is_suspect(&store.info.name), zone_mates(store, counted.iter().copied())))
     }
 

@@ -120,7 +120,7 @@ pub(crate) fn check_here(node: Arc<Local>, _: Check) -> impl Stream<Item = <Chec
 pub(crate) async fn run(node: &Arc<Local>, disk: &Arc<Disk>) {
     // Each run of the process starts at another file, so that frequent restarts leave none out for ever.
     let last_epoch = node.ledger.view().files.all().get_max().map_or(0, |(id, _)| id.epoch.0);
-    let draw = lot(Epoch(node.ledger.vitals().incarnation().0), node.name());
+    let draw = lot(node.ledger.vitals().incarnation().0, node.name());
     let mut start = Some(FileId { epoch: Epoch(draw % (last_epoch + 1)), seq: 0 }).filter(|_| last_epoch > 0);
     loop {
         if start.is_none() {

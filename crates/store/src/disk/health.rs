@@ -1,4 +1,4 @@
-//! Whether a disk should be written to: it may be full, slow or failing.
+//! How full a disk is, and whether it should be written to: it may be full, slow or failing.
 
 use super::{Disk, blocking};
 use ledger::Vitals;
@@ -42,13 +42,31 @@ pub(crate) struct Health {
     fault: Mutex<Option<Fault>>,
     /// The size of the last write that found no room. Recovering with less would only fail it again.
     wanted_bytes: AtomicU64,
+    /// The size of the copies on disk, and that plus the room that was last seen.
+    held_bytes: AtomicU64,
+    capacity_bytes: AtomicU64,
     /// When each write in progress becomes slow.
     deadlines: Mutex<Vec<Instant>>,
 }
 
 impl Health {
     pub(super) fn new(home: PathBuf) -> Self {
-        Self { home, fault: Mutex::default(), wanted_bytes: AtomicU64::new(0), deadlines: Mutex::default() }
+        let (fault, wanted_bytes, held_bytes, capacity_bytes, deadlines) = Default::default();
+        Self { home, fault, wanted_bytes, held_bytes, capacity_bytes, deadlines }
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes.load(Relaxed)
+    }
+
+    /// What the copies may grow to. It leaves out the reserve, and whatever else is on the disk.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes.load(Relaxed)
+    }
+
+    /// Notes how much the copies take up now.
+    pub(super) fn hold(&self, change: impl Fn(u64) -> u64) {
+        self.held_bytes.update(Relaxed, Relaxed, change);
     }
 
     pub fn is_slow(&self) -> bool {
@@ -101,10 +119,12 @@ impl Health {
     }
 
     /// The bytes that may be written before the reserve is reached.
-    fn room(&self) -> io::Result<u64> {
+    pub(super) fn room(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&self.home)?;
         let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
-        Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserve))
+        let room = (disk.f_bavail * disk.f_frsize).saturating_sub(reserve);
+        self.capacity_bytes.store(self.held_bytes() + room, Relaxed);
+        Ok(room)
     }
 
     /// Notices a disk that others have filled, and one that has recovered.

@@ -89,7 +89,7 @@ impl Disk {
         let (files, sums) = (home.join("files"), home.join("sums"));
         durable::create_dir(&files)?;
         durable::create_dir(&sums)?;
-        Ok(Self {
+        let disk = Self {
             files,
             sums,
             health: Health::new(home),
@@ -98,7 +98,10 @@ impl Disk {
             bulk_writers: Arc::new(Semaphore::new(BULK_WRITERS)),
             created: Mutex::default(),
             damaged: Mutex::default(),
-        })
+        };
+        disk.inventory()?;
+        disk.health.room()?;
+        Ok(disk)
     }
 
     /// Every name on disk, with the size of its copy, if there is more to it than a list of chunk hashes.
@@ -112,14 +115,18 @@ impl Disk {
                 }
             }
         }
+        self.health.hold(|_| inventory.values().flatten().sum());
         Ok(inventory)
     }
 
     pub fn remove(&self, name: CopyName) -> io::Result<()> {
+        let bytes = fs::metadata(self.path(name)).map_or(0, |file| file.len());
         [self.sums_path(name), self.path(name)].into_iter().try_for_each(|path| match fs::remove_file(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result,
-        })
+        })?;
+        self.health.hold(|held| held.saturating_sub(bytes));
+        Ok(())
     }
 
     /// The names that writes have begun since the last call.

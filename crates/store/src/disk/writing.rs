@@ -83,6 +83,7 @@ impl Batch {
                 Some(blocks) => blocks.write(&current.file, now),
                 None => current.file.write_all(now),
             })?;
+            self.disk.health.hold(|held| held + now.len() as u64);
             current.bytes_left -= now.len() as u64;
             if current.bytes_left > 0 {
                 self.current = Some(current);

@@ -2,6 +2,7 @@
 //!
 //! A holder pushes its own checked copy, under a new name from a lease of its own, and commits a round at a time.
 
+mod balance;
 mod plan;
 #[cfg(test)]
 mod tests;
@@ -11,21 +12,25 @@ use crate::calls::{Confirm, Write};
 use crate::disk::{Disk, Stored, blocking};
 use crate::node::Local;
 use crate::put::Parcel;
-use futures::future::join_all;
-use ledger::{File, FileId, Grant, LedgerError, NodeName, Nodes, Replica, Task, Work};
-use net::Pulse;
+use futures::{StreamExt, future::join_all, stream};
+use ledger::{COPIES, File, FileId, Grant, LedgerError, NodeName, Nodes, Replica, Task, Work};
+use parking_lot::Mutex;
 use plan::{Planner, Step};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{collections::VecDeque, sync::Arc};
 use tokio::time::{sleep, sleep_until};
 
 /// The rest when there is nothing to do, and after a round that achieved nothing.
 const IDLE_REST: Duration = Duration::from_secs(1);
 const FAILED_REST: Duration = Duration::from_secs(3);
 
-/// The most that a node sends for repair, which leaves it more than half of a gigabit link.
-const BYTES_PER_MICROSECOND: u64 = 50;
+/// The most that a node sends for files that are short of copies, and for others. Look-ups need the rest of its link.
+const URGENT_BYTES_PER_MICROSECOND: u64 = 80;
+const CALM_BYTES_PER_MICROSECOND: u64 = 40;
+
+/// Uploads under way at once, so that one is being read or synced while another is sent.
+const UPLOADS: usize = 3;
 
 /// What one upload may carry, unless it is of one larger file. It is held in memory, and synced in one go.
 const PARCEL_BYTES: u64 = 16 << 20;
@@ -38,6 +43,7 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
     loop {
         let (view, steps);
         view = node.ledger.view();
+        planner.capacities = node.capacities.lock().clone();
         (steps, planner) = blocking(move || (planner.plan(&view, Instant::now()), planner)).await;
         if steps.is_empty() {
             sleep(IDLE_REST).await;
@@ -58,30 +64,8 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
 async fn round(node: &Local, disk: &Arc<Disk>, planner: &mut Planner, steps: &[Step]) -> Result<usize, LedgerError> {
     let nodes = node.ledger.view().nodes.clone();
     let grant = Grant::acquire(&node.ledger, Some(Task::Copy)).await?;
-    let mut by_target = BTreeMap::<&NodeName, VecDeque<&File>>::new();
-    for step in steps {
-        step.add.iter().for_each(|target| by_target.entry(target).or_default().push_back(&step.file));
-    }
-    let mut added = BTreeMap::new();
-    for (target, mut files) in by_target {
-        let Some(address) = nodes.get(target).map(|store| &store.info.address) else { continue };
-        while !files.is_empty() {
-            let started = tokio::time::Instant::now();
-            let parcel = pack(node, disk, &grant, &mut files).await;
-            match node.send(address, &parcel, &Pulse::default()).await {
-                Ok(incarnation) => added.extend(
-                    (parcel.write.copies.iter())
-                        .map(|copy| (copy.file, Replica { node: target.clone(), incarnation, name: copy.name })),
-                ),
-                Err(error) => {
-                    tracing::warn!(%target, error, "cannot add copies");
-                    planner.shun(target.clone(), Instant::now());
-                    break;
-                }
-            }
-            sleep_until(started + Duration::from_micros(parcel.size() / BYTES_PER_MICROSECOND)).await;
-        }
-    }
+    let (added, failed) = add_copies(node, disk, &nodes, &grant, steps).await;
+    failed.into_iter().for_each(|store| planner.shun(store, Instant::now()));
     let is_added = |step: &&Step| step.add.is_none() || added.contains_key(&step.file.id);
     let ready: Vec<&Step> = steps.iter().filter(is_added).collect();
     let dropped = safe_drops(node, &nodes, &ready).await;
@@ -96,13 +80,64 @@ async fn round(node: &Local, disk: &Arc<Disk>, planner: &mut Planner, steps: &[S
     }
 }
 
-/// Reads a parcel's worth of `files`. One that fails is left out: its loss is reported, and another holder takes over.
-async fn pack(node: &Local, disk: &Arc<Disk>, grant: &Grant, files: &mut VecDeque<&File>) -> Parcel {
+/// Returns the receipts, and the stores that failed.
+async fn add_copies(
+    node: &Local,
+    disk: &Arc<Disk>,
+    nodes: &Nodes,
+    grant: &Grant,
+    steps: &[Step],
+) -> (BTreeMap<FileId, Replica>, BTreeSet<NodeName>) {
+    let is_urgent = steps.iter().any(|step| step.file.copies_up(nodes) < COPIES);
+    let pace = if is_urgent { URGENT_BYTES_PER_MICROSECOND } else { CALM_BYTES_PER_MICROSECOND };
+    let (added, failed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeSet::new()));
+    let next_start = Mutex::new(tokio::time::Instant::now());
+    let upload = async |(target, files): (NodeName, Vec<File>)| {
+        let Some(store) = nodes.get(&target).filter(|_| !failed.lock().contains(&target)) else { return };
+        let time = Duration::from_micros(files.iter().map(|file| file.bytes).sum::<u64>() / pace);
+        let (start, end) = book(&mut next_start.lock(), time);
+        sleep_until(start).await;
+        let parcel = pack(node, disk, grant, &files).await;
+        match node.send_while_heard(&store.info.address, &parcel).await {
+            Ok(incarnation) => added.lock().extend(
+                (parcel.write.copies.iter())
+                    .map(|copy| (copy.file, Replica { node: target.clone(), incarnation, name: copy.name })),
+            ),
+            Err(error) => {
+                tracing::warn!(%target, error, "cannot add copies");
+                failed.lock().insert(target);
+            }
+        }
+        sleep_until(end).await;
+    };
+    stream::iter(parcels(steps)).for_each_concurrent(UPLOADS, upload).await;
+    (added.into_inner(), failed.into_inner())
+}
+
+/// Takes the next `time` that is free, and returns its start and end.
+fn book(free_from: &mut tokio::time::Instant, time: Duration) -> (tokio::time::Instant, tokio::time::Instant) {
+    let start = tokio::time::Instant::now().max(*free_from);
+    *free_from = start + time;
+    (start, *free_from)
+}
+
+/// The files to send, with their targets, in lots of a parcel's worth.
+fn parcels(steps: &[Step]) -> Vec<(NodeName, Vec<File>)> {
+    let (mut parcels, mut open) = (Vec::new(), BTreeMap::<NodeName, Vec<File>>::new());
+    for (target, file) in steps.iter().filter_map(|step| Some((step.add.as_ref()?, &step.file))) {
+        let files = open.entry(target.clone()).or_default();
+        files.push(file.clone());
+        if files.len() == PARCEL_FILES || files.iter().map(|file| file.bytes).sum::<u64>() >= PARCEL_BYTES {
+            parcels.extend(open.remove_entry(target));
+        }
+    }
+    parcels.into_iter().chain(open).collect()
+}
+
+/// A file that cannot be read is left out: its loss is reported, and another holder takes over.
+async fn pack(node: &Local, disk: &Arc<Disk>, grant: &Grant, files: &[File]) -> Parcel {
     let mut parcel = Parcel { write: Write { copies: Vec::new(), priority: Priority::Bulk }, bytes: Vec::new() };
-    while parcel.size() < PARCEL_BYTES
-        && parcel.bytes.len() < PARCEL_FILES
-        && let Some(file) = files.pop_front()
-    {
+    for file in files {
         if let Some(own) = Stored::on(node.name(), file)
             && let Ok(bytes) = disk.read(own, 0..own.bytes).await
         {

@@ -5,7 +5,8 @@
 
 use crate::changes::Seen;
 use crate::placement::{holders, lot, zone_mates};
-use ledger::{COPIES, Epoch, File, FileId, Node, NodeName, Nodes, State, Task};
+use crate::survey::Capacities;
+use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -19,13 +20,6 @@ const SHUNNING: Duration = Duration::from_secs(60);
 const ROUND_BYTES: u64 = 256 << 20;
 const ROUND_FILES: usize = 512;
 
-/// A store is out of balance when it differs from the mean by this share of it, and by at least this much.
-const IMBALANCE: f64 = 0.2;
-const IMBALANCE_BYTES: f64 = (1 << 20) as f64;
-
-/// The rest after finding nothing to hand to a light store, since looking takes a pass over this node's files.
-const BALANCE_REST: Duration = Duration::from_secs(30);
-
 /// A change to one file's copies. With both parts, it is a move.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Step {
@@ -35,19 +29,20 @@ pub(super) struct Step {
 }
 
 pub(super) struct Planner {
-    node: NodeName,
+    pub node: NodeName,
     seen: Seen,
-    nodes: Nodes,
+    pub nodes: Nodes,
+    pub capacities: Capacities,
     down_since: BTreeMap<NodeName, Instant>,
     /// The nodes that have been down for longer than [`GRACE`].
     gone: BTreeSet<NodeName>,
     shunned_since: BTreeMap<NodeName, Instant>,
     bytes_on: BTreeMap<NodeName, u64>,
-    own_files: BTreeSet<FileId>,
+    pub own_files: BTreeSet<FileId>,
     /// Those that have not been found in order since they, or the nodes, last changed.
     unsettled: BTreeSet<FileId>,
-    balance_rested: Option<Instant>,
-    draws: u64,
+    pub balance_rested: Option<Instant>,
+    pub draws: u64,
 }
 
 impl Planner {
@@ -58,6 +53,7 @@ impl Planner {
             node,
             seen,
             nodes,
+            capacities: Capacities::new(),
             down_since,
             gone,
             shunned_since,
@@ -152,104 +148,48 @@ impl Planner {
         Some(Step { file: file.clone(), add: add.map(name), drop: drop.map(name) })
     }
 
-    fn looks_after(&self, file: &File) -> bool {
-        let rank = |node: &&Node| (!node.health.writable, lot(file.id.epoch, &node.info.name));
+    /// The files of one lease draw the same lots, and so stay together.
+    pub fn looks_after(&self, file: &File) -> bool {
+        let rank = |node: &&Node| (!node.health.writable, lot(file.id.epoch.0, &node.info.name));
         holders(&self.nodes, file).into_iter().min_by_key(rank).is_some_and(|node| node.info.name == self.node)
     }
 
+    /// A draw among the stores in the best zones, in which the chance of each goes by its free space.
     fn target(&self, file: &File, beside: &[&Node]) -> Option<&Node> {
+        let company = self.company(file);
+        let rank = |store: &Node| {
+            let name = &store.info.name;
+            let capacity = self.capacities.get(name).or(self.capacities.get(&self.node));
+            let free_bytes = capacity.map_or(0, |capacity| capacity.saturating_sub(self.bytes_on(name))) + 1;
+            let draw = -(lot(company, name) as f64 / u64::MAX as f64).ln() / free_bytes as f64;
+            (self.is_shunned(store), zone_mates(store, beside.iter().copied()), draw.abs().to_bits())
+        };
         let free = self.nodes.iter().filter(|node| node.takes_writes() && file.copy_on(&node.info.name).is_none());
-        let is_shunned = |node: &Node| self.shunned_since.contains_key(&node.info.name);
-        free.min_by_key(|node| {
-            (is_shunned(node), zone_mates(node, beside.iter().copied()), lot(file.id.epoch, &node.info.name))
-        })
+        free.min_by_key(|store| rank(store))
     }
 
-    /// Moves to light stores. Backfill goes first, and evens things out by itself.
-    fn balance(&mut self, state: &State, now: Instant) -> Vec<Step> {
-        let is_backfilling = || {
-            state.log.pending.values().any(|pending| !pending.faulty)
-                || state.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)))
-        };
-        if self.balance_rested.is_some_and(|rested| now < rested) || is_backfilling() {
-            return Vec::new();
-        }
-        self.draws += 1;
-        let mut debts = self.debts();
-        if debts.is_empty() {
-            return Vec::new();
-        }
-        // In a large cluster each node owes less than a lease's files, and moves them with that probability.
-        let draw = lot(Epoch(self.draws), &self.node);
-        let rounding = draw as f64 / u64::MAX as f64;
-        let files: Vec<&File> = self.own_files.iter().filter_map(|&id| state.files.get(id)).collect();
-        let (mut steps, mut round) = (Vec::new(), Round::default());
-        // The files of a live lease are the tip's, which are soon replaced.
-        let leases = files.chunk_by(|a, b| a.id.epoch == b.id.epoch);
-        let mut leases: Vec<&[&File]> = leases.filter(|files| state.leases.get(files[0].id.epoch).is_none()).collect();
-        // Holders that are all heavy would otherwise all move the same files.
-        leases.sort_by_cached_key(|files| !self.looks_after(files[0]));
-        let mut owed: f64 = debts.iter().map(|(_, debt)| debt).sum();
-        for files in leases {
-            if owed <= 0.0 {
-                break;
-            }
-            let bytes = files.iter().map(|file| file.bytes as f64).sum::<f64>();
-            let takes = |(store, debt): &&mut (&Node, f64)| {
-                let evens_out = bytes < self.load(&self.node) - self.load(&store.info.name);
-                !self.shunned_since.contains_key(&store.info.name)
-                    && evens_out
-                    && bytes * rounding < *debt
-                    && files.iter().all(|file| self.may_move(file, store))
-            };
-            let key = |(store, _): &&mut (&Node, f64)| lot(files[0].id.epoch, &store.info.name) ^ draw;
-            let Some((store, debt)) = debts.iter_mut().filter(takes).min_by_key(key) else { continue };
-            *debt -= bytes;
-            owed -= bytes;
-            let (add, drop) = (Some(store.info.name.clone()), Some(self.node.clone()));
-            let moves = files.iter().map(|&file| Step { file: file.clone(), add: add.clone(), drop: drop.clone() });
-            steps.extend(moves.take_while(|step| round.takes(step)));
-        }
-        self.balance_rested = steps.is_empty().then_some(now + BALANCE_REST);
-        steps
+    /// This node's seed for the files that have these holders. They move together, so that sets of holders stay few.
+    pub fn company(&self, file: &File) -> u64 {
+        lot(file.copies.iter().fold(0, |seed, copy| seed ^ lot(0, &copy.node)), &self.node)
     }
 
-    fn load(&self, store: &NodeName) -> f64 {
-        self.bytes_on.get(store).copied().unwrap_or(0) as f64
+    pub fn bytes_on(&self, store: &NodeName) -> u64 {
+        self.bytes_on.get(store).copied().unwrap_or(0)
     }
 
-    /// The bytes that this node owes each light store: its excess over the mean, shared out by what each lacks.
-    /// So all that the heavy stores send at once add up to no more than a light one lacks.
-    fn debts(&self) -> Vec<(&Node, f64)> {
-        let stores: Vec<&Node> = self.nodes.iter().filter(|node| node.takes_writes()).collect();
-        let mean = stores.iter().map(|store| self.load(&store.info.name)).sum::<f64>() / stores.len() as f64;
-        let lack = |store: &Node| (mean - self.load(&store.info.name)).max(0.0);
-        let (excess, all_lack) = (self.load(&self.node) - mean, stores.iter().map(|store| lack(store)).sum::<f64>());
-        let is_owed = |store: &&Node| {
-            excess.min(lack(store)) > 0.0 && excess.max(lack(store)) > IMBALANCE_BYTES.max(mean * IMBALANCE)
-        };
-        stores.into_iter().filter(is_owed).map(|store| (store, excess * lack(store) / all_lack)).collect()
-    }
-
-    /// Whether this node's copy may go to `store` without leaving the file in fewer zones.
-    fn may_move(&self, file: &File, store: &Node) -> bool {
-        let holders = holders(&self.nodes, file);
-        let Some(own) = holders.iter().find(|node| node.info.name == self.node) else { return false };
-        let others = || holders.iter().copied().filter(|node| node.info.name != self.node);
-        holders.len() == COPIES
-            && file.copy_on(&store.info.name).is_none()
-            && zone_mates(store, others()) <= zone_mates(own, others())
+    pub fn is_shunned(&self, store: &Node) -> bool {
+        self.shunned_since.contains_key(&store.info.name)
     }
 }
 
 #[derive(Default)]
-struct Round {
+pub(super) struct Round {
     files: usize,
     bytes: u64,
 }
 
 impl Round {
-    fn takes(&mut self, step: &Step) -> bool {
+    pub fn takes(&mut self, step: &Step) -> bool {
         let has_room = self.files < ROUND_FILES && self.bytes < ROUND_BYTES;
         self.files += 1;
         self.bytes += if step.add.is_some() { step.file.bytes } else { 0 };

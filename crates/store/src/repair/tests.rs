@@ -1,7 +1,8 @@
 //! The planners of a whole cluster against the real state machine, with no disks and a clock of our own.
 
 use super::plan::{Planner, Step};
-use crate::placement::preference;
+use crate::placement::Ring;
+use crate::survey::Capacities;
 use ledger::{
     Command, CopyName, File, Health, Lease, NodeInfo, NodeName, Outcome, Replica, Request, Roles, State, Task, Work,
 };
@@ -9,10 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 const FILE_BYTES: u64 = 10 << 20;
+const DISK_BYTES: u64 = 4 << 30;
 
 struct Model {
     state: State,
     planners: BTreeMap<NodeName, Planner>,
+    capacities: Capacities,
     now: Instant,
     sent_by: BTreeMap<NodeName, usize>,
 }
@@ -20,15 +23,16 @@ struct Model {
 impl Model {
     /// Nodes in three zones, each of which has written `files_each` files.
     fn new(nodes: usize, files_each: usize) -> Self {
-        let (state, planners, sent_by) = Default::default();
-        let mut model = Self { state, planners, now: Instant::now(), sent_by };
+        let (state, planners, capacities, sent_by) = Default::default();
+        let mut model = Self { state, planners, capacities, now: Instant::now(), sent_by };
         model.apply(Command::Found(Box::default()));
         (0..nodes).for_each(|nth| model.add_node(nth));
-        for writer in (0..nodes * files_each).map(|nth| name(nth % nodes)) {
+        let rings = Ring::all(&model.state.nodes);
+        for (writer, ring) in (0..nodes * files_each).map(|nth| (name(nth % nodes), rings[nth / nodes % rings.len()])) {
             let epoch = model.acquire(&writer, Task::Archive).epoch;
             let id = CopyName { epoch, seq: 0 };
-            let stores = preference(&model.state.nodes, &writer, epoch);
-            let copies = stores[..3].iter().map(|store| model.receipt(&store.info.name, id)).collect();
+            let stores = ring.first_choice(&writer, &model.state.nodes);
+            let copies = stores.iter().map(|store| model.receipt(&store.info.name, id)).collect();
             let files = vec![File { id, hash: Default::default(), bytes: FILE_BYTES, copies }];
             model.apply(Command::Commit { epoch, files, work: Work::Archive { piece: id, replaces: None } });
         }
@@ -54,6 +58,7 @@ impl Model {
         let zone = Some(format!("zone{}", nth % 3));
         self.apply(Command::Register(NodeInfo { name: name(nth), address: String::new(), zone, roles: Roles::ALL }));
         self.planners.insert(name(nth), Planner::new(name(nth)));
+        self.capacities.insert(name(nth), DISK_BYTES);
     }
 
     fn kill(&mut self, nth: usize) {
@@ -68,6 +73,7 @@ impl Model {
         let mut taken = 0;
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
+            self.planners.values_mut().for_each(|planner| planner.capacities = self.capacities.clone());
             let plan = |(node, planner): (&NodeName, &mut Planner)| (node.clone(), planner.plan(&self.state, self.now));
             let rounds: Vec<_> = self.planners.iter_mut().map(plan).filter(|(_, steps)| !steps.is_empty()).collect();
             for (node, steps) in rounds {
@@ -90,6 +96,11 @@ impl Model {
 
     fn files_on(&self, nth: usize) -> usize {
         self.state.files.all().values().filter(|file| file.copy_on(&name(nth)).is_some()).count()
+    }
+
+    fn sets_of_holders(&self) -> usize {
+        let holders = |file| crate::holders(&self.state.nodes, file).iter().map(|node| &node.info.name).collect();
+        self.state.files.all().values().map(holders).collect::<BTreeSet<BTreeSet<_>>>().len()
     }
 
     fn assert_three_zones(&self) {
@@ -116,12 +127,38 @@ fn a_node_that_is_down_for_twenty_seconds_costs_no_repair() {
 
 #[test]
 fn the_copies_of_a_dead_node_are_made_once_each_and_spread_out() {
-    let mut model = Model::new(30, 40);
+    let mut model = Model::new(30, 70);
+    let (lost, sets) = (model.files_on(4), model.sets_of_holders());
+    assert!(sets <= 7 * 30, "each of seven rings has a set for each writer, and there are {sets}");
     model.kill(4);
-    assert_eq!(model.run(60), 120);
+    model.run(32);
+    assert_eq!(model.sent_by.values().sum::<usize>(), lost);
     model.assert_three_zones();
-    assert_eq!(model.sent_by.len(), 4, "all of its neighbours send");
-    assert!((0..30).all(|nth| model.files_on(nth) < 150));
+    assert!(model.sent_by.len() >= 15, "most of the 20 in other zones send: {:?}", model.sent_by);
+    assert!(model.sets_of_holders() <= sets + 30, "{sets} sets have become {}", model.sets_of_holders());
+}
+
+#[test]
+fn repair_spares_a_disk_that_is_nearly_full() {
+    let mut model = Model::new(12, 40);
+    let held = model.files_on(7);
+    model.capacities.insert(name(7), held as u64 * FILE_BYTES);
+    model.kill(4);
+    model.run(32);
+    model.assert_three_zones();
+    assert!(model.files_on(7) <= held);
+}
+
+#[test]
+fn balance_goes_by_the_share_of_each_disk() {
+    let mut model = Model::new(12, 40);
+    (0..3).for_each(|nth| _ = model.capacities.insert(name(nth), 3 * DISK_BYTES));
+    model.run(300);
+    let loads: Vec<usize> = (0..12).map(|nth| model.files_on(nth)).collect();
+    let (large, small) = loads.split_at(3);
+    assert!(large.iter().all(|load| (192..=288).contains(load)), "240 is fair: {loads:?}");
+    assert!(small.iter().all(|load| (64..=96).contains(load)), "80 is fair: {loads:?}");
+    assert_eq!(model.run(100), 0);
 }
 
 #[test]

@@ -1,7 +1,15 @@
 //! Where copies go, and how they move when the cluster changes.
 
 use crate::cluster::{Cluster, listing, nodes_of, noise, until, zones_of};
-use ledger::Command;
+use ledger::{Command, File};
+use std::collections::BTreeSet;
+
+async fn put_bulk(cluster: &Cluster, writer: &str, size: usize) -> File {
+    let grant = cluster.grant(writer).await;
+    let files = cluster.store(writer).put(vec![(grant.next_name(), noise(size))], store::Priority::Bulk).await.unwrap();
+    grant.commit(files.clone(), listing(&files[0])).await.unwrap();
+    files[0].clone()
+}
 
 fn files_on(cluster: &Cluster, node: &str) -> usize {
     cluster.view().files.all().values().filter(|file| file.copy_on(&node.into()).is_some()).count()
@@ -12,13 +20,41 @@ async fn copies_start_with_the_writer_and_spread_evenly_over_zones() {
     let names = ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"];
     let cluster = Cluster::of(&names).await;
     for writer in names {
-        let grant = cluster.grant(writer).await;
-        let files =
-            cluster.store(writer).put(vec![(grant.next_name(), noise(9))], store::Priority::Bulk).await.unwrap();
-        assert_eq!((nodes_of(&files[0])[0], zones_of(&files[0]).len()), (writer, 3));
-        grant.commit(files.clone(), listing(&files[0])).await.unwrap();
+        let file = put_bulk(&cluster, writer, 9).await;
+        assert_eq!((nodes_of(&file)[0], zones_of(&file).len()), (writer, 3));
     }
     assert_eq!(names.map(|name| files_on(&cluster, name)), [3; 9]);
+}
+
+#[tokio::test]
+async fn large_files_spread_over_more_partners_than_small_ones_and_still_over_zones() {
+    let cluster = Cluster::of(&["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"]).await;
+    let (mut small, mut large) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..12 {
+        for (size, holders) in [(9, &mut small), (1 << 20, &mut large)] {
+            let file = put_bulk(&cluster, "a1", size).await;
+            assert_eq!((nodes_of(&file)[0], zones_of(&file).len()), ("a1", 3));
+            holders.extend(file.copies.into_iter().map(|copy| copy.node));
+        }
+    }
+    assert!(small.len() < large.len(), "{small:?} and {large:?}");
+}
+
+#[tokio::test]
+async fn large_files_pass_over_a_store_that_holds_much_more() {
+    let mut cluster = Cluster::of(&["n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8"]).await;
+    // Its lease stands, so the store keeps this sparse file.
+    let (grant, usual) = (cluster.grant("n1").await, put_bulk(&cluster, "n1", 1 << 20).await);
+    let heavy = &usual.copies[1].node;
+    cluster.kill(heavy.as_str()).await;
+    std::fs::File::create(cluster.path(heavy, grant.next_name())).unwrap().set_len(1 << 40).unwrap();
+    cluster.start(heavy.as_str()).await;
+    // A busy machine may make the others answer late, and so break a run.
+    let (mut run, mut puts) = (0, 0..200);
+    while run < 30 {
+        assert!(puts.next().is_some(), "it keeps getting copies");
+        run = if put_bulk(&cluster, "n1", 1 << 20).await.copy_on(heavy).is_some() { 0 } else { run + 1 };
+    }
 }
 
 #[tokio::test]
