@@ -1,33 +1,34 @@
 //! Builds Arrow batches from events and records.
 
 use crate::decode::text;
-use crate::decode::types::{Scalar, Type, WORD, size_at};
+use crate::decode::types::{Type, WORD, Word, size_at};
 use crate::error::bad;
-use crate::read::Wanted;
+use crate::events::{Cells, Part, Unpacked};
+use crate::read::{Packed, Wanted};
 use crate::table::{Fact, Rows, Source};
-use crate::{Column, Damage, Kind, Outcome, Record, Scan};
+use crate::{Column, Damage, Kind, Record, Scan};
 use arrow::array::*;
 use arrow::buffer::NullBuffer;
-use corvid::{B256, Height, body::Event};
+use corvid::{Position, body::Event};
 use std::sync::Arc;
-
-/// An event with what the tables need to know beside it.
-#[derive(Clone, Copy)]
-pub struct EventRow<'a> {
-    pub block: Height,
-    pub event: &'a Event<'a>,
-    pub outcome: Outcome,
-}
 
 /// A block, or one of its transactions.
 type RecordRow<'a> = (&'a Record, usize);
 
 /// The scan's columns of those of `rows` that pass `filters`. All of them must belong to its table.
-pub fn of_events(scan: &Scan, filters: &[Wanted], mut rows: Vec<EventRow<'_>>) -> Result<RecordBatch, Damage> {
-    for filter in filters {
-        rows.retain(|row| passes(filter, |source| value(source, row)));
+pub fn of_events(scan: &Scan, filters: &[Wanted], rows: Packed<'_>) -> Result<RecordBatch, Damage> {
+    let Some((filter, others)) = filters.split_first() else {
+        return batch(scan, rows.numbers.len(), |column| event_column(column, rows));
+    };
+    let mut passes = vec![false; rows.numbers.len()];
+    for source in &filter.sources {
+        let Cells { values, absent } = cells::<WORD>(source, rows).ok_or_else(|| bad("events"))?;
+        for ((row, passes), value) in (0..).zip(&mut passes).zip(&values) {
+            *passes |= filter.values.contains(value) && absent.binary_search(&row).is_err();
+        }
     }
-    batch(scan, rows.len(), |column| event_column(column, &rows))
+    let numbers: Vec<u32> = rows.numbers.iter().zip(passes).filter_map(|(&number, it)| it.then_some(number)).collect();
+    of_events(scan, others, Packed { numbers: &numbers, ..rows })
 }
 
 pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result<RecordBatch, Damage> {
@@ -35,7 +36,8 @@ pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result
     let mut rows: Vec<RecordRow<'_>> =
         records.iter().flat_map(|record| (0..count(record)).map(move |tx| (record, tx))).collect();
     for filter in filters {
-        rows.retain(|(record, _)| passes(filter, |source| record_hash(source, record)));
+        let hashes = |record| filter.sources.iter().filter_map(move |source| record_hash(source, record));
+        rows.retain(|(record, _)| hashes(record).any(|hash| filter.values.contains(hash)));
     }
     batch(scan, rows.len(), |column| record_column(column, &rows))
 }
@@ -54,69 +56,72 @@ fn batch(scan: &Scan, rows: usize, build: impl Fn(&Column) -> Option<ArrayRef>) 
         .ok_or_else(|| bad(&format!("rows of {}", scan.table.name)))
 }
 
-fn passes<'a>(filter: &Wanted, value: impl Fn(&Source) -> Option<&'a [u8]>) -> bool {
-    filter.sources.iter().filter_map(value).any(|value| filter.values.contains(&B256::left_padding_from(value).0))
+/// A column of a type that has one size. All but the members of dynamic tuples are at one place in every event.
+fn cells<const N: usize>(source: &Source, rows: Packed<'_>) -> Option<Cells<N>> {
+    let part = match source {
+        Source::TxHash => Part::TxHash,
+        Source::Contract => Part::Contract,
+        Source::Topic(nth, _) => Part::Topic(*nth),
+        Source::Field { hops, at, .. } if hops.is_empty() => Part::Data(at / WORD),
+        _ => {
+            let cell = |event| encoding(source, event)?.get(..WORD)?.last_chunk().copied();
+            let mut room = Unpacked::default();
+            let events = rows.unpacker.events(rows.numbers.iter().copied(), &mut room).ok()?;
+            return Some(Cells { values: events.iter().map(cell).collect::<Option<_>>()?, absent: Vec::new() });
+        }
+    };
+    rows.unpacker.cells(part, rows.numbers).ok()
 }
 
-/// A column's bytes in one event: a scalar's whole word, or a dynamic value's encoding and all that follows it.
-#[inline]
-fn value<'a>(source: &Source, row: &EventRow<'a>) -> Option<&'a [u8]> {
-    let event = row.event;
-    match source {
-        Source::TxHash => Some(event.tx_hash),
-        Source::Contract => Some(event.contract),
-        Source::Topic(nth, _) => event.topics.get(*nth).map(|topic| &topic[..]),
-        Source::Data => Some(event.data),
-        Source::Field { hops, at, kind } => {
-            let base = hops.iter().try_fold(event.data, |data, &hop| data.get(size_at(data, hop).ok()?..))?;
-            if matches!(kind, Type::Scalar(_)) { base.get(*at..at + WORD) } else { base.get(*at..) }
+/// An event's data, from where a value's encoding starts.
+fn encoding<'a>(source: &Source, event: &Event<'a>) -> Option<&'a [u8]> {
+    let Source::Field { hops, at, .. } = source else { return Some(event.data) };
+    hops.iter().try_fold(event.data, |data, &hop| data.get(size_at(data, hop).ok()?..))?.get(*at..)
+}
+
+fn event_column(column: &Column, rows: Packed<'_>) -> Option<ArrayRef> {
+    let index = rows.unpacker.index();
+    let positions = rows.numbers.iter().map(|&number| index.position(number));
+    let of_position = |part: fn(Position) -> u64| integers(positions.map(|it| i64::try_from(part(it)).ok()));
+    let words =
+        || cells::<WORD>(&column.source, rows).filter(|cells| cells.absent.is_empty()).map(|cells| cells.values);
+    let low_bytes = |word: &Word| word.last_chunk().copied().map(i64::from_be_bytes);
+    match (&column.source, column.kind) {
+        (Source::Block, _) => of_position(|position| position.block),
+        (Source::TxIndex, _) => of_position(|position| position.tx_index.into()),
+        (Source::EventIndex, _) => of_position(|position| position.event_index.into()),
+        (Source::Reason, _) => {
+            Some(Arc::new(rows.numbers.iter().map(|&number| rows.outcome(number).reason()).collect::<StringArray>()))
         }
-        Source::Reason => row.outcome.reason().map(str::as_bytes),
-        Source::Block | Source::TxIndex | Source::EventIndex | Source::Record(_) => None,
+        (_, Kind::Int64 | Kind::Time) => integers(words()?.iter().map(low_bytes)),
+        (_, Kind::Bool) => {
+            Some(Arc::new(words()?.iter().map(|word| low_bytes(word) == Some(1)).collect::<BooleanArray>()))
+        }
+        (source, Kind::Address) => fixed::<20>(cells(source, rows)?),
+        (source, Kind::Hash | Kind::Uint(_) | Kind::Int(_)) => fixed::<WORD>(cells(source, rows)?),
+        (Source::Topic(_, scalar) | Source::Field { kind: Type::Scalar(scalar), .. }, _) => {
+            binary(words()?.iter().map(|word| word.get(scalar.bytes())))
+        }
+        (source, _) => dynamic_column(source, rows),
     }
 }
 
-fn event_column(column: &Column, rows: &[EventRow<'_>]) -> Option<ArrayRef> {
-    let values = rows.iter().map(|row| value(&column.source, row));
-    let low_bytes = |word: Option<&[u8]>| Some(i64::from_be_bytes(*word?.last_chunk()?));
-    let scalar_bytes = |scalar: Scalar| binary(values.clone().map(move |word| word?.get(scalar.bytes())));
-    match (&column.source, column.kind) {
-        (Source::Block, _) => integers(rows.iter().map(|row| i64::try_from(row.block).ok())),
-        (Source::TxIndex, _) => integers(rows.iter().map(|row| Some(row.event.tx_index.into()))),
-        (Source::EventIndex, _) => integers(rows.iter().map(|row| Some(row.event.event_index.into()))),
-        (_, Kind::Int64 | Kind::Time) => integers(values.map(low_bytes)),
-        (_, Kind::Bool) => {
-            let flags: Option<Vec<bool>> = values.map(|word| Some(low_bytes(word)? == 1)).collect();
-            Some(Arc::new(BooleanArray::from(flags?)))
-        }
-        (_, Kind::Address) => fixed_column::<20>(&column.source, rows),
-        (_, Kind::Hash | Kind::Uint(_) | Kind::Int(_)) => fixed_column::<WORD>(&column.source, rows),
-        (Source::Topic(_, scalar) | Source::Field { kind: Type::Scalar(scalar), .. }, _) => scalar_bytes(*scalar),
-        (Source::Field { .. }, Kind::Bytes) => binary(values.map(|data| text::content(data?))),
-        (_, Kind::Bytes) => binary(values),
-        (Source::Field { kind: Type::String, .. }, _) => {
+/// A column whose values differ in size, for which the events are put together.
+fn dynamic_column(source: &Source, rows: Packed<'_>) -> Option<ArrayRef> {
+    let mut room = Unpacked::default();
+    let events = rows.unpacker.events(rows.numbers.iter().copied(), &mut room).ok()?;
+    let values = events.iter().map(|event| encoding(source, event));
+    match source {
+        Source::Field { kind: Type::Bytes, .. } => binary(values.map(|data| text::content(data?))),
+        Source::Field { kind: Type::String, .. } => {
             texts(values, |data, out| text::content(data).map(|bytes| text::escape(bytes, out)))
         }
-        (Source::Field { kind, .. }, _) => texts(values, |data, out| text::json(kind, data, out)),
-        (_, Kind::Text) => texts(values, |reason, out| str::from_utf8(reason).ok().map(|reason| out.push_str(reason))),
+        Source::Field { kind, .. } => texts(values, |data, out| text::json(kind, data, out)),
+        _ => binary(values),
     }
 }
 
-/// The commonest sources get loops of their own, without the dispatch in [`value`].
-fn fixed_column<const N: usize>(source: &Source, rows: &[EventRow<'_>]) -> Option<ArrayRef> {
-    let events = rows.iter().map(|row| row.event);
-    match source {
-        Source::TxHash => fixed::<N>(events.map(|event| Some(&event.tx_hash[..]))),
-        Source::Contract => fixed::<N>(events.map(|event| Some(&event.contract[..]))),
-        &Source::Topic(nth, _) => fixed::<N>(events.map(move |event| Some(&event.topics.get(nth)?[..]))),
-        Source::Field { hops, at, .. } if hops.is_empty() => {
-            fixed::<N>(events.map(|event| event.data.get(*at..at + WORD)))
-        }
-        _ => fixed::<N>(rows.iter().map(|row| value(source, row))),
-    }
-}
-
-fn record_hash<'a>(source: &Source, record: &'a Record) -> Option<&'a [u8]> {
+fn record_hash<'a>(source: &Source, record: &'a Record) -> Option<&'a Word> {
     let hash = match source {
         Source::Record(Fact::Hash) => &record.hash,
         Source::Record(Fact::ParentHash) => &record.header.parent,
@@ -125,7 +130,7 @@ fn record_hash<'a>(source: &Source, record: &'a Record) -> Option<&'a [u8]> {
         Source::Record(Fact::FingerprintsHash) => &record.header.fingerprints_hash,
         _ => return None,
     };
-    Some(hash.as_slice())
+    Some(&hash.0)
 }
 
 fn record_column(column: &Column, rows: &[RecordRow<'_>]) -> Option<ArrayRef> {
@@ -145,7 +150,10 @@ fn record_column(column: &Column, rows: &[RecordRow<'_>]) -> Option<ArrayRef> {
         Source::Record(Fact::Signature) => {
             binary(rows.iter().map(|(record, _)| Some(record.checkpoint.as_ref()?.signature.as_slice())))
         }
-        source => fixed::<WORD>(rows.iter().map(|(record, _)| record_hash(source, record))),
+        source => {
+            let values = rows.iter().map(|(record, _)| record_hash(source, record).copied()).collect::<Option<_>>()?;
+            fixed(Cells { values, absent: Vec::new() })
+        }
     }
 }
 
@@ -157,16 +165,15 @@ fn integers(values: impl ExactSizeIterator<Item = Option<i64>>) -> Option<ArrayR
     Some(Arc::new(Int64Array::from(numbers)))
 }
 
-/// The last `N` bytes of each value. A NULL in a column that allows none is refused when the batch is made.
-fn fixed<'a, const N: usize>(values: impl ExactSizeIterator<Item = Option<&'a [u8]>> + Clone) -> Option<ArrayRef> {
-    let mut has_nulls = false;
-    let cell = |value: Option<&'a [u8]>| {
-        has_nulls |= value.is_none();
-        *value.and_then(<[u8]>::last_chunk).unwrap_or(&[0; N])
-    };
-    let cells: Vec<[u8; N]> = values.clone().map(cell).collect();
-    let nulls = has_nulls.then(|| values.map(|value| value.is_some()).collect::<NullBuffer>());
-    Some(Arc::new(FixedSizeBinaryArray::try_new(N as i32, cells.into_flattened().into(), nulls).ok()?))
+/// A NULL in a column that allows none is refused when the batch is made.
+fn fixed<const N: usize>(Cells { values, absent }: Cells<N>) -> Option<ArrayRef> {
+    let nulls = (!absent.is_empty()).then(|| {
+        let mut present = BooleanBufferBuilder::new(values.len());
+        present.append_n(values.len(), true);
+        absent.iter().for_each(|&row| present.set_bit(row as usize, false));
+        NullBuffer::new(present.finish())
+    });
+    Some(Arc::new(FixedSizeBinaryArray::try_new(N as i32, values.into_flattened().into(), nulls).ok()?))
 }
 
 /// A NULL in a column that allows none is refused when the batch is made.

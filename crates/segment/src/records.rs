@@ -4,7 +4,7 @@ use crate::Damage;
 use crate::error::bad;
 use crate::pages::{Column, Content, Cut, File, Values, Writer};
 use bytes::Bytes;
-use corvid::{B256, Block, Checkpoint, Header, Span};
+use corvid::{B256, Block, Checkpoint, Header, Millis, Span};
 use ledger::Summary;
 use std::ops::Range;
 
@@ -12,6 +12,7 @@ use std::ops::Range;
 const GROUP_BLOCKS: usize = 192;
 
 pub const COLUMNS: [usize; 13] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12];
+pub const TIME: usize = 2;
 
 /// One block's entry in the ingest log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,7 +78,7 @@ fn write_group(writer: &mut Writer, blocks: &[Block], stored_events: &[u32], che
 /// The records of one page, each checked against its own hash.
 fn read_page(file: &File, page: usize) -> Result<Vec<Record>, Damage> {
     let (longs, hashes) = (|column| file.fixed::<8>(page, column), |column| file.fixed::<32>(page, column));
-    let (chain_id, height, time) = (longs(0)?, longs(1)?, longs(2)?);
+    let (chain_id, height, time) = (longs(0)?, longs(1)?, longs(TIME)?);
     let (hash, parent, counts_hash, content_hash, fingerprints_hash) =
         (hashes(3)?, hashes(4)?, hashes(5)?, hashes(6)?, hashes(7)?);
     let (tx_count, committed, stored) = (file.numbers(page, 8)?, file.numbers(page, 9)?, file.numbers(page, 10)?);
@@ -112,6 +113,16 @@ pub fn read(file: &File, pages: Range<usize>) -> Result<Vec<Record>, Damage> {
         records.extend(read_page(file, page)?);
     }
     Ok(records)
+}
+
+/// The times of the blocks of `span`, whose pages of that column are at hand.
+pub fn times(file: &File, span: Span) -> Result<Vec<Millis>, Damage> {
+    let mut times = Vec::new();
+    for page in file.directory.pages_in(span) {
+        let blocks = file.directory.pages[page].cut.span.heights().zip(file.fixed(page, TIME)?);
+        times.extend(blocks.filter(|&(block, _)| span.contains(block)).map(|(_, &time)| u64::from_le_bytes(time)));
+    }
+    (times.len() as u64 == span.len()).then_some(times).ok_or_else(|| bad("times"))
 }
 
 pub fn read_all(bytes: &Bytes, summary: &Summary) -> Result<Vec<Record>, Damage> {

@@ -8,7 +8,7 @@ mod read;
 mod words;
 mod write;
 
-pub use read::{Index, Needs, Shapes, Unpacked, Unpacker};
+pub use read::{Cells, Index, Needs, Part, Shapes, Unpacked, Unpacker};
 pub use write::EventsWriter;
 
 use crate::decode::types::{WORD, Word};

@@ -1,5 +1,8 @@
-//! Puts events together again. Sealing, scrubbing and queries all use this one path, so what sealing hashes is what
-//! a query sees.
+//! Puts events together again, for sealing and scrubbing. Queries read `columns` from the same index and values.
+
+mod columns;
+
+pub use columns::{Cells, Part};
 
 use super::{ADDRESS, ADDRESS_SLOTS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_EVENTS, TX_HASH, TX_INDEX, words};
 use crate::Damage;

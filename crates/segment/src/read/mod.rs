@@ -8,6 +8,7 @@ mod sieve;
 
 pub use pick::WholeTransfer;
 pub use scan::{AnyOf, Scan, scan};
+pub(crate) use search::Packed;
 pub(crate) use sieve::Wanted;
 
 use crate::decode::types::Scalar;
@@ -75,6 +76,13 @@ impl<'a> Reader<'a> {
         let mut records = blocking(move || records::read(&file, pages)).await?;
         records.retain(|record| span.contains(record.header.height));
         Ok(records)
+    }
+
+    /// The time of each block of `span`, which must be within the segment.
+    pub async fn times(self, span: Span) -> Result<Vec<Millis>, ReadError> {
+        let remote = Remote::open(self, self.segment.records, Content::Records).await?;
+        let file = remote.pages(remote.directory().pages_in(span), &[records::TIME]).await?;
+        Ok(records::times(&file, span)?)
     }
 
     /// What the segment was sealed from.

@@ -2,14 +2,14 @@
 
 use super::Reader;
 use super::fetch::blocking;
-use super::search::{Found, Keep, Query, Search};
+use super::search::{Found, Keep, Packed, Query, Search};
 use super::sieve::Wanted;
-use crate::batch::{self, EventRow};
+use crate::batch;
 use crate::decode::types::Scalar;
 use crate::events::Needs;
 use crate::table::{Rows, Source};
 use crate::{Damage, Decoder, Kind, ReadError, Table};
-use arrow::array::RecordBatch;
+use arrow::{array::RecordBatch, compute::concat_batches};
 use async_stream::try_stream;
 use corvid::{B256, Span};
 use futures::stream::BoxStream;
@@ -19,6 +19,10 @@ use store::Store;
 
 /// Blocks in one batch of `blocks` or `tx_counts`.
 const BATCH_BLOCKS: u64 = 2048;
+/// The most events in one batch. Only a page with an outsized block has more.
+const BATCH_EVENTS: usize = 16_384;
+/// Batches with fewer rows than this in all are joined, since each batch costs as much as hundreds of rows.
+const FEW_ROWS: usize = 2048;
 
 /// Which rows and columns of a table to read. Its filters are exact.
 #[derive(Clone, Debug)]
@@ -118,12 +122,17 @@ fn batches(scan: &Scan, wanted: &[Wanted], found: &Found) -> Result<Vec<RecordBa
         return Ok(vec![batch::of_count(scan, rows)?]);
     }
     let mut batches = Vec::new();
-    found.each(|piece| {
-        let rows = piece.numbers.iter().zip(&piece.events).zip(piece.outcomes);
-        let row = |((&number, event), outcome)| EventRow { block: piece.index.position(number).block, event, outcome };
-        batches.push(batch::of_events(scan, wanted, rows.map(row).collect())?);
+    found.pages(|page| {
+        for numbers in page.numbers.chunks(BATCH_EVENTS) {
+            batches.push(batch::of_events(scan, wanted, Packed { numbers, ..page })?);
+        }
         Ok(())
     })?;
     batches.retain(|batch| batch.num_rows() > 0);
-    Ok(batches)
+    match &batches[..] {
+        [first, _, ..] if batches.iter().map(RecordBatch::num_rows).sum::<usize>() < FEW_ROWS => {
+            Ok(vec![concat_batches(first.schema_ref(), &batches).map_err(|error| Damage(error.to_string()))?])
+        }
+        _ => Ok(batches),
+    }
 }

@@ -205,29 +205,52 @@ impl Found {
         (!self.plan.must_decode).then(|| self.pages.iter().map(|picked| picked.numbers.len()).sum())
     }
 
-    /// Unpacks the events and gives them to `visit`, a few thousand at a time. Pure CPU.
-    pub fn each(&self, mut visit: impl FnMut(Piece<'_>) -> Result<(), Damage>) -> Result<(), Damage> {
-        let (Plan { query, shapes, must_decode, .. }, mut room) = (&*self.plan, Unpacked::default());
+    /// Gives each page's events to `visit`, still packed. Pure CPU.
+    pub fn pages(&self, mut visit: impl FnMut(Packed<'_>) -> Result<(), Damage>) -> Result<(), Damage> {
+        let Plan { query, shapes, must_decode, .. } = &*self.plan;
         for Picked { index, numbers, outcomes } in &self.pages {
-            let unpacker = Unpacker::new(&self.values, &self.dictionaries, shapes, index)?;
-            for numbers in numbers.chunks(PIECE_EVENTS) {
-                let events = unpacker.events(numbers.iter().copied(), &mut room)?;
-                let stored = |&number: &u32| {
-                    outcomes.get(number as usize).and_then(|code| code.outcome()).unwrap_or(Outcome::NoAbi)
-                };
-                let mut piece =
-                    Piece { index, numbers: numbers.to_vec(), events, outcomes: numbers.iter().map(stored).collect() };
-                if *must_decode {
-                    let decoded = numbers
-                        .iter()
-                        .zip(piece.events)
-                        .map(|(&number, event)| (number, event, query.decoder.outcome(&event)));
-                    (piece.numbers, piece.events, piece.outcomes) =
-                        decoded.filter(|it| query.keep.takes(it.2.code())).collect();
-                }
-                visit(piece)?;
+            let unpacker = &Unpacker::new(&self.values, &self.dictionaries, shapes, index)?;
+            if !must_decode {
+                visit(Packed { unpacker, numbers, outcomes })?;
+                continue;
             }
+            let mut outcomes = vec![Outcome::NoAbi.code(); index.shapes.len()];
+            for (&number, event) in
+                numbers.iter().zip(unpacker.events(numbers.iter().copied(), &mut Unpacked::default())?)
+            {
+                outcomes[number as usize] = query.decoder.outcome(&event).code();
+            }
+            let kept = numbers.iter().copied().filter(|&number| query.keep.takes(outcomes[number as usize]));
+            visit(Packed { unpacker, numbers: &kept.collect::<Vec<_>>(), outcomes: &outcomes })?;
         }
         Ok(())
+    }
+
+    /// Unpacks the events and gives them to `visit`, a few thousand at a time. Pure CPU.
+    pub fn each(&self, mut visit: impl FnMut(Piece<'_>) -> Result<(), Damage>) -> Result<(), Damage> {
+        let mut room = Unpacked::default();
+        self.pages(|page| {
+            page.numbers.chunks(PIECE_EVENTS).try_for_each(|numbers| {
+                let events = page.unpacker.events(numbers.iter().copied(), &mut room)?;
+                let outcomes = numbers.iter().map(|&number| page.outcome(number)).collect();
+                visit(Piece { index: page.unpacker.index(), numbers: numbers.to_vec(), events, outcomes })
+            })
+        })
+    }
+}
+
+/// Some events of one page, by their numbers in it.
+#[derive(Clone, Copy)]
+pub struct Packed<'a> {
+    pub unpacker: &'a Unpacker<'a>,
+    pub numbers: &'a [u32],
+    /// Of all the page's events, unless the search keeps all.
+    pub outcomes: &'a [Code],
+}
+
+impl Packed<'_> {
+    /// Meaningless if the search keeps all.
+    pub fn outcome(&self, number: u32) -> Outcome {
+        self.outcomes.get(number as usize).and_then(|code| code.outcome()).unwrap_or(Outcome::NoAbi)
     }
 }
