@@ -5,29 +5,32 @@ use crate::definition::{Definition, Key, Name};
 use crate::gather::{Gatherer, Order};
 use crate::plan::Detail;
 use crate::schedule::{self, Job, versions};
-use crate::section::{self, Piece};
+use crate::section;
 use crate::{HoldingsError, file, index_segment, scan};
 use bytes::Bytes;
-use corvid::Span;
-use futures::{StreamExt, stream};
-use ledger::index::{Cohort, IndexTask, IndexWork, Part};
-use ledger::{File, Grant, Ledger, LedgerError, Refusal, Task, View, Work};
+use corvid::{Height, Span};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use imbl::OrdMap;
+use ledger::index::{Cohort, Index, IndexTask, IndexWork, Part};
+use ledger::{DecoderVersion, File, FundsVersion, Grant, Ledger, LedgerError, Refusal, Segment, Task, View, Work};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use store::{Priority, Store, blocking};
 
-/// Jobs that one node runs at once, so that one computes while another waits for disks and the ledger.
-const JOBS_AT_ONCE: usize = 2;
+/// Jobs that one node runs at once, so that some compute while others wait for disks, holders and the ledger.
+const JOBS_AT_ONCE: usize = 4;
 
-/// How often an idle node looks for a change that could bring work: this long for each node, within limits. In a large
-/// cluster, few changes bring work for any one node. The upper limit is less than a question waits for a job to start.
-const POLL_PER_NODE: Duration = Duration::from_millis(1);
-const MIN_POLL: Duration = Duration::from_millis(25);
-const MAX_POLL: Duration = Duration::from_millis(400);
+/// How often a node looks for a change that could bring work: this long for each node, within limits. In a large
+/// cluster, few changes bring work for any one node.
+const POLL_PER_NODE: Duration = Duration::from_micros(500);
+const MIN_POLL: Duration = Duration::from_millis(20);
+const MAX_POLL: Duration = Duration::from_millis(200);
 
 /// Looking for work takes longer when much is owed, so a node rests this many times as long before it looks again.
-const REST_FACTOR: u32 = 200;
-const MAX_REST: Duration = Duration::from_secs(2);
+const REST_FACTOR: u32 = 50;
+
+/// The longest rest. It is less than a question waits for a job to start.
+const MAX_REST: Duration = Duration::from_millis(500);
 
 /// How long a node waits before it looks again regardless, which is how lost files and failed jobs are taken up.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,28 +59,54 @@ pub struct Folder {
 
 impl Folder {
     pub async fn run(self) {
+        let (mut running, mut waiting) = (FuturesUnordered::new(), Vec::<Job>::new().into_iter());
+        // Each task that is under way, or has failed and is not to be tried before some time.
+        let mut taken = Vec::<(IndexTask, Option<Instant>)>::new();
+        let mut next_look = self.look_after(None).boxed();
         loop {
-            let (vitals, agenda) = (self.ledger.vitals(), self.agenda.clone());
-            let here = Some(vitals.node().clone()).filter(|_| vitals.incarnation().0 > 0);
-            let (jobs, indexed, seen, took) = blocking(move || {
-                let started = Instant::now();
-                let (view, mut jobs) = agenda.look();
-                jobs.retain(|job| here.is_some() && job.owner(&view) == here.as_ref());
-                jobs.retain(|job| view.leases.is_free(&Task::Index(job.task())));
-                (jobs, versions(&view), outline(&view), started.elapsed())
-            })
-            .await;
-            stream::iter(jobs).map(|job| self.attempt(job)).buffer_unordered(JOBS_AT_ONCE).count().await;
-            // An import or a new decoder is taken up at once, because someone is waiting for it.
-            let rest = (took * REST_FACTOR).min(MAX_REST);
-            self.poll(rest, |view| versions(view) != indexed).await;
-            self.poll(RETRY_INTERVAL, |view| outline(view) != seen).await;
+            while running.len() < JOBS_AT_ONCE
+                && let Some(job) = waiting.find(|job| taken.iter().all(|(task, _)| *task != job.task()))
+            {
+                taken.push((job.task(), None));
+                running.push(self.attempt(job));
+            }
+            tokio::select! {
+                (jobs, look) = &mut next_look => {
+                    taken.retain(|(_, until)| until.is_none_or(|until| Instant::now() < until));
+                    (waiting, next_look) = (jobs.into_iter(), self.look_after(Some(look)).boxed());
+                }
+                Some((done, is_failed)) = running.next() => {
+                    taken.retain(|(task, _)| *task != done);
+                    taken.extend(is_failed.then(|| (done, Some(Instant::now() + RETRY_INTERVAL))));
+                }
+            }
         }
     }
 
+    /// Waits until there may be new work, and gives this node's share of all that is ready, lowest level first.
+    async fn look_after(&self, last: Option<Look>) -> (Vec<Job>, Look) {
+        if let Some(last) = last {
+            // An import or a new decoder is taken up at once, because someone is waiting for it.
+            self.poll((last.took * REST_FACTOR).min(MAX_REST), |view| versions(view) != last.outline.versions).await;
+            self.poll(RETRY_INTERVAL, |view| Outline::of(view) != last.outline).await;
+        }
+        let (vitals, agenda) = (self.ledger.vitals(), self.agenda.clone());
+        let here = Some(vitals.node().clone()).filter(|_| vitals.incarnation().0 > 0);
+        blocking(move || {
+            let started = Instant::now();
+            let (view, mut jobs) = agenda.look();
+            jobs.retain(|job| here.is_some() && job.owner(&view) == here.as_ref());
+            jobs.retain(|job| view.leases.is_free(&Task::Index(job.task())));
+            (jobs, Look { outline: Outline::of(&view), took: started.elapsed() })
+        })
+        .await
+    }
+
+    /// Waits for one interval at least.
     async fn poll(&self, limit: Duration, is_met: impl Fn(&View) -> bool) {
         let interval = (POLL_PER_NODE * self.ledger.view().nodes.iter().count() as u32).clamp(MIN_POLL, MAX_POLL);
         let until_met = async {
+            tokio::time::sleep(interval).await;
             while !is_met(&self.ledger.view()) {
                 tokio::time::sleep(interval).await;
             }
@@ -85,7 +114,8 @@ impl Folder {
         tokio::time::timeout(limit, until_met).await.ok();
     }
 
-    async fn attempt(&self, job: Job) {
+    /// Gives the job's task, and whether it failed.
+    async fn attempt(&self, job: Job) -> (IndexTask, bool) {
         let result = async {
             let grant = Grant::acquire(&self.ledger, Some(Task::Index(job.task()))).await?;
             let result = self.perform(&grant, job.task()).await;
@@ -93,9 +123,11 @@ impl Folder {
             result
         };
         match result.await {
-            Ok(()) | Err(JobError::Ledger(LedgerError::Refused(Refusal::Taken | Refusal::Fenced(_)))) => {}
+            Ok(()) => return (job.task(), false),
+            Err(JobError::Ledger(LedgerError::Refused(Refusal::Taken | Refusal::Fenced(_)))) => {}
             Err(error) => tracing::warn!(?job, %error, "the holdings index will try this job again"),
         }
+        (job.task(), true)
     }
 
     /// Decides again what the leased span needs, since the view that chose it may have been behind.
@@ -137,7 +169,7 @@ impl Folder {
         cohort: Cohort,
         detail: Detail,
     ) -> Result<(Vec<File>, Part), JobError> {
-        let mut definitions = self.gatherer.define(view, Name::members(&cohort, &view.funds).collect()).await;
+        let mut definitions = self.gatherer.define(view, Name::members(&cohort, &view.funds).collect()).await?;
         definitions.sort_unstable_by_key(|definition| definition.key);
         let batch_size = batch_size(view, definitions.len(), span, detail);
         let (mut files, mut part) = (Vec::new(), Part { cohort, decoder: view.decoders.active, files: Vec::new() });
@@ -168,9 +200,7 @@ impl Folder {
     ) -> Result<Vec<(Key, Bytes)>, HoldingsError> {
         let (definitions, decoder) = (batch.to_vec(), view.decoders.active);
         let pieces = self.gatherer.for_fold(Order { view: view.clone(), definitions, decoder, span, detail }).await?;
-        let combine: fn(&[Piece], Span) -> _ = if detail == Detail::Legs { section::join } else { section::sum };
-        let sections =
-            blocking(move || pieces.iter().map(|pieces| combine(pieces, span)).collect::<Result<Vec<_>, _>>());
+        let sections = section::combine_each(pieces, move |pieces| detail.combine(pieces, span));
         Ok(batch.iter().map(|definition| definition.key).zip(sections.await?).collect())
     }
 }
@@ -184,7 +214,24 @@ fn batch_size(view: &View, definitions: usize, span: Span, detail: Detail) -> us
     definitions.div_ceil(1 + (bytes / BATCH_BYTES) as usize)
 }
 
+/// When a node last looked for work.
+struct Look {
+    outline: Outline,
+    took: Duration,
+}
+
 /// What changes whenever there may be new work, other than a loss.
-fn outline(view: &View) -> impl PartialEq + use<> {
-    (view.log.watermark_end(), versions(view), view.index.clone())
+#[derive(PartialEq)]
+struct Outline {
+    versions: (FundsVersion, DecoderVersion),
+    watermark_end: Height,
+    segments: OrdMap<Height, Arc<Segment>>,
+    index: Index,
+}
+
+impl Outline {
+    fn of(view: &View) -> Self {
+        let (segments, index) = (view.log.segments.clone(), view.index.clone());
+        Self { versions: versions(view), watermark_end: view.log.watermark_end(), segments, index }
+    }
 }

@@ -3,24 +3,23 @@
 use crate::HoldingsError;
 use crate::cache::{Sections, weight};
 use crate::definition::{Definition, Key, Name};
+use crate::holders::{Holders, Read, Slot};
 use crate::plan::{Detail, Source, plan};
+use crate::remote::Remote;
 use crate::scan::{Scanner, Target};
 use crate::section::{self, Piece};
 use bytes::Bytes;
 use corvid::Span;
 use foldhash::HashMap;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use imbl::ordmap::DiffItem;
 use itertools::Itertools;
-use ledger::{DecoderVersion, File, FileId, Ledger, Segment, State, Task, View};
+use ledger::{DecoderVersion, FileId, Segment, State, Task, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use store::{Store, blocking};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
-
-/// Files that one question reads at once.
-const READS_AT_ONCE: usize = 32;
 
 /// A scan of more segments than this is long. It is left to the patches if they are coming. Otherwise it waits its
 /// turn, and outlives the request that started it.
@@ -41,12 +40,9 @@ const PATCH_POLL: Duration = Duration::from_millis(50);
 /// How long a question waits for patches, or for a long scan, before it is told that the answer is not ready.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
-/// A place in the result that is still to be filled: a definition's number, and the blocks wanted.
-type Slot = (usize, Span);
-
 pub struct Gatherer {
-    ledger: Arc<dyn Ledger>,
-    sections: Sections,
+    pub remote: Remote,
+    pub holders: Holders,
     pub scanner: Scanner,
     definitions: Cache<Name, Arc<Definition>>,
     /// What scans found, for single segments and for whole questions.
@@ -83,6 +79,14 @@ impl Order {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    /// It needs little of each file, so the holders sum that. Scans are remembered.
+    Question,
+    /// It needs all of each file, and only once.
+    Fold,
+}
+
 /// How an order is to be filled.
 struct Steps {
     /// What is in hand, for each definition.
@@ -100,14 +104,14 @@ impl Steps {
 }
 
 impl Gatherer {
-    pub fn new(ledger: Arc<dyn Ledger>, store: Arc<dyn Store>, peers: net::Peers, cache_bytes: u64) -> Self {
+    pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let size = |_: &Name, each: &Arc<Definition>| (256 + size_of_val(&*each.stakes)).try_into().unwrap_or(u32::MAX);
         // The default policy may refuse a new entry, and then the question that was told to come back would scan again.
         let scanned = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes / 8 * 3);
         Self {
-            sections: Sections::new(store.clone(), cache_bytes / 2),
-            scanner: Scanner::new(ledger.clone(), store, peers),
-            ledger,
+            holders: Holders { remote: remote.clone(), sections: Sections::new(store.clone(), cache_bytes / 2) },
+            scanner: Scanner::new(remote.clone(), store),
+            remote,
             definitions: Cache::builder().max_capacity(cache_bytes / 8).weigher(size).build(),
             scanned: scanned.weigher(|_, bytes| weight(bytes)).build(),
             long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
@@ -115,14 +119,20 @@ impl Gatherer {
         }
     }
 
-    /// The names must come from `view`.
-    pub async fn define(&self, view: &State, names: Vec<Name>) -> Vec<Arc<Definition>> {
+    /// Fails if the names come from a later view.
+    pub async fn define(&self, view: &State, names: Vec<Name>) -> Result<Vec<Arc<Definition>>, HoldingsError> {
+        let unlisted = || HoldingsError::Unavailable("the fund is not listed here yet".into());
+        if names.iter().any(|name| matches!(name, Name::Fund { since, .. } if *since > view.funds.version)) {
+            return Err(unlisted());
+        }
         if let Some(known) = names.iter().map(|name| self.definitions.get(name)).collect() {
-            return known;
+            return Ok(known);
         }
         let (cache, funds) = (self.definitions.clone(), view.funds.clone());
-        let make = move |name: &Name| Arc::new(Definition::new(name.clone(), &funds).expect("the view named it"));
-        blocking(move || names.iter().map(|name| cache.get_with_by_ref(name, || make(name))).collect()).await
+        let define = move |name: Name| {
+            cache.optionally_get_with_by_ref(&name, || Definition::new(name.clone(), &funds).map(Arc::new))
+        };
+        blocking(move || names.into_iter().map(define).collect::<Option<_>>()).await.ok_or_else(unlisted)
     }
 
     /// [`Gatherer::for_question`] for one definition.
@@ -141,11 +151,14 @@ impl Gatherer {
     /// Each definition's pieces, however long it takes. Every file is read, and every segment scanned, once for all.
     pub async fn for_fold(&self, order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
         let steps = self.steps(&order, false)?.expect("it was not allowed to wait");
-        self.fetch(&order, steps, false).await
+        self.fetch(&order, steps, Purpose::Fold).await
     }
 
     /// The same in a bounded time, or else [`HoldingsError::NotReady`]. Scans are remembered.
     pub async fn for_question(self: &Arc<Self>, mut order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+        if order.span.is_empty() {
+            return Ok(vec![Vec::new(); order.definitions.len()]);
+        }
         let definitions = order.definitions.clone();
         let not_ready = |_| match &definitions[..] {
             [only] => HoldingsError::NotReady(only.name.to_string()),
@@ -153,7 +166,7 @@ impl Gatherer {
         };
         let steps = timeout(PATIENCE, self.steps_once_patched(&mut order)).await.map_err(not_ready)??;
         if steps.scans.len() <= SHORT_SCAN_SEGMENTS {
-            return self.fetch(&order, steps, true).await;
+            return self.fetch(&order, steps, Purpose::Question).await;
         }
         let long = async {
             let (turn, this) = (self.long_scans.clone().acquire_owned().await, self.clone());
@@ -170,9 +183,9 @@ impl Gatherer {
             if let Some(steps) = self.steps(order, may_wait)? {
                 return Ok(steps);
             }
-            let before = self.ledger.view();
+            let before = self.remote.ledger.view();
             tokio::time::sleep(PATCH_POLL).await;
-            let view = self.ledger.view();
+            let view = self.remote.ledger.view();
             if has_progressed(&before, &view) {
                 [last_job, last_progress] = [Instant::now(); 2];
             } else if view.leases.iter().any(|lease| matches!(lease.task, Task::Index(_))) {
@@ -223,7 +236,7 @@ impl Gatherer {
         // The scan that this one waited for may have been the same.
         let steps = self.steps(&order, false)?.expect("it was not allowed to wait");
         let lacking = lacking(&steps);
-        let pieces = self.fetch(&order, steps, true).await?;
+        let pieces = self.fetch(&order, steps, Purpose::Question).await?;
         if let Some(whole) = order.whole() {
             for nth in lacking {
                 let all = pieces[nth].clone();
@@ -234,18 +247,23 @@ impl Gatherer {
         Ok(pieces)
     }
 
-    async fn fetch(&self, order: &Order, mut steps: Steps, remembers: bool) -> Result<Vec<Vec<Piece>>, HoldingsError> {
-        let read = |(file, slots)| self.read(order, order.view.files.get(file).expect("it was planned"), slots).boxed();
-        let reads: Vec<_> = std::mem::take(&mut steps.reads).into_iter().map(read).collect();
-        let reads = stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed();
-        let (sections, ()) = futures::try_join!(reads, self.scan(order, &mut steps, remembers))?;
+    async fn fetch(&self, order: &Order, mut steps: Steps, purpose: Purpose) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+        let listed = |(file, slots)| (order.view.files.get(file).expect("it was planned").clone(), slots);
+        let read = Read {
+            keys: order.definitions.iter().map(|definition| definition.key).collect(),
+            files: std::mem::take(&mut steps.reads).into_iter().map(listed).collect(),
+            span: order.span,
+            detail: order.detail,
+        };
+        let reads = async {
+            match purpose {
+                Purpose::Question => self.holders.read(&order.view, read).await,
+                Purpose::Fold => self.holders.read_here(&read).await,
+            }
+        };
+        let (sections, ()) = futures::try_join!(reads, self.scan(order, &mut steps, purpose == Purpose::Question))?;
         sections.into_iter().for_each(|(slot, section)| steps.fill(slot, section));
         Ok(steps.pieces)
-    }
-
-    async fn read(&self, order: &Order, file: &File, slots: Vec<Slot>) -> Result<Vec<(Slot, Bytes)>, HoldingsError> {
-        let keys: Vec<Key> = slots.iter().map(|&(nth, _)| order.definitions[nth].key).collect();
-        Ok(slots.into_iter().zip(self.sections.read(file, &keys).await?).collect())
     }
 
     async fn scan(&self, order: &Order, steps: &mut Steps, mut remembers: bool) -> Result<(), HoldingsError> {

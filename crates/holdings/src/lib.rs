@@ -2,8 +2,9 @@
 //!
 //! The index keeps *postings* (`section`) for each fund's *definition*. `roster` makes them from transfers, and
 //! `indexing` writes them beside each segment. `schedule` and `folder` sum those files into levels of folds. To answer
-//! a question, `plan` picks a few files that cover the blocks once, `gather` reads them, and `scan` makes up from the
-//! stored events whatever no file has. So the index only ever makes an answer faster.
+//! a question, `plan` picks a few files that cover the blocks once, `gather` has their `holders` sum them, and `scan`
+//! makes up from the stored events whatever no file has. So the index only ever makes an answer faster. `openings` and
+//! `emitters` remember what was summed, on the nodes that `keepers` names.
 
 mod agenda;
 mod amount;
@@ -16,13 +17,16 @@ mod emitters;
 mod file;
 mod folder;
 mod gather;
+mod holders;
 pub mod import;
 mod indexing;
+mod keepers;
 mod movements;
 mod openings;
 mod plan;
 mod question;
 mod reconcile;
+mod remote;
 mod roster;
 mod scan;
 mod schedule;

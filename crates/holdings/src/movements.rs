@@ -104,7 +104,7 @@ impl Holdings {
         let pieces = self.pieces_below(as_of, &definition, as_of.block + 1).await?;
         let block = as_of.block;
         let wallet_events = blocking(move || Totals::at(&pieces, block)).await?.undecoded_events;
-        let emitted = self.emitters.at(&self.gatherer, as_of).await?;
+        let emitted = self.emitters.at(as_of).await?;
         movements.iter_mut().for_each(|row| row.undecoded = emitted.by(&row.token));
         let tokens = movements.iter().filter(|row| row.undecoded).map(|row| row.token).unique().count() as u64;
         let next =

@@ -2,15 +2,20 @@
 
 use crate::HoldingsError;
 use crate::definition::{Definition, whole_registry};
+use crate::section::{self, Malformed, Piece};
+use bytes::Bytes;
 use corvid::{Height, Span};
 use ledger::index::{Cohort, Fold, LEVELS, Part};
 use ledger::{DecoderVersion, File, FileId, Segment, State};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// How much a caller needs to know of the blocks within a span.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Detail {
-    /// Sums will do, from folds below this level.
+    /// What the span adds to each balance will do.
+    Net,
+    /// Sums of each kind will do, from folds below this level.
     SumsBelow(usize),
     /// A posting for every leg.
     Legs,
@@ -18,6 +23,24 @@ pub enum Detail {
 
 impl Detail {
     pub const SUMS: Detail = Detail::SumsBelow(LEVELS);
+
+    /// Makes one section of pieces of `span`, with no more than this detail.
+    pub fn combine(self, pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
+        match self {
+            Detail::Net => section::net(pieces, span, Height::MAX),
+            Detail::SumsBelow(_) => section::sum(pieces, span),
+            Detail::Legs => section::join(pieces, span),
+        }
+    }
+
+    /// How many levels of folds can give it.
+    fn levels(self) -> usize {
+        match self {
+            Detail::Net => LEVELS,
+            Detail::SumsBelow(level) => level,
+            Detail::Legs => 0,
+        }
+    }
 }
 
 pub enum Source<'a> {
@@ -58,8 +81,7 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     /// The widest fold that starts where `span` does and stays within it.
     fn sums(&self, span: Span, detail: Detail) -> Option<(Height, Source<'a>)> {
-        let Detail::SumsBelow(level) = detail else { return None };
-        let folds = self.view.index.levels[..level].iter().rev().filter_map(|folds| folds.get(&span.start));
+        let folds = self.view.index.levels[..detail.levels()].iter().rev().filter_map(|folds| folds.get(&span.start));
         folds.filter(|fold| fold.span.end <= span.end).find_map(|fold| {
             let file = self.file_of(&fold.base).or_else(|| self.patch_of(fold))?;
             Some((fold.span.end, Source::File(file)))

@@ -2,22 +2,23 @@
 
 use crate::definition::Name;
 use crate::emitters::Emitted;
-use crate::gather::Order;
-use crate::plan::Detail;
+use crate::keepers;
 use crate::section::rank;
 use crate::service::label;
 use crate::totals::Totals;
 use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Reconciliation, Subject, import::Books};
-use corvid::{Address, Span};
+use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
 use ledger::State;
+use std::ops::RangeInclusive;
 use store::blocking;
 
 /// Funds whose pieces are read together. More would hold more in memory, and fewer would make more requests.
-const FUNDS_PER_BATCH: usize = 64;
+const FUNDS_PER_BATCH: usize = 48;
 
-const BATCHES_AT_ONCE: usize = 4;
+/// Batches under way at once: one for each keeper, within these limits on this node's memory.
+const BATCHES_AT_ONCE: RangeInclusive<usize> = 4..=32;
 
 /// One fund's comparison.
 #[derive(Default)]
@@ -45,8 +46,8 @@ impl Holdings {
             books.funds.entry(fund.to_owned()).or_default();
         }
         let names = books.funds.keys().map(|name| Name::of(&Subject::Fund(name.clone()), registry, as_of.funds));
-        let definitions = self.gatherer.define(&as_of.view, names.collect::<Result<_, _>>()?).await;
-        let emitted = self.emitters.at(&self.gatherer, as_of).await?;
+        let definitions = self.gatherer.define(&as_of.view, names.collect::<Result<_, _>>()?).await?;
+        let emitted = self.emitters.at(as_of).await?;
 
         // In the order of their keys, a batch's sections lie side by side in every file.
         let funds = definitions.into_iter().zip(books.funds).sorted_unstable_by_key(|(definition, _)| definition.key);
@@ -54,9 +55,7 @@ impl Holdings {
         let compare_batch = |(definitions, books): (Vec<_>, Vec<(String, Vec<_>)>)| {
             let (view, block, emitted) = (as_of.view.clone(), as_of.block, emitted.clone());
             async move {
-                let (decoder, span) = (as_of.decoder, Span::new(0, block + 1));
-                let order = Order { view: view.clone(), definitions, decoder, span, detail: Detail::SUMS };
-                let pieces = self.gatherer.for_question(order).await?;
+                let pieces = self.openings.pieces(as_of, &definitions, block + 1).await?;
                 let compare = move |(pieces, (fund, books)): (Vec<_>, (String, Vec<_>))| {
                     let compared = compare(&view, &emitted, &fund, &books, Totals::at(&pieces, block)?);
                     Ok::<_, HoldingsError>((fund, compared))
@@ -66,7 +65,8 @@ impl Holdings {
             .boxed()
         };
         let batches: Vec<_> = batches.into_iter().map(compare_batch).collect();
-        let compared = stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE).try_concat().boxed().await?;
+        let width = keepers::of_index(&as_of.view).len().clamp(*BATCHES_AT_ONCE.start(), *BATCHES_AT_ONCE.end());
+        let compared = stream::iter(batches).buffer_unordered(width).try_concat().boxed().await?;
         Ok(blocking(|| report(compared, not_in_books)).await)
     }
 }

@@ -94,7 +94,9 @@ impl Roster {
         writers.into_iter().map(SectionWriter::finish).collect()
     }
 
-    /// Counts an event once for each definition that has one of its parties then or later. The result is by contract.
+    /// Counts an event once for each definition that has one of its parties then or later. The result is by token.
+    ///
+    /// Answers give only a holder's total, so all of its counts stand under the zero address.
     fn draft_undecoded(&self, transfers: &Transfers) -> Vec<(Address, Draft)> {
         let (emitters, mut seen) = (self.emitters(), HashSet::default());
         let (mut drafts, mut owners) = (Vec::new(), Vec::new());
@@ -105,13 +107,10 @@ impl Roster {
             owners.extend(claims.map(|claim| (claim.definition, source.max(claim.blocks.start))));
             owners.sort_unstable();
             owners.dedup_by_key(|&mut (definition, _)| definition);
-            owners.extend(emitters.filter(|_| seen.insert(event.contract)).map(|definition| (definition, source)));
-            drafts.extend(owners.drain(..).map(|(definition, effective)| {
-                (
-                    event.contract,
-                    (definition, Posting { kind: Kind::Undecoded, source, effective, amount: Amount::ONE }),
-                )
-            }));
+            let count = |effective| Posting { kind: Kind::Undecoded, source, effective, amount: Amount::ONE };
+            drafts.extend(owners.drain(..).map(|(owner, effective)| (Address::ZERO, (owner, count(effective)))));
+            let emitters = emitters.filter(|_| seen.insert(event.contract));
+            drafts.extend(emitters.map(|emitters| (event.contract, (emitters, count(source)))));
         }
         drafts.sort_by_cached_key(|(contract, _)| rank(contract));
         drafts

@@ -2,16 +2,17 @@
 
 use crate::HoldingsError;
 use crate::definition::{Definition, Name};
+use crate::remote::Remote;
 use crate::roster::Roster;
 use crate::section::{self, Piece};
 use bytes::Bytes;
 use corvid::Span;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
-use ledger::{DecoderVersion, FileId, Ledger, Node, NodeName, Segment, State, View};
+use ledger::{DecoderVersion, FileId, NodeName, Segment, State, View};
 use segment::{Decoder, Reader, Transfers};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::{num::NonZero, sync::Arc, time::Duration};
+use std::{num::NonZero, sync::Arc};
 use store::{Store, blocking};
 use tokio::sync::Semaphore;
 
@@ -20,9 +21,6 @@ const SEGMENTS_PER_CALL: usize = 32;
 
 /// The most calls that one scan has under way. It bounds the replies that wait in memory.
 const CALLS_AT_ONCE: usize = 64;
-
-/// How long a holder may take over one call before its segments are read from here, from any copy.
-const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One segment to scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,8 +44,8 @@ impl Target {
 /// The reply has, for each target, a section for each name.
 #[derive(Serialize, Deserialize)]
 pub struct Scan {
-    names: Vec<Name>,
-    targets: Vec<Target>,
+    pub names: Vec<Name>,
+    pub targets: Vec<Target>,
 }
 
 impl net::Call for Scan {
@@ -58,18 +56,17 @@ impl net::Call for Scan {
 type Scanned = Vec<(Target, Vec<Bytes>)>;
 
 pub struct Scanner {
-    ledger: Arc<dyn Ledger>,
+    remote: Remote,
     store: Arc<dyn Store>,
-    peers: net::Peers,
     /// One for each segment being read. It bounds memory, and leaves cores for the tip and for look-ups.
     slots: Semaphore,
     width: usize,
 }
 
 impl Scanner {
-    pub fn new(ledger: Arc<dyn Ledger>, store: Arc<dyn Store>, peers: net::Peers) -> Self {
+    pub fn new(remote: Remote, store: Arc<dyn Store>) -> Self {
         let width = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2).clamp(2, 8);
-        Self { ledger, store, peers, slots: Semaphore::new(width), width }
+        Self { remote, store, slots: Semaphore::new(width), width }
     }
 
     /// For each target, a section for each definition. They come a call's worth at a time, in no order.
@@ -80,7 +77,7 @@ impl Scanner {
         targets: Vec<Target>,
     ) -> BoxStream<'a, Result<Scanned, HoldingsError>> {
         let mut shares = BTreeMap::<&NodeName, Vec<Target>>::new();
-        let here = self.ledger.vitals().node();
+        let here = self.remote.here();
         for target in targets {
             let copies = view.files.get(target.events).into_iter().flat_map(|file| &file.copies);
             let holders = copies.map(|copy| &copy.node).filter(|node| view.nodes.is_up(node));
@@ -89,10 +86,13 @@ impl Scanner {
         }
         let mut calls = Vec::new();
         for (&holder, targets) in &shares {
-            let holder = view.nodes.get(holder).filter(|_| holder != here);
+            let holder = view.nodes.get(holder);
             for (round, targets) in targets.chunks(SEGMENTS_PER_CALL).map(<[Target]>::to_vec).enumerate() {
                 let call = async move {
-                    let sections = self.scan_on(holder, view, definitions, &targets).await?;
+                    let names = || definitions.iter().map(|definition| definition.name.clone()).collect();
+                    let scan = || Scan { names: names(), targets: targets.clone() };
+                    let local = self.scan_here(view, definitions.to_vec(), &targets);
+                    let sections = self.remote.call_or(holder, scan, None, local).await?;
                     Ok(targets.into_iter().zip(sections).collect())
                 };
                 calls.push((round, call.boxed()));
@@ -103,50 +103,7 @@ impl Scanner {
         stream::iter(calls).buffer_unordered(shares.len().clamp(1, CALLS_AT_ONCE)).boxed()
     }
 
-    async fn scan_on(
-        &self,
-        holder: Option<&Node>,
-        view: &View,
-        definitions: &[Arc<Definition>],
-        targets: &[Target],
-    ) -> Result<Vec<Vec<Bytes>>, HoldingsError> {
-        if let Some(Node { info, .. }) = holder {
-            let names = definitions.iter().map(|definition| definition.name.clone()).collect();
-            let scan = Scan { names, targets: targets.to_vec() };
-            tokio::select! {
-                reply = self.peers.call(&info.address, &scan, CALL_TIMEOUT) => match reply {
-                    Ok(Ok(sections)) => return Ok(sections),
-                    Ok(Err(error)) => tracing::debug!(holder = %info.name, %error, "a holder could not scan"),
-                    Err(error) => tracing::debug!(holder = %info.name, %error, "a holder could not be reached"),
-                },
-                () = self.until_down(&info.name) => {}
-            }
-        }
-        self.scan_here(view, definitions.to_vec(), targets).await
-    }
-
-    async fn until_down(&self, node: &NodeName) {
-        let mut seen = ledger::Revision(0);
-        loop {
-            let view = self.ledger.view_after(seen).await;
-            if !view.nodes.is_up(node) {
-                return;
-            }
-            seen = view.revision;
-        }
-    }
-
-    pub async fn serve(&self, scan: Scan) -> Result<Vec<Vec<Bytes>>, HoldingsError> {
-        let view = self.ledger.view();
-        let funds = view.funds.clone();
-        let define = move |name| Definition::new(name, &funds).map(Arc::new);
-        let definitions = blocking(move || scan.names.into_iter().map(define).collect::<Option<Vec<_>>>()).await;
-        let definitions =
-            definitions.ok_or_else(|| HoldingsError::Unavailable("the fund is not listed here".into()))?;
-        self.scan_here(&view, definitions, &scan.targets).await
-    }
-
-    async fn scan_here(
+    pub async fn scan_here(
         &self,
         view: &View,
         definitions: Vec<Arc<Definition>>,

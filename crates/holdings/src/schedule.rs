@@ -5,7 +5,7 @@ use crate::plan::surviving;
 use corvid::{Height, Span, ends_on_checkpoint};
 use itertools::Itertools;
 use ledger::index::{Cohort, Fold, IndexTask, LEVELS, Part};
-use ledger::{DecoderVersion, Funds, FundsVersion, NodeName, Segment, State};
+use ledger::{DecoderVersion, Funds, FundsVersion, NodeName, Segment, State, Task};
 use std::collections::BTreeSet;
 
 /// The spans that one fold sums. A look-up reads fewer than this many files from each level.
@@ -14,6 +14,9 @@ const FAN_IN: usize = 8;
 /// Files that lack this many funds, and half of all, are written anew. A patch of them would be as large as the index,
 /// and every later import would write it again.
 const TOO_MANY_TO_PATCH: usize = 64;
+
+/// Folds are planned past no more than this many ranges that nobody has leased. Only the tip's segments lie beyond.
+const PENDING_PLANNED: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Job {
@@ -45,7 +48,7 @@ impl Job {
     }
 }
 
-/// How many pieces of background work the index could start now. It is 0 once folding has caught up with W.
+/// How many pieces of background work the index could start now. It is 0 once folding has caught up.
 ///
 /// This walks all of history. [`Holdings::backlog`](crate::Holdings::backlog) gives the same far more cheaply.
 pub fn backlog(view: &State) -> u64 {
@@ -59,7 +62,14 @@ pub fn job_of(view: &State, task: IndexTask) -> Option<Job> {
 
 /// Every job that overlaps `within`, and perhaps others, lowest level first.
 pub fn owed(view: &State, within: Span, oldest_to_patch: FundsVersion) -> Vec<Job> {
-    let mut schedule = Schedule { view, within, oldest_to_patch, jobs: Vec::new() };
+    let horizon = view.log.pending.keys().nth(PENDING_PLANNED).map_or(view.log.frontier, |&start| start);
+    let leased = view.leases.iter().filter_map(|lease| match lease.task {
+        Task::Range(span) => Some(span),
+        _ => None,
+    });
+    let unstored = leased.chain(view.log.pending.range(..horizon).map(|(_, pending)| pending.span));
+    let unstored = unstored.sorted_unstable_by_key(|span| span.start).collect();
+    let mut schedule = Schedule { view, within, oldest_to_patch, horizon, unstored, jobs: Vec::new() };
     schedule.mend_segments();
     (0..LEVELS).for_each(|level| schedule.fold(level));
     schedule.jobs
@@ -93,7 +103,18 @@ struct Schedule<'a> {
     view: &'a State,
     within: Span,
     oldest_to_patch: FundsVersion,
+    /// The end of the settled blocks that folds are planned for.
+    horizon: Height,
+    /// The ranges that backfill has yet to store, in order.
+    unstored: Vec<Span>,
     jobs: Vec<Job>,
+}
+
+/// A segment or a fold, or the place where one will be.
+#[derive(Clone, Copy)]
+struct Place {
+    span: Span,
+    is_filled: bool,
 }
 
 impl Schedule<'_> {
@@ -101,9 +122,9 @@ impl Schedule<'_> {
     /// replaced if they lack any.
     fn mend_segments(&mut self) {
         let view = self.view;
-        let end = view.log.watermark_end();
+        let end = self.horizon;
         let folded_end = view.index.levels[0].get_max().map_or(0, |(_, fold)| fold.span.end);
-        let loose_start = self.cut(0, Span::new(folded_end, end), false).last().map_or(folded_end, |span| span.end);
+        let loose_start = self.cut(0, Span::new(folded_end, end)).last().map_or(folded_end, |next| next.span.end);
         for segment in view.log.segments_in(self.within).take_while(|segment| segment.span().end <= end) {
             let oldest = if segment.span().end <= loose_start { self.oldest_to_patch } else { view.funds.version };
             let index = segment.index.as_ref().filter(|index| surviving(view, index.file).is_some());
@@ -119,42 +140,68 @@ impl Schedule<'_> {
         let mut ends_before = folds.range(..self.within.start).rev().map(|(_, fold)| fold.span.end);
         let mut start = ends_before.find(|&end| end <= self.within.start).unwrap_or(0);
         for (_, fold) in folds.range(start..) {
-            for span in self.cut(level, Span::new(start, fold.span.start), true) {
-                self.add_base(level, span);
-            }
+            self.add_bases(level, Span::new(start, fold.span.start));
             self.refresh(level, fold);
             start = fold.span.end;
             if start >= self.within.end {
                 return;
             }
         }
-        for span in self.cut(level, Span::new(start, self.view.log.watermark_end()), false) {
-            self.add_base(level, span);
+        self.add_bases(level, Span::new(start, self.horizon));
+    }
+
+    fn add_bases(&mut self, level: usize, unfolded: Span) {
+        for next in self.cut(level, unfolded).into_iter().filter(|next| next.is_filled) {
+            self.add_base(level, next.span);
         }
     }
 
-    /// Cuts unfolded blocks into folds. If a fold follows them, the last may be short.
-    fn cut(&self, level: usize, unfolded: Span, is_hole: bool) -> Vec<Span> {
+    /// Cuts unfolded blocks into the places of folds, each marked as filled if all of its inputs are. If a fold follows
+    /// them, the last may be short.
+    ///
+    /// Inputs that are yet to come count too. So every node makes the same cuts, in whatever order ranges are stored,
+    /// and a slow range holds up only the folds that it is part of.
+    fn cut(&self, level: usize, unfolded: Span) -> Vec<Place> {
         if unfolded.is_empty() {
             return Vec::new();
         }
-        let mut ends: Vec<Height> = match level.checked_sub(1) {
-            // The tip's one-block segments count as the one that they will be compacted into.
-            None => (self.view.log.segments_in(unfolded).map(|segment| segment.span().end))
-                .filter(|&end| ends_on_checkpoint(end) && end <= unfolded.end)
-                .collect(),
-            Some(below) => (self.view.index.levels[below].range(unfolded.heights()))
-                .scan(unfolded.start, |end, (_, fold)| {
-                    (std::mem::replace(end, fold.span.end) == fold.span.start).then_some(*end)
-                })
-                .collect(),
+        let inputs = level.checked_sub(1).map_or_else(|| self.segments(unfolded), |below| self.folds(below, unfolded));
+        let is_hole = self.view.index.levels[level].contains_key(&unfolded.end);
+        let join = |inputs: &[Place]| {
+            let span = Span::new(inputs[0].span.start, inputs[inputs.len() - 1].span.end);
+            let is_whole = inputs.array_windows().all(|[a, b]| a.span.end == b.span.start);
+            let is_filled = is_whole && inputs.iter().all(|input| input.is_filled);
+            (inputs.len() == FAN_IN || (is_hole && span.end == unfolded.end)).then_some(Place { span, is_filled })
         };
-        let closes = is_hole && (level == 0 || ends.last() == Some(&unfolded.end));
-        ends = ends.into_iter().skip(FAN_IN - 1).step_by(FAN_IN).chain(closes.then_some(unfolded.end)).collect();
-        ends.dedup();
-        ends.into_iter()
-            .scan(unfolded.start, |start, end| Some(Span::new(std::mem::replace(start, end), end)))
-            .collect()
+        inputs.chunks(FAN_IN).filter_map(join).collect()
+    }
+
+    /// The places of segments, cut to `span`. The tip's one-block segments count as the one that they will become.
+    fn segments(&self, span: Span) -> Vec<Place> {
+        let stored = self.view.log.segments_in(span).map(|segment| Place { span: segment.span(), is_filled: true });
+        let unstored = &self.unstored[self.unstored.partition_point(|range| range.end <= span.start)..];
+        let unstored = unstored.iter().take_while(|range| range.start < span.end);
+        let unstored = unstored.map(|&span| Place { span, is_filled: false });
+        let join = |a: Place, b: Place| match a.span.end == b.span.start && !ends_on_checkpoint(a.span.end) {
+            true => Ok(Place { span: Span::new(a.span.start, b.span.end), is_filled: a.is_filled && b.is_filled }),
+            false => Err((a, b)),
+        };
+        let places = stored.merge_by(unstored, |a, b| a.span.start <= b.span.start).coalesce(join);
+        let clip = |place: Place| Span::new(place.span.start.max(span.start), place.span.end.min(span.end));
+        places.map(|place| Place { span: clip(place), ..place }).collect()
+    }
+
+    /// The places of a level's folds within `span`.
+    fn folds(&self, level: usize, span: Span) -> Vec<Place> {
+        let planned = |unfolded| self.cut(level, unfolded).into_iter().map(|next| Place { is_filled: false, ..next });
+        let (mut places, mut start) = (Vec::new(), span.start);
+        for (_, fold) in self.view.index.levels[level].range(span.heights()) {
+            places.extend(planned(Span::new(start, fold.span.start)));
+            places.push(Place { span: fold.span, is_filled: true });
+            start = fold.span.end;
+        }
+        places.extend(planned(Span::new(start, span.end)));
+        places
     }
 
     /// A base of the lowest level takes only the funds that all of its segments' files have. A patch adds the rest.

@@ -20,13 +20,16 @@ pub enum Kind {
     Joined,
     /// Part of the balance that a wallet takes away.
     Left,
-    /// A count of undecoded events, under the contract that emitted them.
+    /// A count of undecoded events. Its token matters only in the list of emitters, where it is the contract.
     Undecoded,
 }
 
 const KINDS: [Kind; 6] = [Kind::In, Kind::Out, Kind::Internal, Kind::Joined, Kind::Left, Kind::Undecoded];
 const KIND_BITS: u32 = 3;
 const NEGATIVE: u8 = 0x80;
+
+/// Pieces smaller than this together are summed on the async thread. It takes less time than changing threads.
+const INLINE_BYTES: usize = 32 << 10;
 
 impl Kind {
     /// Whether it stands for a transfer, and so counts from its own block.
@@ -233,18 +236,36 @@ pub fn join(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
 ///
 /// Each token keeps one posting of each kind, and one more for each later block at which some take effect.
 pub fn sum(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
-    sum_as(pieces, span, |posting| *posting)
+    sum_as(pieces, span, Height::MAX, |posting| *posting, |_| true)
 }
 
-/// Like [`sum`], but all that has changed a balance within the span becomes one signed [`Kind::In`].
-pub fn net(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
-    sum_as(pieces, span, |posting| match posting.kind {
+/// Like [`sum`], but all that has changed a balance within the span becomes one signed [`Kind::In`], or nothing if that
+/// is zero. What takes effect only after `until` is left out.
+pub fn net(pieces: &[Piece], span: Span, until: Height) -> Result<Bytes, Malformed> {
+    let counted_as = |posting: &Posting| match posting.kind {
         Kind::Undecoded => *posting,
         _ => Posting { kind: Kind::In, amount: posting.change(), ..*posting },
-    })
+    };
+    sum_as(pieces, span, until, counted_as, |sum| !sum.amount.is_zero())
 }
 
-fn sum_as(pieces: &[Piece], span: Span, counted_as: impl Fn(&Posting) -> Posting) -> Result<Bytes, Malformed> {
+/// Applies `combine` to each definition's pieces, off the async thread unless there is next to nothing to do.
+pub async fn combine_each<T: Send + 'static>(
+    pieces: Vec<Vec<Piece>>,
+    combine: impl Fn(&[Piece]) -> Result<T, Malformed> + Send + 'static,
+) -> Result<Vec<T>, Malformed> {
+    let is_small = pieces.iter().flatten().map(|piece| piece.section.len()).sum::<usize>() < INLINE_BYTES;
+    let work = move || pieces.iter().map(|pieces| combine(pieces)).collect();
+    if is_small { work() } else { store::blocking(work).await }
+}
+
+fn sum_as(
+    pieces: &[Piece],
+    span: Span,
+    until: Height,
+    counted_as: impl Fn(&Posting) -> Posting,
+    is_kept: impl Fn(&Posting) -> bool,
+) -> Result<Bytes, Malformed> {
     let mut writer = SectionWriter::new(span.start);
     let (mut sums, mut later) = (Vec::<Posting>::new(), Vec::new());
     let add = |sum: &mut Posting, posting: &Posting| {
@@ -254,7 +275,7 @@ fn sum_as(pieces: &[Piece], span: Span, counted_as: impl Fn(&Posting) -> Posting
     merge(pieces, |token, postings| {
         for posting in postings.iter() {
             if posting.effective >= span.end {
-                later.push(*posting);
+                later.extend((posting.effective <= until).then_some(*posting));
                 continue;
             }
             let posting = counted_as(posting);
@@ -271,7 +292,10 @@ fn sum_as(pieces: &[Piece], span: Span, counted_as: impl Fn(&Posting) -> Posting
             sums.push(sum);
         }
         later.clear();
-        writer.push(token, sums.drain(..));
+        sums.retain(&is_kept);
+        if !sums.is_empty() {
+            writer.push(token, sums.drain(..));
+        }
     })?;
     Ok(writer.finish())
 }

@@ -2,22 +2,21 @@
 
 use crate::agenda::Agenda;
 use crate::definition::{Definition, Name};
-use crate::emitters::Emitters;
+use crate::emitters::{Emitters, News};
 use crate::folder::Folder;
 use crate::gather::Gatherer;
-use crate::openings::Openings;
+use crate::holders::Read;
+use crate::openings::{Net, Openings};
 use crate::plan::Detail;
+use crate::remote::Remote;
 use crate::scan::Scan;
-use crate::section::Piece;
+use crate::section::{self, Piece};
 use crate::totals::{self, Totals};
 use crate::{AsOf, Balances, Holding, HoldingsError, Label, Statement, Subject, Undecoded};
 use corvid::{Address, Height, Span};
 use ledger::{Ledger, State};
 use std::sync::Arc;
 use store::{Store, blocking};
-
-/// Pieces smaller than this together are summed on the async thread. It takes less time than changing threads.
-const INLINE_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -33,12 +32,12 @@ impl Default for Config {
     }
 }
 
-/// Every node runs one, whatever its roles: it also scans the node's own segments for the others.
+/// Every node runs one, whatever its roles: it also reads and scans the node's own files for the others.
 pub struct Holdings {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) gatherer: Arc<Gatherer>,
     pub(crate) emitters: Emitters,
-    openings: Openings,
+    pub(crate) openings: Openings,
     agenda: Arc<Agenda>,
 }
 
@@ -50,27 +49,39 @@ impl Holdings {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let gatherer = Arc::new(Gatherer::new(ledger.clone(), store.clone(), peers, config.cache_bytes / 4 * 3));
-        let served = gatherer.clone();
-        routes.handle(move |scan: Scan| {
-            let gatherer = served.clone();
-            async move { gatherer.scanner.serve(scan).await }
-        });
+        let remote = Remote { ledger: ledger.clone(), peers };
+        let gatherer = Arc::new(Gatherer::new(remote, store.clone(), config.cache_bytes / 2));
         let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {
-            let (ledger, store) = (ledger.clone(), store.clone());
+            let store = store.clone();
             tokio::spawn(Folder { ledger, store, gatherer: gatherer.clone(), agenda: agenda.clone() }.run());
         }
         let holdings = Arc::new(Self {
             store,
+            emitters: Emitters::new(gatherer.clone()),
+            openings: Openings::new(gatherer.clone(), config.cache_bytes / 2),
             gatherer,
-            emitters: Emitters::new(),
-            openings: Openings::new(config.cache_bytes / 4),
             agenda,
         });
+        holdings.serve(routes, |this, read: Read| async move { this.gatherer.holders.serve(&read).await });
+        holdings.serve(routes, |this, net: Net| async move { this.openings.serve(net).await });
+        holdings.serve(routes, |this, news: News| async move { this.emitters.serve(news).await });
+        holdings.serve(routes, |this, scan: Scan| async move {
+            let view = this.gatherer.remote.ledger.view();
+            let definitions = this.gatherer.define(&view, scan.names).await?;
+            this.gatherer.scanner.scan_here(&view, definitions, &scan.targets).await
+        });
         let this = holdings.clone();
-        tokio::spawn(async move { this.emitters.warm_up(&this.gatherer, &*ledger).await });
+        tokio::spawn(async move { this.emitters.warm_up().await });
         holdings
+    }
+
+    fn serve<C: net::Call, F>(self: &Arc<Self>, routes: &mut net::Routes, handler: fn(Arc<Self>, C) -> F)
+    where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        let this = self.clone();
+        routes.handle(move |call| handler(this.clone(), call));
     }
 
     /// How many pieces of background work the index could start now. It is 0 once folding has caught up with W.
@@ -82,18 +93,17 @@ impl Holdings {
     pub async fn holdings(&self, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {
         let definition = self.definition(as_of, subject).await?;
         let pieces = self.pieces_below(as_of, &definition, as_of.block + 1);
-        let (pieces, emitted) = futures::try_join!(pieces, self.emitters.at(&self.gatherer, as_of))?;
-        let is_small = pieces.iter().map(|piece| piece.section.len()).sum::<usize>() < INLINE_BYTES;
+        let (pieces, emitted) = futures::try_join!(pieces, self.emitters.at(as_of))?;
         let (view, block) = (as_of.view.clone(), as_of.block);
-        let answer = move || {
-            let totals = Totals::at(&pieces, block)?;
+        let answer = move |pieces: &[Piece]| {
+            let totals = Totals::at(pieces, block)?;
             let holding =
                 |(token, amount)| Holding { token, amount, label: label(&view, &token), undecoded: emitted.by(&token) };
             let holdings: Vec<Holding> = totals.balances.into_iter().map(holding).collect();
             let tokens = holdings.iter().filter(|holding| holding.undecoded).count() as u64;
             Ok(Balances { holdings, undecoded: Undecoded { wallet_events: totals.undecoded_events, tokens } })
         };
-        if is_small { answer() } else { blocking(answer).await }
+        Ok(section::combine_each(vec![pieces], answer).await?.remove(0))
     }
 
     /// The roll-forward from the start of `from_block` through the bound.
@@ -108,7 +118,7 @@ impl Holdings {
         let (mut pieces, period, emitted) = futures::try_join!(
             self.pieces_below(as_of, &definition, from_block),
             self.pieces(as_of, &definition, Span::new(from_block, as_of.block + 1)),
-            self.emitters.at(&self.gatherer, as_of),
+            self.emitters.at(as_of),
         )?;
         pieces.extend(period);
         let (view, block) = (as_of.view.clone(), as_of.block);
@@ -125,17 +135,17 @@ impl Holdings {
 
     pub(crate) async fn definition(&self, as_of: &AsOf, subject: &Subject) -> Result<Arc<Definition>, HoldingsError> {
         let name = Name::of(subject, &as_of.view.funds, as_of.funds)?;
-        Ok(self.gatherer.define(&as_of.view, vec![name]).await.remove(0))
+        Ok(self.gatherer.define(&as_of.view, vec![name]).await?.remove(0))
     }
 
-    /// Pieces that give a definition's balances before block `end`, and what is yet to take effect then.
+    /// Pieces that give a definition's balances before block `end`, and what is yet to take effect by the bound.
     pub(crate) async fn pieces_below(
         &self,
         as_of: &AsOf,
         definition: &Arc<Definition>,
         end: Height,
     ) -> Result<Vec<Piece>, HoldingsError> {
-        self.openings.pieces(&self.gatherer, as_of, definition, end).await
+        Ok(self.openings.pieces(as_of, std::slice::from_ref(definition), end).await?.remove(0))
     }
 
     /// The fewest pieces that sum to a definition's postings from the blocks of `span`.

@@ -2,7 +2,7 @@
 //! from the stored events instead.
 //!
 //! Each segment brings a file with the legs of every registered fund. Above those stand levels of folds, each the sum
-//! of a few spans from the level below. Folds cover only blocks through W, whose transfers never change, so they stay
+//! of a few spans from the level below. Folds cover only settled blocks, whose transfers never change, so they stay
 //! true when segments are rewritten or their borders move.
 
 use crate::command::require;
@@ -133,7 +133,7 @@ impl Index {
     ) -> Result<Vec<FileId>, Refusal> {
         let span = task.span();
         // Unsettled blocks may have been replaced since they were read.
-        require!(!span.is_empty() && span.end <= log.watermark_end(), "{span} is not certified");
+        require!(is_settled(log, span), "{span} is not settled");
         match (*task, work) {
             (IndexTask::Segment(_), IndexWork::Segment(index)) => {
                 let segment = log.segments.get_mut(&span.start).filter(|segment| segment.span() == span);
@@ -160,6 +160,15 @@ impl Index {
             _ => Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
         }
     }
+}
+
+/// Whether settled segments hold every block of `span`.
+fn is_settled(log: &IngestLog, span: Span) -> bool {
+    let (Some(first), Some(last)) = (log.segments_in(span).next(), log.segments_in(span).next_back()) else {
+        return false;
+    };
+    let run = Span::new(first.span().start, last.span().end);
+    span.end <= log.watermark_end() || (run.covers(span) && log.is_settled_run(run))
 }
 
 fn check_shards(part: &Part) -> Result<(), Refusal> {

@@ -18,6 +18,8 @@ use store::{MemoryStore, Priority, Store, StoreError};
 
 pub const HISTORY: Height = 64 * 150;
 
+const STORE: Roles = Roles { ledger: false, worker: false, store: true, query: false };
+
 /// Counts reads, so that a test can tell an answer from the index from one that scans.
 pub struct CountingStore {
     store: Arc<MemoryStore>,
@@ -47,12 +49,14 @@ pub struct World {
     /// The stored blocks, the tip's present branch included.
     pub blocks: Vec<Block>,
     tip: Option<Grant>,
+    silent: Vec<tokio::net::TcpListener>,
     _servers: Vec<net::Server>,
     _dir: tempfile::TempDir,
 }
 
 impl World {
-    /// `extra_events` is the text of the profile's file of that name. Odd seeds have thousands of tokens.
+    /// `extra_events` is the text of the profile's file of that name. Odd seeds have thousands of tokens, and
+    /// enough further stores for keepers. Only the first three nodes hold files.
     pub async fn new(seed: u64, extra_events: &str, folds: bool) -> Self {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join("extra.jsonl"), extra_events).unwrap();
@@ -66,9 +70,11 @@ impl World {
         let sim = Simulator::open(Profile::load(dir.path().join("profile.toml")).unwrap(), dir.path()).unwrap();
 
         let (mut ledgers, mut listeners) = (Vec::<Arc<LocalLedger>>::new(), Vec::new());
-        for name in ["a", "b", "c"] {
+        let stores = if seed.is_multiple_of(2) { 0 } else { 8 };
+        let further = ["d", "e", "f", "g", "h", "i", "j", "k"].map(|name| (name, STORE)).into_iter().take(stores);
+        for (name, roles) in ["a", "b", "c"].map(|name| (name, Roles::ALL)).into_iter().chain(further) {
             let (listener, address) = net::testing::listener().await;
-            let node = NodeInfo { name: name.into(), address, zone: None, roles: Roles::ALL };
+            let node = NodeInfo { name: name.into(), address, zone: None, roles };
             ledgers
                 .push(ledgers.first().map_or_else(|| LocalLedger::new(node.clone()), |first| first.join(node.clone())));
             listeners.push(listener);
@@ -89,7 +95,15 @@ impl World {
             (node, routes.serve(listener, &credentials).unwrap())
         };
         let (nodes, _servers) = ledgers.into_iter().zip(listeners).map(start).unzip();
-        Self { sim, ledger, store, nodes, blocks: Vec::new(), tip: None, _servers, _dir: dir }
+        Self { sim, ledger, store, nodes, blocks: Vec::new(), tip: None, silent: Vec::new(), _servers, _dir: dir }
+    }
+
+    /// Registers a store that never answers, or moves a node to such an address. It stays listed as up.
+    pub async fn silence(&mut self, name: &str) {
+        let (listener, address) = net::testing::listener().await;
+        let roles = self.view().nodes.get(&name.into()).map_or(STORE, |node| node.info.roles);
+        self.ledger.join(NodeInfo { name: name.into(), address, zone: None, roles });
+        self.silent.push(listener);
     }
 
     pub fn view(&self) -> View {
@@ -137,21 +151,27 @@ impl World {
 
     /// Stores the next `checkpoints` (two at least) stretches of 64 blocks, a segment each, highest first.
     pub async fn backfill(&mut self, checkpoints: u64) {
+        for span in self.open_ranges(checkpoints).into_iter().rev() {
+            self.store_range(span).await;
+        }
+    }
+
+    /// Settles the next `checkpoints` stretches of 64 blocks, and leaves them pending.
+    pub fn open_ranges(&mut self, checkpoints: u64) -> Vec<Span> {
         let start = self.end();
         let cuts: Vec<Height> = (1..=checkpoints).map(|nth| start + 64 * nth).collect();
         self.blocks.extend(self.sim.blocks(Span::new(start, start + 64 * checkpoints)));
         let checkpoints = vec![self.sim.checkpoint(self.end() - 1)];
         self.ledger.apply(Command::Settle { checkpoints, cuts: cuts.clone() }).unwrap();
-        for &through in cuts.iter().rev() {
-            let span = Span::new(through - 64, through);
-            let grant = self.grant(Some(Task::Range(span))).await;
-            let (files, segment) = self.store_segment(&grant, span).await;
-            let checkpoints = vec![self.sim.checkpoint(span.last())];
-            grant
-                .commit(files, Work::Range { through, segments: vec![segment], checkpoints, gaps: Vec::new() })
-                .await
-                .unwrap();
-        }
+        cuts.into_iter().map(|end| Span::new(end - 64, end)).collect()
+    }
+
+    pub async fn store_range(&self, span: Span) {
+        let grant = self.grant(Some(Task::Range(span))).await;
+        let (files, segment) = self.store_segment(&grant, span).await;
+        let checkpoints = vec![self.sim.checkpoint(span.last())];
+        let work = Work::Range { through: span.end, segments: vec![segment], checkpoints, gaps: Vec::new() };
+        grant.commit(files, work).await.unwrap();
     }
 
     /// Makes `branch` the tip, a segment a block, in place of any blocks at its heights or above.

@@ -1,0 +1,92 @@
+//! Reads a question's sections where their files are. Each holder gets one call, and replies with one sum for each key.
+
+use crate::HoldingsError;
+use crate::cache::Sections;
+use crate::definition::Key;
+use crate::plan::Detail;
+use crate::remote::Remote;
+use crate::section::{self, Piece};
+use bytes::Bytes;
+use corvid::Span;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use ledger::{File, State};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Files that are read at once for one caller.
+const READS_AT_ONCE: usize = 32;
+
+/// Holders that one question calls at once. Only while folding is far behind are there more.
+const CALLS_AT_ONCE: usize = 128;
+
+/// How long a holder has for one key's sections before they are also read from here, from any copy.
+const HEDGE: Duration = Duration::from_millis(100);
+
+/// What each further key adds to that.
+const HEDGE_PER_KEY: Duration = Duration::from_millis(10);
+
+/// A place in a result that is still to be filled: the number of a key or definition, and the blocks wanted.
+pub type Slot = (usize, Span);
+
+/// The reply has a section for each key, with as much `detail` as is needed of `span`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Read {
+    pub keys: Vec<Key>,
+    pub files: Vec<(File, Vec<Slot>)>,
+    pub span: Span,
+    pub detail: Detail,
+}
+
+impl net::Call for Read {
+    const NAME: &'static str = "holdings.read";
+    type Reply = Result<Vec<Bytes>, HoldingsError>;
+}
+
+/// Sections, each with the slot that it fills.
+pub type Filled = Vec<(Slot, Bytes)>;
+
+pub struct Holders {
+    pub remote: Remote,
+    pub sections: Sections,
+}
+
+impl Holders {
+    /// Reads this node's own files, and has the holders of the others sum theirs.
+    pub async fn read(&self, view: &State, mut all: Read) -> Result<Filled, HoldingsError> {
+        let holder = |(file, _): &(File, _)| match file.copy_on(self.remote.here()) {
+            Some(_) => None,
+            None => store::holders(&view.nodes, file).first().map(|node| &node.info.name),
+        };
+        let shares = std::mem::take(&mut all.files).into_iter().into_group_map_by(holder);
+        let read = async |holder, share: Read| {
+            let Some(holder) = holder else { return self.read_here(&share).await };
+            let hedge = HEDGE + HEDGE_PER_KEY * (share.keys.len() as u32 - 1);
+            let local = self.serve(&share).boxed();
+            let sums = self.remote.call_or(view.nodes.get(holder), || share.clone(), Some(hedge), local).await?;
+            Ok((0..).map(|nth| (nth, share.span)).zip(sums).collect())
+        };
+        let reads: Vec<_> =
+            shares.into_iter().map(|(holder, files)| read(holder, Read { files, ..all.clone() }).boxed()).collect();
+        stream::iter(reads).buffer_unordered(CALLS_AT_ONCE).try_concat().boxed().await
+    }
+
+    /// Brings the sections here as they are, from any copy.
+    pub async fn read_here(&self, read: &Read) -> Result<Filled, HoldingsError> {
+        let read_file = async |file: &File, slots: &[Slot]| {
+            let keys: Vec<Key> = slots.iter().map(|&(nth, _)| read.keys[nth]).collect();
+            Ok(slots.iter().copied().zip(self.sections.read(file, &keys).await?).collect::<Filled>())
+        };
+        let reads: Vec<_> = read.files.iter().map(|(file, slots)| read_file(file, slots).boxed()).collect();
+        stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed().await
+    }
+
+    pub async fn serve(&self, read: &Read) -> Result<Vec<Bytes>, HoldingsError> {
+        let mut pieces = vec![Vec::new(); read.keys.len()];
+        for ((nth, sources), section) in self.read_here(read).await? {
+            pieces[nth].push(Piece { section, sources });
+        }
+        let Read { span, detail, .. } = *read;
+        Ok(section::combine_each(pieces, move |pieces| detail.combine(pieces, span)).await?)
+    }
+}

@@ -1,0 +1,62 @@
+//! Sends each question to the node that *keeps* its subject, so that memory and work grow with the cluster.
+//!
+//! A keeper holds nothing but caches, and is asked only about certified blocks. Any node would give the same reply.
+
+use crate::HoldingsError;
+use crate::definition::Key;
+use crate::gather::PATIENCE;
+use crate::remote::Remote;
+use corvid::Height;
+use ledger::{DecoderVersion, Node, State, View};
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+/// With fewer stores than this beside the ledger's members, the node that is asked has much of the index on its own
+/// disk, and passing the question on would only add a call.
+const LEAST_KEEPERS: usize = 8;
+
+/// How long a keeper has to read the index before the node that was asked does so too.
+pub const HEDGE: Duration = Duration::from_millis(400);
+
+/// The same for a batch of funds.
+pub const BATCH_HEDGE: Duration = Duration::from_secs(2);
+
+/// The same where it must scan. By then a keeper that works has said that the answer is not ready.
+pub const SCAN_HEDGE: Duration = PATIENCE.saturating_add(Duration::from_secs(1));
+
+/// How long a keeper waits to learn of blocks that the caller has seen certified.
+const CATCH_UP: Duration = Duration::from_millis(250);
+
+/// The nodes that share the questions which the index can answer. There are none in a small cluster.
+pub fn of_index(view: &State) -> Vec<&Node> {
+    let stores: Vec<&Node> = stores(view).filter(|node| !node.info.roles.ledger).collect();
+    if stores.len() < LEAST_KEEPERS { Vec::new() } else { stores }
+}
+
+/// The nodes that share the questions which need a scan. That is worth doing only once in a cluster of any size.
+pub fn of_scans(view: &State) -> Vec<&Node> {
+    Some(of_index(view)).filter(|keepers| !keepers.is_empty()).unwrap_or_else(|| stores(view).collect())
+}
+
+fn stores(view: &State) -> impl Iterator<Item = &Node> {
+    view.nodes.iter().filter(|node| node.info.roles.store && node.health.up)
+}
+
+/// Every node makes the same choice, and a keeper that comes or goes moves only its own share.
+pub fn choose(keepers: Vec<&Node>, key: Key, era: u64) -> Option<&Node> {
+    let hasher = foldhash::quality::FixedState::default();
+    keepers.into_iter().max_by_key(|node| hasher.hash_one((key, era, &node.info.name)))
+}
+
+/// A view in which the blocks below `end` are certified, and `decoder` has taken over.
+pub async fn view_for(remote: &Remote, end: Height, decoder: DecoderVersion) -> Result<View, HoldingsError> {
+    let caught_up = async {
+        let mut view = remote.ledger.view();
+        while view.log.watermark_end() < end || view.decoders.active < decoder {
+            view = remote.ledger.view_after(view.revision).await;
+        }
+        view
+    };
+    let behind = |_| HoldingsError::Unavailable("this node's view of the ledger is behind".into());
+    tokio::time::timeout(CATCH_UP, caught_up).await.map_err(behind)
+}
