@@ -10,10 +10,9 @@ from itertools import accumulate
 from checker.analyst import PINS, pinned
 from checker.case import Case, Verdicts, differ
 from checker.history import NO_REPLY, Entry
-from checker.load import LOG_DELAY_S, is_whole
+from checker.load import is_whole
 
 ERROR_CODES = {401: {"unauthorized"}, 403: {"forbidden"}, 409: {"past_watermark"}, 503: {"unavailable", "not_ready"}}
-LOSES_LOG = ("wipe", "older_disk")
 
 
 def _highest_before(marks: Iterable[tuple[float, int]]) -> Callable[[Entry], int]:
@@ -90,14 +89,7 @@ def fund_limits(case: Case) -> Verdicts:
 
 
 def query_log(case: Case) -> Verdicts:
-    """The log has each analyst's answered questions with their bounds, unless the node then lost power or its disk."""
-    faults = case.history.of("fault")
-    # When faults came from outside, a node's silence is all that the record shows of them.
-    losses = (
-        [f for f in faults if f.ask["what"] in LOSES_LOG]
-        if faults
-        else [e for e in case.history.entries if e.status == NO_REPLY]
-    )
+    """The log has each analyst's answered questions with their bounds, whatever became of the node."""
     for listing in case.history.answers("log"):
         if listing.user is None:
             logged = Counter(
@@ -105,9 +97,7 @@ def query_log(case: Case) -> Verdicts:
                 for row in listing.reply["entries"]
             )
             for entry in case.history.entries:
-                if entry.user != listing.ask["user"] or not entry.bounded:
-                    continue
-                if not any(x.node == entry.node and x.sent - LOG_DELAY_S < entry.done < x.done for x in losses):
+                if entry.user == listing.ask["user"] and entry.bounded:
                     key = (
                         entry.node,
                         entry.reply["block"],

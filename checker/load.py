@@ -19,8 +19,6 @@ MOST_WALLETS = 1000
 """Of a sampled fund. The oracle adds each one up anew for every answer."""
 PATIENCE_S = 120.0
 """For a node to answer, at the start and after the last fault."""
-LOG_DELAY_S = 10.0
-"""The query log has its copies about 2 s after an answer."""
 REPEATS_PER_NODE = 15
 EXTREME_WALLETS = "select sender, recipient from transfers order by amount desc, block desc limit 12"
 
@@ -65,7 +63,6 @@ class Load:
         """Every fault must have ended, or end within `PATIENCE_S`."""
         with ThreadPoolExecutor(len(self.client.nodes)) as pool:
             list(pool.map(self._sweep, self.client.nodes))
-        time.sleep(LOG_DELAY_S)
         deadline = time.monotonic() + PATIENCE_S
         for user, _ in self._admin.users:
             self._insist(random.choice(list(self.client.nodes)), "log", {"user": user.name, "limit": 100_000}, deadline)

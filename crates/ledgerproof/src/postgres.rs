@@ -18,9 +18,12 @@ pub async fn serve(
     tls: Option<rustls::ServerConfig>,
 ) -> Result<()> {
     let Some(listener) = listener else { return Ok(()) };
-    let log = node.query_log.clone();
+    let (log, home) = (node.query_log.clone(), tokio::runtime::Handle::current());
     let record: Box<pg::Record> = Box::new(move |user, statement, outcome| {
-        log.record(user, format!("postgres: {statement}"), outcome).map_err(|error| format!("{error:#}"))
+        let (log, user) = (log.clone(), user.to_owned());
+        // Connections to other nodes are shared, so they must belong to the node's own runtime.
+        let recorded = home.spawn(async move { log.record(&user, format!("postgres: {statement}"), outcome).await });
+        Box::pin(async { async { recorded.await? }.await.map_err(|error| format!("{error:#}")) })
     });
     Ok(pg::serve(pg::Config { ledger: node.ledger.clone(), engine: node.engine.clone(), tls, record }, listener)
         .await?)

@@ -200,6 +200,23 @@ async fn a_lone_import_survives() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs root"]
+async fn a_lone_question_stays_in_the_query_log() -> Result<()> {
+    let plant = Plant::new(QUIET_CHAIN).await?;
+    let client = plant.world.client();
+    plant.world.chain.replicas.iter().for_each(|replica| replica.process.kill());
+    plant.start().await?;
+    for nth in 0..CUTS {
+        let question = format!("SELECT count(*) + {nth} FROM funds");
+        until("an answer", || client.rows(&question)).await?;
+        plant.cut_power_and_restart().await?;
+        let log = until("the log", || async { client.get("/v1/log", &[("limit", "1".into())]).await?.ok() }).await?;
+        ensure!(log["entries"][0]["request"] == question, "the question is gone: {log}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root"]
 async fn backfill_keeps_every_record_that_was_listed() -> Result<()> {
     let plant = Plant::new(LONG_CHAIN).await?;
     let (chain, mut listed) = (&plant.world.chain, 0);

@@ -118,7 +118,7 @@ impl Connection {
 
     async fn fail(&mut self, error: Error, request: Option<Arc<str>>) -> Result<()> {
         if let Some(request) = request
-            && let Err(unrecorded) = self.record(&request, Err(error.message.clone()))
+            && let Err(unrecorded) = self.record(&request, Err(error.message.clone())).await
         {
             tracing::warn!(error = unrecorded.message, "a failed statement is not in the query log");
         }

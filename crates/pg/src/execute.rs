@@ -38,8 +38,9 @@ fn no_cursor(name: &str) -> Error {
 }
 
 impl Connection {
-    pub fn record(&self, request: &str, outcome: Result<Option<&Stamp>, String>) -> Result<()> {
-        Ok((self.seat.server.record)(&self.seat.name, request.into(), outcome).map_err(QueryError::Unavailable)?)
+    pub async fn record(&mut self, request: &str, outcome: Result<Option<Stamp>, String>) -> Result<()> {
+        let recorded = (self.seat.server.record)(&self.seat.name, request.into(), outcome);
+        Ok(recorded.await.map_err(QueryError::Unavailable)?)
     }
 
     fn check_not_failed(&self) -> Result<()> {
@@ -54,7 +55,7 @@ impl Connection {
             Stage::Bound(Statement::Show(name), _) => {
                 self.check_not_failed()?;
                 let rows = self.show(&name)?;
-                self.record(&portal.request, Ok(None))?;
+                self.record(&portal.request, Ok(None)).await?;
                 Started { rows, bound: None }
             }
             _ => return Ok(portal),
@@ -119,7 +120,7 @@ impl Connection {
         let (session, has_bound) = self.session(&mut query, true).await?;
         let answer = session.run(query, params).await?;
         let (bound, rows) = (has_bound.then_some(answer.bound), Rows::new(answer)?);
-        self.record(request, Ok(bound.as_ref()))?;
+        self.record(request, Ok(bound)).await?;
         Ok(Started { rows, bound })
     }
 
@@ -185,14 +186,14 @@ impl Connection {
             Statement::Fetch { cursor: name, count } => {
                 // It is out of the map while it runs, so a fetch that fails cannot be followed by one that skips rows.
                 let mut cursor = self.cursors.remove(&name).ok_or_else(|| no_cursor(&name))?;
-                self.record(request, Ok(cursor.bound.as_ref()))?;
+                self.record(request, Ok(cursor.bound)).await?;
                 let count = cursor.rows.send(formats, count, &mut self.writer).await?;
                 self.cursors.insert(name, cursor);
                 Ok(format!("FETCH {count}"))
             }
             other => {
                 let tag = self.change_state(other)?;
-                self.record(request, Ok(None))?;
+                self.record(request, Ok(None)).await?;
                 Ok(tag.into())
             }
         }

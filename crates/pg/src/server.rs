@@ -5,6 +5,7 @@ use crate::error::{Error, Result};
 use crate::settings::Settings;
 use crate::wire::{self, MAX_STARTUP_BYTES, Reader, Request, Writer};
 use bytes::{Buf, Bytes};
+use futures::future::BoxFuture;
 use ledger::{Ledger, State, User};
 use parking_lot::Mutex;
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
@@ -36,7 +37,8 @@ const TLS_REQUEST: u32 = 80_877_103;
 const GSS_REQUEST: u32 = 80_877_104;
 
 /// Notes a user's statement with its bound or its error. If that fails, the statement gets no answer.
-pub type Record = dyn Fn(&str, String, Result<Option<&Stamp>, String>) -> Result<(), String> + Send + Sync;
+pub type Record =
+    dyn Fn(&str, String, Result<Option<Stamp>, String>) -> BoxFuture<'static, Result<(), String>> + Send + Sync;
 
 pub struct Config {
     pub ledger: Arc<dyn Ledger>,

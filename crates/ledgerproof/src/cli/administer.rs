@@ -35,6 +35,12 @@ pub enum Administer {
         /// Shows only this user's entries
         #[arg(long)]
         user: Option<String>,
+        /// Shows only entries at or after this time, such as 2026-03-31T17:00:00Z
+        #[arg(long, value_name = "TIME")]
+        since: Option<jiff::Timestamp>,
+        /// Shows only entries before this time
+        #[arg(long, value_name = "TIME")]
+        until: Option<jiff::Timestamp>,
         /// Shows only the newest so many entries
         #[arg(long, default_value_t = 100)]
         limit: usize,
@@ -131,8 +137,7 @@ impl Administer {
         let (call, shown) = self.call()?;
         let body = options.connect()?.send(&call).await?.bytes().await?;
         if let Administer::Backup { out } = &self {
-            Backup::parse(&body)?;
-            let saved = net::durable::write(&std::path::absolute(out)?, &body);
+            let saved = net::durable::write(out, &serde_json::to_vec(&Backup::parse(&body)?)?);
             saved.with_context(|| format!("cannot write {}", out.display()))?;
         }
         let (list, columns) = match shown {
@@ -177,9 +182,12 @@ impl Administer {
             A::Nodes(Nodes::Remove { name, force }) => {
                 (Call::new(Method::DELETE, &["nodes", name]).with("force", Some(force)), Nothing)
             }
-            A::Log { user, limit } => {
+            A::Log { user, since, until, limit } => {
                 let call = Call::get("log").with("user", user.as_ref()).with("limit", Some(limit));
-                (call, List("entries", "time user node block certified request error"))
+                (
+                    call.with("since", *since).with("until", *until),
+                    List("entries", "time user node block certified request error"),
+                )
             }
             A::Check => (Call::post("check", ""), Report),
             A::Backup { .. } => (Call::get("backup"), Nothing),

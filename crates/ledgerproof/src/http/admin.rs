@@ -1,11 +1,10 @@
-//! Users, keys, nodes, backups and checks.
+//! Users, keys, nodes and checks.
 
 use super::App;
 use super::error::{ApiError, Result};
 use super::request::{Admin, Body, Caller, Params};
 use crate::node::Node;
-use crate::query_log::Entry;
-use crate::setup::{Backup, new_token};
+use crate::setup::new_token;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -27,15 +26,17 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(list_keys, rotate_key))
         .routes(routes!(drain_node, undrain_node))
         .routes(routes!(remove_node))
-        .routes(routes!(query_log))
-        .routes(routes!(backup))
         .routes(routes!(check))
 }
 
 /// Notes an admin's request in the query log, and then makes the change.
 pub async fn change(node: &Node, admin: &Admin, request: String, command: Command) -> Result<Outcome> {
-    node.query_log.record(&admin.0.user.name, request, Ok(None)).map_err(ApiError::unavailable)?;
+    note(node, &admin.0.user, request).await?;
     Ok(node.ledger.submit(command).await?)
+}
+
+pub async fn note(node: &Node, admin: &User, request: String) -> Result<()> {
+    node.query_log.record(&admin.name, request, Ok(None)).await.map_err(ApiError::unavailable)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -183,43 +184,6 @@ async fn remove_node(
     change(&node, &admin, format!("remove {name}"), Command::RemoveNode { node: name, force }).await.map(no_content)
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-struct LogFilter {
-    user: Option<String>,
-    /// Only entries at or after this RFC 3339 time.
-    #[param(value_type = Option<String>)]
-    since: Option<jiff::Timestamp>,
-    /// Only the newest so many.
-    limit: Option<usize>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct Log {
-    entries: Vec<Entry>,
-}
-
-/// Who asked what, at which bound, oldest first.
-#[utoipa::path(get, path = "/v1/log", params(LogFilter), responses((status = OK, body = Log), ApiError))]
-async fn query_log(State(node): App, _: Admin, Params(filter): Params<LogFilter>) -> Result<Json<Log>> {
-    let mut entries = node.query_log.entries().await.map_err(ApiError::unavailable)?;
-    entries.retain(|entry| {
-        filter.user.as_ref().is_none_or(|user| *user == entry.user) && Some(entry.time) >= filter.since
-    });
-    entries.drain(..entries.len().saturating_sub(filter.limit.unwrap_or(usize::MAX)));
-    Ok(Json(Log { entries }))
-}
-
-/// What the chain cannot give again, for `ledgerproof restore`. It holds the signing key, so keep it secret.
-#[utoipa::path(get, path = "/v1/backup", responses((status = OK, body = Object), ApiError))]
-async fn backup(State(node): App, Admin(caller): Admin) -> Result<Json<Backup>> {
-    node.query_log.record(&caller.user.name, "take a backup".into(), Ok(None)).map_err(ApiError::unavailable)?;
-    let query_log = node.query_log.entries().await.map_err(ApiError::unavailable)?;
-    let genesis = node.ledger.view().genesis().expect("the caller was found in a founded ledger");
-    Ok(Json(Backup::new(genesis, query_log)))
-}
-
 #[derive(Serialize, ToSchema)]
 struct CheckReport {
     /// False if anything was wrong, even if it has been put right since.
@@ -234,7 +198,7 @@ struct CheckReport {
 #[utoipa::path(post, path = "/v1/check", responses((status = OK, body = CheckReport), ApiError))]
 async fn check(State(node): App, Admin(Caller { user, view }): Admin) -> Result<Json<CheckReport>> {
     drop(view);
-    node.query_log.record(&user.name, "check everything".into(), Ok(None)).map_err(ApiError::unavailable)?;
+    note(&node, &user, "check everything".into()).await?;
     let copies = store::check(&*node.ledger, &node.peers).await?;
     let segments = ingest::audit(&*node.ledger, &node.peers).await?;
     Ok(Json(CheckReport { clean: copies.is_clean() && segments.is_clean(), copies, segments }))

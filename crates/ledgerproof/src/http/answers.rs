@@ -39,8 +39,8 @@ pub async fn logged(
     work: impl Future<Output = Result<(Stamp, Response)>>,
 ) -> Result<Response> {
     let result = work.await;
-    let outcome = result.as_ref().map(|(stamp, _)| Some(stamp)).map_err(|error| error.message.clone());
-    node.query_log.record(&caller.user.name, request, outcome).map_err(ApiError::unavailable)?;
+    let outcome = result.as_ref().map(|(stamp, _)| Some(*stamp)).map_err(|error| error.message.clone());
+    node.query_log.record(&caller.user.name, request, outcome).await.map_err(ApiError::unavailable)?;
     result.map(|(_, response)| response)
 }
 

@@ -5,6 +5,7 @@ mod answers;
 mod console;
 mod error;
 mod evidence;
+mod log;
 mod metrics;
 mod question;
 mod registries;
@@ -39,9 +40,9 @@ pub fn router(node: Arc<Node>, answers_queries: bool) -> Router {
     let mut routes = OpenApiRouter::with_openapi(Description::openapi());
     routes = routes.routes(routes!(health)).routes(routes!(readiness)).merge(metrics::routes());
     if answers_queries {
-        routes =
-            routes.merge(status::routes()).merge(answers::routes()).merge(registries::routes()).merge(admin::routes());
-        routes = routes.merge(evidence::routes()).merge(console::routes());
+        let analysts = [status::routes(), answers::routes(), evidence::routes(), console::routes()];
+        let admins = [registries::routes(), admin::routes(), log::routes()];
+        routes = analysts.into_iter().chain(admins).fold(routes, OpenApiRouter::merge);
     }
     let (router, mut description) = routes.split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -2,8 +2,10 @@
 
 use crate::query_log::Entry;
 use anyhow::{Context, Result, ensure};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ledger::Genesis;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::Path;
 
 const FORMAT: u32 = 1;
@@ -12,12 +14,32 @@ const FORMAT: u32 = 1;
 pub struct Backup {
     format: u32,
     pub genesis: Genesis,
-    pub query_log: Vec<Entry>,
+    /// It comes last, so that it can be streamed. The text may have repeats, in any order.
+    pub query_log: BTreeSet<Entry>,
 }
 
 impl Backup {
-    pub fn new(genesis: Genesis, query_log: Vec<Entry>) -> Self {
-        Self { format: FORMAT, genesis, query_log }
+    pub fn new(genesis: Genesis) -> Self {
+        Self { format: FORMAT, genesis, query_log: BTreeSet::new() }
+    }
+
+    /// The file's text, a batch of the query log at a time.
+    pub fn stream(
+        genesis: Genesis,
+        query_log: impl Stream<Item = Result<Vec<Entry>>>,
+    ) -> impl Stream<Item = Result<Vec<u8>>> {
+        let mut head = serde_json::to_vec(&Self::new(genesis)).expect("a backup is plain data");
+        let end = head.split_off(head.len() - "]}".len());
+        let mut separator = "";
+        let entries = query_log.map_ok(move |entries| {
+            let mut text = Vec::new();
+            for entry in entries {
+                text.extend(std::mem::replace(&mut separator, ",").as_bytes());
+                serde_json::to_writer(&mut text, &entry).expect("an entry is plain data");
+            }
+            text
+        });
+        stream::iter([Ok(head)]).chain(entries).chain(stream::iter([Ok(end)]))
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self> {

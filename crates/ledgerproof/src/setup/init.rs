@@ -54,7 +54,7 @@ impl Registries {
             segment::Decoder::new(version, genesis.decoders.abis(version))
                 .with_context(|| path.display().to_string())?;
         }
-        Ok(Backup::new(genesis, Vec::new()))
+        Ok(Backup::new(genesis))
     }
 }
 

@@ -122,6 +122,29 @@ async fn a_corrected_fund_and_a_new_abi_leave_earlier_answers_reproducible() -> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_answered_question_is_in_the_log_though_its_node_loses_its_disk_at_once() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (cluster, question) = (&world.cluster, "SELECT 'the last question'");
+    let all_up = || async { require(cluster.status().await?.nodes.iter().filter(|it| it.up).count() == 3, "not yet") };
+    until("every node to be up", all_up).await?;
+    world.client().rows(question).await?;
+    cluster.nodes[0].process.kill();
+    std::fs::remove_dir_all(&cluster.nodes[0].dir)?;
+
+    let log =
+        async |query: &[(&str, String)]| Ok(cluster.clients[1].get("/v1/log", query).await?.ok()?["entries"].take());
+    let entries: Value = until("the log", || log(&[])).await?;
+    assert_eq!(
+        (&entries[0]["request"], &entries[0]["node"], &entries[1]),
+        (&json!(question), &json!("n1"), &Value::Null)
+    );
+    let time = entries[0]["time"].as_str().context("a time")?;
+    assert_eq!(log(&[("since", time.into())]).await?, entries);
+    assert_eq!(log(&[("until", time.into())]).await?, json!([]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_outlives_the_whole_cluster() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (old, site) = (&world.cluster.manifest, &world.turn.site);

@@ -1,0 +1,210 @@
+//! The record of who asked what, at which bound.
+//!
+//! An entry is synced to the spools of two nodes before its answer is sent. Every few seconds each spool is moved into
+//! the store, and readers drop the repeats.
+
+mod archive;
+mod spool;
+
+use anyhow::{Result, anyhow, ensure};
+use archive::Archive;
+use bytes::Bytes;
+use corvid::{B256, Height};
+use futures::future::try_join_all;
+use futures::stream::{FuturesUnordered, Stream, StreamExt};
+use ledger::{Ledger, State};
+use net::{Call, Peers, Routes};
+use serde::{Deserialize, Serialize};
+use spool::Spool;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use store::Store;
+use tokio::time::timeout;
+
+/// The spools that an entry is written to, so that it outlasts the loss of any one disk.
+const SPOOLS: usize = 2;
+
+/// Nodes that may be asked in place of one that is silent or fails.
+const STAND_INS: usize = 2;
+
+/// Silence after which the next node is asked as well.
+const HEDGE_DELAY: Duration = Duration::from_millis(20);
+
+const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Each archiving costs two ledger entries.
+const ARCHIVE_INTERVAL: Duration = Duration::from_secs(5);
+
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
+#[schema(as = LogEntry)]
+pub struct Entry {
+    /// By the node's clock.
+    #[schema(value_type = String)]
+    pub time: jiff::Timestamp,
+    /// Tells equal questions apart, and a repeat of an entry from another entry.
+    pub nonce: u32,
+    pub node: String,
+    pub user: String,
+    pub request: String,
+    pub block: Option<Height>,
+    #[schema(value_type = Option<String>)]
+    pub block_hash: Option<B256>,
+    pub certified: Option<bool>,
+    pub funds_version: Option<u64>,
+    pub decoder_version: Option<u64>,
+    pub error: Option<String>,
+}
+
+/// A request's bound, if it has one, or why it failed.
+pub type Outcome = Result<Option<query::Stamp>, String>;
+
+/// Asks a node to archive its spool now.
+#[derive(Serialize, Deserialize)]
+struct Flush;
+
+impl Call for Flush {
+    const NAME: &'static str = "query-log/flush";
+    type Reply = Result<(), String>;
+}
+
+/// Asks a node to sync a line to its spool.
+#[derive(Serialize, Deserialize)]
+struct Append(Bytes);
+
+impl Call for Append {
+    const NAME: &'static str = "query-log/append";
+    type Reply = Result<(), String>;
+}
+
+pub struct QueryLog {
+    ledger: Arc<dyn Ledger>,
+    peers: Peers,
+    spool: Spool,
+    archive: Archive,
+}
+
+impl QueryLog {
+    /// Leaves a backup's entries where the node will archive them.
+    pub fn restore(dir: &Path, entries: &BTreeSet<Entry>) -> Result<()> {
+        Ok(spool::create(dir, &entries.iter().flat_map(line).collect::<Vec<u8>>())?)
+    }
+
+    pub fn start(
+        dir: PathBuf,
+        ledger: Arc<dyn Ledger>,
+        store: Arc<dyn Store>,
+        peers: Peers,
+        routes: &mut Routes,
+    ) -> Result<Arc<Self>> {
+        let archive = Archive::new(ledger.clone(), store);
+        let log = Arc::new(Self { ledger, peers, spool: Spool::open(dir)?, archive });
+        let (appended, flushed, timed) = (log.clone(), log.clone(), log.clone());
+        routes.handle(move |Append(line)| {
+            let log = appended.clone();
+            async move { log.spool.append(line).await }
+        });
+        routes.handle(move |Flush| {
+            let log = flushed.clone();
+            async move { log.archive.take_from(&log.spool).await.map_err(|error| format!("{error:#}")) }
+        });
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(ARCHIVE_INTERVAL).await;
+                if let Err(error) = timed.archive.take_from(&timed.spool).await {
+                    tracing::warn!(error = format!("{error:#}"), "could not archive the query log yet");
+                }
+            }
+        });
+        Ok(log)
+    }
+
+    /// Notes a request and how it ended. An answer that cannot be noted must not be sent.
+    pub async fn record(&self, user: &str, request: String, outcome: Outcome) -> Result<()> {
+        let stamp = outcome.as_ref().ok().copied().flatten();
+        let entry = Entry {
+            time: jiff::Timestamp::now(),
+            nonce: rand::random(),
+            node: self.ledger.vitals().node().to_string(),
+            user: user.to_owned(),
+            request,
+            block: stamp.and_then(|stamp| stamp.block),
+            block_hash: stamp.and_then(|stamp| stamp.block_hash),
+            certified: stamp.map(|stamp| stamp.certified),
+            funds_version: stamp.map(|stamp| stamp.funds_version.0),
+            decoder_version: stamp.map(|stamp| stamp.decoder_version.0),
+            error: outcome.err(),
+        };
+        self.keep(line(&entry).into()).await
+    }
+
+    /// Writes to this node's spool and the next node's, with others standing in. If only one can write, one must do.
+    async fn keep(&self, line: Bytes) -> Result<()> {
+        let neighbours = self.neighbours(SPOOLS - 1 + STAND_INS);
+        let spools = [None].into_iter().chain(neighbours.into_iter().map(Some));
+        let mut appends = spools.map(|address| self.append(address, line.clone()));
+        let mut under_way: FuturesUnordered<_> = appends.by_ref().take(SPOOLS).collect();
+        let (mut kept, mut failures) = (0, Vec::new());
+        while kept < SPOOLS && !under_way.is_empty() {
+            match timeout(HEDGE_DELAY, under_way.select_next_some()).await {
+                Ok(Ok(())) => kept += 1,
+                failure_or_silence => {
+                    failures.extend(failure_or_silence.ok().and_then(Result::err));
+                    under_way.extend(appends.next());
+                }
+            }
+        }
+        ensure!(kept > 0, "no node can write the query log: {}", failures.join("; "));
+        Ok(())
+    }
+
+    /// To the spool of the node at `address`, or else to this node's.
+    async fn append(&self, address: Option<String>, line: Bytes) -> Result<(), String> {
+        match address {
+            Some(address) => self.call(&address, &Append(line), APPEND_TIMEOUT).await,
+            None => timeout(APPEND_TIMEOUT, self.spool.append(line)).await.map_err(|_| "this node's disk is stuck")?,
+        }
+    }
+
+    /// The addresses of the keepers that follow this node by name, round the ring.
+    fn neighbours(&self, count: usize) -> Vec<String> {
+        let (view, own) = (self.ledger.view(), self.ledger.vitals().node());
+        let [after, before] = [true, false]
+            .map(|after| keepers(&view).filter(move |node| node.name != *own && (node.name > *own) == after));
+        after.chain(before).take(count).map(|node| node.address.clone()).collect()
+    }
+
+    /// Every entry, with those still in the spools of nodes that are up. They come in no order and with repeats.
+    pub async fn entries(&self) -> Result<impl Stream<Item = Result<Vec<Entry>>> + use<>> {
+        let view = self.ledger.view();
+        let flush = async |node: &ledger::NodeInfo| {
+            let flushed = self.call(&node.address, &Flush, FLUSH_TIMEOUT).await;
+            flushed.map_err(|error| anyhow!("{} could not archive its query log: {error}", node.name))
+        };
+        try_join_all(keepers(&view).map(flush)).await?;
+        Ok(self.archive.read(self.ledger.confirmed_view().await?))
+    }
+
+    async fn call<C>(&self, address: &str, call: &C, timeout: Duration) -> Result<(), String>
+    where
+        C: Call<Reply = Result<(), String>>,
+    {
+        self.peers.call(address, call, timeout).await.map_err(|error| error.to_string()).flatten()
+    }
+}
+
+/// The nodes that are up and may have entries in their spools, by name.
+fn keepers(view: &State) -> impl Iterator<Item = &ledger::NodeInfo> {
+    let up = view.nodes.iter().filter(|node| node.health.up).map(|node| &node.info);
+    up.filter(|node| node.roles.query || node.roles.ledger)
+}
+
+/// The line break comes first, so that an entry never joins one that was cut short.
+fn line(entry: &Entry) -> Vec<u8> {
+    let mut line = vec![b'\n'];
+    serde_json::to_writer(&mut line, entry).expect("an entry is plain data");
+    line
+}
