@@ -16,6 +16,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The last stretch of history that is measured.
 const SAMPLE_BLOCKS: u64 = 512;
+/// About what the endpoint puts in one chunk.
+const CHUNK_EVENTS: u64 = 2600;
 
 fn discard<T>(value: T) {
     black_box(value);
@@ -83,13 +85,14 @@ fn main() -> anyhow::Result<()> {
     each_block("Merkle tree", |block| discard(merkle_root(block)));
 
     let frames: Vec<_> = blocks.into_iter().map(Frame::Block).collect();
+    let chunk_blocks = (frames.len() as u64 * CHUNK_EVENTS).div_ceil(events.max(1)) as usize;
     for codec in Compression::ALL {
         let encode = |frames| wire::encode(frames, codec);
-        let source = nanoseconds(events, || frames.chunks(1).map(encode).for_each(discard)).1;
-        let chunks: Vec<_> = frames.chunks(1).map(encode).collect();
+        let source = nanoseconds(events, || frames.chunks(chunk_blocks).map(encode).for_each(discard)).1;
+        let chunks: Vec<_> = frames.chunks(chunk_blocks).map(encode).collect();
         let client = nanoseconds(events, || chunks.iter().map(|chunk| wire::decode(chunk)).for_each(discard)).1;
         let bytes = chunks.iter().map(|chunk| chunk.len()).sum::<usize>() as f64 / events as f64;
-        println!("{}: {bytes:.1} B/event, source {source:.0} ns/event, client {client:.0} ns/event", codec.name());
+        println!("{codec:?}: {bytes:.1} B/event, source {source:.0} ns/event, client {client:.0} ns/event");
     }
     let (bytes, cost) = nanoseconds(events, || read_logs(&simulator, span));
     println!("eth_getLogs: {} B/event, both ends {cost:.0} ns/event", bytes? as u64 / events.max(1));

@@ -42,14 +42,20 @@ pub fn put_transaction(body: &mut Vec<u8>, tx_index: u32, events: u32, tx_hash: 
 #[inline]
 pub fn put_event(body: &mut Vec<u8>, event_index: u32, contract: &[u8; 20], topics: &[[u8; 32]], data: &[u8]) {
     assert!(topics.len() <= MAX_TOPICS && u32::try_from(data.len()).is_ok());
+    put_event_head(body, event_index, contract, topics.len() as u8, data.len() as u32);
+    body.extend_from_slice(topics.as_flattened());
+    body.extend_from_slice(data);
+}
+
+/// Appends the start of an event, which its topics and data must follow.
+#[inline]
+pub fn put_event_head(body: &mut Vec<u8>, event_index: u32, contract: &[u8; 20], topics: u8, data_len: u32) {
     let mut head = [0; EVENT_HEAD_BYTES];
     head[..4].copy_from_slice(&event_index.to_le_bytes());
     head[4..24].copy_from_slice(contract);
-    head[24] = topics.len() as u8;
-    head[25..].copy_from_slice(&(data.len() as u32).to_le_bytes());
+    head[24] = topics;
+    head[25..].copy_from_slice(&data_len.to_le_bytes());
     body.extend_from_slice(&head);
-    body.extend_from_slice(topics.as_flattened());
-    body.extend_from_slice(data);
 }
 
 /// Encodes events in the order given. Neighbours with one `tx_index` and `tx_hash` form a transaction.
@@ -78,6 +84,12 @@ pub struct Events<'a> {
 }
 
 impl<'a> Events<'a> {
+    /// The events that the current transaction's head still promises.
+    #[inline]
+    pub fn left_in_transaction(&self) -> u32 {
+        self.left_in_tx
+    }
+
     #[inline]
     fn array<const N: usize>(&mut self) -> Option<&'a [u8; N]> {
         let (head, rest) = self.rest.split_first_chunk()?;

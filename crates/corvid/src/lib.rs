@@ -6,7 +6,9 @@ mod checkpoint;
 pub mod fingerprint;
 mod header;
 mod span;
+pub mod varint;
 pub mod wire;
+pub mod word;
 
 pub use alloy_primitives::{Address, B256, B512, U256};
 pub use block::{Block, BlockError, VerifiedBlock};

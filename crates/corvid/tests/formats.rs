@@ -3,6 +3,7 @@ use corvid::{
     body::{self, Event},
     fingerprint,
     wire::{self, Compression, Decoder, Frame, Request, Tip, WireError},
+    word,
 };
 use ed25519_dalek::SigningKey;
 use proptest::{collection::vec, prelude::*};
@@ -42,7 +43,7 @@ fn a_reply_decodes_however_the_network_cuts_it() {
         let mut decoder = Decoder::default();
         let chunks: Vec<_> = reply.chunks(piece).flat_map(|bytes| decoder.push(bytes).unwrap()).collect();
         let decoded: Vec<_> = chunks.into_iter().flat_map(|chunk| chunk.frames().unwrap()).collect();
-        assert_eq!(decoded, [frames(), frames(), frames()].concat());
+        assert_eq!(decoded, Compression::ALL.map(|_| frames()).concat());
         assert_eq!(decoder.finish(), Ok(()));
     }
 }
@@ -81,6 +82,16 @@ fn noise() -> impl Strategy<Value = Vec<u8>> {
     vec(prop_oneof![6 => Just(0), 1 => 1..4u8, 1 => any::<u8>()], 0..400)
 }
 
+/// Words with padding of either kind and any length, and with zeros inside.
+fn any_word() -> impl Strategy<Value = [u8; 32]> {
+    let zeros = prop_oneof![Just(0), any::<u32>()];
+    (any::<[u8; 32]>(), prop_oneof![Just(0), Just(0xff)], 0..=32usize, zeros).prop_map(
+        |(word, fill, padding, zeros)| {
+            std::array::from_fn(|at| if at < padding { fill } else { word[at] * u8::from(zeros >> at & 1 == 0) })
+        },
+    )
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
 
@@ -105,6 +116,48 @@ proptest! {
     }
 
     #[test]
+    fn a_word_is_restored_from_its_own_bytes_alone(word in any_word(), after in any::<u8>()) {
+        let mut window = [0; 32];
+        let form = word::trim(&word, &mut window);
+        let bytes = &window[..word::length(form)];
+        prop_assert_eq!(word::restore(form, bytes), word);
+        prop_assert_eq!(word::restore(form, &[bytes, &[after; 32]].concat()), word);
+    }
+
+    #[test]
+    fn any_events_are_packed_and_come_back(words in vec(any_word(), 1..40), shapes in vec((0..5usize, 0..40usize, 0..200usize), 0..20)) {
+        let words = words.repeat(50);
+        let event = |(event_index, &(topics, first, len)): (u32, &(usize, usize, usize))| {
+            let (contract, data) = (words[len % 50].last_chunk().unwrap(), &words[first..].as_flattened()[..len]);
+            Event { event_index, contract, topics: &words[first..first + topics], data, ..EVENT }
+        };
+        let body = body::encode(&(0..).zip(&shapes).map(event).collect::<Vec<_>>()).into();
+        let frames = vec![Frame::Block(Block { counts: vec![0, shapes.len() as u32, 0], body, ..block() }); 2];
+        let reply = wire::encode(&frames, Compression::Packed);
+        prop_assert_eq!(reply[0], Compression::Packed as u8);
+        prop_assert_eq!(wire::decode(&reply), Ok(frames));
+    }
+
+    #[test]
+    fn a_false_block_crosses_the_packed_codec_as_it_is(edits in vec(any::<(prop::sample::Index, u8)>(), 0..3), counts in vec(0..3u32, 0..4)) {
+        let mut body = block().body.to_vec();
+        for (at, byte) in edits {
+            *at.get_mut(&mut body) = byte % 4;
+        }
+        let frames = vec![Frame::Block(Block { counts, body: body.into(), ..block() })];
+        prop_assert_eq!(wire::decode(&wire::encode(&frames, Compression::Packed)), Ok(frames));
+    }
+
+    #[test]
+    fn random_packed_events_never_open_to_more_than_is_declared(count in 1..4u8, events in vec(any::<u8>(), 0..300), plain_len in 200..600usize) {
+        let stored = [&[2][..], &[0; Header::BYTES], &[1, count], &[0; 32], &events].concat();
+        match wire::decode(&chunk(Compression::Packed, &stored, plain_len)) {
+            Ok(frames) => prop_assert_eq!(wire::encode(&frames, Compression::None).len(), 9 + plain_len),
+            Err(error) => prop_assert!(matches!(error, WireError::Chunk | WireError::Frame)),
+        }
+    }
+
+    #[test]
     fn a_changed_body_ends_at_its_first_error_or_encodes_back(edits in vec(any::<(prop::sample::Index, u8)>(), 1..4)) {
         let mut body = block().body.to_vec();
         for (at, byte) in edits {
@@ -123,6 +176,7 @@ fn paths_parse_back() {
     for request in [
         Request::ChainId,
         Request::Blocks { span, compression: Compression::Lz4 },
+        Request::Blocks { span, compression: Compression::Packed },
         Request::Headers { span },
         Request::Fingerprints { block: 9 },
         Request::Density { span, samples: 4 },

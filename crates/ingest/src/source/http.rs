@@ -57,7 +57,7 @@ impl HttpEndpoint {
             // The rest of a URL may hold a secret.
             name: url.origin().ascii_serialization(),
             is_local,
-            compression: if compress.unwrap_or(!is_local) { Compression::Zstd } else { Compression::None },
+            compression: if compress.unwrap_or(!is_local) { Compression::Packed } else { Compression::None },
             tip: client()?,
             bulk: client()?,
             latency: Arc::default(),

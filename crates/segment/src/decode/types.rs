@@ -7,8 +7,7 @@ use super::Failure;
 use alloy_json_abi::Param;
 use std::fmt;
 
-pub const WORD: usize = 32;
-pub type Word = [u8; WORD];
+pub use corvid::word::{WORD, Word};
 
 /// Levels of arrays and tuples. It bounds recursion.
 const MAX_DEPTH: usize = 16;

@@ -5,7 +5,6 @@
 
 mod interner;
 mod read;
-mod words;
 mod write;
 
 pub use read::{Cells, Index, Needs, Part, Shapes, Unpacked, Unpacker};

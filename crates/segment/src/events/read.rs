@@ -4,12 +4,12 @@ mod columns;
 
 pub use columns::{Cells, Part};
 
-use super::{ADDRESS, ADDRESS_SLOTS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_EVENTS, TX_HASH, TX_INDEX, words};
+use super::{ADDRESS, ADDRESS_SLOTS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_EVENTS, TX_HASH, TX_INDEX};
 use crate::Damage;
 use crate::decode::types::{WORD, Word};
 use crate::error::bad;
 use crate::pages::{Entries, File, List, PIECE_ENTRIES};
-use corvid::{Height, Position, Span, body::Event};
+use corvid::{Height, Position, Span, body::Event, word};
 use std::ops::Range;
 
 /// Words placed at once. Few events have more of one kind, so the loop that places them is predictable.
@@ -352,7 +352,7 @@ impl<'a> Unpacker<'a> {
         }
         for &(at, nth) in &room.forms {
             let (form, start) = self.forms[nth as usize];
-            words::get(form, &self.bytes[start as usize..], &mut words[at as usize]);
+            words[at as usize] = word::restore(form as u8, &self.bytes[start as usize..]);
         }
         Some(())
     }
@@ -382,7 +382,7 @@ fn locate(forms: &List<Vec<u32>>, blobs: &[u8]) -> Option<Vec<(u32, u32)>> {
         let blob_end = at + len;
         located.extend(forms.values[first..end].iter().map(|&form| {
             let start = at;
-            at = start.wrapping_add(words::length(form));
+            at = start.wrapping_add(word::length(form as u8));
             (form, start as u32)
         }));
         if at != blob_end {

@@ -1,10 +1,11 @@
 //! Takes events apart into columns.
 
 use super::interner::Interner;
-use super::{Shape, is_address, words};
+use super::{Shape, is_address};
 use crate::decode::types::{WORD, Word};
-use crate::pages::{Column, Content, Cut, Values, Writer, padded};
+use crate::pages::{Column, Content, Cut, Values, Writer};
 use bytes::Bytes;
+use corvid::word::{self, padded};
 use corvid::{B256, Height, Span, body::Event};
 
 /// A page ends at the first block that brings it to this many events. It is the least that a read decodes.
@@ -103,7 +104,11 @@ impl EventsWriter {
                 addresses |= 1 << slot;
                 self.addresses.push(word.last_chunk().expect("an address fits a word"));
             } else {
-                self.forms.push(words::put(word, &mut self.bytes));
+                let start = self.bytes.len();
+                self.bytes.extend_from_slice(&[0; WORD]);
+                let form = word::trim(word, self.bytes.last_chunk_mut().expect("it was just added"));
+                self.bytes.truncate(start + word::length(form));
+                self.forms.push(form);
             }
         }
         let shape =

@@ -1,21 +1,9 @@
-//! Parquet's varints and bit-packing.
+//! Parquet's bit-packing.
+
+use corvid::{varint, word::padded};
 
 /// A group of eight values of up to 32 bits, and room to load eight bytes from anywhere in it.
 const WINDOW_BYTES: usize = 40;
-
-pub fn put_varint(mut value: usize, out: &mut Vec<u8>) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    out.push(value as u8);
-}
-
-/// Takes a varint of up to 35 bits.
-pub fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
-    let len = bytes.iter().take(5).position(|byte| byte & 0x80 == 0)? + 1;
-    Some(bytes.split_off(..len)?.iter().rev().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))
-}
 
 /// Appends the values of a dictionary-encoded page: their width in bits, and then one bit-packed run.
 pub fn pack<T: Copy + Into<u32>>(values: &[T], out: &mut Vec<u8>) {
@@ -25,7 +13,7 @@ pub fn pack<T: Copy + Into<u32>>(values: &[T], out: &mut Vec<u8>) {
         return;
     }
     let groups = values.len().div_ceil(8);
-    put_varint(groups << 1 | 1, out);
+    varint::put((groups << 1 | 1) as u64, out);
     let (start, end) = (out.len(), out.len() + groups * width);
     out.resize(end + size_of::<u64>(), 0);
     let packed = &mut out[start..];
@@ -45,7 +33,7 @@ pub fn pack<T: Copy + Into<u32>>(values: &[T], out: &mut Vec<u8>) {
 pub fn unpack(mut bytes: &[u8], count: usize) -> Option<Vec<u32>> {
     let width = usize::from(*bytes.split_off_first().filter(|width| (1..=32).contains(*width))?);
     let groups = count.div_ceil(8);
-    if (count > 0 && take_varint(&mut bytes)? != groups << 1 | 1) || bytes.len() != groups * width {
+    if (count > 0 && varint::take::<usize>(&mut bytes)? != groups << 1 | 1) || bytes.len() != groups * width {
         return None;
     }
     let mask = (1u64 << width) - 1;
@@ -63,12 +51,4 @@ pub fn unpack(mut bytes: &[u8], count: usize) -> Option<Vec<u32>> {
     let mut values = values.into_flattened();
     values.truncate(count);
     Some(values)
-}
-
-/// At most `N` bytes, with zeros after them.
-#[cold]
-pub fn padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
-    let mut all = [0; N];
-    all[..bytes.len()].copy_from_slice(bytes);
-    all
 }

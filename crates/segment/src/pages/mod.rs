@@ -9,7 +9,6 @@ mod bits;
 mod read;
 mod write;
 
-pub use bits::padded;
 pub use read::{Entries, File, List, Tail};
 pub use write::{Column, Values, Writer};
 

@@ -4,7 +4,7 @@ use super::{Content, Dictionary, Directory, PIECE_ENTRIES, VERSION, bits};
 use crate::Damage;
 use crate::error::bad;
 use bytes::Bytes;
-use corvid::Span;
+use corvid::{Span, varint, word::padded};
 use ledger::Summary;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ pub enum Tail {
 impl Tail {
     /// Looks for the directory in a file's last bytes.
     pub fn read(tail: &[u8]) -> Result<Self, Damage> {
-        let number = |bytes: &[u8]| u32::from_le_bytes(bits::padded(&bytes[..4])) as usize;
+        let number = |bytes: &[u8]| u32::from_le_bytes(padded(&bytes[..4])) as usize;
         let last = |len: usize| tail.len().checked_sub(len).map(|at| &tail[at..]);
         let footer = last(8).filter(|end| end.ends_with(b"PAR1")).map(number).ok_or_else(|| bad("footer"))?;
         let trailer = footer + 8 + 5;
@@ -187,7 +187,8 @@ impl File {
             let (_repetition, mut definition) = (take_sized(&mut body)?, take_sized(&mut body)?);
             let mut borders = vec![0];
             for row in 0..rows {
-                let (run, level) = (bits::take_varint(&mut definition)? >> 1, *definition.split_off_first()?);
+                let (run, level) =
+                    (varint::take::<u32>(&mut definition)? as usize >> 1, *definition.split_off_first()?);
                 borders.push(borders[row] + if level == 0 { 0 } else { run });
             }
             Some(List { values: read(body, is_packed, borders[rows])?, borders })

@@ -2,7 +2,7 @@
 
 use super::{Content, Cut, Dictionary, Directory, Extent, PIECE_ENTRIES, Page, VERSION, bits};
 use bytes::Bytes;
-use corvid::B256;
+use corvid::{B256, varint};
 use parquet::basic::Encoding;
 use parquet::column::page::{CompressedPage, Page as ParquetPage, PageWriter};
 use parquet::errors::Result;
@@ -112,7 +112,7 @@ impl<'a> Column<'a> {
 fn put_levels(borders: &[usize], body: &mut Vec<u8>) -> usize {
     let (mut repetition, mut definition, mut levels) = (Vec::new(), Vec::new(), 0);
     let run = |len: usize, level: bool, out: &mut Vec<u8>| {
-        bits::put_varint(len << 1, out);
+        varint::put((len << 1) as u64, out);
         out.push(level.into());
     };
     for len in borders.array_windows().map(|[start, end]| end - start) {

@@ -4,7 +4,8 @@ use super::{Index, Layout, Unpacker};
 use crate::Damage;
 use crate::decode::types::{WORD, Word};
 use crate::error::bad;
-use crate::events::{ADDRESS_SLOTS, words};
+use crate::events::ADDRESS_SLOTS;
+use corvid::word;
 
 /// A part of an event that has one size.
 #[derive(Clone, Copy)]
@@ -81,9 +82,8 @@ impl<'a> Unpacker<'a> {
                 Place::Shape(topic0) => put(cell, topic0),
                 Place::Address(nth) => put(cell, self.addresses.get(*index.addresses.get((address + nth) as usize)?)?),
                 Place::Form(nth) => {
-                    let (&(form, start), mut word) = (self.forms.get((form + nth) as usize)?, [0; WORD]);
-                    words::get(form, &self.bytes[start as usize..], &mut word);
-                    put(cell, &word);
+                    let &(form, start) = self.forms.get((form + nth) as usize)?;
+                    put(cell, &word::restore(form as u8, &self.bytes[start as usize..]));
                 }
             }
         }

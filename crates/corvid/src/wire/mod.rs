@@ -9,6 +9,8 @@
 //! frame = kind:u8 len:u32 payload
 //! ```
 
+mod packed;
+
 use crate::{B256, B512, Block, Checkpoint, Header, Height, Span};
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,8 @@ pub const MAX_DENSITY_SAMPLES: u32 = 1 << 17;
 pub const LONG_POLL: Duration = Duration::from_secs(1);
 
 const CHUNK_HEAD_BYTES: usize = 9;
+const FRAME_HEAD_BYTES: usize = 5;
+const BLOCK_KIND: u8 = 2;
 /// The highest level that does not entropy-code literals, which are hashes and amounts, and would gain 2%.
 const ZSTD_LEVEL: i32 = -1;
 /// A smaller body is cheaper to copy than to send as a part of its own.
@@ -36,16 +40,20 @@ pub enum Compression {
     None = 0,
     Lz4 = 1,
     Zstd = 2,
+    /// Smaller than zstd and several times cheaper, as it knows what a block is made of.
+    Packed = 3,
 }
 
 impl Compression {
-    pub const ALL: [Self; 3] = [Self::None, Self::Lz4, Self::Zstd];
+    pub const ALL: [Self; 4] = [Self::None, Self::Lz4, Self::Zstd, Self::Packed];
 
+    /// How a request asks for it. An endpoint that lacks `packed` ignores the query, and answers with zstd.
     pub const fn name(self) -> &'static str {
         match self {
             Self::None => "none",
             Self::Lz4 => "lz4",
             Self::Zstd => "zstd",
+            Self::Packed => "zstd?packed",
         }
     }
 }
@@ -71,7 +79,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// The URL's path, from its first slash.
+    /// The URL's path and query, from the first slash.
     pub fn path(&self) -> String {
         match *self {
             Self::ChainId => "/v1/chain".into(),
@@ -90,8 +98,12 @@ impl Request {
     /// The inverse of [`Request::path`].
     pub fn parse(path: &str) -> Option<Self> {
         let span = |start: &str, end: &str| Some(Span::new(start.parse().ok()?, end.parse().ok()?));
+        let (path, query) = path.split_once('?').unwrap_or((path, ""));
         Some(match path.strip_prefix("/v1/")?.split('/').collect::<Vec<_>>()[..] {
             ["chain"] => Self::ChainId,
+            ["blocks", start, end, "zstd"] if query == "packed" => {
+                Self::Blocks { span: span(start, end)?, compression: Compression::Packed }
+            }
             ["blocks", start, end, codec] => Self::Blocks {
                 span: span(start, end)?,
                 compression: Compression::ALL.into_iter().find(|known| known.name() == codec)?,
@@ -165,7 +177,7 @@ impl Frame {
 
     fn put(&self, out: &mut Vec<u8>) {
         let start = out.len();
-        out.put_bytes(0, 5);
+        out.put_bytes(0, FRAME_HEAD_BYTES);
         let put_numbers = |out: &mut Vec<u8>, numbers: &[u64]| numbers.iter().for_each(|&n| out.put_u64_le(n));
         let put_checkpoint = |out: &mut Vec<u8>, checkpoint: &Checkpoint| {
             out.put_u64_le(checkpoint.height);
@@ -181,7 +193,7 @@ impl Frame {
                 out.put_slice(&block.header.to_bytes());
                 out.put_u32_le(block.counts.len() as u32);
                 out.extend(block.counts.iter().flat_map(|count| count.to_le_bytes()));
-                2
+                BLOCK_KIND
             }
             Self::Header(header) => {
                 out.put_slice(&header.to_bytes());
@@ -205,9 +217,9 @@ impl Frame {
                 7
             }
         };
-        let len = (out.len() - start - 5 + self.body().len()) as u32;
+        let len = (out.len() - start - FRAME_HEAD_BYTES + self.body().len()) as u32;
         out[start] = kind;
-        out[start + 1..start + 5].copy_from_slice(&len.to_le_bytes());
+        out[start + 1..start + FRAME_HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
     }
 
     fn take(input: &mut Bytes) -> Option<Self> {
@@ -216,7 +228,7 @@ impl Frame {
         let payload = &mut take_bytes(input, len as usize)?;
         let frame = match kind {
             1 => Self::ChainId(payload.try_get_u64_le().ok()?),
-            2 => {
+            BLOCK_KIND => {
                 let header = Header::from_bytes(&take_array(payload)?);
                 let transactions = payload.try_get_u32_le().ok()? as usize;
                 let counts = take_bytes(payload, transactions.checked_mul(4)?)?;
@@ -265,7 +277,34 @@ pub fn encode(frames: &[Frame], compression: Compression) -> Bytes {
 }
 
 /// Encodes `frames` as one chunk, in parts to be sent in order. Uncompressed, large bodies are shared and not copied.
+///
+/// Frames that the codec cannot express go uncompressed.
 pub fn encode_parts(frames: &[Frame], compression: Compression) -> Vec<Bytes> {
+    let squeeze = |compress: fn(&[u8]) -> Vec<u8>| {
+        let plain = plain_parts(frames).concat();
+        Some((compress(&plain), plain.len()))
+    };
+    let compressed = match compression {
+        Compression::None => None,
+        Compression::Lz4 => squeeze(lz4_flex::block::compress),
+        Compression::Zstd => squeeze(|plain| zstd::bulk::compress(plain, ZSTD_LEVEL).expect("any bytes compress")),
+        Compression::Packed => packed::pack(frames),
+    };
+    let head = |compression: Compression, stored_len: usize, plain_len: usize| {
+        [&[compression as u8][..], &(stored_len as u32).to_le_bytes(), &(plain_len as u32).to_le_bytes()]
+            .concat()
+            .into()
+    };
+    if let Some((stored, plain_len)) = compressed {
+        return vec![head(compression, stored.len(), plain_len), stored.into()];
+    }
+    let mut parts = plain_parts(frames);
+    let len = parts.iter().map(Bytes::len).sum();
+    parts.insert(0, head(Compression::None, len, len));
+    parts
+}
+
+fn plain_parts(frames: &[Frame]) -> Vec<Bytes> {
     let (mut parts, mut run) = (Vec::new(), Vec::new());
     for frame in frames {
         frame.put(&mut run);
@@ -275,17 +314,6 @@ pub fn encode_parts(frames: &[Frame], compression: Compression) -> Vec<Bytes> {
         }
     }
     parts.push(run.into());
-    let len = |parts: &[Bytes]| parts.iter().map(Bytes::len).sum::<usize>() as u32;
-    let plain_len = len(&parts);
-    let mut parts = match compression {
-        Compression::None => parts,
-        Compression::Lz4 => vec![lz4_flex::block::compress(&parts.concat()).into()],
-        Compression::Zstd => {
-            vec![zstd::bulk::compress(&parts.concat(), ZSTD_LEVEL).expect("any bytes can be compressed").into()]
-        }
-    };
-    let head = [&[compression as u8][..], &len(&parts).to_le_bytes(), &plain_len.to_le_bytes()].concat();
-    parts.insert(0, head.into());
     parts
 }
 
@@ -309,6 +337,7 @@ impl Chunk {
             Compression::None => Some(self.stored),
             Compression::Lz4 => lz4_flex::block::decompress(&self.stored, self.plain_len).ok(),
             Compression::Zstd => zstd::bulk::decompress(&self.stored, self.plain_len).ok(),
+            Compression::Packed => packed::unpack(&self.stored, self.plain_len),
         };
         let mut plain = Bytes::from(plain.filter(|plain| plain.len() == self.plain_len).ok_or(WireError::Chunk)?);
         let mut frames = Vec::new();

@@ -1,0 +1,247 @@
+//! The `packed` codec, which knows that a body consists of ABI words. `docs/corvid.md` specifies it.
+//!
+//! A general compressor spends its time searching for matches at every byte. Here only whole words can match, so each
+//! word takes one look-up. Whether it matches is as good as random, so neither direction branches on that.
+
+use super::{BLOCK_KIND, FRAME_HEAD_BYTES, Frame};
+use crate::body::{self, Event, MAX_TOPICS};
+use crate::word::{self, FORMS, WORD, Word, padded};
+use crate::{Block, Header, varint};
+use std::hint::select_unpredictable;
+
+/// The words that a reference can reach. They take 256 KiB, which fits a core's own cache.
+const RING_WORDS: usize = 1 << 13;
+/// The slots of the packer's hash table.
+const TABLE_BITS: u32 = 14;
+/// The shapes that are remembered. A shape's byte is its slot, plus this if its definition follows.
+const SHAPE_SLOTS: u8 = 128;
+/// A reference takes this many bytes, so a literal that is no longer is never referred to.
+const REFERENCE_BYTES: usize = 2;
+/// The form and the bytes of the longest literal.
+const LITERAL_BYTES: usize = 1 + WORD;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Shape {
+    /// Zeros if there are no topics.
+    topic0: Word,
+    topics: u8,
+    data_len: u32,
+}
+
+/// What both ends remember of a chunk so far.
+struct Memory {
+    ring: Box<[Word; RING_WORDS]>,
+    /// The place in `ring` that the next word is written to.
+    next: usize,
+    shapes: [Shape; SHAPE_SLOTS as usize],
+}
+
+impl Memory {
+    fn new() -> Self {
+        let ring = vec![[0; WORD]; RING_WORDS].try_into().expect("the length is the array's");
+        Self { ring, next: 0, shapes: [Shape::default(); SHAPE_SLOTS as usize] }
+    }
+
+    /// Notes a word that took `bytes`. It stays only if a reference to it would be shorter.
+    #[inline(always)]
+    fn note(&mut self, word: &Word, bytes: usize) {
+        self.ring[self.next % RING_WORDS] = *word;
+        self.next = self.next.wrapping_add(usize::from(bytes > REFERENCE_BYTES)) % RING_WORDS;
+    }
+}
+
+/// The top `bits` of a hash. A collision costs only bytes, so it needs no secret.
+#[inline(always)]
+fn slot(word: &Word, salt: u64, bits: u32) -> usize {
+    let sum = word.as_chunks().0.iter().fold(salt, |sum, lane| sum ^ u64::from_le_bytes(*lane));
+    ((sum ^ sum >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - bits)) as usize
+}
+
+/// The packed frames and their plain length, unless a block's events do not stand where its counts say.
+pub fn pack(frames: &[Frame]) -> Option<(Vec<u8>, usize)> {
+    let table = vec![0; 1 << TABLE_BITS].try_into().expect("the length is the array's");
+    let bodies: usize = frames.iter().map(|frame| frame.body().len()).sum();
+    let mut packer = Packer { memory: Memory::new(), table, out: Vec::with_capacity(bodies / 3) };
+    let (mut plain, mut plain_len) = (Vec::new(), bodies);
+    for frame in frames {
+        plain.clear();
+        frame.put(&mut plain);
+        plain_len += plain.len();
+        match frame {
+            Frame::Block(block) => packer.block(block)?,
+            _ => packer.out.extend_from_slice(&plain),
+        }
+    }
+    Some((packer.out, plain_len))
+}
+
+struct Packer {
+    memory: Memory,
+    /// For each hash, the place in the ring of the last word that had it.
+    table: Box<[u16; 1 << TABLE_BITS]>,
+    out: Vec<u8>,
+}
+
+impl Packer {
+    fn block(&mut self, block: &Block) -> Option<()> {
+        self.out.push(BLOCK_KIND);
+        self.out.extend_from_slice(&block.header.to_bytes());
+        varint::put(block.counts.len() as u64, &mut self.out);
+        block.counts.iter().for_each(|&count| varint::put(count.into(), &mut self.out));
+        let mut events = block.events();
+        for (tx_index, &count) in (0..).zip(&block.counts) {
+            for event_index in 0..count {
+                let event = events.next()?.ok()?;
+                let place = (event.tx_index, event.event_index, events.left_in_transaction());
+                (place == (tx_index, event_index, count - event_index - 1)).then_some(())?;
+                if event_index == 0 {
+                    self.out.extend_from_slice(event.tx_hash);
+                }
+                self.event(&event);
+            }
+        }
+        events.next().is_none().then_some(())
+    }
+
+    #[inline(always)]
+    fn event(&mut self, event: &Event<'_>) {
+        let (topic0, topics) = event.topics.split_first().unwrap_or((&[0; WORD], &[]));
+        self.shape(Shape { topic0: *topic0, topics: event.topics.len() as u8, data_len: event.data.len() as u32 });
+        let lane = |at: usize| u64::from_le_bytes(*event.contract[at..].first_chunk().expect("the lane is inside"));
+        self.word(&word::from_lanes([0, lane(0) << 32, lane(4), lane(12)]));
+        let (data, tail) = event.data.as_chunks();
+        topics.iter().for_each(|word| self.word(word));
+        data.iter().for_each(|word| self.word(word));
+        if !tail.is_empty() {
+            self.word(&padded(tail));
+        }
+    }
+
+    #[inline(always)]
+    fn shape(&mut self, shape: Shape) {
+        let slot = slot(&shape.topic0, u64::from(shape.data_len) << 8 | u64::from(shape.topics), SHAPE_SLOTS.ilog2());
+        if self.memory.shapes[slot] == shape {
+            return self.out.push(slot as u8);
+        }
+        self.memory.shapes[slot] = shape;
+        self.out.extend_from_slice(&[slot as u8 + SHAPE_SLOTS, shape.topics]);
+        varint::put(shape.data_len.into(), &mut self.out);
+        self.word(&shape.topic0);
+    }
+
+    #[inline(always)]
+    fn word(&mut self, word: &Word) {
+        let start = self.out.len();
+        self.out.extend_from_slice(&[0; LITERAL_BYTES]);
+        let token: &mut [u8; LITERAL_BYTES] = self.out.last_chunk_mut().expect("it was just added");
+        let form = word::trim(word, token.last_chunk_mut().expect("a word fits a literal"));
+        let literal_bytes = word::length(form) + 1;
+        let known = &mut self.table[slot(word, 0, TABLE_BITS)];
+        let old = word::lanes(&self.memory.ring[usize::from(*known) % RING_WORDS]);
+        let difference = old.into_iter().zip(word::lanes(word)).fold(0, |all, (old, new)| all | (old ^ new));
+        let is_known = (difference == 0) & (literal_bytes > REFERENCE_BYTES);
+        let reference = known.wrapping_add(u16::from(FORMS) << 8).to_be_bytes();
+        [token[0], token[1]] = select_unpredictable(is_known, reference, [form, token[1]]);
+        *known = select_unpredictable(is_known, *known, self.memory.next as u16);
+        let bytes = select_unpredictable(is_known, REFERENCE_BYTES, literal_bytes);
+        self.out.truncate(start.wrapping_add(bytes));
+        self.memory.note(word, bytes);
+    }
+}
+
+/// The frames that were packed, as they stand in a plain chunk. It gives up once they pass `plain_len` bytes.
+pub fn unpack(stored: &[u8], plain_len: usize) -> Option<Vec<u8>> {
+    let mut unpacker =
+        Unpacker { memory: Memory::new(), rest: stored, out: Vec::with_capacity(plain_len + WORD), plain_len };
+    while let Some(&kind) = unpacker.rest.first() {
+        if kind == BLOCK_KIND {
+            unpacker.block()?;
+        } else {
+            let len = u32::from_le_bytes(*unpacker.rest[1..].first_chunk()?);
+            unpacker.copy(FRAME_HEAD_BYTES + len as usize)?;
+        }
+    }
+    Some(unpacker.out)
+}
+
+struct Unpacker<'a> {
+    memory: Memory,
+    rest: &'a [u8],
+    out: Vec<u8>,
+    plain_len: usize,
+}
+
+impl Unpacker<'_> {
+    fn has_room(&self, bytes: usize) -> Option<()> {
+        (self.out.len() + bytes <= self.plain_len).then_some(())
+    }
+
+    fn copy(&mut self, bytes: usize) -> Option<()> {
+        self.has_room(bytes)?;
+        self.out.extend_from_slice(self.rest.split_off(..bytes)?);
+        Some(())
+    }
+
+    fn block(&mut self) -> Option<()> {
+        let start = self.out.len();
+        self.copy(1)?;
+        self.out.extend_from_slice(&[0; size_of::<u32>()]);
+        self.copy(Header::BYTES)?;
+        let transactions: u32 = varint::take(&mut self.rest)?;
+        self.has_room(transactions as usize * size_of::<u32>())?;
+        let counts: Vec<u32> = (0..transactions).map(|_| varint::take(&mut self.rest)).collect::<Option<_>>()?;
+        self.out.extend_from_slice(&transactions.to_le_bytes());
+        self.out.extend(counts.iter().flat_map(|count| count.to_le_bytes()));
+        for (tx_index, &count) in (0..).zip(&counts).filter(|&(_, &count)| count > 0) {
+            body::put_transaction(&mut self.out, tx_index, count, self.rest.split_off(..WORD)?.first_chunk()?);
+            (0..count).try_for_each(|event_index| self.event(event_index))?;
+        }
+        let len = (self.out.len() - start - FRAME_HEAD_BYTES) as u32;
+        self.out[start + 1..start + FRAME_HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
+        Some(())
+    }
+
+    #[inline(always)]
+    fn event(&mut self, event_index: u32) -> Option<()> {
+        let Shape { topic0, topics, data_len } = self.shape()?;
+        let contract = self.word()?;
+        body::put_event_head(&mut self.out, event_index, contract.last_chunk()?, topics, data_len);
+        let bytes = usize::from(topics) * WORD + data_len as usize;
+        self.has_room(bytes)?;
+        let end = self.out.len() + bytes;
+        if topics > 0 {
+            self.out.extend_from_slice(&topic0);
+        }
+        while self.out.len() < end {
+            let word = self.word()?;
+            self.out.extend_from_slice(&word);
+        }
+        self.out.truncate(end);
+        Some(())
+    }
+
+    #[inline(always)]
+    fn shape(&mut self) -> Option<Shape> {
+        let byte = *self.rest.split_off_first()?;
+        let slot = usize::from(byte % SHAPE_SLOTS);
+        if byte >= SHAPE_SLOTS {
+            let topics = *self.rest.split_off_first().filter(|&&topics| usize::from(topics) <= MAX_TOPICS)?;
+            let data_len = varint::take(&mut self.rest)?;
+            self.memory.shapes[slot] = Shape { topic0: self.word()?, topics, data_len };
+        }
+        Some(self.memory.shapes[slot])
+    }
+
+    #[inline(always)]
+    fn word(&mut self) -> Option<Word> {
+        let (&form, after) = self.rest.split_first()?;
+        let is_reference = form >= FORMS;
+        let place = u16::from_be_bytes([form.wrapping_sub(FORMS), after.first().copied().unwrap_or(0)]);
+        let literal = word::restore(form, after);
+        let word = *select_unpredictable(is_reference, &self.memory.ring[usize::from(place) % RING_WORDS], &literal);
+        let bytes = select_unpredictable(is_reference, REFERENCE_BYTES, word::length(form) + 1);
+        self.rest = self.rest.get(bytes..)?;
+        self.memory.note(&word, bytes);
+        Some(word)
+    }
+}
