@@ -28,8 +28,8 @@ step past it. One form was missed at first: the shared column of a full join is 
   named both, the answer names its block, and the same request never gives two different answers as W moves.
 - **Provisional, with `at` beyond the linked blocks.** Refused. An answer for another block than the one asked for is
   easy to misread. A constant in provisional SQL is not refused, since the answer names where it ends.
-- **A time equal to W's.** Refused in `at`, which needs a later certified block. Allowed in SQL, where `time <= T`
-  for W's own time is no limit past W.
+- **A time equal to W's.** At first refused in `at`, on the thought that it needed a later certified block. Times rise
+  strictly, so it does not, and it is the very time that `/v1/watermark` prints.
 - **Nothing certified yet.** The first design made a bound a condition of every query. But a gap in the first 64
   blocks keeps W empty, which is just when `select * from gaps` is wanted. So a missing bound fails only the scans
   that need it.

@@ -2,12 +2,8 @@
 
 use crate::exact::sum::Summing;
 use crate::plan::functions::{Planner, deferred};
-use crate::plan::{
-    logic::PushFiltersToTotals, logic::SimplifyWithUnknowns, refusals::NoCorrelationLeft, stars::SharedFirst,
-};
-use crate::restraint::{ForgetAboveNulls, Restrain};
+use crate::plan::{keys::ForgetKeys, rules, stars::SharedFirst};
 use crate::scatter::Cluster;
-use crate::tables::order::ReadInOrder;
 use crate::threads::{HomeStore, Threads};
 use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
@@ -15,8 +11,6 @@ use datafusion::execution::memory_pool::GreedyMemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults as Defaults};
 use datafusion::logical_expr::{AggregateUDF, planner::ExprPlanner};
-use datafusion::optimizer::{Optimizer, OptimizerRule};
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 use ledger::{Ledger, User};
 use std::{fs, io, path::PathBuf, sync::Arc, time::Duration};
@@ -165,8 +159,8 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
         .with_round_robin_repartition(false);
     let options = session.options_mut();
     options.execution.time_zone = Some("UTC".into());
-    // It allocates room for as many groups as the LIMIT names, and a failed allocation ends the process.
-    options.optimizer.enable_topk_aggregation = false;
+    // PostgreSQL keeps the order of `(select ... order by x) t limit 10`, and its users count on that.
+    options.sql_parser.enable_subquery_sort_elimination = false;
     options.optimizer.enable_dynamic_filter_pushdown = false;
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
@@ -190,24 +184,13 @@ fn exact_state(plain: SessionState) -> SessionState {
         .retain(|function| !matches!(function.name(), "sum" | "avg") && !function.name().starts_with("approx_perc"));
     aggregates.extend([Summing::Sum, Summing::Average].map(|summing| Arc::new(AggregateUDF::from(summing))));
     let planners = [vec![Arc::new(Planner) as Arc<dyn ExprPlanner>], Defaults::default_expr_planners()].concat();
-    let mut rules = PhysicalOptimizer::new().rules;
-    // It finds columns by their bare names, so it confuses the two sides of a join. The logical rule has run already.
-    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
-    let rules =
-        [vec![Arc::new(ReadInOrder) as _, Arc::new(ForgetAboveNulls) as _], rules, vec![Arc::new(Restrain)]].concat();
-    let mended = |rule: Arc<dyn OptimizerRule + Send + Sync>| match rule.name() {
-        "simplify_expressions" => vec![Arc::new(SimplifyWithUnknowns) as _],
-        "push_down_filter" => vec![Arc::new(PushFiltersToTotals) as _],
-        "decorrelate_lateral_join" => vec![rule, Arc::new(NoCorrelationLeft)],
-        _ => vec![rule],
-    };
     SessionStateBuilder::new_from_existing(plain)
         .with_scalar_functions(scalars)
         .with_aggregate_functions(aggregates)
         .with_expr_planners(planners)
         .with_type_planner(Arc::new(Planner))
-        .with_relation_planners(vec![Arc::new(SharedFirst)])
-        .with_optimizer_rules(Optimizer::new().rules.into_iter().flat_map(mended).collect())
-        .with_physical_optimizer_rules(rules)
+        .with_relation_planners(vec![Arc::new(ForgetKeys), Arc::new(SharedFirst)])
+        .with_optimizer_rules(rules::logical())
+        .with_physical_optimizer_rules(rules::physical())
         .build()
 }

@@ -5,12 +5,13 @@ use datafusion::common::{Result, Statistics, config::ConfigOptions};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
-use datafusion::physical_plan::{aggregates::AggregateExec, unnest::UnnestExec, windows::WindowAggExec};
 use datafusion::physical_plan::{coop::CooperativeExec, stream::RecordBatchStreamAdapter};
+use datafusion::physical_plan::{scalar_subquery::ScalarSubqueryExec, unnest::UnnestExec};
 use futures::StreamExt;
 use std::{fmt, sync::Arc};
 
@@ -43,22 +44,23 @@ impl PhysicalOptimizerRule for Restrain {
     }
 }
 
-/// DataFusion takes what it knows of a column's order, value or partition to hold above `ROLLUP` and outer joins, which
-/// add NULLs to it. This rule must come before those that use such knowledge.
+/// DataFusion carries what it knows of a column's order, value or partition through steps that do not keep it, such as
+/// `ROLLUP` and outer joins. So it is left to reason only within runs of filters, projections and sorts. This rule must
+/// come before those that use such knowledge.
 #[derive(Debug)]
-pub(crate) struct ForgetAboveNulls;
+pub(crate) struct ForgetOrders;
 
-impl PhysicalOptimizerRule for ForgetAboveNulls {
+impl PhysicalOptimizerRule for ForgetOrders {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         let forget = |node: Plan| {
             let fenced = |node| Arc::new(FenceExec::new(node, Fence::Unknown)) as _;
-            Ok(if adds_nulls(&node) { Transformed::yes(fenced(node)) } else { Transformed::no(node) })
+            Ok(if is_opaque(&node) { Transformed::yes(fenced(node)) } else { Transformed::no(node) })
         };
         Ok(plan.transform_up(forget)?.data)
     }
 
     fn name(&self) -> &str {
-        "ForgetAboveNulls"
+        "ForgetOrders"
     }
 
     fn schema_check(&self) -> bool {
@@ -66,11 +68,11 @@ impl PhysicalOptimizerRule for ForgetAboveNulls {
     }
 }
 
-fn adds_nulls(node: &Plan) -> bool {
-    let by_hash = node.downcast_ref::<HashJoinExec>().map(HashJoinExec::join_type);
-    let join = by_hash.or_else(|| node.downcast_ref::<NestedLoopJoinExec>().map(NestedLoopJoinExec::join_type));
-    join.is_some_and(|join| join.is_outer())
-        || node.downcast_ref::<AggregateExec>().is_some_and(|step| step.group_expr().has_grouping_set())
+fn is_opaque(node: &Plan) -> bool {
+    let is_final = node.downcast_ref::<AggregateExec>().is_some_and(|step| *step.mode() != AggregateMode::Partial);
+    let is_window = node.is::<WindowAggExec>() || node.is::<BoundedWindowAggExec>();
+    let has_inputs = node.children().len() > 1 && !node.is::<ScalarSubqueryExec>();
+    is_final || is_window || has_inputs || node.is::<UnnestExec>()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,7 +1,7 @@
 //! Conversions to and from exact numbers, addresses, hashes and bytes.
 
 use super::number::{self, Number};
-use super::{NUMERIC, is_hex, numbers};
+use super::{NUMERIC, float, is_hex, numbers};
 use crate::{QueryError, error::invalid};
 use alloy_primitives::hex;
 use bigdecimal::{BigDecimal, RoundingMode, num_bigint::BigInt, num_bigint::Sign};
@@ -9,7 +9,7 @@ use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, Int64Array, StringBuilder, new_null_array,
 };
 use datafusion::arrow::compute::{CastOptions, cast_with_options, concat};
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use std::sync::Arc;
 
 /// Arrow's cast, but failing where its default gives NULL.
@@ -36,8 +36,7 @@ pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Query
     } else if is_hex(to) {
         to_bytes(array, to)
     } else if to.is_integer() && from.is_floating() {
-        let floats = strict_cast(array, &DataType::Float64)?;
-        strict_cast(&floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even), to)
+        strict_cast(&float::round(array)?, to)
     } else if to.is_integer() {
         strict_cast(&to_integers(&convert(array, &NUMERIC)?)?, to)
     } else if to.is_string() {
@@ -58,10 +57,10 @@ pub(crate) fn try_convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Q
 
 /// Reads a column of ABI words as numbers.
 pub(crate) fn from_words(words: &FixedSizeBinaryArray, signed: bool) -> Result<ArrayRef, QueryError> {
+    let (values, nulls) = (words.value_data().as_chunks().0, words.nulls());
     numbers(words.len(), |row, out| {
-        if words.is_valid(row) {
-            let word = words.value(row);
-            number::write_whole(signed && word[0] >= 0x80, word, out);
+        if nulls.is_none_or(|nulls| nulls.is_valid(row)) {
+            number::write_word(&values[row], signed, out);
         }
         Ok(())
     })

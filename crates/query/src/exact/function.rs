@@ -2,10 +2,11 @@
 
 use super::arithmetic::Operation;
 use super::convert::{convert, try_convert};
+use super::float;
 use super::text::{Size, with_backslashes};
 use super::time::Clock;
-use datafusion::arrow::array::{ArrayRef, Int64Array};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
@@ -30,6 +31,14 @@ pub(crate) enum Exact {
     Hidden,
     /// Its argument, as a value for each row even where there are none.
     Varying,
+    /// Its argument, which is then known to be possibly NULL.
+    Nullable,
+    /// An integer, or zero if it is negative.
+    NotNegative,
+    /// See [`float::finite`].
+    Finite,
+    /// See [`float::round`].
+    RoundFloat,
 }
 
 fn write_type<S: Serializer>(data_type: &DataType, out: S) -> Result<S::Ok, S::Error> {
@@ -64,6 +73,10 @@ impl ScalarUDFImpl for Exact {
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
             Self::Varying => "varying",
+            Self::Nullable => "nullable",
+            Self::NotNegative => "not_negative",
+            Self::Finite => "finite",
+            Self::RoundFloat => "round_float",
         }
     }
 
@@ -82,7 +95,10 @@ impl ScalarUDFImpl for Exact {
             Self::Cast(to) | Self::TryCast(to) => to.clone(),
             Self::Time(clock) => clock.result_type(),
             Self::Pattern(_) => DataType::Utf8,
-            Self::Limited(_) | Self::Hidden | Self::Varying => args[0].clone(),
+            Self::NotNegative => DataType::Int64,
+            Self::Limited(_) | Self::Hidden | Self::Varying | Self::Nullable | Self::Finite | Self::RoundFloat => {
+                args[0].clone()
+            }
         })
     }
 
@@ -102,7 +118,13 @@ impl ScalarUDFImpl for Exact {
             Self::Varying if is_constant => {
                 return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());
             }
-            Self::Hidden | Self::Varying => args[0].clone(),
+            Self::Hidden | Self::Varying | Self::Nullable => args[0].clone(),
+            Self::NotNegative => {
+                let integers = convert(&args[0], &DataType::Int64)?;
+                Arc::new(integers.as_primitive::<Int64Type>().unary::<_, Int64Type>(|integer| integer.max(0)))
+            }
+            Self::Finite => float::finite(&args[0])?,
+            Self::RoundFloat => float::round(&args[0])?,
             Self::Apply(operation) => {
                 let right = args.get(1).cloned().unwrap_or_else(|| Arc::new(Int64Array::from(vec![0])));
                 operation.apply(&args[0], &right, if is_constant { 1 } else { call.number_rows })?

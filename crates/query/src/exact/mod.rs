@@ -2,6 +2,7 @@
 
 pub(crate) mod arithmetic;
 pub(crate) mod convert;
+mod float;
 pub(crate) mod function;
 pub(crate) mod number;
 pub(crate) mod sum;
@@ -33,7 +34,7 @@ pub(crate) fn numbers(
     rows: usize,
     mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<(), QueryError>,
 ) -> Result<ArrayRef, QueryError> {
-    let (mut bytes, mut offsets) = (Vec::with_capacity(rows * 12), Vec::with_capacity(rows + 1));
+    let (mut bytes, mut offsets) = (Vec::with_capacity(rows * 12 + 32), Vec::with_capacity(rows + 1));
     let mut nulls = NullBufferBuilder::new(rows);
     offsets.push(0);
     for row in 0..rows {

@@ -8,6 +8,7 @@
 use crate::{QueryError, error::invalid};
 use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, Zero};
+use datafusion::arrow::array::LargeBinaryArray;
 use std::io::Write;
 
 /// The first byte of a number whose floor is zero. Larger floors count up from it, and negative ones down.
@@ -16,6 +17,9 @@ const ZERO: u8 = 0x80;
 const MAX_FLOOR_BYTES: usize = 127;
 /// Digits after the point, and the largest exponent in a literal.
 pub(crate) const MAX_PLACES: i64 = 1000;
+
+/// The decimal digits that always fit 64 bits.
+const U64_DIGITS: usize = 19;
 
 /// One encoded number, taken apart.
 #[derive(Clone, Copy)]
@@ -51,7 +55,9 @@ impl<'a> Number<'a> {
     /// The fraction in units of `places` places, if it has no more than that. `places` is at most 38.
     pub fn fraction_in(self, places: usize) -> Option<i128> {
         let padding = POWERS_OF_TEN[places.checked_sub(self.fraction.len())?];
-        Some(self.fraction.iter().fold(0, |digits, digit| digits * 10 + i128::from(digit - b'0')) * padding)
+        let value = |digits: &[u8]| digits.iter().fold(0, |value: u64, digit| value * 10 + u64::from(digit - b'0'));
+        let append = |before: i128, digits: &[u8]| before * POWERS_OF_TEN[digits.len()] + i128::from(value(digits));
+        Some(self.fraction.chunks(U64_DIGITS).fold(0, append) * padding)
     }
 
     pub fn to_small(self) -> Option<Small> {
@@ -76,7 +82,7 @@ impl<'a> Number<'a> {
     /// Appends plain decimal digits, never an exponent.
     pub fn write_text(self, out: &mut Vec<u8>) {
         match self.to_i128() {
-            Some(small) => write!(out, "{small}").expect("a vector takes any write"),
+            Some(small) => out.extend_from_slice(itoa::Buffer::new().format(small).as_bytes()),
             None => out.extend(self.to_decimal().to_plain_string().bytes()),
         }
     }
@@ -106,10 +112,15 @@ impl Small {
             return write_i128(self.digits, out);
         }
         let unit = POWERS_OF_TEN[self.places];
-        write_i128(self.digits.div_euclid(unit), out);
-        let start = out.len();
-        write!(out, "{:01$}", self.digits.rem_euclid(unit), self.places).expect("a vector takes any write");
-        out.truncate(start + out[start..].iter().rposition(|&digit| digit != b'0').map_or(0, |last| last + 1));
+        let floor = self.digits.div_euclid(unit);
+        write_i128(floor, out);
+        let fraction = self.digits.wrapping_sub(floor.wrapping_mul(unit));
+        if fraction != 0 {
+            let mut buffer = itoa::Buffer::new();
+            let digits = buffer.format(fraction as u128);
+            out.resize(out.len() + self.places - digits.len(), b'0');
+            out.extend_from_slice(digits.trim_end_matches('0').as_bytes());
+        }
     }
 }
 
@@ -126,8 +137,36 @@ pub(crate) fn write_whole(negative: bool, bytes: &[u8], out: &mut Vec<u8>) {
     out.extend_from_slice(floor);
 }
 
+/// Lengths vary at random, so all sixteen bytes are written and then cut short, with no branch.
+#[inline]
 pub(crate) fn write_i128(value: i128, out: &mut Vec<u8>) {
-    write_whole(value < 0, &value.to_be_bytes(), out);
+    let padding = (value ^ (value >> 127)).leading_zeros() / 8;
+    let (len, mut bytes) = (16 - padding as u8, [0; 17]);
+    bytes[0] = (ZERO + len) ^ sign_byte(value < 0);
+    bytes[1..].copy_from_slice(&value.unbounded_shl(8 * padding).to_be_bytes());
+    out.extend_from_slice(&bytes);
+    out.truncate(out.len() - padding as usize);
+}
+
+/// Appends a 256-bit ABI word.
+#[inline]
+pub(crate) fn write_word(word: &[u8; 32], is_signed: bool, out: &mut Vec<u8>) {
+    let [high, low] = [0, 1].map(|half| i128::from_be_bytes(word.as_chunks().0[half]));
+    if high == low >> 127 && (is_signed || high == 0) {
+        write_i128(low, out)
+    } else {
+        write_whole(is_signed && high < 0, word, out)
+    }
+}
+
+/// The value in a row that is not NULL, if it is whole, not negative, and below 2^120, as nearly every amount is.
+#[inline]
+pub(crate) fn short_at(numbers: &LargeBinaryArray, row: usize) -> Option<i128> {
+    let (bytes, &[start, end]) = (numbers.value_data(), numbers.value_offsets()[row..].first_chunk()?);
+    let len = bytes.get(start as usize)?.wrapping_sub(ZERO);
+    // One load of a fixed size, which takes in the rows before.
+    let window = i128::from_be_bytes(*bytes[..end as usize].last_chunk()?);
+    (len < 16 && end - start == i64::from(len) + 1).then(|| window & ((1 << (8 * len)) - 1))
 }
 
 pub(crate) fn write_decimal(value: &BigDecimal, out: &mut Vec<u8>) -> Result<(), QueryError> {
@@ -157,6 +196,7 @@ pub(crate) fn parse(text: &str) -> Result<BigDecimal, QueryError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use alloy_primitives::I256;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     #[test]
@@ -182,6 +222,25 @@ mod tests {
         for [a, b] in values.array_windows() {
             assert_eq!(encode(a).cmp(&encode(b)), a.cmp(b), "{a} and {b}");
         }
+    }
+
+    #[test]
+    fn short_numbers_and_words_have_the_bytes_of_the_general_form() {
+        let mut rng = StdRng::seed_from_u64(3);
+        let words: Vec<I256> =
+            (0..5000).map(|_| I256::from_be_bytes::<32>(rng.random()).asr(rng.random_range(0..256))).collect();
+        let encode = |(word, is_signed): (&I256, bool)| {
+            let (mut quick, mut general) = (Vec::new(), Vec::new());
+            write_word(&word.to_be_bytes(), is_signed, &mut quick);
+            let text = if is_signed { word.to_string() } else { word.into_raw().to_string() };
+            write_decimal(&parse(&text).unwrap(), &mut general).unwrap();
+            assert_eq!(quick, general, "{text}");
+            quick
+        };
+        let numbers = LargeBinaryArray::from_iter_values(words.iter().zip([true, false].repeat(2500)).map(encode));
+        let shorts: Vec<_> = (0..words.len()).filter_map(|row| Some((row, short_at(&numbers, row)?))).collect();
+        assert!(shorts.len() > 1000);
+        assert!(shorts.iter().all(|&(row, short)| I256::try_from(short) == Ok(words[row])));
     }
 
     #[test]

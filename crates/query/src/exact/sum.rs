@@ -108,8 +108,20 @@ struct Total {
 }
 
 impl Total {
-    /// Adds a value that stands for `count` rows, or takes it away if `count` is negative.
+    /// Adds the value in one row, which stands for `count` rows, or takes it away if `count` is negative.
     #[inline]
+    fn add_row(&mut self, values: &LargeBinaryArray, row: usize, count: i64) -> Result<(), QueryError> {
+        match number::short_at(values, row) {
+            _ if values.is_null(row) => {}
+            Some(short) if count > 0 => {
+                (self.wide, self.count) = (self.wide.wrapping_add(Wide::from(short as u128)), self.count + count)
+            }
+            _ => self.add(values.value(row), count)?,
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
     fn add(&mut self, bytes: &[u8], count: i64) -> Result<(), QueryError> {
         let number = Number::read(bytes)?;
         self.count += count;
@@ -131,7 +143,10 @@ impl Total {
             return Ok(());
         }
         let start = out.len();
-        number::write_whole(self.wide.bit(Wide::BITS - 1), &self.wide.to_be_bytes::<40>(), out);
+        match i128::try_from(self.wide) {
+            Ok(short) => number::write_i128(short, out),
+            Err(_) => number::write_whole(self.wide.bit(Wide::BITS - 1), &self.wide.to_be_bytes::<40>(), out),
+        }
         if self.rest.is_none() && self.fractions == 0 && summing == Summing::Sum {
             return Ok(());
         }
@@ -149,10 +164,9 @@ fn partial_state(totals: &[Total]) -> Result<Vec<ArrayRef>> {
 
 fn merge(state: &[ArrayRef], totals: &mut [Total], groups: impl Iterator<Item = usize>) -> Result<()> {
     let counts = state[1].as_primitive::<Int64Type>().values();
-    for ((sum, &count), group) in state[0].as_binary::<i64>().iter().zip(counts).zip(groups) {
-        if let Some(sum) = sum {
-            totals[group].add(sum, count)?;
-        }
+    let sums = state[0].as_binary();
+    for ((row, &count), group) in counts.iter().enumerate().zip(groups) {
+        totals[group].add_row(sums, row, count)?;
     }
     Ok(())
 }
@@ -179,10 +193,10 @@ impl GroupsAccumulator for Grouped {
         group_count: usize,
     ) -> Result<()> {
         self.totals.resize_with(group_count, Total::default);
-        for (value, &group) in operands(&values[0], filter)?.as_binary::<i64>().iter().zip(groups) {
-            if let Some(value) = value {
-                self.totals[group].add(value, 1)?;
-            }
+        let operands = operands(&values[0], filter)?;
+        let operands = operands.as_binary();
+        for (row, &group) in groups.iter().enumerate() {
+            self.totals[group].add_row(operands, row, 1)?;
         }
         Ok(())
     }
@@ -220,15 +234,18 @@ struct Running {
 
 impl Running {
     fn add(&mut self, values: &ArrayRef, step: i64) -> Result<()> {
-        for value in convert(values, &NUMERIC)?.as_binary::<i64>().iter().flatten() {
-            if let Some(seen) = &mut self.seen {
-                let times = seen.entry(value.to_vec()).or_default();
-                *times += step;
-                match (*times, step) {
-                    (0, _) => drop(seen.remove(value)),
-                    (1, 1) => {}
-                    _ => continue,
-                }
+        let values = convert(values, &NUMERIC)?;
+        let values = values.as_binary();
+        let Some(seen) = &mut self.seen else {
+            return Ok((0..values.len()).try_for_each(|row| self.total.add_row(values, row, step))?);
+        };
+        for value in values.iter().flatten() {
+            let times = seen.entry(value.to_vec()).or_default();
+            *times += step;
+            match (*times, step) {
+                (0, _) => drop(seen.remove(value)),
+                (1, 1) => {}
+                _ => continue,
             }
             self.total.add(value, step)?;
         }

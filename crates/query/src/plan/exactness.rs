@@ -6,7 +6,7 @@
 
 use super::functions::Deferred;
 use super::membership::{Place, with_unknowns};
-use super::{logic, refusals, repeats, texts, times};
+use super::{correlated, logic, repeats, texts, times};
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
@@ -42,7 +42,9 @@ fn exact_plan(plan: LogicalPlan, outer: &[&DFSchema]) -> Result<Transformed<Logi
         Ok(input)
     })?;
     let schema = merge_schema(&plan.data.inputs());
-    let plan = plan.data.map_subqueries(|subquery| exact_plan(subquery, &[outer, &[&schema]].concat()))?.data;
+    let exact_inside =
+        |subquery: LogicalPlan| subquery.map_children(|it| exact_plan(it, &[outer, &[&schema]].concat()));
+    let plan = plan.data.map_subqueries(exact_inside)?.data;
     let names = NamePreserver::new(&plan);
     let plan = plan.map_expressions(|expr| {
         let name = names.save(&expr);
@@ -50,16 +52,14 @@ fn exact_plan(plan: LogicalPlan, outer: &[&DFSchema]) -> Result<Transformed<Logi
         Ok(exact.update_data(|expr| name.restore(expr)))
     })?;
     let plan = match plan.data {
-        // A lateral one, or the wrapping in which any other is visited.
-        LogicalPlan::Subquery(subquery) => {
-            refusals::check_correlated(&subquery, false)?;
-            LogicalPlan::Subquery(subquery)
+        LogicalPlan::Subquery(lateral) => {
+            correlated::check(&lateral, false).map(|()| LogicalPlan::Subquery(lateral))?
         }
-        LogicalPlan::Unnest(unnest) => repeats::unkeyed(unnest)?,
+        LogicalPlan::Limit(limit) => repeats::keep_order(limit),
         LogicalPlan::Union(union) => exact_union(union)?,
         LogicalPlan::Filter(mut filter) => {
             filter.predicate = with_unknowns(filter.predicate, Place::Tested, &schema)?;
-            LogicalPlan::Filter(filter)
+            correlated::on_columns(filter)?
         }
         LogicalPlan::Join(mut join) => {
             for (left, right) in &mut join.on {
@@ -156,6 +156,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             if let Some(deferred) = call.func.inner().downcast_ref::<Deferred>() {
                 return deferred.resolve(std::mem::take(&mut call.args), schema);
             }
+            texts::keep_subscripts_positive(call);
         }
         Expr::BinaryExpr(binary) if is_comparison(binary.op) => {
             compare(vec![&mut binary.left, &mut binary.right], schema)?;
@@ -195,7 +196,11 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => exact_subquery(expr, subquery, schema)?,
-        Expr::Exists(test) => refusals::check_correlated(&test.subquery, true)?,
+        // DataFusion forgets that a subquery with no row gives NULL.
+        Expr::ScalarSubquery(subquery) => {
+            return correlated::check(subquery, false).map(|()| Exact::Nullable.call(vec![expr]));
+        }
+        Expr::Exists(test) => correlated::check(&test.subquery, true)?,
         Expr::AggregateFunction(call) => exact_aggregate(&mut call.func, &mut call.params.args, schema)?,
         Expr::WindowFunction(call) => exact_window(call, schema)?,
         _ => {}
@@ -344,7 +349,7 @@ fn with_types(plan: &Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<Arc
 }
 
 fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -> Result<()> {
-    refusals::check_correlated(subquery, true)?;
+    correlated::check(subquery, true)?;
     let [field] = &subquery.subquery.schema().fields()[..] else { return Ok(()) };
     let Some(common) = common_type(&[expr.get_type(schema)?, field.data_type().clone()]) else { return Ok(()) };
     coerce(expr, &common, schema)?;

@@ -84,7 +84,14 @@ impl Deferred {
         }
     }
 
-    pub fn resolve(&self, mut args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
+    pub fn resolve(&self, args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
+        let call = self.pick(args, schema)?;
+        let is_arithmetic = !matches!(self, Self::Function(function) if !is_maths(function.name()));
+        let is_float = is_arithmetic && call.get_type(schema).is_ok_and(|result| result.is_floating());
+        Ok(if is_float { Exact::Finite.call(vec![call]) } else { call })
+    }
+
+    fn pick(&self, mut args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
         let types = args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
         let is_exact = |data_type: &DataType| {
             *data_type == NUMERIC || data_type.is_integer() || data_type.is_decimal() || data_type.is_null()
@@ -105,6 +112,9 @@ impl Deferred {
             (Self::Function(function), [_]) if function.name() == "to_timestamp" && !types[0].is_string() => {
                 Ok(times::from_seconds(args.remove(0)))
             }
+            (Self::Function(function), [_]) if function.name() == "round" && types[0].is_floating() => {
+                Ok(Exact::RoundFloat.call(args))
+            }
             (Self::Zone, _) => times::in_zone(&args, &types),
             (Self::Function(function), _)
                 if function.name() == "date_part"
@@ -123,6 +133,11 @@ impl Deferred {
             _ => invalid!("{} takes exact numbers", self.name()),
         }
     }
+}
+
+fn is_maths(name: &str) -> bool {
+    static MATHS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(math::functions);
+    MATHS.iter().any(|maths| maths.name() == name)
 }
 
 fn operator_of(operation: Operation) -> Option<Operator> {
@@ -165,7 +180,6 @@ fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Result<Ex
 
 /// Converts the arguments that `function` would misread.
 fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: &dyn ExprSchema) -> Result<Vec<Expr>> {
-    static MATHS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(math::functions);
     let name = function.name();
     if name == "to_char" {
         times::translate_format(&mut args, types)?;
@@ -175,11 +189,10 @@ fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: 
         if let Some(nested) = types.iter().find(|data_type| data_type.is_nested() && holds_ours(data_type)) {
             return invalid!("{name} cannot read a {nested}: cast its items to text first");
         }
-        let is_maths = MATHS.iter().any(|maths| maths.name() == name);
         for (arg, data_type) in args.iter_mut().zip(types).filter(|(_, data_type)| is_ours(data_type)) {
             let wanted = match is_hex(data_type) {
                 true if BYTE_READERS.contains(&name) => DataType::Binary,
-                false if is_maths => DataType::Float64,
+                false if is_maths(name) => DataType::Float64,
                 _ => DataType::Utf8,
             };
             coerce(arg, &wanted, schema)?;

@@ -278,7 +278,7 @@ fn is_steady(expr: &Expr, nth: usize) -> bool {
         (_, Some((Exact::Apply(Add | Subtract | Multiply), _))) => true,
         (_, Some((Exact::Apply(Divide | Div | Round | Trunc | Floor | Ceil | Abs), _))) => nth == 0,
         (_, Some((Exact::Cast(to) | Exact::TryCast(to), _))) => keeps_order(to),
-        (_, Some((Exact::Time(_), _))) => true,
+        (_, Some((Exact::Time(_) | Exact::Nullable | Exact::Finite, _))) => true,
         (Expr::Cast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::TryCast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::BinaryExpr(binary), _) => matches!(binary.op, Operator::Plus | Operator::Minus | Operator::Multiply),

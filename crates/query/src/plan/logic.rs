@@ -102,7 +102,7 @@ fn hide(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     }
 }
 
-/// Whether `expr` divides by a value of the row, or converts one to a type that may not hold it.
+/// Whether `expr` divides by a value of the row, converts one to a type that may not hold it, or computes a float.
 fn may_fail(expr: &Expr) -> bool {
     use Operation::{Div, Divide, Remainder};
     let fails = |expr: &Expr| {
@@ -111,6 +111,7 @@ fn may_fail(expr: &Expr) -> bool {
                 !super::exactness::is_constant(divisor)
             }
             (_, Some((Exact::Cast(to), _))) => *to == ADDRESS || to.is_integer(),
+            (_, Some((Exact::Finite, _))) => true,
             _ => false,
         })
     };

@@ -1,11 +1,7 @@
 //! What DataFusion accepts, and then ignores or misreads.
 
 use super::names::{name_of, normalized};
-use crate::error::{QueryError, UNSUPPORTED_SUBQUERY, invalid};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{JoinType, Result};
-use datafusion::logical_expr::{self, Distinct, LogicalPlan, Subquery};
-use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+use crate::error::{QueryError, invalid};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, GroupByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
     visit_expressions, visit_relations,
@@ -86,57 +82,4 @@ pub(super) fn check_ctes(query: &Query) -> Result<(), QueryError> {
         }
     }
     Ok(())
-}
-
-/// DataFusion makes a join of a correlated subquery by lifting the conditions that name the outer row to its top. They
-/// must not pass a step that would then see other rows. `is_test` is for `EXISTS` and `IN`, which also lose the row of
-/// an aggregate over nothing.
-pub(super) fn check_correlated(subquery: &Subquery, is_test: bool) -> Result<()> {
-    let is_correlated = |plan: &LogicalPlan| !plan.all_out_ref_exprs().is_empty();
-    let is_shadowed = |outer: &logical_expr::Expr, plan: &LogicalPlan| matches!(outer, logical_expr::Expr::OuterReferenceColumn(_, column) if plan.schema().columns().contains(column));
-    let has_limit = |plan: &LogicalPlan| plan.exists(|step| Ok(matches!(step, LogicalPlan::Limit(_))));
-    subquery.subquery.apply(|plan| {
-        let step = match plan {
-            _ if !is_correlated(plan) => return Ok(TreeNodeRecursion::Jump),
-            _ if plan.all_out_ref_exprs().iter().any(|outer| is_shadowed(outer, plan)) => "the outer table's name",
-            LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => "a window or DISTINCT ON",
-            LogicalPlan::Aggregate(rows) if matches!(rows.group_expr[..], [logical_expr::Expr::GroupingSet(_)]) => {
-                "grouping sets"
-            }
-            LogicalPlan::Aggregate(rows) if is_test && rows.group_expr.is_empty() => "an aggregate without GROUP BY",
-            LogicalPlan::Limit(limit) if limit.skip.is_some() => "OFFSET",
-            LogicalPlan::Join(join) => {
-                let (is_left, is_right) = (is_correlated(&join.left), is_correlated(&join.right));
-                match join.join_type {
-                    _ if is_left && has_limit(&join.right)? => "a join with a LIMIT",
-                    JoinType::Inner => return Ok(TreeNodeRecursion::Continue),
-                    JoinType::Left if !is_right => return Ok(TreeNodeRecursion::Continue),
-                    _ if !is_left && !is_right => return Ok(TreeNodeRecursion::Continue),
-                    _ => "an outer join or a set operation",
-                }
-            }
-            _ => return Ok(TreeNodeRecursion::Continue),
-        };
-        invalid!("a correlated subquery cannot have {step} over its correlated rows: write a join")
-    })?;
-    Ok(())
-}
-
-/// Follows the rules that turn subqueries into joins. What they leave, a later pass would try again after its conditions
-/// have moved inside, where a table may have the same name as the outer one.
-#[derive(Debug)]
-pub(crate) struct NoCorrelationLeft;
-
-impl OptimizerRule for NoCorrelationLeft {
-    fn name(&self) -> &str {
-        "no_correlation_left"
-    }
-
-    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        plan.apply_with_subqueries(|step| match step {
-            LogicalPlan::Filter(_) if step.contains_outer_reference() => invalid!("{UNSUPPORTED_SUBQUERY}"),
-            _ => Ok(TreeNodeRecursion::Continue),
-        })?;
-        Ok(Transformed::no(plan))
-    }
 }

@@ -1,9 +1,8 @@
-//! Steps after which DataFusion would miscount repeated rows.
+//! Steps at which DataFusion would leave out the wrong rows.
 
-use crate::exact::function::Exact;
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
-use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder, Unnest};
+use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, Limit, LogicalPlan, LogicalPlanBuilder, lit};
 use std::sync::Arc;
 
 /// DataFusion plans `EXCEPT ALL` and `INTERSECT ALL` as an anti-join and a semi-join, in which one row on the right
@@ -31,16 +30,11 @@ fn numbered(plan: &mut Arc<LogicalPlan>, keys: Vec<Expr>, side: &str) -> Result<
     Ok(datafusion::logical_expr::ident(name))
 }
 
-/// DataFusion takes a unique column to stay unique through `unnest`, and then drops a `DISTINCT`. A cast to the type
-/// that the column already has makes it forget.
-pub(super) fn unkeyed(mut unnest: Unnest) -> Result<LogicalPlan> {
-    let schema = unnest.input.schema().clone();
-    if !schema.functional_dependencies().is_empty() {
-        let columns = schema.iter().map(|(table, field)| {
-            let same = Exact::Cast(field.data_type().clone()).call(vec![Expr::from((table, field))]);
-            same.alias_qualified(table.cloned(), field.name())
-        });
-        unnest.input = Arc::new(LogicalPlanBuilder::from(unnest.input).project(columns)?.build()?);
+/// DataFusion drops the sort below an `OFFSET` that has no `LIMIT`, so it gets one that no table can reach.
+pub(super) fn keep_order(mut limit: Limit) -> LogicalPlan {
+    if limit.skip.is_some() && limit.fetch.as_ref().is_none_or(|rows| rows.as_literal().is_some_and(|it| it.is_null()))
+    {
+        limit.fetch = Some(Box::new(lit(1i64 << 50)));
     }
-    Ok(LogicalPlan::Unnest(unnest))
+    LogicalPlan::Limit(limit)
 }

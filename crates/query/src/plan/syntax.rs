@@ -108,6 +108,11 @@ impl VisitorMut for Preparer<'_> {
         flow(refusals::check_relation(relation).and_then(|()| super::using::check_nested(relation)))
     }
 
+    fn post_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
+        super::keys::mark(relation);
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
         fetch_as_limit(query);
         if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {

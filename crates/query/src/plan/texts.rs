@@ -2,7 +2,7 @@
 
 use super::times::text_of;
 use crate::exact::{function::Exact, text::Size};
-use datafusion::logical_expr::{Expr, Like, Operator, ScalarUDF, binary_expr, lit};
+use datafusion::logical_expr::{Expr, Like, Operator, ScalarUDF, binary_expr, expr::ScalarFunction, lit};
 
 /// These give more than any one of their arguments, so nesting them could fill the memory.
 const GROWERS: [&str; 20] = [
@@ -51,6 +51,15 @@ pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>) -> Expr {
     let is_written = function.name() == "make_array" && args.iter().all(|arg| arg.as_literal().is_some());
     let call = function.call(args);
     if GROWERS.contains(&function.name()) && !is_written { limited(call, Size::Result) } else { call }
+}
+
+/// In `list[n]` and `list[m:n]`, DataFusion counts a negative number from the end. PostgreSQL finds nothing there.
+pub(super) fn keep_subscripts_positive(call: &mut ScalarFunction) {
+    if matches!(call.name(), "array_element" | "array_slice") {
+        for nth in call.args.iter_mut().skip(1).take(2) {
+            *nth = Exact::NotNegative.call(vec![std::mem::take(nth)]);
+        }
+    }
 }
 
 /// DataFusion turns simple regular expressions into `LIKE`, and gets NULL and backslashes wrong. An empty group stops it.

@@ -2,12 +2,10 @@
 
 use crate::exact::{NUMERIC, convert::from_words, convert::strict_cast, time::instant_type};
 use crate::{QueryError, error::invalid};
-use corvid::{B256, Span};
-use datafusion::arrow::array::{
-    ArrayRef, AsArray, RecordBatch, RecordBatchOptions, TimestampMillisecondArray, UInt32Array,
-};
+use corvid::{B256, Millis, Span};
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use datafusion::arrow::compute::{SortOptions, take_record_batch};
-use datafusion::arrow::datatypes::{Field, Int64Type, Schema, SchemaRef};
+use datafusion::arrow::datatypes::{Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::stats::Precision;
 use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -21,6 +19,7 @@ use segment::{AnyOf, Decoder, Kind, Reader, Table};
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
 use store::Store;
+use tokio::sync::OnceCell;
 
 /// The last column of every table that has no time of its own. It is read from the records.
 pub(crate) const BLOCK_TIME: &str = "block_time";
@@ -205,17 +204,20 @@ impl ScanExec {
             self.reading.columns.iter().map(|&nth| if nth < stored { nth } else { 0 }).collect();
         projection.sort_unstable();
         projection.dedup();
-        let mut times = Vec::new();
-        if self.reading.columns.contains(&stored) {
-            let records = Reader::new(&*store, &view, &piece.segment).records(piece.span).await?;
-            times.extend(records.iter().map(|record| record.header.time as i64));
-        }
         let filters = self.reading.any_of.iter().cloned().map(|(columns, values)| AnyOf { columns, values }).collect();
         let (decoder, table) = (self.decoder.clone(), self.table.clone());
         let scan = Arc::new(segment::Scan { decoder, table, projection, span: piece.span, filters });
         let is_reversed = self.reading.order == Some(Order::Reversed);
-        let batches = segment::scan(store, view, piece.segment, scan.clone())
-            .map(move |batch| self.to_sql(&batch?, &scan, &times));
+        let (found, this) = (segment::scan(store, view, piece.segment.clone(), scan.clone()), self);
+        // Most pieces have no row that passes a filter, so times wait for the first.
+        let read = Arc::new((this, piece, scan, OnceCell::new()));
+        let batches = found.err_into().and_then(move |batch| {
+            let read = read.clone();
+            async move {
+                let (this, piece, scan, times) = &*read;
+                this.to_sql(&batch, scan, times.get_or_try_init(|| this.times(piece)).await?)
+            }
+        });
         if !is_reversed {
             return Ok(batches.boxed());
         }
@@ -225,14 +227,21 @@ impl ScanExec {
         Ok(stream::iter(batches.try_collect::<Vec<_>>().await?.into_iter().rev().map(reverse)).boxed())
     }
 
+    /// The time of each of a piece's blocks, if a column needs them.
+    async fn times(&self, piece: &Piece) -> Result<Vec<Millis>, QueryError> {
+        if !self.reading.columns.contains(&self.table.columns.len()) {
+            return Ok(Vec::new());
+        }
+        Ok(Reader::new(&*self.source.store, &self.source.view, &piece.segment).times(piece.span).await?)
+    }
+
     /// `times` has one entry for each block of the scan's span.
-    fn to_sql(&self, batch: &RecordBatch, scan: &segment::Scan, times: &[i64]) -> Result<RecordBatch, QueryError> {
+    fn to_sql(&self, batch: &RecordBatch, scan: &segment::Scan, times: &[Millis]) -> Result<RecordBatch, QueryError> {
         let column = |&nth: &usize| -> Result<ArrayRef, QueryError> {
             let Some(column) = self.table.columns.get(nth) else {
                 let blocks = batch.column(0).as_primitive::<Int64Type>();
-                let times: TimestampMillisecondArray =
-                    blocks.unary(|block| times[(block as u64 - scan.span.start) as usize]);
-                return strict_cast(&times.with_timezone("UTC"), &instant_type());
+                let micros = |block| (times[(block as u64 - scan.span.start) as usize] as i64).saturating_mul(1000);
+                return Ok(Arc::new(blocks.unary::<_, TimestampMicrosecondType>(micros).with_timezone("UTC")));
             };
             let values = batch.column(scan.projection.partition_point(|&read| read < nth));
             match column.kind {

@@ -20,6 +20,7 @@ async fn answers_end_at_their_bound_and_name_it() {
         (at(time(300, -1)), 299),
         (at(time(320, -1)), 319),
         (at(time(W, -1)), W - 1),
+        (at(time(W, 0)), W),
         (provisional(), LINKED),
         (provisional_at(515), 515),
     ] {
@@ -31,7 +32,7 @@ async fn answers_end_at_their_bound_and_name_it() {
         assert_eq!(cluster.ask("select count(*) from events", ask).await.unwrap()["rows"], json!([[events]]));
     }
     for ask in
-        [at(W + 1), at(u64::MAX), at(time(W, 0)), at("2999-01-01Z"), provisional_at(LINKED + 1), provisional_at(531)]
+        [at(W + 1), at(u64::MAX), at(time(W, 1)), at("2999-01-01Z"), provisional_at(LINKED + 1), provisional_at(531)]
     {
         assert_eq!(cluster.outcome("select 1", ask).await, "past_watermark", "{ask:?}");
     }

@@ -70,7 +70,6 @@ pub fn postgres_answers(questions: &[String]) -> Vec<Option<Vec<String>>> {
     let flags = ["-XqAt", "--pset=null=null", "--set=ON_ERROR_STOP=1", "--file"];
     let output = std::process::Command::new("psql").args(flags).arg(script.path()).arg(url).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let line = |row: &str| row.split('|').map(plain).collect::<Vec<_>>().join("|");
     let rows = |answer: &str| Some(answer.strip_suffix("false")?.lines().map(line).collect());
     let answers: Vec<_> = String::from_utf8(output.stdout).unwrap().split_terminator(" END\n").map(rows).collect();
     assert_eq!(answers.len(), questions.len());
@@ -79,7 +78,7 @@ pub fn postgres_answers(questions: &[String]) -> Vec<Option<Vec<String>>> {
 
 pub async fn our_answer(cluster: &Cluster, sql: &str) -> Result<Vec<String>, query::QueryError> {
     let answer = cluster.ask(sql, Default::default()).await?;
-    Ok(answer["rows"].as_array().unwrap().iter().map(|row| joined(row.as_array().unwrap(), "|")).collect())
+    Ok(answer["rows"].as_array().unwrap().iter().map(|row| line(&joined(row.as_array().unwrap(), "|"))).collect())
 }
 
 pub fn difference(sql: &str, ours: &[String], theirs: &[String]) -> Option<String> {
@@ -100,11 +99,15 @@ pub fn filled(question: &str, [amount, token, wallet]: &[String; 3], first: u64,
     quoted.iter().fold(question, |question, (name, value)| question.replace(name, &format!("'{value}'")))
 }
 
+fn line(row: &str) -> String {
+    row.split('|').map(plain).collect::<Vec<_>>().join("|")
+}
+
 /// PostgreSQL pads a fraction with zeros, and spells truth differently.
 fn plain(cell: &str) -> &str {
     match cell {
-        "t" => "true",
-        "f" => "false",
+        "true" => "t",
+        "false" => "f",
         _ if cell.contains('.') && !cell.contains(':') => cell.trim_end_matches('0').trim_end_matches('.'),
         _ => cell,
     }

@@ -69,6 +69,52 @@ async fn sets_conditions_and_joins_follow_the_standard() {
 }
 
 #[tokio::test]
+async fn keys_subqueries_and_orders_are_not_trusted_too_far() {
+    let v = "(values (1, 10), (1, 11), (2, 30), (null, 5)) v(k, n)";
+    let cases = [
+        (
+            format!(
+                "select count(*) from (select k from (select k, max(n) n from {v} group by k) t group by k, rollup (n)) u"
+            ),
+            "6",
+        ),
+        (
+            format!(
+                "select count(*) from (select distinct (n / 100.0)::bigint from (select n from {v} group by n) t) u"
+            ),
+            "1",
+        ),
+        ("select (select block from blocks where block < 0) is null".into(), "true"),
+        (format!("select sum(k) from (select k from {v} order by n desc offset 2) t"), "1"),
+        (format!("select n from (select * from {v} order by n desc) t limit 1"), "30"),
+        (
+            "select sum(n), count(*) < 20 from (select (select count(*) from blocks b where b.time::date = d.day) n \
+             from (select distinct time::date as day from blocks) d) t"
+                .into(),
+            "512 true",
+        ),
+        (format!("select (select count(*) from {v} where k = b.block having count(*) = 2) from blocks b"), "!HAVING"),
+        (format!("select * from blocks b, lateral (select distinct k from {v} where n < b.block) t"), "!a grouping"),
+        (format!("select count(*) from blocks b where exists (select 1 from {v} where n < b.block limit 1)"), "506"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn floats_and_subscripts_follow_postgres() {
+    let cases = [
+        ("select (array[1, 2, 3])[-1], (array[1, 2, 3])[-1:2], (array[1, 2, 3])[1:-1]", "null [1,2] []"),
+        ("select 1::float8 / 0", "!division by zero"),
+        ("select block::float8 / (block - block) from blocks", "!division by zero"),
+        ("select ln(0::float8)", "!no float can hold"),
+        ("select count(*) from blocks where block <> 0 and 1 / block::float8 > 0.4", "2"),
+        ("select round(2.5::float8), round(3.5::float8), round(-0.5::float8) = 0", "2.0 4.0 true"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
 async fn times_and_text_follow_postgres() {
     let cases = [
         ("select (timestamptz '2025-03-30 20:00Z' at time zone 'Asia/Tokyo')::text", "2025-03-31 05:00:00"),

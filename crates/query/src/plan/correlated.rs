@@ -1,0 +1,136 @@
+//! Subqueries that name the outer row.
+//!
+//! DataFusion makes a join of one by lifting the conditions that name the outer row to its top, and adding their columns
+//! to any grouping on the way. That is right only through certain steps, so all others are refused.
+
+use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{JoinType, Result};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{Distinct, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, ident};
+use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+
+/// What stands between the top of a subquery and one of its steps.
+#[derive(Clone, Copy)]
+struct Above {
+    /// Only whether there is a row counts, as in `EXISTS` and `IN`.
+    is_test: bool,
+    /// More than a list of results.
+    has_steps: bool,
+    /// A result that names no column, which would be NULL where a grand total has no rows.
+    has_constant: bool,
+    has_grouping: bool,
+}
+
+pub(super) fn check(subquery: &Subquery, is_test: bool) -> Result<()> {
+    check_step(&subquery.subquery, Above { is_test, has_steps: false, has_constant: false, has_grouping: false })
+}
+
+fn is_correlated(plan: &LogicalPlan) -> bool {
+    !plan.all_out_ref_exprs().is_empty()
+}
+
+fn check_step(plan: &LogicalPlan, above: Above) -> Result<()> {
+    let outer = plan.all_out_ref_exprs();
+    let is_shadowed = |outer: &Expr| matches!(outer, Expr::OuterReferenceColumn(_, column) if plan.schema().columns().contains(column));
+    let passed = match plan {
+        _ if outer.is_empty() => return Ok(()),
+        _ if outer.iter().any(is_shadowed) => Err("the outer table's name"),
+        _ => pass(plan, above)?,
+    };
+    match passed {
+        Ok(above) => plan.inputs().into_iter().try_for_each(|input| check_step(input, above)),
+        Err(step) => invalid!("a correlated subquery cannot have {step} over its correlated rows: write a join"),
+    }
+}
+
+/// What is above the inputs of `plan`, or why a condition cannot be lifted through it.
+fn pass(plan: &LogicalPlan, above: Above) -> Result<Result<Above, &'static str>> {
+    let stepped = Above { has_steps: true, ..above };
+    let grouped = Above { has_grouping: true, is_test: false, ..stepped };
+    let has_limit = |plan: &LogicalPlan| plan.exists(|step| Ok(matches!(step, LogicalPlan::Limit(_))));
+    Ok(match plan {
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => Ok(above),
+        LogicalPlan::Projection(results) => {
+            let has_constant = results.expr.iter().any(|result| !result.any_column_refs());
+            Ok(Above { has_constant: above.has_constant || has_constant, ..above })
+        }
+        LogicalPlan::Filter(filter) => {
+            let mut conditions = split_conjunction(&filter.predicate).into_iter().filter(|it| it.contains_outer());
+            if above.has_grouping && !conditions.all(is_on_column) {
+                Err("a grouping, with conditions other than equality,")
+            } else {
+                Ok(stepped)
+            }
+        }
+        LogicalPlan::Aggregate(rows) => match rows.group_expr[..] {
+            [Expr::GroupingSet(_)] => Err("grouping sets"),
+            [] if above.is_test => Err("an aggregate without GROUP BY"),
+            [] if above.has_steps || above.has_constant => Err("HAVING, a constant or a further step after a total"),
+            _ => Ok(grouped),
+        },
+        LogicalPlan::Distinct(Distinct::All(_)) => Ok(if above.is_test { stepped } else { grouped }),
+        LogicalPlan::Limit(limit) if above.is_test && limit.skip.is_none() && !above.has_steps => Ok(stepped),
+        LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => Err("ORDER BY, LIMIT or OFFSET"),
+        LogicalPlan::Join(join) => match (join.join_type, is_correlated(&join.left), is_correlated(&join.right)) {
+            (_, true, _) if has_limit(&join.right)? => Err("a join with a LIMIT"),
+            (JoinType::Inner, ..) | (JoinType::Left, _, false) | (_, false, false) => Ok(stepped),
+            _ => Err("an outer join or a set operation"),
+        },
+        _ => Err("a window, a union, unnest or DISTINCT ON"),
+    })
+}
+
+/// The subquery's side of an equality between its own row and the outer one.
+fn own_side(condition: &mut Expr) -> Option<&mut Expr> {
+    let Expr::BinaryExpr(binary) = condition else { return None };
+    let is_own = |side: &Expr| side.any_column_refs() && !side.contains_outer() && !side.is_volatile();
+    let is_outer = |side: &Expr| side.contains_outer() && !side.any_column_refs();
+    match (&mut *binary.left, &mut *binary.right) {
+        _ if binary.op != Operator::Eq => None,
+        (own, outer) | (outer, own) if is_own(own) && is_outer(outer) => Some(own),
+        _ => None,
+    }
+}
+
+fn is_on_column(condition: &Expr) -> bool {
+    !condition.any_column_refs() || own_side(&mut condition.clone()).is_some_and(|own| own.try_as_col().is_some())
+}
+
+/// Works out `f(own)` of each `f(own) = outer` below the filter. A grouping above then gains that value, and not `own`.
+pub(super) fn on_columns(filter: Filter) -> Result<LogicalPlan> {
+    if !filter.predicate.contains_outer() {
+        return Ok(LogicalPlan::Filter(filter));
+    }
+    let columns: Vec<Expr> = filter.input.schema().columns().into_iter().map(Expr::Column).collect();
+    let (mut conditions, mut computed) = (split_conjunction_owned(filter.predicate.clone()), columns.clone());
+    for own in conditions.iter_mut().filter_map(own_side).filter(|own| own.try_as_col().is_none()) {
+        let name = format!("{own} compared");
+        computed.push(std::mem::replace(own, ident(&name)).alias(name));
+    }
+    match conjunction(conditions).filter(|_| computed.len() > columns.len()) {
+        Some(condition) => {
+            LogicalPlanBuilder::from(filter.input).project(computed)?.filter(condition)?.project(columns)?.build()
+        }
+        None => Ok(LogicalPlan::Filter(filter)),
+    }
+}
+
+/// Follows the rules that turn subqueries into joins. What they leave, a later pass would try again after its conditions
+/// have moved inside, where a table may have the same name as the outer one.
+#[derive(Debug)]
+pub(crate) struct NoCorrelationLeft;
+
+impl OptimizerRule for NoCorrelationLeft {
+    fn name(&self) -> &str {
+        "no_correlation_left"
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        plan.apply_with_subqueries(|step| match step {
+            LogicalPlan::Filter(_) if step.contains_outer_reference() => invalid!("{UNSUPPORTED_SUBQUERY}"),
+            _ => Ok(TreeNodeRecursion::Continue),
+        })?;
+        Ok(Transformed::no(plan))
+    }
+}

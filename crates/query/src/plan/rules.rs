@@ -1,0 +1,55 @@
+//! The optimiser rules that run. One that is not named here does not, also in a later version of DataFusion.
+//!
+//! Each is here because a query cannot run without it, or an ordinary one would read or hold far more.
+
+use super::correlated::NoCorrelationLeft;
+use super::keys::ForgetKeys;
+use super::logic::{PushFiltersToTotals, SimplifyWithUnknowns};
+use crate::restraint::{ForgetOrders, Restrain};
+use crate::tables::order::ReadInOrder;
+use datafusion::optimizer::{self as logical, OptimizerRule};
+use datafusion::physical_optimizer::{self as physical, PhysicalOptimizerRule};
+use std::sync::Arc;
+
+pub(crate) fn logical() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
+    vec![
+        Arc::new(logical::optimize_unions::OptimizeUnions::new()),
+        Arc::new(SimplifyWithUnknowns),
+        Arc::new(ForgetKeys),
+        Arc::new(logical::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()),
+        Arc::new(logical::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()),
+        Arc::new(logical::scalar_subquery_to_join::ScalarSubqueryToJoin::new()),
+        Arc::new(logical::decorrelate_lateral_join::DecorrelateLateralJoin::new()),
+        Arc::new(NoCorrelationLeft),
+        Arc::new(logical::extract_equijoin_predicate::ExtractEquijoinPredicate::new()),
+        Arc::new(ForgetKeys),
+        Arc::new(logical::eliminate_duplicated_expr::EliminateDuplicatedExpr::new()),
+        Arc::new(logical::eliminate_filter::EliminateFilter::new()),
+        Arc::new(logical::eliminate_cross_join::EliminateCrossJoin::new()),
+        Arc::new(logical::eliminate_limit::EliminateLimit::new()),
+        Arc::new(logical::eliminate_outer_join::EliminateOuterJoin::new()),
+        Arc::new(logical::push_down_limit::PushDownLimit::new()),
+        Arc::new(PushFiltersToTotals),
+        Arc::new(logical::single_distinct_to_groupby::SingleDistinctToGroupBy::new()),
+        Arc::new(ForgetKeys),
+        Arc::new(logical::optimize_projections::OptimizeProjections::new()),
+    ]
+}
+
+pub(crate) fn physical() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    vec![
+        Arc::new(ReadInOrder),
+        Arc::new(ForgetOrders),
+        Arc::new(physical::output_requirements::OutputRequirements::new_add_mode()),
+        Arc::new(physical::aggregate_statistics::AggregateStatistics::new()),
+        Arc::new(physical::join_selection::JoinSelection::new()),
+        Arc::new(physical::ensure_requirements::EnsureRequirements::new()),
+        Arc::new(physical::combine_partial_final_agg::CombinePartialFinalAggregate::new()),
+        Arc::new(physical::projection_pushdown::ProjectionPushdown::new()),
+        Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode()),
+        Arc::new(physical::limit_pushdown::LimitPushdown::new()),
+        Arc::new(physical::ensure_coop::EnsureCooperative::new()),
+        Arc::new(physical::sanity_checker::SanityCheckPlan::new()),
+        Arc::new(Restrain),
+    ]
+}
