@@ -18,8 +18,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 /// A node with nothing to send says so this often.
 const IDLE_INTERVAL: Duration = Duration::from_millis(150);
 
-/// The least time between two batches. Under load it saves each of hundreds of mirrors a message per commit.
-const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// The least time between two batches to one mirror, for each mirror that this node feeds. So however many there are,
+/// and however busy the ledger, a node sends at most 1,000 batches a second.
+const BATCH_SPACING: Duration = Duration::from_millis(1);
 
 /// Anything larger waits its turn, and goes in pieces so that a slow link is not taken for a silent one.
 const PIECE_BYTES: usize = 256 << 10;
@@ -134,7 +135,8 @@ impl Subscriber {
         if Instant::now() < self.not_before {
             sleep_until(self.not_before).await;
         }
-        self.not_before = Instant::now() + BATCH_INTERVAL;
+        // Every subscriber holds the outlet.
+        self.not_before = Instant::now() + BATCH_SPACING * Arc::strong_count(&self.outlet) as u32;
         match replica.requests_after(seen) {
             Some(requests) if requests.iter().map(|request| request.0.len()).sum::<usize>() <= PIECE_BYTES => {
                 return Some(self.send(Update::of_requests(seen, &requests)?));

@@ -142,7 +142,7 @@ impl Ingest {
     pub fn tasks(self: &Arc<Self>) -> Vec<BoxFuture<'static, ()>> {
         let mut tasks = Vec::new();
         if self.watch_checkpoints {
-            tasks.push(watcher::run(self.clone()).boxed());
+            tasks.extend([watcher::run(self.clone()).boxed(), backfill::taper::run(self.clone()).boxed()]);
         }
         if self.workers > 0 {
             tasks.push(tip::run(self.clone()).boxed());

@@ -187,12 +187,14 @@ impl Ingest {
         let mut attempt = 0;
         loop {
             let (work, mut files) = self.put(grant, priority, &work).await?;
+            tracing::debug!(lease = grant.lease().epoch.0, "stored");
             files.extend_from_slice(stored_before);
             let mut result = grant.commit(files.clone(), work.clone()).await;
             // Of two equal commits at most one lists its files, so one whose fate is unknown can be sent again.
             while matches!(result, Err(LedgerError::Unavailable(_))) && pause(&mut attempt).await {
                 result = grant.commit(files.clone(), work.clone()).await;
             }
+            tracing::debug!(lease = grant.lease().epoch.0, ?result, "committed");
             let needs_new_copies = matches!(
                 result,
                 Err(LedgerError::Refused(Refusal::StaleIncarnation(_) | Refusal::TooFewCopies { .. }))

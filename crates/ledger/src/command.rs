@@ -17,6 +17,7 @@ pub struct Request {
     pub command: Command,
 }
 
+/// Stored logs are replayed, so a variant keeps its place, its fields and its effect. New ones go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Gives a new ledger its chain and registries. Does nothing to one that has the same chain already.
@@ -72,6 +73,9 @@ pub enum Command {
     PutUser(User),
     RemoveUser(String),
     RotateSigningKey(B256),
+
+    /// Divides pending ranges at those of these heights that are checkpoint borders inside one.
+    Split(Vec<Height>),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

@@ -78,6 +78,11 @@ impl IngestLog {
         self.chain_above_watermark().last().map_or(self.watermark_end(), |segment| segment.span().end)
     }
 
+    /// The pending ranges that no worker has failed at, lowest first.
+    pub fn fresh_ranges(&self) -> impl DoubleEndedIterator<Item = Span> {
+        self.pending.values().filter(|pending| !pending.faulty).map(|pending| pending.span)
+    }
+
     pub fn segment_at(&self, block: Height) -> Option<&Arc<Segment>> {
         self.segments.get_prev(&block).map(|(_, segment)| segment).filter(|segment| segment.span().contains(block))
     }
@@ -229,6 +234,16 @@ impl IngestLog {
     pub(crate) fn make_pending(&mut self, span: Span, faulty: bool) {
         if !span.is_empty() {
             self.pending.insert(span.start, Pending { span, faulty });
+        }
+    }
+
+    pub(crate) fn split_pending(&mut self, border: Height) {
+        if let Some((_, &Pending { span, faulty })) = self.pending.get_prev(&border)
+            && span.contains(border)
+            && ends_on_checkpoint(border)
+        {
+            self.make_pending(Span::new(span.start, border), faulty);
+            self.make_pending(Span::new(border, span.end), faulty);
         }
     }
 

@@ -104,7 +104,7 @@ impl Overseer {
 
     fn judge_leases(&mut self, state: &State, now: Duration) -> Vec<Command> {
         self.leases.retain(|&epoch, _| state.leases.get(epoch).is_some());
-        let workers_are_idle = state.log.pending.values().all(|pending| pending.faulty);
+        let workers_are_idle = state.log.fresh_ranges().next().is_none();
         let mut commands = Vec::new();
         for lease in state.leases.iter() {
             let timeout = if lease.task == Task::Tip { self.timeout_for(&lease.holder) } else { LEASE_TIMEOUT };

@@ -119,6 +119,7 @@ impl State {
             }
             Command::RaiseReaderFloor(floor) => self.files.reader_floor = self.files.reader_floor.max(floor),
             Command::Settle { checkpoints, cuts } => self.settle(&checkpoints, &cuts)?,
+            Command::Split(borders) => borders.into_iter().for_each(|border| self.log.split_pending(border)),
             Command::Acquire { node, task } => return self.acquire(node, task).map(Outcome::Granted),
             Command::Revoke(epoch) => self.revoke(epoch),
             Command::Commit { epoch, files, work } => self.commit(epoch, files, work)?,
@@ -184,9 +185,7 @@ impl State {
 
     fn acquire(&mut self, node: NodeName, task: Option<Task>) -> Result<Lease, Refusal> {
         self.nodes.get(&node).ok_or_else(|| Refusal::StaleIncarnation(node.clone()))?;
-        let fresh =
-            || self.log.pending.values().find(|pending| !pending.faulty).map(|pending| Task::Range(pending.span));
-        let task = task.or_else(fresh).ok_or(Refusal::Taken)?;
+        let task = task.or_else(|| self.log.fresh_ranges().next().map(Task::Range)).ok_or(Refusal::Taken)?;
         let is_needed = match &task {
             Task::Range(span) => self.log.pending.remove(&span.start).is_some_and(|pending| pending.span == *span),
             Task::Tip => self.log.settled_tip().is_some_and(|newest| !self.leaves_tip_behind(newest)),

@@ -1,18 +1,11 @@
-//! Where ranges end: by events, not blocks, and ever smaller towards the end, so that all workers finish together.
+//! Where ranges end: by events, not blocks.
 
+use super::density::Density;
 use crate::{Ingest, Sizes, turns};
-use corvid::wire::{self, Frame, Request};
-use corvid::{CHECKPOINT_INTERVAL, Height, Span};
-use store::Priority;
-
-/// Parts of a span whose events the source estimates.
-const MOST_SAMPLES: u64 = 16_384;
+use corvid::{Height, Span};
 
 /// Ranges in one span, whatever the source claims. It keeps the command that carries them under a megabyte.
 const MOST_RANGES: u64 = 1 << 17;
-
-/// What a block is taken to hold when no endpoint gives an estimate.
-const GUESSED_EVENTS: u64 = 250;
 
 /// Nodes that a cluster is taken to have at least, since history is cut before all have registered.
 const LEAST_NODES: usize = 3;
@@ -23,41 +16,23 @@ const LEAST_ROUNDS: u64 = 4;
 impl Ingest {
     /// The ends of ranges for `span`, whose borders are checkpoints.
     pub(crate) async fn cuts(&self, span: Span) -> Vec<Height> {
-        let samples = (span.len() / CHECKPOINT_INTERVAL).clamp(1, MOST_SAMPLES) as u32;
-        let mut round = self.source.round(1);
-        let density = loop {
-            let Some((_, mut frames)) = round.ask(Request::Density { span, samples }, Priority::Tip).await else {
-                break vec![span.len().saturating_mul(GUESSED_EVENTS)];
-            };
-            if let Some(Frame::Density(events)) = frames.pop()
-                && events.len() == samples as usize
-            {
-                break events;
-            }
-        };
+        let density = Density::of(self, span).await;
         let nodes = turns::workers(&self.ledger.view()).count().max(LEAST_NODES);
-        cut(span, &density, (nodes * self.workers.max(1) * super::hauls_per_worker(self)) as u64, &self.sizes)
+        cut(&density, (nodes * self.workers.max(1) * super::hauls_per_worker(self)) as u64, &self.sizes)
     }
 }
 
-/// `density` has the events of each of the span's equal parts, and the cluster works on `hauls` ranges at once.
-fn cut(span: Span, density: &[u64], hauls: u64, sizes: &Sizes) -> Vec<Height> {
+/// The cluster works on about `hauls` ranges at once.
+fn cut(density: &Density, hauls: u64, sizes: &Sizes) -> Vec<Height> {
+    let span = density.span;
     let least_blocks = span.len() / MOST_RANGES;
-    let mut left = density.iter().fold(0u64, |sum, &events| sum.saturating_add(events));
-    let largest = left / (LEAST_ROUNDS * hauls);
+    let target = (density.events(span) / (LEAST_ROUNDS * hauls)).clamp(sizes.least_range_events, sizes.range_events);
     let (mut cuts, mut start, mut held) = (Vec::new(), span.start, 0u64);
-    let mut part = 0;
-    for at in span.heights().step_by(CHECKPOINT_INTERVAL as usize) {
-        let part_at = |index| wire::density_part(span, density.len() as u32, index as u32);
-        while part_at(part).end <= at {
-            part += 1;
-        }
-        let events = density[part].saturating_mul(CHECKPOINT_INTERVAL) / part_at(part).len();
-        let target = (left / hauls).min(largest).clamp(sizes.least_range_events, sizes.range_events);
+    for (at, events) in density.windows(span) {
         let is_full = held.saturating_add(events / 2) >= target || at - start >= sizes.range_blocks;
         if is_full && at - start > least_blocks {
             cuts.push(at);
-            (start, left, held) = (at, left.saturating_sub(held), 0);
+            (start, held) = (at, 0);
         }
         held = held.saturating_add(events);
     }
@@ -68,22 +43,22 @@ fn cut(span: Span, density: &[u64], hauls: u64, sizes: &Sizes) -> Vec<Height> {
 mod tests {
     use super::*;
 
-    fn lengths(span: Span, density: &[u64], hauls: u64) -> Vec<u64> {
-        let borders = [vec![span.start], cut(span, density, hauls, &Sizes::default()), vec![span.end]].concat();
+    fn lengths(span: Span, parts: &[u64], hauls: u64) -> Vec<u64> {
+        let cuts = cut(&Density { span, parts: parts.to_vec() }, hauls, &Sizes::default());
+        let borders = [vec![span.start], cuts, vec![span.end]].concat();
         borders.array_windows().map(|[start, end]| end - start).collect()
     }
 
     #[test]
-    fn a_long_history_has_full_ranges_and_then_ever_smaller_ones() {
+    fn a_long_history_has_full_ranges() {
         let lengths = lengths(Span::new(0, 640_000), &[160_000_000], 32);
-        assert!(lengths[..280].iter().all(|blocks| (blocks * 250).abs_diff(500_000) < 16_000), "{lengths:?}");
-        assert!(lengths.is_sorted_by(|a, b| a >= b) && lengths[lengths.len() - 16] * 250 < 80_000, "{lengths:?}");
+        assert!(lengths[..320].iter().all(|blocks| (blocks * 250).abs_diff(500_000) < 16_000), "{lengths:?}");
     }
 
     #[test]
     fn a_short_history_gives_each_lane_several_ranges() {
         let lengths = lengths(Span::new(0, 64_000), &[16_000_000], 32);
-        assert!(lengths[..90].iter().all(|blocks| (blocks * 250).abs_diff(125_000) < 16_000), "{lengths:?}");
+        assert!(lengths[..120].iter().all(|blocks| (blocks * 250).abs_diff(125_000) < 16_000), "{lengths:?}");
     }
 
     #[test]

@@ -31,6 +31,7 @@ pub(super) async fn haul(ingest: &Arc<Ingest>, span: Span) -> Option<SealedHaul>
         signed_bytes: 0,
     };
     let intake = ingest.cpu.driven(Class::Backfill, intake.run()).await?;
+    tracing::debug!(from = span.start, bytes = intake.bytes, "fetched");
     ingest.cpu.computed(Class::Backfill, move || intake.seal()).await
 }
 
@@ -50,7 +51,7 @@ struct Intake {
 }
 
 impl Intake {
-    /// Reads one reply after another, each from where the last broke off.
+    /// Reads one reply after another, each from where the last broke off or was left for being slow.
     async fn run(mut self) -> Option<Self> {
         let ingest = self.ingest.clone();
         let source = &ingest.source;
@@ -69,14 +70,23 @@ impl Intake {
                     Some(Err(_)) => break round.refund(endpoint),
                     None => break source.complain(endpoint, SourceError::Behind),
                 }
-                let is_whole = self.signed_end() == self.span.end;
+                if self.signed_end() < self.next {
+                    continue;
+                }
+                let (bytes, took) = (self.bytes - bytes_before, asked.elapsed());
+                let is_whole = self.next == self.span.end;
                 if is_whole || self.signed_bytes >= ingest.sizes.segment_bytes {
-                    source.note_pace(endpoint, self.bytes - bytes_before, asked.elapsed());
+                    source.paces.note(bytes, took);
                     if is_whole {
                         // Finding the reply's end frees its connection for another request.
                         reply.next().await;
                     }
                     return Some(self);
+                }
+                if source.paces.is_slow(bytes, took) && source.has_other_than(endpoint) {
+                    tracing::debug!(endpoint, "left a slow reply");
+                    source.paces.note(bytes, took);
+                    break;
                 }
             }
             if self.awaits_checkpoint() {

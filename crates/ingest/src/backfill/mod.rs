@@ -4,8 +4,10 @@
 //! workers, and the cores never wait for the network or the disks.
 
 pub(crate) mod cuts;
+mod density;
 mod hasty;
 mod retry;
+pub(crate) mod taper;
 
 use crate::fetch::{Haul, window_of};
 use crate::pack::{Packed, Unpublished};
@@ -13,7 +15,7 @@ use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::FutureExt;
 use futures::future::{BoxFuture, select};
-use ledger::{File, Gap, Grant, Pending, Segment, State, Task, Work};
+use ledger::{File, Gap, Grant, Segment, State, Task, Work};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -71,18 +73,23 @@ pub(crate) fn can_commit(view: &State) -> bool {
 
 /// Whether ranges are being stored or wait for a worker.
 pub(crate) fn is_busy(view: &State) -> bool {
-    view.log.pending.values().any(|pending| !pending.faulty)
-        || view.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)))
+    view.log.fresh_ranges().next().is_some() || leased_ranges(view) > 0
+}
+
+fn leased_ranges(view: &State) -> usize {
+    view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count()
 }
 
 impl Backfill {
     async fn lane(self: Arc<Self>) {
         loop {
             let (task, permit) = self.next_task().await;
+            let asked = Instant::now();
             let grant = self.ingest.acquire(task).await;
             self.asking.fetch_sub(1, Ordering::Relaxed);
             self.news.notify_one();
             let Some(grant) = grant else { continue };
+            tracing::debug!(lease = grant.lease().epoch.0, ms = asked.elapsed().as_millis() as u64, "leased");
             if let Err(error) = self.store_range(&grant, permit).await {
                 tracing::warn!(lease = ?grant.lease(), %error, "a range was not committed");
                 grant.release().await;
@@ -127,10 +134,9 @@ impl Backfill {
 
     /// How long to leave the fresh ranges to other nodes, unless there is none to ask for.
     fn wait_for_turn(&self, view: &State) -> Option<Duration> {
-        let fresh = || view.log.pending.values().filter(|pending| !pending.faulty);
-        let Pending { span, .. } = fresh().next().filter(|_| can_commit(view))?;
+        let span = view.log.fresh_ranges().next().filter(|_| can_commit(view))?;
         let place = turns::place(view, self.ingest.name(), span.start);
-        let spare = fresh().skip(self.asking.load(Ordering::Relaxed)).take(place + 1).count();
+        let spare = view.log.fresh_ranges().skip(self.asking.load(Ordering::Relaxed)).take(place + 1).count();
         place.checked_div(spare).map(turns::wait)
     }
 
@@ -163,6 +169,7 @@ impl Backfill {
                 None => self.permit().await,
             };
             let haul = self.haul(rest).await;
+            tracing::debug!(lease = grant.lease().epoch.0, from = rest.start, "sealed");
             drop(permit);
             let (packed, gaps) = (haul.packed, haul.gaps);
             if !ends_on_checkpoint(haul.through) && gaps.is_empty() {

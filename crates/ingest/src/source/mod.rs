@@ -102,7 +102,7 @@ pub(crate) struct Source {
     /// Not a `watch` channel, which wakes its waiters in an order that no seed can replay.
     standings_changed: Notify,
     rotation: AtomicUsize,
-    paces: Paces,
+    pub paces: Paces,
     problems: Problems,
 }
 
@@ -111,7 +111,7 @@ impl Source {
         let standings = Mutex::new(vec![Standing::default(); endpoints.len()]);
         let rotation = AtomicUsize::new(turns::scatter(ledger.vitals().node().as_str()) as u32 as usize);
         let problems = Problems::new(endpoints.iter().map(|it| it.name().to_owned()).collect(), ledger.clone());
-        let paces = Paces::new(endpoints.len());
+        let paces = Paces::default();
         Self { endpoints, ledger, standings, standings_changed: Notify::new(), rotation, paces, problems }
     }
 
@@ -127,14 +127,14 @@ impl Source {
         self.ledger.view().chain.expect("ingest waits until the ledger is founded")
     }
 
-    /// Tries at one thing, starting with the endpoint whose turn it is, unless that one has been slow.
+    /// Tries at one thing, starting with the endpoint whose turn it is.
     pub fn round(&self, tries_each: u8) -> Round<'_> {
-        Round::new(self, self.paces.choose(self.rotation.fetch_add(1, Ordering::Relaxed)), tries_each)
+        Round::new(self, self.rotation.fetch_add(1, Ordering::Relaxed), tries_each)
     }
 
-    /// Notes how long an endpoint took over blocks of this size.
-    pub fn note_pace(&self, endpoint: usize, bytes: usize, took: Duration) {
-        self.paces.note(endpoint, bytes, took);
+    /// Whether any endpoint but this one is ready.
+    pub fn has_other_than(&self, endpoint: usize) -> bool {
+        self.standings.lock().iter().enumerate().any(|(other, standing)| other != endpoint && standing.ready)
     }
 
     pub fn is_ready(&self, endpoint: usize) -> bool {

@@ -1,46 +1,42 @@
-//! How quickly each endpoint has lately served this node a range, so that a slow one does not collect them all.
+//! How quickly this node has lately been served blocks, so that it can tell a slow reply and leave it.
+//!
+//! Ranges go to the endpoints in turn, so the slowest would collect them all. Which that is changes faster than one node
+//! among hundreds could learn it, so nothing is remembered about any one endpoint.
 
 use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::time::Duration;
 
-/// An endpoint loses its turn to one that is this many times quicker. Less than that is noise.
+/// A reply is slow if it takes this many times as long as is usual. Less than that is noise.
 const MARGIN: f64 = 1.5;
 
-/// What each lost turn leaves of an endpoint's pace, so that it is tried again.
-const FORGIVENESS: f64 = 0.9;
+/// No reply is slow before this time, which is worth several new connections.
+const GRACE: Duration = Duration::from_millis(400);
+
+/// The replies that count as lately.
+const REMEMBERED: usize = 16;
 
 /// A shorter reply's time says more about latency than about speed.
 const LEAST_BYTES: usize = 1 << 20;
 
-/// Seconds a byte, once known.
-pub(super) struct Paces(Mutex<Vec<Option<f64>>>);
+/// Seconds a byte, oldest first.
+#[derive(Default)]
+pub(crate) struct Paces(Mutex<VecDeque<f64>>);
 
 impl Paces {
-    pub fn new(endpoints: usize) -> Self {
-        Self(Mutex::new(vec![None; endpoints]))
-    }
-
-    pub fn note(&self, endpoint: usize, bytes: usize, took: Duration) {
-        if bytes >= LEAST_BYTES {
-            self.0.lock()[endpoint] = Some(took.as_secs_f64() / bytes as f64);
+    pub fn note(&self, bytes: usize, took: Duration) {
+        let mut paces = self.0.lock();
+        paces.extend((bytes >= LEAST_BYTES).then(|| took.as_secs_f64() / bytes as f64));
+        if paces.len() > REMEMBERED {
+            paces.pop_front();
         }
     }
 
-    /// The first endpoint from `turn` on that is not much slower than the median.
-    pub fn choose(&self, turn: usize) -> usize {
-        let mut paces = self.0.lock();
-        let mut known: Vec<f64> = paces.iter().flatten().copied().collect();
-        known.sort_by(f64::total_cmp);
-        let limit = known.get(known.len().saturating_sub(1) / 2).map_or(f64::INFINITY, |median| median * MARGIN);
-        let count = paces.len();
-        let takes_turn = |&endpoint: &usize| match &mut paces[endpoint] {
-            Some(pace) if *pace > limit => {
-                *pace *= FORGIVENESS;
-                false
-            }
-            _ => true,
-        };
-        (turn..turn + count).map(|turn| turn % count).find(takes_turn).unwrap_or(turn)
+    /// Whether a reply that has brought `bytes` so far is much slower than the median.
+    pub fn is_slow(&self, bytes: usize, took: Duration) -> bool {
+        let paces = self.0.lock();
+        let is_far_ahead = |&&pace: &&f64| pace * MARGIN * (bytes as f64) < took.as_secs_f64();
+        took > GRACE && 2 * paces.iter().filter(is_far_ahead).count() > paces.len()
     }
 }
 
@@ -49,12 +45,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_slow_endpoint_loses_its_turns_and_is_then_tried_again() {
-        let paces = Paces::new(3);
-        for (endpoint, seconds) in [(0, 1), (1, 6), (2, 1)] {
-            paces.note(endpoint, LEAST_BYTES, Duration::from_secs(seconds));
-        }
-        assert_eq!([0, 1, 2].map(|turn| paces.choose(turn)), [0, 2, 2]);
-        assert_eq!((0..100).position(|_| paces.choose(1) == 1), Some(13));
+    fn a_reply_is_slow_only_beside_most_of_the_latest() {
+        let (paces, seconds) = (Paces::default(), Duration::from_secs);
+        assert!(!paces.is_slow(LEAST_BYTES, seconds(9)));
+        [2, 12, 2].into_iter().for_each(|took| paces.note(LEAST_BYTES, seconds(took)));
+        assert_eq!([3, 4].map(|took| paces.is_slow(LEAST_BYTES, seconds(took))), [false, true]);
+        assert!(!paces.is_slow(0, GRACE));
+        (0..REMEMBERED).for_each(|_| paces.note(LEAST_BYTES, seconds(12)));
+        assert!(!paces.is_slow(LEAST_BYTES, seconds(12)));
     }
 }

@@ -2,8 +2,15 @@
 
 use crate::rig::{HISTORY, Rig, holes};
 use corvid::Span;
+use corvid::wire::{Frame, Request};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream::BoxStream};
+use ingest::{Endpoint, SourceError};
 use ledger::Ledger;
 use serde_json::json;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use store::Priority;
 
 #[tokio::test]
 async fn one_honest_endpoint_among_faulty_ones_is_enough() {
@@ -49,6 +56,39 @@ async fn a_lone_endpoint_that_takes_seconds_to_reply_is_used() {
     rig.control_all("latency", json!({"ms": 2200})).await;
     rig.start();
     rig.certifies(HISTORY).await;
+}
+
+/// Takes its time over each block, and counts the replies that are read in part.
+struct Dawdler {
+    endpoint: Arc<dyn Endpoint>,
+    unfinished: Arc<AtomicUsize>,
+}
+
+impl Endpoint for Dawdler {
+    fn name(&self) -> &str {
+        self.endpoint.name()
+    }
+
+    fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
+        let (reply, unfinished) = (self.endpoint.request(request, priority), self.unfinished.clone());
+        let (Request::Blocks { span, .. }, Priority::Bulk) = (request, priority) else { return reply };
+        unfinished.fetch_add(1, Ordering::Relaxed);
+        let slowly = reply.then(|frame| tokio::time::sleep(Duration::from_millis(30)).map(|()| frame));
+        let is_last = move |frame: &Frame| matches!(frame, Frame::Checkpoint(it) if it.end() == span.end);
+        slowly.inspect_ok(move |frame| _ = unfinished.fetch_sub(is_last(frame).into(), Ordering::Relaxed)).boxed()
+    }
+}
+
+#[tokio::test]
+async fn a_slow_reply_is_left_for_another_endpoint_and_no_block_is_lost_or_repeated() {
+    let mut rig = Rig::new(2, "block_time_ms = 3_600_000\nhistory_blocks = 2560\nhistory_events = 120_000").await;
+    (rig.sizes.range_events, rig.sizes.least_range_events) = (12_000, 12_000);
+    let (mut parts, unfinished) = (rig.parts(rig.ledger.clone()), Arc::<AtomicUsize>::default());
+    parts.endpoints[0] = Arc::new(Dawdler { endpoint: parts.endpoints[0].clone(), unfinished: unfinished.clone() });
+    Rig::run(parts);
+    rig.certifies(2560).await;
+    assert!(unfinished.load(Ordering::Relaxed) > 0);
+    assert_eq!(rig.problems(), [""; 0]);
 }
 
 #[tokio::test]

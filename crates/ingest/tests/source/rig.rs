@@ -77,7 +77,11 @@ impl Rig {
     }
 
     pub fn start(&self) -> Arc<Ingest> {
-        let ingest = Ingest::new(self.parts(self.ledger.clone()));
+        Self::run(self.parts(self.ledger.clone()))
+    }
+
+    pub fn run(parts: Parts) -> Arc<Ingest> {
+        let ingest = Ingest::new(parts);
         ingest.tasks().into_iter().for_each(|task| drop(tokio::spawn(task)));
         ingest
     }

@@ -28,6 +28,15 @@ fn a_range_may_be_committed_in_parts_and_a_revoked_one_returns_only_its_rest() {
 }
 
 #[test]
+fn only_a_pending_range_is_split_and_only_on_a_checkpoint_border() {
+    let mut ledger = Fixture::with_ranges(&[128, 384]);
+    let holder = ledger.next_range();
+    ledger.run(Command::Split(vec![64, 128, 200, 256, 384, 448])).unwrap();
+    assert_eq!(ledger.pending(), [(span(128, 256), false), (span(256, 384), false)]);
+    assert_eq!(ledger.state.leases.get(holder.epoch).unwrap().task, Task::Range(span(0, 128)));
+}
+
+#[test]
 fn stored_events_must_equal_the_commitments_in_count_and_content() {
     let mut ledger = Fixture::with_ranges(&[128]);
     let (holder, branch) = (ledger.next_range(), ledger.branch.clone());

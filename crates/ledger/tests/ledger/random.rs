@@ -26,6 +26,7 @@ fn act(ledger: &mut Fixture, holders: &mut Vec<Holder>, (kind, choice): (u8, u64
             holders.extend(whole.and_then(|whole| ledger.try_acquire("c", Some(Task::Rewrite(whole))).ok()));
         }
         (4, Some(holder)) => _ = ledger.run(Command::Revoke(holder.epoch)),
+        (12, _) => _ = ledger.run(Command::Split(vec![choice % (LAST_END / 32) * 32])),
         (_, Some(holder)) => _ = ledger.commit(holder, work_for(holder, &ledger.state, &branch, choice / 4)),
         (_, None) => {}
     }
@@ -75,7 +76,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn w_is_always_the_end_of_the_true_blocks_each_counted_once(steps in vec((0..12u8, 0..100_000u64), 300)) {
+    fn w_is_always_the_end_of_the_true_blocks_each_counted_once(steps in vec((0..13u8, 0..100_000u64), 300)) {
         let (mut ledger, mut holders) = (Fixture::new(), Vec::new());
         for step in steps {
             act(&mut ledger, &mut holders, step);
