@@ -208,6 +208,8 @@ async fn a_lone_question_stays_in_the_query_log() -> Result<()> {
     for nth in 0..CUTS {
         let question = format!("SELECT count(*) + {nth} FROM funds");
         until("an answer", || client.rows(&question)).await?;
+        // The sync follows the answer, and nothing shows when it is done. Archiving comes later than this.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
         plant.cut_power_and_restart().await?;
         let log = until("the log", || async { client.get("/v1/log", &[("limit", "1".into())]).await?.ok() }).await?;
         ensure!(log["entries"][0]["request"] == question, "the question is gone: {log}");

@@ -35,7 +35,7 @@ impl Archive {
         let mut open_piece = self.open_piece.lock().await;
         // The first file may be left from a failed attempt, with newer lines behind it.
         for _ in 0..2 {
-            let Some(outgoing) = spool.outgoing().await.map_err(Error::msg)? else { break };
+            let Some(outgoing) = block_in_place(|| spool.outgoing())? else { break };
             let (replaces, earlier) = open_piece.take().filter(|(_, bytes)| bytes.len() < PIECE_BYTES).unzip();
             let mut bytes = Vec::from(earlier.unwrap_or_default());
             block_in_place(|| zstd::stream::copy_encode(File::open(&outgoing)?, &mut bytes, 1))?;

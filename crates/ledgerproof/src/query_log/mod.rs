@@ -1,7 +1,7 @@
 //! The record of who asked what, at which bound.
 //!
-//! An entry is synced to the spools of two nodes before its answer is sent. Every few seconds each spool is moved into
-//! the store, and readers drop the repeats.
+//! An entry is written to the spools of two nodes before its answer is sent, and synced just after. Every few seconds
+//! each spool is moved into the store, and readers drop the repeats.
 
 mod archive;
 mod spool;
@@ -32,7 +32,8 @@ const STAND_INS: usize = 2;
 /// Silence after which the next node is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 
-const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long an answer waits if every node that is asked stays silent.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Each archiving costs two ledger entries.
 const ARCHIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -71,7 +72,7 @@ impl Call for Flush {
     type Reply = Result<(), String>;
 }
 
-/// Asks a node to sync a line to its spool.
+/// Asks a node to add a line to its spool.
 #[derive(Serialize, Deserialize)]
 struct Append(Bytes);
 
@@ -83,7 +84,7 @@ impl Call for Append {
 pub struct QueryLog {
     ledger: Arc<dyn Ledger>,
     peers: Peers,
-    spool: Spool,
+    spool: Arc<Spool>,
     archive: Archive,
 }
 
@@ -103,10 +104,7 @@ impl QueryLog {
         let archive = Archive::new(ledger.clone(), store);
         let log = Arc::new(Self { ledger, peers, spool: Spool::open(dir)?, archive });
         let (appended, flushed, timed) = (log.clone(), log.clone(), log.clone());
-        routes.handle(move |Append(line)| {
-            let log = appended.clone();
-            async move { log.spool.append(line).await }
-        });
+        routes.handle(move |Append(line)| std::future::ready(appended.append_here(&line)));
         routes.handle(move |Flush| {
             let log = flushed.clone();
             async move { log.archive.take_from(&log.spool).await.map_err(|error| format!("{error:#}")) }
@@ -143,11 +141,11 @@ impl QueryLog {
 
     /// Writes to this node's spool and the next node's, with others standing in. If only one can write, one must do.
     async fn keep(&self, line: Bytes) -> Result<()> {
-        let neighbours = self.neighbours(SPOOLS - 1 + STAND_INS);
-        let spools = [None].into_iter().chain(neighbours.into_iter().map(Some));
-        let mut appends = spools.map(|address| self.append(address, line.clone()));
-        let mut under_way: FuturesUnordered<_> = appends.by_ref().take(SPOOLS).collect();
-        let (mut kept, mut failures) = (0, Vec::new());
+        let mut failures = Vec::from_iter(self.append_here(&line).err());
+        let mut kept = usize::from(failures.is_empty());
+        let (neighbours, append) = (self.neighbours(SPOOLS - 1 + STAND_INS), Append(line));
+        let mut appends = neighbours.iter().map(|address| self.call(address, &append, APPEND_TIMEOUT));
+        let mut under_way: FuturesUnordered<_> = appends.by_ref().take(SPOOLS - kept).collect();
         while kept < SPOOLS && !under_way.is_empty() {
             match timeout(HEDGE_DELAY, under_way.select_next_some()).await {
                 Ok(Ok(())) => kept += 1,
@@ -161,12 +159,8 @@ impl QueryLog {
         Ok(())
     }
 
-    /// To the spool of the node at `address`, or else to this node's.
-    async fn append(&self, address: Option<String>, line: Bytes) -> Result<(), String> {
-        match address {
-            Some(address) => self.call(&address, &Append(line), APPEND_TIMEOUT).await,
-            None => timeout(APPEND_TIMEOUT, self.spool.append(line)).await.map_err(|_| "this node's disk is stuck")?,
-        }
+    fn append_here(&self, line: &[u8]) -> Result<(), String> {
+        self.spool.append(line).map_err(|error| error.to_string())
     }
 
     /// The addresses of the keepers that follow this node by name, round the ring.
