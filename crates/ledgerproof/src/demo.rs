@@ -1,7 +1,7 @@
 //! `ledgerproof demo`: a simulated chain and a real cluster, as child processes on loopback.
 
 use crate::cli::{Client, follow};
-use crate::setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, found};
+use crate::setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
 use anyhow::{Context, Result, bail, ensure};
 use corvid::Chain;
 use serde::{Deserialize, Serialize};
@@ -42,11 +42,6 @@ struct Settings {
     profile: String,
     port: u16,
     cluster: ClusterFile,
-}
-
-/// A link to the `cluster.json` of the demo that started last, where client commands look by default.
-pub fn pointer() -> Option<PathBuf> {
-    Some(std::env::home_dir()?.join(".ledgerproof-demo.json"))
 }
 
 pub fn exit_with_parent() {
@@ -103,6 +98,8 @@ impl Demo {
             self.dir.display()
         );
         let cluster = &mut settings.cluster;
+        // The folder may have been moved.
+        (cluster.ca, cluster.funds_csv) = (dir.join("ca.pem"), Some(dir.join("funds.csv")));
         let entry = |config| dir.entry(config, &cluster.user, &cluster.token);
         cluster.nodes = dir.configs(cluster)?.iter().map(entry).collect::<Result<_>>()?;
         Ok(settings)
@@ -167,12 +164,9 @@ async fn run(dir: &Directory, settings: Settings, children: &mut Children) -> Re
             () = wait_until(async || client.is_ready().await) => {}
         }
     }
+    // Whoever waits for cluster.json may run a client command at once.
+    announce_demo(dir);
     dir.write_cluster("cluster.json", &cluster)?;
-    if let Some(pointer) = pointer() {
-        fs::remove_file(&pointer).ok();
-        // Without it, client commands need --url and --token, which cluster.json gives.
-        std::os::unix::fs::symlink(dir.join("cluster.json"), pointer).ok();
-    }
     introduce(&cluster)?;
 
     let client = Client::new(cluster.nodes.iter().map(|node| node.http.clone()).collect(), cluster.token, None)?;

@@ -24,6 +24,8 @@ pub struct Client {
     http: reqwest::Client,
     urls: Vec<Url>,
     token: String,
+    /// What to tell the user if no node can be reached.
+    advice: Option<String>,
 }
 
 /// One request, which can be sent any number of times.
@@ -78,7 +80,11 @@ impl Client {
         for certificate in Certificate::from_pem_bundle(&ca.map(crate::setup::read).transpose()?.unwrap_or_default())? {
             http = http.add_root_certificate(certificate);
         }
-        Ok(Self { http: http.build()?, urls, token })
+        Ok(Self { http: http.build()?, urls, token, advice: None })
+    }
+
+    pub fn advising(self, advice: String) -> Self {
+        Self { advice: Some(advice), ..self }
     }
 
     pub async fn is_ready(&self) -> bool {
@@ -117,7 +123,8 @@ impl Client {
                 }
             }
             if started.elapsed() >= patience {
-                bail!("no node could answer\n  {}", errors.join("\n  "));
+                let advice = self.advice.iter().filter(|_| patience.is_zero()).flat_map(|advice| ["\n", advice]);
+                bail!("no node could answer\n  {}{}", errors.join("\n  "), advice.collect::<String>());
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }

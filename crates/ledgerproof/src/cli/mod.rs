@@ -13,7 +13,7 @@ pub use client::Client;
 pub use evidence::Evidence;
 pub use status::follow;
 
-use crate::setup::ClusterFile;
+use crate::setup::last_demo;
 use anyhow::{Context, Result};
 use print::Format;
 use std::path::PathBuf;
@@ -36,15 +36,19 @@ pub struct Options {
 
 impl Options {
     pub fn connect(&self) -> Result<Client> {
-        let demo = || serde_json::from_slice::<ClusterFile>(&std::fs::read(crate::demo::pointer()?).ok()?).ok();
-        let demo = if self.urls.is_empty() || self.token.is_none() { demo() } else { None };
-        let demo_urls: Vec<String> = demo.iter().flat_map(|demo| &demo.nodes).map(|node| node.http.clone()).collect();
+        let demo = if self.urls.is_empty() || self.token.is_none() { last_demo() } else { None };
+        let nodes = demo.iter().flat_map(|(_, cluster)| &cluster.nodes);
+        let demo_urls: Vec<String> = nodes.map(|node| node.http.clone()).collect();
         let given: Vec<String> = self.urls.iter().map(|url| url.trim().trim_end_matches('/').to_owned()).collect();
         let urls = if given.is_empty() { demo_urls.clone() } else { given };
         anyhow::ensure!(!urls.is_empty(), "no demo is running: start `ledgerproof demo`, or give --url and --token");
         // The demo's token goes only to the demo.
-        let demo_token = demo.filter(|_| urls.iter().all(|url| demo_urls.contains(url))).map(|demo| demo.token);
-        let token = self.token.clone().or(demo_token).context("give --token, or set LEDGERPROOF_TOKEN")?;
-        Client::new(urls, token, self.ca.as_deref())
+        let (dir, cluster) = demo.filter(|_| urls.iter().all(|url| demo_urls.contains(url))).unzip();
+        let token = self.token.clone().or(cluster.map(|cluster| cluster.token));
+        let client = Client::new(urls, token.context("give --token, or set LEDGERPROOF_TOKEN")?, self.ca.as_deref())?;
+        Ok(client.advising(match dir {
+            Some(dir) => format!("If the demo has stopped, `ledgerproof demo --dir {}` resumes it.", dir.display()),
+            None => "Check that they run, and the URLs: a node on loopback has http://, and any other https://.".into(),
+        }))
     }
 }

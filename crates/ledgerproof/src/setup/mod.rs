@@ -5,11 +5,13 @@ mod config;
 mod credentials;
 mod directory;
 mod init;
+mod pointer;
 
 pub use backup::Backup;
 pub use config::{Config, NodeSpec};
 pub use directory::{ClusterFile, Directory};
 pub use init::{Layout, Registries, found};
+pub use pointer::{announce_demo, last_demo};
 
 use anyhow::{Context, Result};
 use corvid::{B256, Chain};

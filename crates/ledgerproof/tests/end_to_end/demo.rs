@@ -17,9 +17,13 @@ async fn the_demo_certifies_its_chain_and_resumes() -> Result<()> {
     let turn = Turn::take().await?;
     let (profile, dir) = (turn.site.write("profile.toml", SMALL_CHAIN)?, turn.site.dir.join("demo"));
     let (profile, dir_text, port) = (profile.to_string_lossy(), dir.to_string_lossy(), free_ports(10).to_string());
-    let demo = turn
+    let mut demo = turn
         .site
         .process("demo", &["demo", "--dir", &dir_text, "--profile", &profile, "--nodes", "3", "--port", &port]);
+    // A demo tells client commands of itself in the home folder, and this one must not displace the user's.
+    let home = format!("HOME={}", turn.site.dir.display());
+    demo.wrap(vec!["env".into(), home.clone()]);
+    let client_command = |words: &[&str]| run(Command::new("env").arg(&home).arg(&turn.site.binary).args(words));
     let announced = async |earlier: Option<u32>| {
         let attempt = || async {
             let manifest = Manifest::read(&dir)?;
@@ -36,9 +40,8 @@ async fn the_demo_certifies_its_chain_and_resumes() -> Result<()> {
     let funds = Funds::read(manifest.funds_csv.as_ref().context("no funds_csv")?)?;
     recorder.audit(&clients[0], &rpc, &funds.names()).await?;
 
-    let mut sql = Command::new(&turn.site.binary);
-    sql.args(["sql", "SELECT count(*) FROM blocks", "--at", "99", "--format", "json"]);
-    let answer: Value = serde_json::from_str(&run(sql.args(["--url", clients[0].url(), "--token", &manifest.token]))?)?;
+    let sql = ["sql", "SELECT count(*) FROM blocks", "--at", "99", "--format", "json"];
+    let answer: Value = serde_json::from_str(&client_command(&sql)?)?;
     assert_eq!((answer["certified"].as_bool(), answer["rows"][0][0].as_u64()), (Some(true), Some(100)));
 
     // A node loses its disk, and its command brings it back.
@@ -56,6 +59,8 @@ async fn the_demo_certifies_its_chain_and_resumes() -> Result<()> {
     demo.signal("INT")?;
     until("the demo to end", || async { demo.take_exit().context("it is running") }).await?;
     assert!(clients[0].get("/healthz", &[]).await.is_err() && rpc.settled().await.is_err(), "its children live on");
+    let complaint = format!("{:#}", client_command(&["status"]).expect_err("nothing runs"));
+    assert!(complaint.contains("/demo` resumes it"), "{complaint}");
     demo.start()?;
     let resumed = announced(manifest.nodes[0].pid).await?;
     assert_eq!(resumed.token, manifest.token);
