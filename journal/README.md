@@ -20,6 +20,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [backfill-ranges](backfill-ranges.md): cutting history into ranges from estimates that may be wrong
 - [source-cost](source-cost.md): what compression and hashing cost when fetching
 - [backfill-cost](backfill-cost.md): why a whole cluster spent more than the sum of its stages
+- [idle-cores](idle-cores.md): what a large cluster waited for, and sharing ranges among unequal endpoints
 - [tip](tip.md): following forks with one step that keeps no memory
 - [gaps](gaps.md): naming a missing event when the source controls the evidence
 - [anti-join](anti-join.md): a decoding check that can fail

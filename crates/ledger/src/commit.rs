@@ -2,6 +2,7 @@
 
 use crate::command::require;
 use crate::merkle::CompactRange;
+use crate::segment::files_of;
 use crate::{
     COPIES, DecoderVersion, Decoding, Epoch, File, FileId, Gap, Lease, NodeName, Refusal, Replica, Segment, State,
     Task, Work,
@@ -145,10 +146,9 @@ impl State {
         gaps: Vec<Gap>,
     ) -> Result<Vec<FileId>, Refusal> {
         let unsettled = Span::new(self.log.frontier, Height::MAX);
-        let (mut orphans, mut removed) = (Vec::new(), Vec::new());
+        let mut orphans = Vec::new();
         if let Some(from) = rollback_from {
             require!(unsettled.contains(from), "block {from} is settled and cannot be rolled back");
-            removed.extend(self.log.segments_in(Span::new(from, Height::MAX)).cloned());
             orphans = self.log.roll_back(from);
         }
         for segment in segments {
@@ -164,8 +164,8 @@ impl State {
             self.log.insert_segment(segment)?;
         }
         self.log.report_gaps(gaps, unsettled)?;
-        self.forks.note(&removed, &self.log);
-        Ok(orphans)
+        self.forks.note(&orphans, &self.log);
+        Ok(files_of(&orphans))
     }
 
     fn commit_rewrite(&mut self, span: Span, segments: Vec<Segment>) -> Result<Vec<FileId>, Refusal> {
@@ -183,7 +183,7 @@ impl State {
         require!(!crosses(self.log.watermark_end()), "the rewrite of {span} crosses W");
         let replaced = self.log.remove_segments(span);
         segments.into_iter().try_for_each(|segment| self.log.insert_segment(segment))?;
-        Ok(replaced)
+        Ok(files_of(&replaced))
     }
 
     fn commit_decodings(

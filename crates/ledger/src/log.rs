@@ -6,7 +6,7 @@
 
 use crate::command::require;
 use crate::merkle::CompactRange;
-use crate::{DecoderVersion, FileId, Gap, Refusal, Segment};
+use crate::{DecoderVersion, Gap, Refusal, Segment};
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Millis, Span, ends_on_checkpoint};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -192,8 +192,8 @@ impl IngestLog {
     /// Moves the frontier to `newest`, and makes the blocks that it passes pending, in ranges that end at `cuts`.
     ///
     /// The tip's segments stay if they fill a checkpoint's blocks and it signs them, or stand above `newest` and do not
-    /// contradict it. The others cannot be told from orphans, so they go, and their files are returned.
-    pub(crate) fn hand_to_backfill(&mut self, newest: Checkpoint, cuts: &[Height]) -> Vec<FileId> {
+    /// contradict it. The others cannot be told from orphans, so they go, and are returned.
+    pub(crate) fn hand_to_backfill(&mut self, newest: Checkpoint, cuts: &[Height]) -> Vec<Arc<Segment>> {
         let (start, end) = (self.frontier, newest.end());
         let known = || self.checkpoints.range(start..).map(|(_, checkpoint)| checkpoint);
         let signed: Vec<Span> = known().filter_map(|checkpoint| self.run_signed_by(checkpoint)).collect();
@@ -225,8 +225,8 @@ impl IngestLog {
         self.signer_of(run.find(|segment| segment.span().end == span.end)?).map(|_| span)
     }
 
-    /// Removes the segments and gaps that reach `from` or higher, and returns the segments' files.
-    pub(crate) fn roll_back(&mut self, from: Height) -> Vec<FileId> {
+    /// Removes the segments and gaps that reach `from` or higher, and returns the segments.
+    pub(crate) fn roll_back(&mut self, from: Height) -> Vec<Arc<Segment>> {
         self.clear_gaps(Span::new(from, Height::MAX));
         self.remove_segments(Span::new(from, Height::MAX))
     }
@@ -267,14 +267,14 @@ impl IngestLog {
         Ok(())
     }
 
-    /// Removes the segments that overlap `span`, and returns their files.
-    pub(crate) fn remove_segments(&mut self, span: Span) -> Vec<FileId> {
+    /// Removes the segments that overlap `span`, and returns them.
+    pub(crate) fn remove_segments(&mut self, span: Span) -> Vec<Arc<Segment>> {
         let removed: Vec<Arc<Segment>> = self.segments_in(span).cloned().collect();
         for segment in &removed {
             self.segments.remove(&segment.span().start);
             self.stored_events -= segment.summary.stored_events;
         }
-        removed.iter().flat_map(|segment| segment.files()).collect()
+        removed
     }
 
     /// Replaces the reports on the blocks that `gaps` name, which must be free and within `bounds`.

@@ -17,7 +17,8 @@ const SUSPECT_TIMEOUT: Duration = Duration::from_millis(600);
 /// Silence after which any other lease ends. Longer, because ending one throws work away.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Time without a commit after which a range goes to an idle worker. It doubles each time for the same range.
+/// Time without a commit after which a range goes to another worker, if one is idle or W waits for this range alone.
+/// It doubles each time for the same range.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Silence after which a node's queries no longer hold files back. Those that outlive their files fail.
@@ -104,6 +105,7 @@ impl Overseer {
 
     fn judge_leases(&mut self, state: &State, now: Duration) -> Vec<Command> {
         self.leases.retain(|&epoch, _| state.leases.get(epoch).is_some());
+        self.takeovers.retain(|&start, _| start >= state.log.watermark_end());
         let workers_are_idle = state.log.fresh_ranges().next().is_none();
         let mut commands = Vec::new();
         for lease in state.leases.iter() {
@@ -116,7 +118,9 @@ impl Overseer {
             let mut is_over = now - watched.heard > timeout;
             if let Task::Range(span) = lease.task {
                 let takeovers = self.takeovers.get(&span.start).copied().unwrap_or(0);
-                if workers_are_idle && now - watched.progressed > STRAGGLER_TIMEOUT * 2u32.saturating_pow(takeovers) {
+                let is_late = now - watched.progressed > STRAGGLER_TIMEOUT * 2u32.saturating_pow(takeovers);
+                let holds_w = span.start == state.log.watermark_end() && state.log.segments.contains_key(&span.end);
+                if (workers_are_idle || holds_w) && is_late {
                     self.takeovers.insert(span.start, takeovers + 1);
                     is_over = true;
                 }

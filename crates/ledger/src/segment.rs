@@ -5,6 +5,7 @@ use corvid::{B256, Header, Millis, Span};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// Consecutive blocks, stored as immutable files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,4 +106,8 @@ impl Summary {
     pub fn is_complete(&self) -> bool {
         self.stored_events == self.committed_events && self.stored_content == self.committed_content
     }
+}
+
+pub(crate) fn files_of(segments: &[Arc<Segment>]) -> Vec<FileId> {
+    segments.iter().flat_map(|segment| segment.files()).collect()
 }

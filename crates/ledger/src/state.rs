@@ -2,6 +2,7 @@
 
 use crate::command::require;
 use crate::index::Index;
+use crate::segment::files_of;
 use crate::{
     Access, Command, Decoders, Epoch, FileId, Files, Forks, Funds, Genesis, IngestLog, Lease, Leases, NodeName, Nodes,
     Outcome, Refusal, Request, Revision, Task, Token,
@@ -178,7 +179,7 @@ impl State {
                 self.revoke(tip.epoch);
             }
             let orphans = self.log.hand_to_backfill(newest, cuts);
-            self.files.unlist(orphans, self.revision);
+            self.files.unlist(files_of(&orphans), self.revision);
         }
         Ok(())
     }

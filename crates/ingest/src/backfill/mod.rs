@@ -145,7 +145,8 @@ impl Backfill {
         let ingest = &self.ingest;
         let is_wary = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < WARY_TIME);
         let is_whole_windows = ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end);
-        if !is_wary && is_whole_windows && ingest.ledger.view().log.gaps.is_empty() {
+        let has_gaps = ingest.ledger.view().log.gaps.range(span.heights()).next().is_some();
+        if !is_wary && is_whole_windows && !has_gaps {
             if let Some(haul) = hasty::haul(ingest, span).await {
                 return haul;
             }

@@ -111,7 +111,7 @@ fn a_nodes_own_report_of_its_disk_is_listed_once() {
 }
 
 #[test]
-fn a_straggler_is_relieved_only_when_no_other_range_waits_and_its_successor_gets_longer() {
+fn a_straggler_is_relieved_when_no_other_range_waits_and_its_successor_gets_longer() {
     let mut leader = busy();
     leader.pass(60.0, &NODES);
     assert_eq!(leader.tasks(), [Task::Tip, RANGE]);
@@ -124,6 +124,19 @@ fn a_straggler_is_relieved_only_when_no_other_range_waits_and_its_successor_gets
     assert_eq!(leader.tasks(), [Task::Tip, RANGE]);
     leader.pass(10.0, &NODES);
     assert_eq!(leader.tasks(), [Task::Tip]);
+}
+
+#[test]
+fn while_ranges_wait_only_the_straggler_that_holds_w_back_is_relieved() {
+    let mut ledger = Fixture::with_ranges(&[64, 128, 192, 256, 320]);
+    for _ in 0..2 {
+        ledger.next_range();
+        ledger.store_next();
+    }
+    let mut leader = Leader::new(ledger);
+    assert_eq!(leader.pass(15.0, &NODES), 0);
+    leader.pass(10.0, &NODES);
+    assert_eq!(leader.tasks(), [Task::Range(span(128, 192))]);
 }
 
 #[test]
