@@ -94,7 +94,7 @@ pub struct Lease {
 impl Client {
     /// Clients of several nodes of one cluster. `ca` is the PEM file that their certificates chain to.
     pub fn for_nodes(urls: &[String], token: &str, ca: Option<&Path>) -> Result<Vec<Self>> {
-        let mut builder = reqwest::Client::builder().no_proxy().http1_only();
+        let mut builder = reqwest::Client::builder().no_proxy().http1_only().pool_idle_timeout(None);
         if let Some(ca) = ca {
             let pem = std::fs::read(ca).with_context(|| format!("cannot read {}", ca.display()))?;
             for certificate in reqwest::Certificate::from_pem_bundle(&pem)? {

@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 /// Holdings questions in flight at each node, as a pool of connections would have.
-const QUESTIONS_PER_NODE: usize = 6;
+const QUESTIONS_PER_NODE: usize = 8;
 
 /// Long enough to lose a lease.
 const PAUSE: Duration = Duration::from_secs(20);
@@ -110,6 +110,7 @@ async fn finish(clients: &[Client], oracle: &Oracle, started: Instant) -> Result
         let watermark = nodes.ask(Client::watermark).await?;
         require(watermark >= Some(block), format!("W is {watermark:?}"))
     };
+    let _connecting: JoinSet<_> = clients.iter().cloned().map(open_connections).collect();
     within(BACKFILL_LIMIT, "W to cover history", covered).await?;
     let certified = seconds();
     let copied = || async { require(nodes.ask(Client::status).await?.under_replicated == 0, "some lack copies") };
@@ -121,6 +122,12 @@ async fn finish(clients: &[Client], oracle: &Oracle, started: Instant) -> Result
         verify(oracle, &subject, Question::at(subject.clone(), block).outcome(Ok(reply)))
     })?;
     Ok(Finish { certified, copied, answered })
+}
+
+/// Fills the client's pool once its node is up, as one that waits for W would.
+async fn open_connections(client: Client) -> Result<()> {
+    let all = || futures::future::try_join_all((0..QUESTIONS_PER_NODE).map(|_| client.get("/healthz", &[])));
+    within(BACKFILL_LIMIT, "a node to listen", all).await.map(drop)
 }
 
 /// A reply for each subject, from whichever node is free. One that a node cannot answer now goes to another.
@@ -147,7 +154,7 @@ async fn ask_in_turn(
 ) {
     let next = || queue.lock().pop_front();
     // A node that is dead or stopped must take no question from the others.
-    while client.watermark().await.is_err() {
+    while client.get("/healthz", &[]).await.is_err() {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     loop {
