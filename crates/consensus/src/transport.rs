@@ -134,11 +134,8 @@ impl Message for Install {
     type Reply = SnapshotResponse<Types>;
 
     async fn deliver(self, _: &Incumbent, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Declined> {
-        let mut pieces = Vec::new();
-        while let Some(piece) = body.recv().await {
-            pieces.push(piece);
-        }
-        let checked = spawn_blocking(move || check_snapshot(pieces.concat().into())).await;
+        let bytes = body.fill(Vec::new(), body.bytes_left() as usize).await.or(Err(Declined::Absent))?;
+        let checked = spawn_blocking(move || check_snapshot(bytes.into())).await;
         let Ok(Ok(snapshot)) = checked else { return Err(Declined::Absent) };
         raft.install_full_snapshot(self.0, snapshot).await.or(Err(Declined::Absent))
     }

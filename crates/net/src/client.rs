@@ -206,7 +206,7 @@ async fn exchange(
     let send = async {
         request.send(&mut writer).await?;
         for part in body {
-            writer.write_all(part).await?;
+            wire::write(&mut writer, part).await?;
         }
         writer.flush().await
     };

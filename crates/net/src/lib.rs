@@ -8,11 +8,13 @@ mod credentials;
 pub mod durable;
 mod server;
 pub mod testing;
+mod upload;
 mod wire;
 
 pub use client::{CallError, Peers, Pulse};
 pub use credentials::{Authority, Credentials, CredentialsError};
-pub use server::{Routes, Server, Upload};
+pub use server::{Routes, Server};
+pub use upload::Upload;
 pub use wire::{MAX_MESSAGE_BYTES, PULSE_INTERVAL};
 
 use serde::{Serialize, de::DeserializeOwned};

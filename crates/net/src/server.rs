@@ -1,15 +1,14 @@
 //! Answering other nodes.
 
+use crate::upload::{Upload, upload};
 use crate::wire::{self, Frame, Kind, PULSE_INTERVAL, Socket};
 use crate::{Call, Credentials, CredentialsError};
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
 use std::collections::HashMap;
 use std::{io, sync::Arc, time::Duration};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
@@ -18,12 +17,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The pause after a failure to accept, which is usually for want of file descriptors.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
-
-/// An upload arrives in pieces of this size, small enough to be still in the processor's cache when they are used.
-const PIECE_BYTES: u64 = 512 << 10;
-
-/// The bytes that follow a call, in pieces. It ends early if the caller goes away.
-pub type Upload = mpsc::Receiver<Bytes>;
 
 type Replies = BoxStream<'static, Frame>;
 type Handler = Box<dyn Fn(&[u8], Upload) -> postcard::Result<Replies> + Send + Sync>;
@@ -108,7 +101,7 @@ impl Routes {
         else {
             return Err(io::ErrorKind::InvalidData.into());
         };
-        let (pieces, upload) = mpsc::channel(1);
+        let (feed, upload) = upload(upload_bytes);
         let replies = match self.handlers.get(name) {
             Some(handler) => handler(call, upload).map_err(|error| format!("cannot decode the call {name}: {error}")),
             None => {
@@ -123,7 +116,7 @@ impl Routes {
         let mut replying = std::pin::pin!(reply(replies, &mut writer, upload_bytes > 0).fuse());
         let mut last = None;
         {
-            let mut receiving = std::pin::pin!(receive_upload(&mut reader, upload_bytes, pieces));
+            let mut receiving = std::pin::pin!(feed.run(&mut reader));
             tokio::select! {
                 biased;
                 frame = &mut replying => {
@@ -159,15 +152,6 @@ async fn reply<W: AsyncWrite + Unpin>(mut replies: Replies, to: &mut W, pulses: 
         }
         frame.send(to).await?;
     }
-}
-
-async fn receive_upload(from: &mut (impl AsyncRead + Unpin), bytes: u64, to: mpsc::Sender<Bytes>) -> io::Result<()> {
-    for start in (0..bytes).step_by(PIECE_BYTES as usize) {
-        let piece = wire::read_exactly(from, PIECE_BYTES.min(bytes - start) as usize).await?;
-        // A handler may reply without reading it all.
-        to.send(piece.into()).await.ok();
-    }
-    Ok(())
 }
 
 fn frame(kind: Kind, value: &impl serde::Serialize) -> Frame {

@@ -8,7 +8,7 @@ use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::{net::TcpStream, task::yield_now};
 
 /// The most that one encoded call, reply or streamed item may take. It leaves room for a snapshot of the ledger.
 pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
@@ -24,6 +24,9 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Idle time after which the kernel probes a connection, so that those of a machine that lost power are freed.
 const KEEPALIVE: Duration = Duration::from_secs(10);
+
+/// What is encrypted or decrypted before other tasks get a turn. It takes about 0.1 ms.
+const SLICE_BYTES: usize = 128 << 10;
 
 const HEADER_BYTES: usize = 5;
 
@@ -75,7 +78,7 @@ impl Frame {
     }
 
     pub async fn send(&self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        to.write_all(&self.0).await?;
+        write(to, &self.0).await?;
         to.flush().await
     }
 }
@@ -86,19 +89,42 @@ pub(crate) async fn receive(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(
     let [kind, length @ ..] = header;
     let kind = [Kind::Call, Kind::Pulse, Kind::Item, Kind::Reply, Kind::Refusal].into_iter().find(|k| *k as u8 == kind);
     match (kind, u32::from_le_bytes(length) as usize) {
-        (Some(kind), length @ ..=MAX_MESSAGE_BYTES) => Ok((kind, read_exactly(from, length).await?)),
+        (Some(kind), length @ ..=MAX_MESSAGE_BYTES) => {
+            let mut payload = Vec::new();
+            read_onto(&mut payload, from, length).await.map(|()| (kind, payload))
+        }
         _ => Err(io::Error::new(ErrorKind::InvalidData, "malformed frame")),
     }
 }
 
-/// Unlike `read_exact`, it does not clear the buffer first.
-pub(crate) async fn read_exactly(from: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(length);
-    let mut from = from.take(length as u64);
-    while bytes.len() < length {
-        if from.read_buf(&mut bytes).await? == 0 {
-            return Err(ErrorKind::UnexpectedEof.into());
+/// Appends `length` bytes. Unlike `read_exact`, it does not clear the room first, and lets other tasks run.
+pub(crate) async fn read_onto(
+    buffer: &mut Vec<u8>,
+    from: &mut (impl AsyncRead + Unpin),
+    length: usize,
+) -> io::Result<()> {
+    buffer.reserve_exact(length);
+    for start in (0..length).step_by(SLICE_BYTES) {
+        if start > 0 {
+            yield_now().await;
+        }
+        let mut slice = from.take(SLICE_BYTES.min(length - start) as u64);
+        while slice.limit() > 0 {
+            if slice.read_buf(buffer).await? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
         }
     }
-    Ok(bytes)
+    Ok(())
+}
+
+/// Unlike `write_all`, it lets other tasks run although the socket keeps up.
+pub(crate) async fn write(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    for (nth, slice) in bytes.chunks(SLICE_BYTES).enumerate() {
+        if nth > 0 {
+            yield_now().await;
+        }
+        to.write_all(slice).await?;
+    }
+    Ok(())
 }

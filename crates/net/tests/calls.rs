@@ -109,9 +109,11 @@ async fn a_call_passes_an_upload_that_is_held_up() {
         async move {
             released.notified().await;
             let mut sum = 0;
-            while let Some(piece) = upload.recv().await {
+            while upload.bytes_left() > 0 {
+                let piece = upload.fill(Vec::new(), upload.bytes_left().min(1 << 20) as usize).await.unwrap();
                 sum += piece.iter().map(|&byte| u64::from(byte)).sum::<u64>();
             }
+            assert!(upload.fill(Vec::new(), 1).await.is_err());
             sum
         }
     });

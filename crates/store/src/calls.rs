@@ -1,21 +1,18 @@
 //! What stores ask of one another. A failure is a text: the caller's next move is always to try another store.
 
-use crate::disk::Stored;
-use crate::load::{Intake, Load};
+use crate::disk::{Batch, Stored};
+use crate::load::Load;
 use crate::node::{ClusterStore, Local};
 use crate::{Priority, chunks::Sums, scrub};
 use bytes::Bytes;
 use ledger::Incarnation;
-use net::{Call, Routes, Upload};
+use net::{Call, Routes};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::timeout};
+use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+use tokio::sync::Semaphore;
 
-/// Bulk uploads taken at once. Each holds about 2 MiB, and the rest wait in their senders' memory.
+/// Bulk uploads taken at once. Each holds 1 MiB, and the rest wait in their senders' memory.
 const BULK_UPLOADS: usize = 32;
-
-/// The silence after which an upload gives its place to another.
-const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The most that one [`Read`] may ask for.
 pub(crate) const READ_BYTES: u64 = 1 << 20;
@@ -75,7 +72,7 @@ pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
             let intake = is_bulk.then(|| node.meter.begin(write.bytes()));
             let _place = if is_bulk { admission.acquire().await.ok() } else { None };
             let copies = write.copies.into_iter().map(|copy| (copy, None)).collect();
-            node.write_here(copies, write.priority, Vec::new(), Some((upload, intake))).await
+            node.write_here(copies, write.priority, |batch| batch.receive(upload, intake)).await
         }
     });
     let node = store.node.clone();
@@ -109,33 +106,19 @@ pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
 }
 
 impl Local {
-    /// Stores copies whose bytes are `at_hand`, or else are yet to arrive, and gives the receipt.
-    pub async fn write_here(
+    /// Stores copies with the bytes that `write` gives them, and returns the receipt.
+    pub async fn write_here<F: Future<Output = io::Result<()>>>(
         &self,
         copies: VecDeque<(Stored, Option<Sums>)>,
         priority: Priority,
-        at_hand: Vec<Bytes>,
-        mut upload: Option<(Upload, Option<Intake<'_>>)>,
+        write: impl FnOnce(Batch) -> F,
     ) -> Result<Incarnation, String> {
         if !self.config.keeps_files {
             return Err("it is not a store".into());
         }
-        let mut batch = self.disk().await?.batch(copies, priority);
+        let batch = self.disk().await?.batch(copies, priority);
         let incarnation = self.ledger.vitals().incarnation();
-        let write = async {
-            while let Some((upload, intake)) = &mut upload
-                && let Some(piece) = timeout(UPLOAD_PATIENCE, upload.recv()).await?
-            {
-                intake.iter_mut().for_each(|intake| intake.took(piece.len() as u64));
-                batch = batch.append(vec![piece]).await?;
-            }
-            if !batch.is_complete() {
-                // The empty part makes the files that have no bytes.
-                batch = batch.append([at_hand, vec![Bytes::new()]].concat()).await?;
-            }
-            batch.sync().await
-        };
-        write.await.map(|()| incarnation).map_err(|error| error.to_string())
+        write(batch).await.map(|()| incarnation).map_err(|error| error.to_string())
     }
 
     pub async fn read_here(&self, copy: Stored, range: Range<u64>) -> Result<Bytes, String> {

@@ -202,7 +202,7 @@ impl Local {
             return self.send(&address, parcel, &pulse).await;
         }
         let copies = parcel.write.copies.iter().copied().zip(sums.iter().cloned().map(Some)).collect();
-        self.write_here(copies, parcel.write.priority, parcel.bytes.clone(), None).await
+        self.write_here(copies, parcel.write.priority, |batch| batch.store(parcel.bytes.clone())).await
     }
 }
 

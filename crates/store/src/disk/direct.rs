@@ -12,49 +12,42 @@ const ALIGNMENT: usize = 4096;
 /// The size of each write, and so the least that is worth writing this way.
 pub(super) const BLOCK_BYTES: usize = 1 << 20;
 
-/// Gathers bytes into aligned blocks.
-pub(super) struct Blocks {
-    /// It never grows, so it never moves.
-    buffer: Vec<u8>,
-    start: usize,
+/// A buffer to whose end `bytes` can be added at an aligned address, and its length.
+pub(super) fn block_buffer(bytes: usize) -> (Vec<u8>, usize) {
+    let mut buffer = Vec::<u8>::with_capacity(ALIGNMENT + bytes);
+    let start = buffer.as_ptr().align_offset(ALIGNMENT);
+    buffer.resize(start, 0);
+    (buffer, start)
 }
 
-impl Blocks {
-    /// For a file that is still empty. `None` if its file system has no direct writes.
-    pub fn new(file: &File) -> Option<Self> {
-        set_direct(file, true).ok()?;
-        let mut buffer = Vec::<u8>::with_capacity(ALIGNMENT + BLOCK_BYTES);
-        let start = buffer.as_ptr().align_offset(ALIGNMENT);
-        buffer.resize(start, 0);
-        Some(Self { buffer, start })
-    }
-
-    pub fn write(&mut self, mut file: &File, mut bytes: &[u8]) -> io::Result<()> {
-        while !bytes.is_empty() {
-            let (now, later) = bytes.split_at(bytes.len().min(self.start + BLOCK_BYTES - self.buffer.len()));
-            self.buffer.extend_from_slice(now);
-            if self.buffer.len() == self.start + BLOCK_BYTES {
-                file.write_all(&self.buffer[self.start..])?;
-                self.buffer.truncate(self.start);
-            }
-            bytes = later;
+/// Appends to a file that is direct and has only whole blocks. The device takes aligned bytes from where they are.
+///
+/// Less than a block ends the file, and is written the ordinary way. That leaves a Parquet file's footer in the cache.
+pub(super) fn append(mut file: &File, bytes: &[u8]) -> io::Result<()> {
+    let (blocks, rest) = bytes.as_chunks::<BLOCK_BYTES>();
+    if bytes.as_ptr().align_offset(ALIGNMENT) == 0 {
+        blocks.iter().try_for_each(|block| file.write_all(block))?;
+    } else {
+        let (mut buffer, start) = block_buffer(BLOCK_BYTES);
+        for block in blocks {
+            buffer.truncate(start);
+            buffer.extend_from_slice(block);
+            file.write_all(&buffer[start..])?;
         }
-        Ok(())
     }
-
-    /// Writes what is left the ordinary way. That also leaves a Parquet file's footer in the cache.
-    pub fn finish(self, mut file: &File) -> io::Result<()> {
+    if !rest.is_empty() {
         set_direct(file, false)?;
-        file.write_all(&self.buffer[self.start..])
+        file.write_all(rest)?;
     }
+    Ok(())
 }
 
 /// Passes the first `bytes` of a file, or all that it has, to `visit`, in a way that suits direct reads too.
 pub(super) fn scan(file: &File, bytes: u64, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
     let block = BLOCK_BYTES.min((bytes as usize).next_multiple_of(ALIGNMENT));
-    let mut buffer = vec![0; ALIGNMENT + block];
-    let start = buffer.as_ptr().align_offset(ALIGNMENT);
-    let (buffer, mut offset) = (&mut buffer[start..start + block], 0);
+    let (mut buffer, start) = block_buffer(block);
+    buffer.resize(start + block, 0);
+    let (buffer, mut offset) = (&mut buffer[start..], 0);
     while offset < bytes
         && let read @ 1.. = file.read_at(buffer, offset)?
     {

@@ -3,12 +3,14 @@
 //! A copy is written straight under its final name. A torn one was never acknowledged, so no commit lists it, and it
 //! is collected like any other unlisted file. Whose data a folder holds is in its name, where it cannot rot.
 
+mod cached;
 mod direct;
 mod health;
 mod reading;
 mod writing;
 
 pub(crate) use reading::ReadError;
+pub(crate) use writing::Batch;
 
 use crate::{chunks::Sums, durable};
 use corvid::B256;

@@ -1,6 +1,6 @@
 //! Reading local copies. No byte leaves unchecked, and a copy that fails is noted for the ledger.
 
-use super::{Disk, Stored, admitted, direct};
+use super::{Disk, Stored, admitted, cached, direct};
 use crate::chunks::{self, Summer, Sums};
 use bytes::Bytes;
 use rustix::{buffer::spare_capacity, io::Errno};
@@ -8,6 +8,9 @@ use std::{fs, io, ops::Range, sync::Arc};
 
 /// The chunk hashes of a copy up to this size are not saved: hashing it again costs less than one more file.
 const SMALL_BYTES: u64 = 512 << 10;
+
+/// The most that is read and hashed on the caller's thread. It takes under 0.1 ms.
+const SHORT_READ_BYTES: u64 = 2 * chunks::CHUNK_BYTES as u64;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ReadError {
@@ -31,15 +34,36 @@ impl From<io::Error> for ReadError {
 impl Disk {
     /// `range` must be within the copy.
     pub async fn read(self: &Arc<Self>, copy: Stored, range: Range<u64>) -> Result<Bytes, ReadError> {
+        let whole = chunks::covering(&range, copy.bytes);
+        let wanted = (range.start - whole.start) as usize..(range.end - whole.start) as usize;
+        let bytes = match self.read_from_memory(&copy, &whole) {
+            Some(bytes) => bytes,
+            None => self.read_from_disk(copy, whole).await?,
+        };
+        Ok(Bytes::from(bytes).slice(wanted))
+    }
+
+    /// A short read that cannot wait for the disk needs no other thread. Whatever goes wrong is left to the long way.
+    fn read_from_memory(&self, copy: &Stored, whole: &Range<u64>) -> Option<Vec<u8>> {
+        let length = Some(whole.end - whole.start).filter(|length| *length <= SHORT_READ_BYTES)?;
+        let sums = if length == copy.bytes { None } else { Some(self.cached_sums.get(&copy.hash)?) };
+        let bytes = cached::read(&self.path(copy.name), whole.start, length as usize)?;
+        let is_whole = match sums {
+            Some(sums) => sums.vouch_for(whole.start, &bytes),
+            None => check_whole(copy, Sums::of(&bytes)).is_ok(),
+        };
+        is_whole.then_some(bytes)
+    }
+
+    async fn read_from_disk(self: &Arc<Self>, copy: Stored, whole: Range<u64>) -> Result<Vec<u8>, ReadError> {
         self.with_file(copy, move |disk, file| {
-            let whole = chunks::covering(&range, copy.bytes);
             let bytes = read_at(file, whole.clone())?;
             if bytes.len() as u64 == copy.bytes {
                 check_whole(&copy, Sums::of(&bytes))?;
             } else if !disk.sums_of(&copy, file)?.vouch_for(whole.start, &bytes) {
                 return Err(ReadError::Damaged(format!("bytes {whole:?} have changed")));
             }
-            Ok(Bytes::from(bytes).slice((range.start - whole.start) as usize..(range.end - whole.start) as usize))
+            Ok(bytes)
         })
         .await
     }

@@ -1,17 +1,23 @@
 //! Writing a batch of copies, from bytes that may arrive in pieces.
 
-use super::direct::{BLOCK_BYTES, Blocks};
+use super::direct::{self, BLOCK_BYTES};
 use super::{Disk, Stored, admitted, blocking};
 use crate::Priority;
 use crate::chunks::{Summer, Sums};
+use crate::load::Intake;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use net::Upload;
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::{fs, sync::Arc};
+use std::{fs, sync::Arc, time::Duration};
+use tokio::time::timeout;
 
 /// Syncs issued at once. The file system then covers them with one commit of its journal.
 const CONCURRENT_SYNCS: usize = 8;
+
+/// The silence after which an upload gives its place to another.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Copies that are being written, one after another.
 pub(crate) struct Batch {
@@ -27,7 +33,7 @@ pub(crate) struct Batch {
 struct Unfinished {
     copy: Stored,
     file: fs::File,
-    direct: Option<Blocks>,
+    is_direct: bool,
     bytes_left: u64,
     known_sums: Option<Sums>,
     summer: Summer,
@@ -41,26 +47,58 @@ impl Disk {
 }
 
 impl Batch {
-    /// Writes the next bytes of the copies.
-    pub async fn append(mut self, parts: Vec<Bytes>) -> io::Result<Self> {
+    /// Writes and syncs the copies from `parts`, one for each.
+    pub async fn store(self, parts: Vec<Bytes>) -> io::Result<()> {
+        let (batch, ()) = self.step(move |batch| parts.iter().try_for_each(|part| batch.write(part))).await?;
+        batch.sync().await
+    }
+
+    /// Writes and syncs the copies from `upload`, all through one buffer.
+    pub async fn receive(mut self, mut upload: Upload, mut intake: Option<Intake<'_>>) -> io::Result<()> {
+        let (mut buffer, start) = direct::block_buffer(self.bytes.min(BLOCK_BYTES as u64) as usize);
+        while !self.is_complete() {
+            let bytes = self.next_piece_bytes();
+            buffer.truncate(start);
+            let piece = timeout(UPLOAD_PATIENCE, upload.fill(buffer, bytes)).await??;
+            (self, buffer) = self.step(move |batch| batch.write(&piece[start..]).map(|()| piece)).await?;
+            intake.iter_mut().for_each(|intake| intake.took(bytes as u64));
+        }
+        self.sync().await
+    }
+
+    /// Small files share a piece. A large one starts its own, so that its blocks lie aligned in the buffer.
+    fn next_piece_bytes(&self) -> usize {
+        let current = self.current.as_ref().map(|current| current.bytes_left);
+        let mut sizes = current.into_iter().chain(self.waiting.iter().map(|(copy, _)| copy.bytes));
+        let mut piece = sizes.next().unwrap_or(0).min(BLOCK_BYTES as u64);
+        while let Some(bytes) = sizes.next().filter(|bytes| piece + bytes < BLOCK_BYTES as u64) {
+            piece += bytes;
+        }
+        piece as usize
+    }
+
+    async fn step<T: Send + 'static>(
+        mut self,
+        work: impl FnOnce(&mut Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<(Self, T)> {
         let limit = (self.priority == Priority::Bulk).then(|| self.disk.bulk_writers.clone());
         admitted(limit.as_ref(), move || {
             if self.current.is_none() && self.written.is_empty() {
                 self.disk.health.admit(self.bytes)?;
             }
-            parts.iter().try_for_each(|part| self.write(part)).map(|()| self)
+            work(&mut self).map(|value| (self, value))
         })
         .await
     }
 
-    pub fn is_complete(&self) -> bool {
+    fn is_complete(&self) -> bool {
         self.current.is_none() && self.waiting.is_empty()
     }
 
     /// Once this returns, every copy has the right hash and will survive a power loss.
-    pub async fn sync(self) -> io::Result<()> {
+    async fn sync(self) -> io::Result<()> {
         if !self.is_complete() {
-            return Err(io::Error::other("the upload is cut short"));
+            return Err(io::Error::other("the bytes are fewer than their files'"));
         }
         let files = self.written.into_iter().map(Some).chain([None]);
         let syncs = stream::iter(files).map(|file| {
@@ -73,15 +111,15 @@ impl Batch {
         syncs.buffer_unordered(CONCURRENT_SYNCS).try_collect().await
     }
 
+    /// Unless `bytes` end a file, they must end one of its blocks.
     fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while let Some(mut current) = self.next_unfinished()? {
             let (now, later) = bytes.split_at(bytes.len().min(current.bytes_left as usize));
             if current.known_sums.is_none() {
                 current.summer.update(now);
             }
-            self.disk.health.writing(now.len() as u64, || match &mut current.direct {
-                Some(blocks) => blocks.write(&current.file, now),
-                None => current.file.write_all(now),
+            self.disk.health.writing(now.len() as u64, || {
+                if current.is_direct { direct::append(&current.file, now) } else { current.file.write_all(now) }
             })?;
             self.disk.health.hold(|held| held + now.len() as u64);
             current.bytes_left -= now.len() as u64;
@@ -92,7 +130,7 @@ impl Batch {
             self.finish(current)?;
             bytes = later;
         }
-        if bytes.is_empty() { Ok(()) } else { Err(io::Error::other("the upload is longer than its files")) }
+        if bytes.is_empty() { Ok(()) } else { Err(io::Error::other("the bytes are more than their files'")) }
     }
 
     fn next_unfinished(&mut self) -> io::Result<Option<Unfinished>> {
@@ -103,14 +141,11 @@ impl Batch {
         let file = self.disk.health.writing(0, || fs::File::create_new(self.disk.path(copy.name)))?;
         self.disk.created.lock().push(copy.name);
         let is_large = self.priority == Priority::Bulk && copy.bytes >= BLOCK_BYTES as u64;
-        let direct = is_large.then(|| Blocks::new(&file)).flatten();
-        Ok(Some(Unfinished { copy, file, direct, bytes_left: copy.bytes, known_sums, summer: Summer::default() }))
+        let is_direct = is_large && direct::set_direct(&file, true).is_ok();
+        Ok(Some(Unfinished { copy, file, is_direct, bytes_left: copy.bytes, known_sums, summer: Summer::default() }))
     }
 
-    fn finish(&mut self, Unfinished { copy, file, direct, known_sums, summer, .. }: Unfinished) -> io::Result<()> {
-        if let Some(blocks) = direct {
-            self.disk.health.writing(0, || blocks.finish(&file))?;
-        }
+    fn finish(&mut self, Unfinished { copy, file, known_sums, summer, .. }: Unfinished) -> io::Result<()> {
         let sums = known_sums.unwrap_or_else(|| summer.finish());
         if sums.file_hash() != copy.hash {
             return Err(io::Error::other(format!("{} arrived with another hash", copy.name)));
