@@ -228,3 +228,20 @@ fn refusal((kind, payload): (Kind, Vec<u8>)) -> CallError {
         _ => CallError::Invalid("the route gives another kind of reply".into()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Routes, testing};
+    use rustls::{CipherSuite, HandshakeKind, NamedGroup};
+
+    #[tokio::test]
+    async fn a_handshake_takes_one_round_trip_and_the_fast_algorithms() {
+        let (peers, address) = testing::pair(Routes::default()).await;
+        let connection = connect(&peers.0.connector, &address).await.unwrap();
+        let (_, tls) = connection.get_ref();
+        assert_eq!(tls.handshake_kind(), Some(HandshakeKind::Full));
+        assert_eq!(tls.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+        assert_eq!(tls.negotiated_cipher_suite().unwrap().suite(), CipherSuite::TLS13_AES_128_GCM_SHA256);
+    }
+}

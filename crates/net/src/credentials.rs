@@ -161,7 +161,8 @@ fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
 fn provider() -> Arc<CryptoProvider> {
     let mut provider = rustls::crypto::ring::default_provider();
-    // The defaults are P-384, for which ring has no fast code, and AES-256.
+    // ring has no fast code for P-384, and a server that has it asks for it, whatever the order here.
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)

@@ -24,7 +24,12 @@ type Handler = Box<dyn Fn(&[u8], Upload) -> postcard::Result<Replies> + Send + S
 /// What a node answers. Each `handle` panics if the call's name is taken.
 #[derive(Default)]
 pub struct Routes {
-    handlers: HashMap<&'static str, Handler>,
+    routes: HashMap<&'static str, Route>,
+}
+
+struct Route {
+    handler: Handler,
+    pulses: bool,
 }
 
 impl Routes {
@@ -33,18 +38,15 @@ impl Routes {
     where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        self.handle_upload(move |call: C, _| handler(call));
+        self.add(false, move |call: C, _| single(handler(call)));
     }
 
-    /// The caller is held back while the handler does not read, and sees a [`crate::Pulse`] until it replies.
+    /// Like [`Routes::handle`], with an upload, which may be empty. The caller sees a [`crate::Pulse`] until the reply.
     pub fn handle_upload<C: Call, F>(&mut self, handler: impl Fn(C, Upload) -> F + Send + Sync + 'static)
     where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        self.add(move |call: C, upload| {
-            let reply = handler(call, upload).map(|reply| frame(Kind::Reply, &reply));
-            RunToEnd(Some(reply.boxed())).into_stream().boxed()
-        });
+        self.add(true, move |call: C, upload| single(handler(call, upload)));
     }
 
     /// The stream is polled as fast as the caller reads, and dropped when the caller goes away.
@@ -52,7 +54,7 @@ impl Routes {
     where
         S: Stream<Item = C::Reply> + Send + 'static,
     {
-        self.add(move |call: C, _| {
+        self.add(false, move |call: C, _| {
             let items = handler(call).map(|item| frame(Kind::Item, &item));
             items.chain(stream::iter([Frame::empty(Kind::Reply)])).boxed()
         });
@@ -66,9 +68,9 @@ impl Routes {
         Ok(Server(tokio::spawn(Arc::new(self).accept(listener, TlsAcceptor::from(Arc::new(config))))))
     }
 
-    fn add<C: Call>(&mut self, handler: impl Fn(C, Upload) -> Replies + Send + Sync + 'static) {
+    fn add<C: Call>(&mut self, pulses: bool, handler: impl Fn(C, Upload) -> Replies + Send + Sync + 'static) {
         let handler: Handler = Box::new(move |bytes, upload| Ok(handler(postcard::from_bytes(bytes)?, upload)));
-        assert!(self.handlers.insert(C::NAME, handler).is_none(), "two routes are named {}", C::NAME);
+        assert!(self.routes.insert(C::NAME, Route { handler, pulses }).is_none(), "two routes are named {}", C::NAME);
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) {
@@ -102,8 +104,11 @@ impl Routes {
             return Err(io::ErrorKind::InvalidData.into());
         };
         let (feed, upload) = upload(upload_bytes);
-        let replies = match self.handlers.get(name) {
-            Some(handler) => handler(call, upload).map_err(|error| format!("cannot decode the call {name}: {error}")),
+        let route = self.routes.get(name);
+        let replies = match route {
+            Some(Route { handler, .. }) => {
+                handler(call, upload).map_err(|error| format!("cannot decode the call {name}: {error}"))
+            }
             None => {
                 drop(upload);
                 Err(format!("this node does not answer {name}"))
@@ -113,7 +118,7 @@ impl Routes {
         drop(request);
 
         let (mut reader, mut writer) = tokio::io::split(&mut *connection);
-        let mut replying = std::pin::pin!(reply(replies, &mut writer, upload_bytes > 0).fuse());
+        let mut replying = std::pin::pin!(reply(replies, &mut writer, route.is_some_and(|route| route.pulses)).fuse());
         let mut last = None;
         {
             let mut receiving = std::pin::pin!(feed.run(&mut reader));
@@ -152,6 +157,10 @@ async fn reply<W: AsyncWrite + Unpin>(mut replies: Replies, to: &mut W, pulses: 
         }
         frame.send(to).await?;
     }
+}
+
+fn single<T: serde::Serialize>(reply: impl Future<Output = T> + Send + 'static) -> Replies {
+    RunToEnd(Some(reply.map(|reply| frame(Kind::Reply, &reply)).boxed())).into_stream().boxed()
 }
 
 fn frame(kind: Kind, value: &impl serde::Serialize) -> Frame {

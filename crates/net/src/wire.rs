@@ -13,11 +13,11 @@ use tokio::{net::TcpStream, task::yield_now};
 /// The most that one encoded call, reply or streamed item may take. It leaves room for a snapshot of the ledger.
 pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
 
-/// How often a node that is handling an upload shows that it is alive.
+/// How often a node that is handling a call with an upload route shows that it is alive.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(40);
 
-/// The TLS application protocol. It carries the version of this format.
-pub(crate) const CALLS: &[u8] = b"ledgerproof/1";
+/// The TLS application protocol. Its version covers every call, so nodes that would misread each other never connect.
+pub(crate) const CALLS: &[u8] = b"ledgerproof/2";
 
 /// rustls asks its socket for a few KiB at a time, which would be a system call each.
 const READ_BUFFER_BYTES: usize = 64 << 10;
