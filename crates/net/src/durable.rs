@@ -4,9 +4,26 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+/// A file is written as `.<name>.<random>.partial`, and then renamed.
+const RANDOM_BYTES: usize = 6;
+const SUFFIX: &str = ".partial";
+
 /// Makes `path` hold `bytes`, readable by its owner only. After a crash it holds these or what it held before.
+///
+/// It removes what a crash left of an earlier write to `path`. So of two such writes at once, one may fail.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(parent(path))?;
+    let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
+    for entry in fs::read_dir(parent(path))? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let random = name.to_str().and_then(|name| name.strip_prefix(&prefix)?.strip_suffix(SUFFIX));
+        if random.is_some_and(|random| random.len() == RANDOM_BYTES) {
+            // One that cannot be removed, such as another user's, is not in the way.
+            fs::remove_file(entry.path()).ok();
+        }
+    }
+    let mut file =
+        tempfile::Builder::new().prefix(&prefix).rand_bytes(RANDOM_BYTES).suffix(SUFFIX).tempfile_in(parent(path))?;
     file.write_all(bytes)?;
     file.as_file().sync_data()?;
     file.persist(path)?;
@@ -29,4 +46,22 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
 
 fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_removes_what_a_crash_left_of_the_same_file_only() {
+        let dir = tempfile::tempdir().unwrap();
+        let others = [".snapshot.old.Ab12Cd.partial", ".vote.Ab12Cd.partial"];
+        for name in others.iter().chain(&[".snapshot.Ab12Cd.partial"]) {
+            fs::write(dir.path().join(name), "half").unwrap();
+        }
+        write(&dir.path().join("snapshot"), b"whole").unwrap();
+        let mut names: Vec<_> = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+        names.sort();
+        assert_eq!(names, [others[0], others[1], "snapshot"]);
+    }
 }
