@@ -45,6 +45,11 @@ impl Name {
         current.chain([Name::Emitters]).filter(|name| name.is_in(cohort, funds))
     }
 
+    /// Whether a registry is new enough to have it.
+    pub fn is_known(&self, funds: &Funds) -> bool {
+        !matches!(self, Name::Fund { since, .. } if *since > funds.version)
+    }
+
     /// Whether the index keeps it up to date.
     pub fn is_current(&self, funds: &Funds) -> bool {
         self.is_in(&whole_registry(funds.version), funds)

@@ -6,6 +6,7 @@
 use crate::definition::Name;
 use crate::gather::{Gatherer, PATIENCE};
 use crate::plan::Detail;
+use crate::remote::{BRIEF_SILENCE, LONG_SILENCE};
 use crate::{AsOf, HoldingsError, keepers, section};
 use corvid::{Address, Height, Span};
 use foldhash::HashMap;
@@ -152,9 +153,9 @@ impl Version {
             (self.known.lock().clone(), decoder == view.decoders.active);
         let span = Span::new(start, if is_active { view.log.watermark_end() } else { end });
         let keeper = keepers::choose(keepers::of_index(&view), 0, 0).filter(|_| asker == Asker::Question);
-        let hedge = Some(if is_active { keepers::HEDGE } else { keepers::SCAN_HEDGE });
+        let patience = if is_active { BRIEF_SILENCE } else { LONG_SILENCE };
         let local = read(&gatherer, &view, decoder, span).boxed();
-        let mut news = gatherer.remote.call_or(keeper, || News { decoder, span }, hedge, local).await?;
+        let mut news = gatherer.remote.call_or(keeper, || News { decoder, span }, patience, local).await?;
         let firsts = blocking(move || {
             news.retain(|contract, _| !firsts.contains_key(contract));
             if !news.is_empty() {

@@ -107,12 +107,12 @@ impl Gatherer {
     pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let size = |_: &Name, each: &Arc<Definition>| (256 + size_of_val(&*each.stakes)).try_into().unwrap_or(u32::MAX);
         // The default policy may refuse a new entry, and then the question that was told to come back would scan again.
-        let scanned = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes / 8 * 3);
+        let scanned = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes / 10 * 3);
         Self {
-            holders: Holders { remote: remote.clone(), sections: Sections::new(store.clone(), cache_bytes / 2) },
+            holders: Holders { remote: remote.clone(), sections: Sections::new(store.clone(), cache_bytes / 10 * 6) },
             scanner: Scanner::new(remote.clone(), store),
             remote,
-            definitions: Cache::builder().max_capacity(cache_bytes / 8).weigher(size).build(),
+            definitions: Cache::builder().max_capacity(cache_bytes / 10).weigher(size).build(),
             scanned: scanned.weigher(|_, bytes| weight(bytes)).build(),
             long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
             unsummed_bytes: (cache_bytes / 16) as usize,
@@ -122,7 +122,7 @@ impl Gatherer {
     /// Fails if the names come from a later view.
     pub async fn define(&self, view: &State, names: Vec<Name>) -> Result<Vec<Arc<Definition>>, HoldingsError> {
         let unlisted = || HoldingsError::Unavailable("the fund is not listed here yet".into());
-        if names.iter().any(|name| matches!(name, Name::Fund { since, .. } if *since > view.funds.version)) {
+        if !names.iter().all(|name| name.is_known(&view.funds)) {
             return Err(unlisted());
         }
         if let Some(known) = names.iter().map(|name| self.definitions.get(name)).collect() {

@@ -4,7 +4,7 @@ use crate::HoldingsError;
 use crate::cache::Sections;
 use crate::definition::Key;
 use crate::plan::Detail;
-use crate::remote::Remote;
+use crate::remote::{BRIEF_SILENCE, Remote};
 use crate::section::{self, Piece};
 use bytes::Bytes;
 use corvid::Span;
@@ -12,19 +12,12 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledger::{File, State};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 /// Files that are read at once for one caller.
 const READS_AT_ONCE: usize = 32;
 
 /// Holders that one question calls at once. Only while folding is far behind are there more.
 const CALLS_AT_ONCE: usize = 128;
-
-/// How long a holder has for one key's sections before they are also read from here, from any copy.
-const HEDGE: Duration = Duration::from_millis(100);
-
-/// What each further key adds to that.
-const HEDGE_PER_KEY: Duration = Duration::from_millis(10);
 
 /// A place in a result that is still to be filled: the number of a key or definition, and the blocks wanted.
 pub type Slot = (usize, Span);
@@ -61,9 +54,8 @@ impl Holders {
         let shares = std::mem::take(&mut all.files).into_iter().into_group_map_by(holder);
         let read = async |holder, share: Read| {
             let Some(holder) = holder else { return self.read_here(&share).await };
-            let hedge = HEDGE + HEDGE_PER_KEY * (share.keys.len() as u32 - 1);
             let local = self.serve(&share).boxed();
-            let sums = self.remote.call_or(view.nodes.get(holder), || share.clone(), Some(hedge), local).await?;
+            let sums = self.remote.call_or(view.nodes.get(holder), || share.clone(), BRIEF_SILENCE, local).await?;
             Ok((0..).map(|nth| (nth, share.span)).zip(sums).collect())
         };
         let reads: Vec<_> =

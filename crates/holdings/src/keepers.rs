@@ -4,7 +4,6 @@
 
 use crate::HoldingsError;
 use crate::definition::Key;
-use crate::gather::PATIENCE;
 use crate::remote::Remote;
 use corvid::Height;
 use ledger::{DecoderVersion, Node, State, View};
@@ -14,15 +13,6 @@ use std::time::Duration;
 /// With fewer stores than this beside the ledger's members, the node that is asked has much of the index on its own
 /// disk, and passing the question on would only add a call.
 const LEAST_KEEPERS: usize = 8;
-
-/// How long a keeper has to read the index before the node that was asked does so too.
-pub const HEDGE: Duration = Duration::from_millis(400);
-
-/// The same for a batch of funds.
-pub const BATCH_HEDGE: Duration = Duration::from_secs(2);
-
-/// The same where it must scan. By then a keeper that works has said that the answer is not ready.
-pub const SCAN_HEDGE: Duration = PATIENCE.saturating_add(Duration::from_secs(1));
 
 /// How long a keeper waits to learn of blocks that the caller has seen certified.
 const CATCH_UP: Duration = Duration::from_millis(250);
@@ -50,13 +40,5 @@ pub fn choose(keepers: Vec<&Node>, key: Key, era: u64) -> Option<&Node> {
 
 /// A view in which the blocks below `end` are certified, and `decoder` has taken over.
 pub async fn view_for(remote: &Remote, end: Height, decoder: DecoderVersion) -> Result<View, HoldingsError> {
-    let caught_up = async {
-        let mut view = remote.ledger.view();
-        while view.log.watermark_end() < end || view.decoders.active < decoder {
-            view = remote.ledger.view_after(view.revision).await;
-        }
-        view
-    };
-    let behind = |_| HoldingsError::Unavailable("this node's view of the ledger is behind".into());
-    tokio::time::timeout(CATCH_UP, caught_up).await.map_err(behind)
+    remote.view_with(CATCH_UP, |view| end <= view.log.watermark_end() && decoder <= view.decoders.active).await
 }

@@ -2,14 +2,19 @@
 
 use crate::HoldingsError;
 use futures::future::{Either, select};
-use ledger::{Ledger, Node, NodeName};
+use ledger::{Ledger, Node, NodeName, State, View};
+use net::Pulse;
 use std::{pin::pin, sync::Arc, time::Duration};
 
-/// How long a node that is listed as up may take over one call.
+/// How long a node may take over one call, even if it shows that it is working.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// How often a call looks whether its node is still listed as up.
-const DOWN_POLL: Duration = Duration::from_millis(100);
+/// A node that works on a call says so every 40 ms. After this long without a word, a look-up is made here as well.
+/// Going by elapsed time instead would double the traffic just when a link is full.
+pub const BRIEF_SILENCE: Duration = Duration::from_millis(150);
+
+/// The same for a scan, which costs far more when it is made away from the segments.
+pub const LONG_SILENCE: Duration = Duration::from_millis(1500);
 
 #[derive(Clone)]
 pub struct Remote {
@@ -24,23 +29,28 @@ impl Remote {
 
     /// Gives `node`'s reply, or the result of `local`, which is the same work. Without another node, it is done here.
     ///
-    /// With a `hedge`, `local` starts after that long even if the node may yet reply, and the first to finish counts.
+    /// If the node is silent for longer than `patience`, `local` starts, and the first to finish counts.
     pub async fn call_or<C, T>(
         &self,
         node: Option<&Node>,
         call: impl FnOnce() -> C,
-        hedge: Option<Duration>,
+        patience: Duration,
         local: impl Future<Output = Result<T, HoldingsError>>,
     ) -> Result<T, HoldingsError>
     where
         C: net::Call<Reply = Result<T, HoldingsError>>,
     {
         let Some(node) = node.filter(|node| node.info.name != *self.here()) else { return local.await };
-        let mut reply = pin!(self.call(node, call()));
-        match tokio::time::timeout(hedge.unwrap_or(Duration::MAX), &mut reply).await {
-            Ok(Some(answer)) => answer,
-            Ok(None) => local.await,
-            Err(_) => match select(reply, pin!(local)).await {
+        let pulse = Pulse::default();
+        let falls_silent = pin!(async {
+            while let Some(left) = patience.checked_sub(pulse.silence()) {
+                tokio::time::sleep(left).await;
+            }
+        });
+        match select(pin!(self.call(node, call(), &pulse)), falls_silent).await {
+            Either::Left((Some(answer), _)) => answer,
+            Either::Left((None, _)) => local.await,
+            Either::Right(((), reply)) => match select(reply, pin!(local)).await {
                 Either::Left((Some(answer), _)) | Either::Right((answer, _)) => answer,
                 Either::Left((None, local)) => local.await,
             },
@@ -48,28 +58,29 @@ impl Remote {
     }
 
     /// `None` if the work is still to be done.
-    async fn call<C, T>(&self, node: &Node, call: C) -> Option<Result<T, HoldingsError>>
+    async fn call<C, T>(&self, node: &Node, call: C, pulse: &Pulse) -> Option<Result<T, HoldingsError>>
     where
         C: net::Call<Reply = Result<T, HoldingsError>>,
     {
-        let name = &node.info.name;
-        let goes_down = async {
-            loop {
-                tokio::time::sleep(DOWN_POLL).await;
-                if !self.ledger.view().nodes.is_up(name) {
-                    return;
-                }
-            }
+        let cause = match self.peers.upload(&node.info.address, &call, &[], pulse, CALL_TIMEOUT).await {
+            Ok(answer @ (Ok(_) | Err(HoldingsError::NotReady(_)))) => return Some(answer),
+            Ok(Err(error)) => error.to_string(),
+            Err(error) => error.to_string(),
         };
-        let cause = tokio::select! {
-            reply = self.peers.call(&node.info.address, &call, CALL_TIMEOUT) => match reply {
-                Ok(answer @ (Ok(_) | Err(HoldingsError::NotReady(_)))) => return Some(answer),
-                Ok(Err(error)) => error.to_string(),
-                Err(error) => error.to_string(),
-            },
-            () = goes_down => "it is down".to_owned(),
-        };
-        tracing::debug!(node = %name, call = C::NAME, cause, "another node's work is done here");
+        tracing::debug!(node = %node.info.name, call = C::NAME, cause, "another node's work is done here");
         None
+    }
+
+    /// Waits up to `limit` for this node to learn what a caller's view already had.
+    pub async fn view_with(&self, limit: Duration, has: impl Fn(&State) -> bool) -> Result<View, HoldingsError> {
+        let caught_up = async {
+            let mut view = self.ledger.view();
+            while !has(&view) {
+                view = self.ledger.view_after(view.revision).await;
+            }
+            view
+        };
+        let behind = |_| HoldingsError::Unavailable("this node's view of the ledger is behind".into());
+        tokio::time::timeout(limit, caught_up).await.map_err(behind)
     }
 }

@@ -1,18 +1,19 @@
 //! Makes sections from the stored events, for what the index lacks. The work goes to the nodes that hold the segments.
 
 use crate::HoldingsError;
-use crate::definition::{Definition, Name};
-use crate::remote::Remote;
+use crate::definition::{Definition, Key, Name};
+use crate::remote::{LONG_SILENCE, Remote};
 use crate::roster::Roster;
 use crate::section::{self, Piece};
 use bytes::Bytes;
 use corvid::Span;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
-use ledger::{DecoderVersion, FileId, NodeName, Segment, State, View};
-use segment::{Decoder, Reader, Transfers};
+use ledger::{DecoderVersion, FileId, NodeName, Revision, Segment, State, View};
+use moka::{future::Cache, policy::EvictionPolicy};
+use segment::{Decoder, Reader, Transfers, Wallets};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::{num::NonZero, sync::Arc};
+use std::{num::NonZero, sync::Arc, time::Duration};
 use store::{Store, blocking};
 use tokio::sync::Semaphore;
 
@@ -21,6 +22,14 @@ const SEGMENTS_PER_CALL: usize = 32;
 
 /// The most calls that one scan has under way. It bounds the replies that wait in memory.
 const CALLS_AT_ONCE: usize = 64;
+
+/// How long a holder waits to learn of a new fund or segment. A large import takes a while to reach every node, and the
+/// caller would otherwise fetch whole segments.
+const CATCH_UP: Duration = Duration::from_secs(3);
+
+/// Rosters kept from one call to the next. After an import, every call wants the same one.
+const ROSTERS_KEPT: u64 = 2;
+const ROSTER_IDLE: Duration = Duration::from_secs(10);
 
 /// One segment to scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,6 +55,19 @@ impl Target {
 pub struct Scan {
     pub names: Vec<Name>,
     pub targets: Vec<Target>,
+    /// Of the caller's view.
+    revision: Revision,
+}
+
+impl Scan {
+    /// A view that has the call's funds and segments, unless those have been replaced since.
+    pub async fn view(&self, remote: &Remote) -> Result<View, HoldingsError> {
+        let has_all = |view: &State| {
+            self.names.iter().all(|name| name.is_known(&view.funds))
+                && self.targets.iter().all(|it| it.segment(view).is_ok() && it.decoder <= view.decoders.newest())
+        };
+        remote.view_with(CATCH_UP, |view| view.revision >= self.revision || has_all(view)).await
+    }
 }
 
 impl net::Call for Scan {
@@ -55,18 +77,26 @@ impl net::Call for Scan {
 
 type Scanned = Vec<(Target, Vec<Bytes>)>;
 
+/// A roster, and its wallets in the form that segments are searched by.
+struct Wanted {
+    roster: Roster,
+    wallets: Option<Wallets>,
+}
+
 pub struct Scanner {
     remote: Remote,
     store: Arc<dyn Store>,
-    /// One for each segment being read. It bounds memory, and leaves cores for the tip and for look-ups.
+    /// One for each segment being read. It bounds memory, yet lets some compute while others wait for the disk.
     slots: Semaphore,
     width: usize,
+    rosters: Cache<Vec<Key>, Arc<Wanted>>,
 }
 
 impl Scanner {
     pub fn new(remote: Remote, store: Arc<dyn Store>) -> Self {
-        let width = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2).clamp(2, 8);
-        Self { remote, store, slots: Semaphore::new(width), width }
+        let width = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
+        let rosters = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(ROSTERS_KEPT);
+        Self { remote, store, slots: Semaphore::new(width), width, rosters: rosters.time_to_idle(ROSTER_IDLE).build() }
     }
 
     /// For each target, a section for each definition. They come a call's worth at a time, in no order.
@@ -90,9 +120,9 @@ impl Scanner {
             for (round, targets) in targets.chunks(SEGMENTS_PER_CALL).map(<[Target]>::to_vec).enumerate() {
                 let call = async move {
                     let names = || definitions.iter().map(|definition| definition.name.clone()).collect();
-                    let scan = || Scan { names: names(), targets: targets.clone() };
+                    let scan = || Scan { names: names(), targets: targets.clone(), revision: view.revision };
                     let local = self.scan_here(view, definitions.to_vec(), &targets);
-                    let sections = self.remote.call_or(holder, scan, None, local).await?;
+                    let sections = self.remote.call_or(holder, scan, LONG_SILENCE, local).await?;
                     Ok(targets.into_iter().zip(sections).collect())
                 };
                 calls.push((round, call.boxed()));
@@ -109,20 +139,18 @@ impl Scanner {
         definitions: Vec<Arc<Definition>>,
         targets: &[Target],
     ) -> Result<Vec<Vec<Bytes>>, HoldingsError> {
-        let (roster, wallets) = blocking(|| {
+        let keys = definitions.iter().map(|definition| definition.key).collect();
+        let make = blocking(|| {
             let roster = Roster::new(definitions);
-            let wallets = roster.wallets();
-            (Arc::new(roster), wallets)
-        })
-        .await;
-        let scan = |target: Target| {
-            let (roster, wallets) = (roster.clone(), wallets.as_deref());
-            async move {
-                let _slot = self.slots.acquire().await;
-                let transfers =
-                    transfers(&*self.store, view, target.segment(view)?, target.decoder, target.span, wallets).await?;
-                blocking(move || sections(&roster, target, &transfers)).await
-            }
+            Arc::new(Wanted { wallets: roster.wallets().as_deref().map(Wallets::new), roster })
+        });
+        let wanted = &self.rosters.get_with(keys, make).await;
+        let scan = |target: Target| async move {
+            let _slot = self.slots.acquire().await;
+            let (segment, wallets) = (target.segment(view)?, wanted.wallets.as_ref());
+            let transfers = transfers(&*self.store, view, segment, target.decoder, target.span, wallets).await?;
+            let wanted = wanted.clone();
+            blocking(move || sections(&wanted.roster, target, &transfers)).await
         };
         stream::iter(targets.iter().copied()).map(scan).buffered(self.width).try_collect().boxed().await
     }
@@ -135,7 +163,7 @@ pub async fn transfers(
     segment: &Segment,
     decoder: DecoderVersion,
     span: Span,
-    wallets: Option<&[corvid::Address]>,
+    wallets: Option<&Wallets>,
 ) -> Result<Transfers, HoldingsError> {
     Ok(Reader::new(store, view, segment).transfers(&self::decoder(view, decoder)?, span, wallets).await?)
 }

@@ -6,7 +6,7 @@
 
 use crate::{Amount, HoldingsError};
 use bytes::Bytes;
-use corvid::{Address, Height, Span};
+use corvid::{Address, Height, Span, varint};
 use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
@@ -91,14 +91,14 @@ impl SectionWriter {
     pub fn push(&mut self, token: Address, postings: impl ExactSizeIterator<Item = Posting>) {
         let bytes = &mut self.bytes;
         if bytes.is_empty() {
-            put_varint(bytes, self.origin);
+            varint::put(self.origin, bytes);
         }
         bytes.extend_from_slice(token.as_slice());
-        put_varint(bytes, postings.len() as u64);
+        varint::put(postings.len() as u64, bytes);
         for posting in postings {
-            put_varint(bytes, (posting.source - self.origin) << KIND_BITS | posting.kind as u64);
+            varint::put((posting.source - self.origin) << KIND_BITS | posting.kind as u64, bytes);
             if !posting.kind.is_transfer() {
-                put_varint(bytes, posting.effective - posting.source);
+                varint::put(posting.effective - posting.source, bytes);
             }
             let (magnitude, length) = posting.amount.magnitude();
             bytes.push(length as u8 | if posting.amount.is_negative() { NEGATIVE } else { 0 });
@@ -111,14 +111,6 @@ impl SectionWriter {
     pub fn finish(self) -> Bytes {
         self.bytes.into()
     }
-}
-
-fn put_varint(bytes: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        bytes.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    bytes.push(value as u8);
 }
 
 /// A section, of which only the postings from the blocks in `sources` are wanted.
@@ -159,15 +151,7 @@ impl SectionReader<'_> {
 
     #[inline(always)]
     fn varint(&mut self) -> Result<u64, Malformed> {
-        let mut value = 0;
-        for shift in (0..u64::BITS).step_by(7) {
-            let byte = self.byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-        }
-        Err(Malformed)
+        varint::take(&mut self.rest).ok_or(Malformed)
     }
 
     #[inline(always)]

@@ -50,7 +50,7 @@ impl Holdings {
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let remote = Remote { ledger: ledger.clone(), peers };
-        let gatherer = Arc::new(Gatherer::new(remote, store.clone(), config.cache_bytes / 2));
+        let gatherer = Arc::new(Gatherer::new(remote, store.clone(), config.cache_bytes / 8 * 5));
         let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {
             let store = store.clone();
@@ -59,7 +59,7 @@ impl Holdings {
         let holdings = Arc::new(Self {
             store,
             emitters: Emitters::new(gatherer.clone()),
-            openings: Openings::new(gatherer.clone(), config.cache_bytes / 2),
+            openings: Openings::new(gatherer.clone(), config.cache_bytes / 8 * 3),
             gatherer,
             agenda,
         });
@@ -67,7 +67,7 @@ impl Holdings {
         holdings.serve(routes, |this, net: Net| async move { this.openings.serve(net).await });
         holdings.serve(routes, |this, news: News| async move { this.emitters.serve(news).await });
         holdings.serve(routes, |this, scan: Scan| async move {
-            let view = this.gatherer.remote.ledger.view();
+            let view = scan.view(&this.gatherer.remote).await?;
             let definitions = this.gatherer.define(&view, scan.names).await?;
             this.gatherer.scanner.scan_here(&view, definitions, &scan.targets).await
         });

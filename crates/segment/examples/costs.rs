@@ -126,7 +126,8 @@ async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
         ("transfers of 1 wallet", Some(&present[present.len() / 2..][..1])),
         ("transfers of 1 absent wallet", Some(&[Address::repeat_byte(0x77)][..])),
     ] {
-        time(name, events, async || reader.transfers(decoder, span, wallets).await).await?;
+        let wallets = wallets.map(segment::Wallets::new);
+        time(name, events, async || reader.transfers(decoder, span, wallets.as_ref()).await).await?;
     }
     time("record of one block", events, async || reader.record(middle.start).await).await?;
     Ok(())

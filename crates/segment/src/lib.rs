@@ -19,7 +19,7 @@ mod transfers;
 
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
-pub use read::{AnyOf, Reader, Scan, WholeTransfer, scan};
+pub use read::{AnyOf, Reader, Scan, Wallets, WholeTransfer, scan};
 pub use records::Record;
 pub use seal::{Outcomes, Sealed, Sealer, checkpoints, redecode, seal, unseal, verify};
 pub use table::{Column, Kind, Table};

@@ -11,7 +11,7 @@ pub use scan::{AnyOf, Scan, scan};
 pub(crate) use search::Packed;
 pub(crate) use sieve::Wanted;
 
-use crate::decode::types::Scalar;
+use crate::decode::types::{Scalar, Word};
 use crate::events::Needs;
 use crate::pages::Content;
 use crate::table::Source;
@@ -32,6 +32,15 @@ const RECORD_CACHE_BYTES: u64 = 64 << 20;
 /// By the file's hash and the page's number.
 type RecordCache = Cache<(B256, usize), (Arc<[Record]>, usize), BySize>;
 static RECORDS: LazyLock<RecordCache> = LazyLock::new(|| Cache::with_weighter(1000, RECORD_CACHE_BYTES, BySize));
+
+/// Addresses to search segments for. Making a large set takes a good part of one search, so keep it for the next.
+pub struct Wallets(Arc<HashSet<Word>>);
+
+impl Wallets {
+    pub fn new(wallets: &[Address]) -> Self {
+        Self(Arc::new(wallets.iter().map(|wallet| wallet.into_word().0).collect()))
+    }
+}
 
 /// Reads one segment. A span is cut to the segment's own. Heavy work runs on the runtime's blocking threads.
 #[derive(Clone, Copy)]
@@ -98,10 +107,9 @@ impl<'a> Reader<'a> {
         self,
         decoder: &Arc<Decoder>,
         span: Span,
-        wallets: Option<&[Address]>,
+        wallets: Option<&Wallets>,
     ) -> Result<Transfers, ReadError> {
-        let wallets =
-            wallets.map(|wallets| Arc::new(wallets.iter().map(|it| it.into_word().0).collect::<HashSet<_>>()));
+        let wallets = wallets.map(|wallets| wallets.0.clone());
         // Only an undecoded event has a party in its third topic.
         let sources = (1..=3).map(|nth| Source::Topic(nth, Scalar::Address)).collect();
         let wanted = wallets.clone().map(|values| Wanted { sources, values }).into_iter().collect();

@@ -30,7 +30,12 @@ async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
     }
     let reader = stored.reader();
     results.push(reader.transfers(decoder, summary.span(), None).await.map(drop));
-    results.push(reader.transfers(decoder, summary.span(), Some(&[Address::repeat_byte(9)])).await.map(drop));
+    results.push(
+        reader
+            .transfers(decoder, summary.span(), Some(&segment::Wallets::new(&[Address::repeat_byte(9)])))
+            .await
+            .map(drop),
+    );
     results.push(reader.record_at(summary.last_time).await.map(drop));
     results.push(reader.transfers_of(decoder, [(summary.span().start, U256::from(5))].into()).await.map(drop));
     // A panic on a blocking thread comes back as this error.

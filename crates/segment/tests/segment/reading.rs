@@ -148,13 +148,13 @@ async fn transfers_of_some_wallets() {
         let mut wallets: Vec<_> = all.accounts.iter().rev().copied().step_by(step).collect();
         wallets.extend(all.undecoded.iter().rev().flat_map(|it| it.parties).flatten().step_by(step));
         wallets.push(Address::repeat_byte(7));
-        let found = reader.transfers(decoder, span, Some(&wallets)).await.unwrap();
+        let found = reader.transfers(decoder, span, Some(&segment::Wallets::new(&wallets))).await.unwrap();
         check_transfers(&blocks[400..630], &found, Some(&wallets));
         let wallets: BTreeSet<_> = wallets.into_iter().collect();
         let named = all.undecoded.iter().filter(|it| it.parties.iter().flatten().any(|it| wallets.contains(it)));
         assert!(found.undecoded.iter().eq(named.filter(|it| span.contains(it.position.block))));
     }
-    assert!(reader.transfers(decoder, span, Some(&[])).await.unwrap().rows.is_empty());
+    assert!(reader.transfers(decoder, span, Some(&segment::Wallets::new(&[]))).await.unwrap().rows.is_empty());
 }
 
 #[tokio::test]

@@ -41,7 +41,11 @@ async fn check(content: &[Vec<Vec<Log>>]) {
     assert!(rows(&stored, whole(&decoder, "events")).await == event_rows(&blocks));
     crate::reading::check_transfers(&blocks, &sealed.transfers, None);
     let wallets: Vec<_> = sealed.transfers.accounts.iter().copied().step_by(2).collect();
-    let found = stored.reader().transfers(&decoder, sealed.summary.span(), Some(&wallets)).await.unwrap();
+    let found = stored
+        .reader()
+        .transfers(&decoder, sealed.summary.span(), Some(&segment::Wallets::new(&wallets)))
+        .await
+        .unwrap();
     crate::reading::check_transfers(&blocks, &found, Some(&wallets));
 }
 
