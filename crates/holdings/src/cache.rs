@@ -6,7 +6,7 @@ use crate::file::Head;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use ledger::{File, FileId};
-use moka::future::Cache;
+use moka::{future::Cache, policy::EvictionPolicy};
 use std::{ops::Range, sync::Arc};
 use store::Store;
 
@@ -31,20 +31,37 @@ pub fn weight(bytes: &Bytes) -> u32 {
 /// Files never change, so nothing here is ever stale.
 pub struct Sections {
     store: Arc<dyn Store>,
+    /// The whole of the folds that this node has lately made. It is their first holder, and the store writes large files
+    /// past the page cache, to a disk that backfill keeps busy.
+    written: moka::sync::Cache<FileId, Head>,
     heads: Cache<FileId, Head>,
     windows: Cache<(FileId, Range<usize>), Bytes>,
 }
 
 impl Sections {
     pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
-        let heads = Cache::builder().max_capacity(cache_bytes / 3).weigher(|_, head: &Head| weight(&head.bytes));
-        let windows = Cache::builder().max_capacity(cache_bytes / 3 * 2).weigher(|_, bytes| weight(bytes));
-        Self { store, heads: heads.build(), windows: windows.build() }
+        let of_head = |_: &FileId, head: &Head| weight(&head.bytes);
+        let written = moka::sync::Cache::builder().eviction_policy(EvictionPolicy::lru());
+        Self {
+            store,
+            written: written.max_capacity(cache_bytes / 5 * 2).weigher(of_head).build(),
+            heads: Cache::builder().max_capacity(cache_bytes / 5).weigher(of_head).build(),
+            windows: Cache::builder().max_capacity(cache_bytes / 5 * 2).weigher(|_, bytes| weight(bytes)).build(),
+        }
+    }
+
+    /// Keeps the bytes that have just been stored as `file`.
+    pub fn keep(&self, file: FileId, bytes: Bytes) -> Result<(), HoldingsError> {
+        self.written.insert(file, Head::new(bytes)?);
+        Ok(())
     }
 
     /// The section of each key. One key is a look-up, and is kept. Many are a sweep, which would only evict those.
     pub async fn read(&self, file: &File, keys: &[Key]) -> Result<Vec<Bytes>, HoldingsError> {
-        let head = self.heads.try_get_with(file.id, self.read_head(file)).await.map_err(Arc::unwrap_or_clone)?;
+        let head = match self.written.get(&file.id) {
+            Some(whole) => whole,
+            None => self.heads.try_get_with(file.id, self.read_head(file)).await.map_err(Arc::unwrap_or_clone)?,
+        };
         let ranges = keys.iter().map(|&key| head.find(key)).collect::<Result<Vec<_>, _>>()?;
         match &ranges[..] {
             [range] => Ok(vec![self.look_up(file, &head, range).await?]),

@@ -184,9 +184,9 @@ impl Folder {
             let name = grant.next_name();
             part.files.push((if part.files.is_empty() { 0 } else { sections[0].0 }, name));
             let full = std::mem::take(&mut sections);
-            files.extend(
-                self.store.put(vec![(name, blocking(move || file::write(&full)).await)], Priority::Bulk).await?,
-            );
+            let bytes = blocking(move || file::write(&full)).await;
+            files.extend(self.store.put(vec![(name, bytes.clone())], Priority::Bulk).await?);
+            self.gatherer.holders.sections.keep(name, bytes)?;
         }
         Ok((files, part))
     }
