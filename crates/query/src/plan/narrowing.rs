@@ -46,7 +46,8 @@ async fn inline_subqueries(plan: LogicalPlan, planner: &Scattering) -> Result<Lo
     })?;
     let mut values = Vec::new();
     for subquery in subqueries {
-        if let Some(rows) = run(&subquery, planner).await.ok().filter(|rows| rows.num_rows() == 1) {
+        let first_two = LogicalPlanBuilder::from(subquery.clone()).limit(0, Some(2))?.build()?;
+        if let Some(rows) = run(&first_two, planner).await.ok().filter(|rows| rows.num_rows() == 1) {
             values.push((subquery, ScalarValue::try_from_array(rows.column(0), 0)?));
         }
     }

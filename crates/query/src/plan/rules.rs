@@ -6,7 +6,7 @@ use super::correlated::NoCorrelationLeft;
 use super::keys::ForgetKeys;
 use super::logic::{PushFiltersToTotals, SimplifyWithUnknowns};
 use crate::restraint::{ForgetOrders, Restrain};
-use crate::tables::order::ReadInOrder;
+use crate::tables::{count::CountFromLedger, order::ReadInOrder};
 use datafusion::optimizer::{self as logical, OptimizerRule};
 use datafusion::physical_optimizer::{self as physical, PhysicalOptimizerRule};
 use std::sync::Arc;
@@ -41,7 +41,7 @@ pub(crate) fn physical() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
         Arc::new(ReadInOrder),
         Arc::new(ForgetOrders),
         Arc::new(physical::output_requirements::OutputRequirements::new_add_mode()),
-        Arc::new(physical::aggregate_statistics::AggregateStatistics::new()),
+        Arc::new(CountFromLedger),
         Arc::new(physical::join_selection::JoinSelection::new()),
         Arc::new(physical::ensure_requirements::EnsureRequirements::new()),
         Arc::new(physical::combine_partial_final_agg::CombinePartialFinalAggregate::new()),

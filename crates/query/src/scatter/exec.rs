@@ -1,6 +1,6 @@
 //! The plan node that hands out a fragment's tasks and gathers their rows.
 
-use super::{Cluster, codec::Codec, task::Batches};
+use super::{Cluster, TASKS_PER_THREAD, codec::Codec, task::Batches};
 use crate::tables::scan::{Piece, ScanExec, leaf_plan};
 use crate::{QueryError, threads::run_on};
 use bytes::Bytes;
@@ -13,14 +13,35 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Node, NodeName};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{fmt, sync::Arc};
+use std::{fmt, iter::successors, sync::Arc};
 
-/// Pieces in one task of an aggregate. More merge more groups before sending; fewer lose less work with a node.
-const PIECES_PER_AGGREGATE: usize = 8;
+/// The most pieces in one task. More merge more groups before sending; fewer lose less work with a node.
+const PIECES_PER_TASK: usize = 8;
 /// A task's rows are held back until it ends, so that it can be run again. Past this they flow, and it cannot.
 const HELD_BYTES: usize = 16 << 20;
 /// Tasks under way for one scan, over all nodes.
 const MAX_TASKS: usize = 512;
+
+/// Each round of a search for a few rows has this many times the tasks of the one before.
+const ROUND_GROWTH: usize = 8;
+
+/// How a partition takes the rows of its tasks.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Gather {
+    /// Every node works through its own share, at its own pace.
+    AsDone,
+    /// Piece by piece.
+    InOrder,
+    /// Piece by piece, starting with few at once.
+    UntilEnough,
+}
+
+/// Some pieces, and the node that is asked first. There is none if no node lists a copy.
+#[derive(Clone)]
+struct Task {
+    node: Option<NodeName>,
+    pieces: Vec<Piece>,
+}
 
 #[derive(Clone)]
 pub(super) struct ScatterExec {
@@ -29,9 +50,9 @@ pub(super) struct ScatterExec {
     fragment: Bytes,
     description: Arc<str>,
     properties: Arc<PlanProperties>,
-    pieces_per_task: usize,
-    /// Tasks under way for each partition.
-    depth: usize,
+    gather: Gather,
+    /// For each partition, queues whose tasks start in turn. Queues run side by side.
+    queues: Arc<[Vec<Vec<Task>>]>,
     /// Nodes that could not be reached, and are not waited for again.
     failed: Arc<Mutex<BTreeSet<NodeName>>>,
 }
@@ -43,7 +64,7 @@ impl ScatterExec {
         fragment: Arc<dyn ExecutionPlan>,
         properties: &Arc<PlanProperties>,
         scan: &ScanExec,
-        aggregates: bool,
+        gather: Gather,
     ) -> Option<Arc<dyn ExecutionPlan>> {
         let codec = Codec { source: scan.source.clone(), pieces: Arc::new([]) };
         let description = displayable(&*fragment).indent(false).to_string();
@@ -52,51 +73,24 @@ impl ScatterExec {
             .decode(&bytes, &cluster.context)
             .ok()
             .filter(|decoded| decoded.schema() == *properties.eq_properties.schema())?;
-        let stores = scan.source.view.nodes.iter().filter(|node| node.info.roles.store && node.health.up).count();
-        let partitions = properties.partitioning.partition_count();
-        let depth = stores.min(MAX_TASKS / partitions).max(1);
-        // A scan too short to keep every node busy with larger tasks gets smaller ones.
-        let share = (scan.pieces.len() / (partitions * depth)).clamp(1, PIECES_PER_AGGREGATE);
         Some(Arc::new(Self {
             cluster: cluster.clone(),
             scan: scan.clone(),
             fragment: bytes,
             description: description.lines().map(str::trim).collect::<Vec<_>>().join(" <- ").into(),
             properties: properties.clone(),
-            pieces_per_task: if aggregates { share } else { 1 },
-            depth,
+            gather,
+            queues: queues(scan, properties.partitioning.partition_count(), gather).into(),
             failed: Arc::default(),
         }))
     }
 
-    /// The nodes that have a piece's events, starting at one that depends on the piece, which spreads the work.
-    fn holders(&self, piece: &Piece) -> Vec<&Node> {
-        let view = &self.scan.source.view;
-        let mut holders =
-            view.files.get(piece.segment.events).map_or_else(Vec::new, |file| store::holders(&view.nodes, file));
-        let turn = usize::from(piece.segment.summary.last_hash[0]).checked_rem(holders.len()).unwrap_or(0);
-        holders.rotate_left(turn);
-        holders
-    }
-
-    /// Groups pieces by the node that is asked first. Tasks of one piece keep the pieces' order.
-    fn tasks(&self, partition: usize) -> Vec<Vec<Piece>> {
-        let (mut tasks, mut open) = (Vec::new(), BTreeMap::<_, Vec<Piece>>::new());
-        for piece in self.scan.pieces_of(partition) {
-            let task = open.entry(self.holders(&piece).first().map(|node| &node.info.name)).or_default();
-            task.push(piece);
-            if task.len() == self.pieces_per_task {
-                tasks.push(std::mem::take(task));
-            }
-        }
-        tasks.extend(open.into_values().filter(|task| !task.is_empty()));
-        tasks
-    }
-
     /// Tries each holder in turn, and at last this node, which reads whatever copies are left.
-    async fn run(self, pieces: Vec<Piece>) -> Result<Batches, QueryError> {
+    async fn run(self: Arc<Self>, Task { node, pieces }: Task) -> Result<Batches, QueryError> {
         let here = self.cluster.ledger.vitals().node();
-        for node in self.holders(&pieces[0]).into_iter().take_while(|node| node.info.name != *here) {
+        let mut holders = holders(&self.scan, &pieces[0]);
+        holders.sort_by_key(|holder| Some(&holder.info.name) != node.as_ref());
+        for node in holders.into_iter().take_while(|node| node.info.name != *here) {
             if self.failed.lock().contains(&node.info.name) {
                 continue;
             }
@@ -127,6 +121,38 @@ impl ScatterExec {
     }
 }
 
+/// The nodes that have a piece's events.
+fn holders<'a>(scan: &'a ScanExec, piece: &Piece) -> Vec<&'a Node> {
+    let view = &scan.source.view;
+    view.files.get(piece.segment.events).map_or_else(Vec::new, |file| store::holders(&view.nodes, file))
+}
+
+/// Gives each piece to whichever of its holders has the least to read so far.
+fn queues(scan: &ScanExec, partitions: usize, gather: Gather) -> Vec<Vec<Vec<Task>>> {
+    let mut loads = BTreeMap::<&NodeName, u64>::new();
+    let mut assign = |piece: Piece| {
+        let holders = holders(scan, &piece).into_iter().map(|holder| &holder.info.name);
+        let node = holders.min_by_key(|name| loads.get(name).copied());
+        node.into_iter().for_each(|name| *loads.entry(name).or_default() += piece.work());
+        Task { node: node.cloned(), pieces: vec![piece] }
+    };
+    if gather != Gather::AsDone {
+        return (0..partitions).map(|nth| vec![scan.pieces_of(nth).into_iter().map(&mut assign).collect()]).collect();
+    }
+    let mut shares = BTreeMap::<_, Vec<Piece>>::new();
+    for task in scan.pieces.iter().cloned().map(assign) {
+        shares.entry(task.node).or_default().extend(task.pieces);
+    }
+    let (mut queues, mut turns) = (vec![Vec::new(); partitions], (0..partitions).cycle());
+    for (node, pieces) in shares {
+        for (share, nth) in pieces.chunks(pieces.len().div_ceil(partitions)).zip(&mut turns) {
+            let task = |pieces: &[Piece]| Task { node: node.clone(), pieces: pieces.to_vec() };
+            queues[nth].push(share.chunks(PIECES_PER_TASK).map(task).collect());
+        }
+    }
+    queues
+}
+
 impl fmt::Debug for ScatterExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "ScatterExec: {}", self.description)
@@ -143,9 +169,26 @@ impl ExecutionPlan for ScatterExec {
     leaf_plan!("ScatterExec");
 
     fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let scatter = self.clone();
-        let start = move |pieces| run_on(&scatter.cluster.workers, scatter.clone().run(pieces));
-        let batches = stream::iter(self.tasks(partition)).map(start).buffered(self.depth).try_flatten();
+        let (scatter, queues) = (Arc::new(self.clone()), self.queues[partition].clone());
+        let start = move |task| run_on(&scatter.cluster.workers, scatter.clone().run(task));
+        let most_tasks = (MAX_TASKS / self.queues.len()).max(TASKS_PER_THREAD);
+        let batches = if self.gather == Gather::AsDone {
+            let follow = move |queue| stream::iter(queue).map(start.clone()).buffer_unordered(TASKS_PER_THREAD).boxed();
+            stream::iter(queues).flat_map_unordered(most_tasks / TASKS_PER_THREAD, follow).try_flatten().boxed()
+        } else {
+            let stores = self.scan.source.view.nodes.iter().filter(|node| node.info.roles.store && node.health.up);
+            let depth = (stores.count() * self.cluster.threads / self.queues.len()).clamp(1, most_tasks);
+            let first = if self.gather == Gather::UntilEnough { 1 } else { usize::MAX };
+            let (mut tasks, sizes) =
+                (queues.into_iter().flatten(), successors(Some(first), |size| Some(size.saturating_mul(ROUND_GROWTH))));
+            let rounds = sizes
+                .map(move |size| tasks.by_ref().take(size).collect::<Vec<_>>())
+                .take_while(|round| !round.is_empty());
+            stream::iter(rounds)
+                .flat_map(move |round| stream::iter(round).map(start.clone()).buffered(depth))
+                .try_flatten()
+                .boxed()
+        };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.err_into())))
     }
 }

@@ -16,11 +16,14 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::{ExecutionPlan, coop::CooperativeExec, filter::FilterExec};
 use datafusion::physical_plan::{limit::LocalLimitExec, projection::ProjectionExec, sorts::sort::SortExec};
-use exec::ScatterExec;
+use exec::{Gather, ScatterExec};
 use ledger::Ledger;
 use std::sync::Arc;
 use store::Store;
 use tokio::{runtime::Handle, sync::Semaphore};
+
+/// One task computes while another waits for the disk, or for the node that sent it.
+const TASKS_PER_THREAD: usize = 2;
 
 /// This node's part in scattered scans, its own and others'.
 pub(crate) struct Cluster {
@@ -32,6 +35,8 @@ pub(crate) struct Cluster {
     /// The node's own runtime, which has the sockets.
     pub home: Handle,
     workers: Handle,
+    /// Of `workers`. Other nodes are taken to have as many.
+    threads: usize,
     /// Bounds the segments that are open for tasks, however many nodes send them.
     turns: Semaphore,
 }
@@ -70,7 +75,8 @@ impl Cluster {
             context,
             home: Handle::current(),
             workers: workers.handle.clone(),
-            turns: Semaphore::new(workers.count),
+            threads: workers.count,
+            turns: Semaphore::new(TASKS_PER_THREAD * workers.count),
         });
         let serving = cluster.clone();
         routes.handle_stream(move |call| serving.clone().serve(call));
@@ -93,17 +99,23 @@ impl Cluster {
         if let Some(sort) = node.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_some()) {
             let top = Arc::new(SortExec::new(sort.expr().clone(), sort.input().clone()).with_fetch(sort.fetch()));
             let tops = unordered(sort.input())
-                .and_then(|rows| ScatterExec::plan(self, top, sort.input().properties(), rows.scan, true));
+                .and_then(|rows| ScatterExec::plan(self, top, sort.input().properties(), rows.scan, Gather::AsDone));
             return tops.map(|tops| replace_children_if_necessary(node.clone(), vec![tops])).transpose();
         }
         if let Some(aggregate) = node.downcast_ref::<AggregateExec>() {
             let is_partial =
                 *aggregate.mode() == AggregateMode::Partial && node.properties().output_ordering().is_none();
             let rows = unordered(aggregate.input()).filter(|_| is_partial);
-            return Ok(rows.and_then(|rows| ScatterExec::plan(self, node.clone(), node.properties(), rows.scan, true)));
+            return Ok(rows
+                .and_then(|rows| ScatterExec::plan(self, node.clone(), node.properties(), rows.scan, Gather::AsDone)));
         }
         let Some(rows) = Rows::of(node).filter(|rows| rows.is_filtered) else { return Ok(None) };
-        let gathered = ScatterExec::plan(self, node.clone(), node.properties(), rows.scan, false);
+        let gather = match (rows.limit.or(rows.scan.reading.wanted), rows.scan.reading.order) {
+            (Some(_), _) => Gather::UntilEnough,
+            (None, Some(_)) => Gather::InOrder,
+            (None, None) => Gather::AsDone,
+        };
+        let gathered = ScatterExec::plan(self, node.clone(), node.properties(), rows.scan, gather);
         // Each task applies the limit by itself.
         Ok(gathered.map(|gathered| {
             rows.limit.map_or(gathered.clone(), |limit| Arc::new(LocalLimitExec::new(gathered, limit)))

@@ -113,10 +113,11 @@ impl TableProvider for ChainTable {
             columns: projection.cloned().unwrap_or_else(|| (0..self.schema.fields().len()).collect()),
             any_of: any_of.map(|passing| (passing.values.columns, passing.values.values)).collect(),
             order: None,
+            wanted: limit,
         };
         let source = Source { store: self.snapshot.store.clone(), view: self.snapshot.view.clone() };
         let pieces = self.pieces(self.spans(filters).await?)?;
         let scan = ScanExec::new(source, reading, pieces.into(), session.config().target_partitions())?;
-        Ok(Arc::new(scan.wanting(limit).counted().await?))
+        Ok(Arc::new(scan.counted().await?))
     }
 }

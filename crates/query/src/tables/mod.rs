@@ -1,6 +1,7 @@
 //! The tables that one user sees at one bound.
 
 pub(crate) mod chain;
+pub(crate) mod count;
 pub(crate) mod order;
 pub(crate) mod registries;
 pub(crate) mod scan;

@@ -43,7 +43,7 @@ fn ordered(
     wanted: Option<usize>,
 ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
     if let Some(scan) = plan.downcast_ref::<ScanExec>() {
-        return Ok(Some(Arc::new(scan.ordered(order)?.wanting(wanted))));
+        return Ok(Some(Arc::new(scan.ordered(order, wanted.or(scan.reading.wanted))?)));
     }
     let input = match () {
         _ if plan.is::<ProjectionExec>() => ordered(plan.children()[0], order, wanted)?,

@@ -11,6 +11,8 @@ use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSortExpr, expressions::col};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
+use datafusion::physical_plan::limit::LimitStream;
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
@@ -57,17 +59,19 @@ pub(crate) struct Piece {
 }
 
 impl Piece {
-    /// Splits off the few blocks that are read first, for a query that may want no more.
-    fn short_part_first(self, is_reversed: bool) -> impl Iterator<Item = Self> {
+    /// Splits off the last few blocks, for a query that reads backwards and may want no more.
+    fn short_end_first(self) -> impl Iterator<Item = Self> {
         let (Span { start, end }, short) = (self.span, self.span.len().div_ceil(32));
-        let spans = match is_reversed {
-            true => [Span::new(end - short, end), Span::new(start, end - short)],
-            false => [Span::new(start, start + short), Span::new(start + short, end)],
-        };
+        let spans = [Span::new(end - short, end), Span::new(start, end - short)];
         spans.into_iter().filter(|span| !span.is_empty()).map(move |span| Self { span, ..self.clone() })
     }
 
-    pub fn estimated_events(&self) -> u64 {
+    /// About how much it takes to read, in rows.
+    pub fn work(&self) -> u64 {
+        PIECE_COST + self.estimated_events()
+    }
+
+    fn estimated_events(&self) -> u64 {
         self.segment.summary.stored_events * self.span.len() / self.segment.span().len()
     }
 }
@@ -89,6 +93,8 @@ pub(crate) struct Reading {
     pub any_of: Vec<(Vec<usize>, Vec<B256>)>,
     /// The order that each partition promises, if the plan relies on one.
     pub order: Option<Order>,
+    /// The most rows that the plan will take from a partition, if it takes every row that it is given.
+    pub wanted: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -100,8 +106,6 @@ pub(crate) struct ScanExec {
     table: Arc<Table>,
     properties: Arc<PlanProperties>,
     rows: Precision<usize>,
-    /// The most rows that the plan will take, if it takes every row that it is given.
-    wanted: Option<usize>,
 }
 
 impl ScanExec {
@@ -116,6 +120,8 @@ impl ScanExec {
             let keys = ["block", "tx_index", "event_index"].into_iter().map_while(|name| col(name, &schema).ok());
             keys.map(|key| PhysicalSortExpr::new(key, options)).collect::<Vec<_>>()
         });
+        // A search for a few rows is led by one partition, which widens it only as it has to.
+        let partitions = if reading.wanted.is_some() && !reading.any_of.is_empty() { 1 } else { partitions };
         let properties = Arc::new(PlanProperties::new(
             EquivalenceProperties::new_with_orderings(schema, ordering),
             Partitioning::UnknownPartitioning(partitions.min(pieces.len()).max(1)),
@@ -123,19 +129,14 @@ impl ScanExec {
             Boundedness::Bounded,
         ));
         let reading = Arc::new(reading);
-        let mut scan =
-            Self { source, reading, pieces, decoder, table, properties, rows: Precision::Absent, wanted: None };
+        let mut scan = Self { source, reading, pieces, decoder, table, properties, rows: Precision::Absent };
         let per_match = if scan.reading.any_of.is_empty() { 1 } else { ROWS_PER_MATCH };
         scan.rows = Precision::Inexact((scan.rows_read() / per_match) as usize + 1);
         Ok(scan)
     }
 
-    pub fn wanting(self, rows: Option<usize>) -> Self {
-        Self { wanted: rows.filter(|_| self.reading.any_of.is_empty()), ..self }
-    }
-
-    pub fn ordered(&self, order: Order) -> Result<Self> {
-        let reading = Reading { order: Some(order), ..Reading::clone(&self.reading) };
+    pub fn ordered(&self, order: Order, wanted: Option<usize>) -> Result<Self> {
+        let reading = Reading { order: Some(order), wanted, ..Reading::clone(&self.reading) };
         Self::new(self.source.clone(), reading, self.pieces.clone(), self.properties.partitioning.partition_count())
     }
 
@@ -174,7 +175,7 @@ impl ScanExec {
     /// About how much it takes to run, in rows read.
     fn work(&self) -> u64 {
         let all = self.rows_read() + PIECE_COST * self.pieces.len() as u64;
-        self.wanted.map_or(all, |wanted| all.min(wanted as u64))
+        self.reading.wanted.filter(|_| self.reading.any_of.is_empty()).map_or(all, |wanted| all.min(wanted as u64))
     }
 
     /// The pieces of one partition, in the order in which they are read.
@@ -182,8 +183,8 @@ impl ScanExec {
         let mine = self.pieces.iter().skip(partition).step_by(self.properties.partitioning.partition_count()).cloned();
         let is_reversed = self.reading.order == Some(Order::Reversed);
         let mut mine: Vec<Piece> = if is_reversed { mine.rev().collect() } else { mine.collect() };
-        if let Some(first) = mine.first().filter(|_| self.wanted.is_some()).cloned() {
-            mine.splice(..1, first.short_part_first(is_reversed));
+        if let Some(first) = mine.first().filter(|_| is_reversed && self.reading.wanted.is_some()).cloned() {
+            mine.splice(..1, first.short_end_first());
         }
         mine
     }
@@ -206,8 +207,9 @@ impl ScanExec {
         projection.dedup();
         let filters = self.reading.any_of.iter().cloned().map(|(columns, values)| AnyOf { columns, values }).collect();
         let (decoder, table) = (self.decoder.clone(), self.table.clone());
-        let scan = Arc::new(segment::Scan { decoder, table, projection, span: piece.span, filters });
         let is_reversed = self.reading.order == Some(Order::Reversed);
+        let is_limited = self.reading.wanted.is_some() && !is_reversed;
+        let scan = Arc::new(segment::Scan { decoder, table, projection, span: piece.span, filters, is_limited });
         let (found, this) = (segment::scan(store, view, piece.segment.clone(), scan.clone()), self);
         // Most pieces have no row that passes a filter, so times wait for the first.
         let read = Arc::new((this, piece, scan, OnceCell::new()));
@@ -310,7 +312,9 @@ impl ExecutionPlan for ScanExec {
     leaf_plan!("ScanExec");
 
     fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), self.read_all(self.pieces_of(partition)).err_into())))
+        let batches = RecordBatchStreamAdapter::new(self.schema(), self.read_all(self.pieces_of(partition)).err_into());
+        let unreported = BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), partition);
+        Ok(Box::pin(LimitStream::new(Box::pin(batches), 0, self.reading.wanted, unreported)))
     }
 
     fn partition_statistics(&self, partition: Option<usize>) -> Result<Arc<Statistics>> {

@@ -8,16 +8,18 @@ use super::{ADDRESS, ADDRESS_SLOTS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_EVEN
 use crate::Damage;
 use crate::decode::types::{WORD, Word};
 use crate::error::bad;
-use crate::pages::{Entries, File, List, PIECE_ENTRIES};
+use crate::pages::{Cut, Entries, File, List, PIECE_ENTRIES};
 use corvid::{Height, Position, Span, body::Event, word};
 use std::ops::Range;
 
 /// Words placed at once. Few events have more of one kind, so the loop that places them is predictable.
 const LANES: usize = 4;
 
-/// The parts of events that are wanted beside their positions. The others are not read, and come out as zeros.
+/// The parts of events that are wanted. The others are not read, and come out as zeros.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Needs {
+    /// Without them, and without `tx_hash`, events can be read only as [`Cells`].
+    pub positions: bool,
     pub tx_hash: bool,
     pub contract: bool,
     /// `topic0`, and the number of topics and of data bytes.
@@ -30,8 +32,19 @@ pub struct Needs {
 }
 
 impl Needs {
-    pub const ALL: Self =
-        Self { tx_hash: true, contract: true, shape: true, topic_addresses: true, data_addresses: true, numbers: true };
+    pub const ALL: Self = Self {
+        positions: true,
+        tx_hash: true,
+        contract: true,
+        shape: true,
+        topic_addresses: true,
+        data_addresses: true,
+        numbers: true,
+    };
+
+    fn has_positions(self) -> bool {
+        self.positions || self.tx_hash
+    }
 
     fn has_addresses(self) -> bool {
         self.topic_addresses || self.data_addresses
@@ -44,7 +57,8 @@ impl Needs {
     /// The columns that an [`Index`] is made from.
     pub fn index_columns(self) -> Vec<usize> {
         let wanted = [(CONTRACT, self.contract), (SHAPE, self.has_shapes()), (ADDRESS, self.has_addresses())];
-        [TX_INDEX, TX_EVENTS].into_iter().chain(wanted.into_iter().filter(|it| it.1).map(|it| it.0)).collect()
+        let wanted = [(TX_INDEX, self.has_positions()), (TX_EVENTS, true)].into_iter().chain(wanted);
+        wanted.filter(|it| it.1).map(|it| it.0).collect()
     }
 
     /// The further columns that an [`Unpacker`] reads.
@@ -125,39 +139,31 @@ pub struct Index {
 impl Index {
     pub fn read(file: &File, shapes: &Shapes, page: usize, needs: Needs) -> Result<Self, Damage> {
         let cut = file.directory.pages[page].cut;
-        let (tx_index, tx_events) = (file.number_list(page, TX_INDEX)?, file.number_list(page, TX_EVENTS)?);
+        let tx_events = file.number_list(page, TX_EVENTS)?;
         let events: u64 = tx_events.values.iter().map(|&count| u64::from(count)).sum();
         // Every event has at least a bit in the shape column, which bounds what a damaged count can allocate.
         let room = file.directory.ranges(page, &[SHAPE]).map(|range| 8 * (range.end - range.start)).sum();
-        if tx_index.borders != tx_events.borders
-            || events != u64::from(cut.events)
-            || events > room
-            || tx_events.values.contains(&0)
-        {
+        if events != u64::from(cut.events) || events > room || tx_events.values.contains(&0) {
             return Err(bad("positions"));
         }
-        let (mut borders, mut transactions) = (vec![0], Vec::with_capacity(tx_index.values.len()));
-        let (mut tx_of, mut first_event) = (vec![0; events as usize], 0);
-        for (nth, block) in cut.span.heights().enumerate() {
-            for tx in tx_index.row(nth) {
-                transactions.push(Transaction { block, index: tx_index.values[tx], first_event });
-                tx_of[first_event as usize] = tx as u32;
-                first_event += tx_events.values[tx];
-            }
-            borders.push(first_event);
+        let mut borders = vec![0];
+        for nth in 0..cut.span.len() as usize {
+            borders.push(borders[nth] + tx_events.values[tx_events.row(nth)].iter().sum::<u32>());
         }
-        tx_of.iter_mut().fold(0, |before, tx| {
-            *tx = before.max(*tx);
-            *tx
-        });
+        let (transactions, tx_of) = match needs.has_positions() {
+            true => {
+                transactions(cut, &file.number_list(page, TX_INDEX)?, &tx_events).ok_or_else(|| bad("positions"))?
+            }
+            false => Default::default(),
+        };
         let ids = |column, is_needed| {
             if is_needed { file.number_list(page, column).map(|list| list.values) } else { Ok(Vec::new()) }
         };
         let (contracts, shape_ids) = (ids(CONTRACT, needs.contract)?, ids(SHAPE, needs.has_shapes())?);
         let (addresses, starts) =
             (ids(ADDRESS, needs.has_addresses())?, starts(shapes, &shape_ids).ok_or_else(|| bad("shapes"))?);
-        if (needs.contract && contracts.len() != tx_of.len())
-            || (needs.has_shapes() && shape_ids.len() != tx_of.len())
+        if (needs.contract && contracts.len() != events as usize)
+            || (needs.has_shapes() && shape_ids.len() != events as usize)
             || (needs.has_addresses() && addresses.len() != starts[shape_ids.len()].0 as usize)
         {
             return Err(bad("events"));
@@ -222,6 +228,31 @@ impl Index {
             }
         }
     }
+}
+
+/// A page's transactions, and for each event the place of its own among them.
+fn transactions(
+    cut: Cut,
+    tx_index: &List<Vec<u32>>,
+    tx_events: &List<Vec<u32>>,
+) -> Option<(Vec<Transaction>, Vec<u32>)> {
+    if tx_index.borders != tx_events.borders {
+        return None;
+    }
+    let mut transactions = Vec::with_capacity(tx_index.values.len());
+    let (mut tx_of, mut first_event) = (vec![0; cut.events as usize], 0);
+    for (nth, block) in cut.span.heights().enumerate() {
+        for tx in tx_index.row(nth) {
+            transactions.push(Transaction { block, index: tx_index.values[tx], first_event });
+            tx_of[first_event as usize] = tx as u32;
+            first_event += tx_events.values[tx];
+        }
+    }
+    tx_of.iter_mut().fold(0, |before, tx| {
+        *tx = before.max(*tx);
+        *tx
+    });
+    Some((transactions, tx_of))
 }
 
 fn starts(shapes: &Shapes, ids: &[u32]) -> Option<Vec<(u32, u32)>> {

@@ -70,7 +70,8 @@ impl Picker {
         let mut room = Unpacked::default();
         for &page in pages {
             let (span, mut numbers) = (file.directory.pages[page].cut.span, Vec::new());
-            let index = Index::read(file, &self.shapes, page, Needs { numbers: true, ..Needs::default() })?;
+            let index =
+                Index::read(file, &self.shapes, page, Needs { positions: true, numbers: true, ..Needs::default() })?;
             let unpacker = Unpacker::new(file, file, &self.shapes, &index)?;
             let wanted = self.wanted.range((span.start, U256::ZERO)..(span.end, U256::ZERO));
             for same in wanted.collect::<Vec<_>>().chunk_by(|a, b| a.0 == b.0) {

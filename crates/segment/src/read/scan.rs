@@ -2,10 +2,10 @@
 
 use super::Reader;
 use super::fetch::blocking;
-use super::search::{Found, Keep, Packed, Query, Search};
+use super::search::{Found, Keep, Packed, Paging, Query, Search};
 use super::sieve::Wanted;
 use crate::batch;
-use crate::decode::types::Scalar;
+use crate::decode::types::{Scalar, Type};
 use crate::events::Needs;
 use crate::table::{Rows, Source};
 use crate::{Damage, Decoder, Kind, ReadError, Table};
@@ -21,8 +21,8 @@ use store::Store;
 const BATCH_BLOCKS: u64 = 2048;
 /// The most events in one batch. Only a page with an outsized block has more.
 const BATCH_EVENTS: usize = 16_384;
-/// Batches with fewer rows than this in all are joined, since each batch costs as much as hundreds of rows.
-const FEW_ROWS: usize = 2048;
+/// Batches are joined until they have this many rows, since each one costs as much as hundreds of rows.
+const FEW_ROWS: usize = 1024;
 
 /// Which rows and columns of a table to read. Its filters are exact.
 #[derive(Clone, Debug)]
@@ -35,6 +35,8 @@ pub struct Scan {
     pub span: Span,
     /// A row must pass all of them.
     pub filters: Vec<AnyOf>,
+    /// Whether the reader may well stop after a few rows, so that little should be read ahead.
+    pub is_limited: bool,
 }
 
 /// Passes a row in which one of `columns` has one of `values`.
@@ -69,20 +71,26 @@ impl Scan {
         let mut needs = Needs::default();
         for &nth in self.projection.iter().chain(self.filters.iter().flat_map(|filter| &filter.columns)) {
             match &self.table.columns[nth].source {
+                Source::Block | Source::TxIndex | Source::EventIndex => needs.positions = true,
                 Source::TxHash => needs.tx_hash = true,
                 Source::Contract => needs.contract = true,
                 Source::Topic(0, _) => needs.shape = true,
                 Source::Topic(1 | 2, Scalar::Address) => needs.topic_addresses = true,
                 Source::Topic(..) => (needs.topic_addresses, needs.numbers) = (true, true),
-                Source::Data | Source::Field { .. } => (needs.data_addresses, needs.numbers) = (true, true),
-                Source::Block | Source::TxIndex | Source::EventIndex | Source::Reason | Source::Record(_) => {}
+                Source::Field { hops, kind: Type::Scalar(_), .. } if hops.is_empty() => {
+                    (needs.data_addresses, needs.numbers) = (true, true)
+                }
+                Source::Data | Source::Field { .. } => {
+                    (needs.positions, needs.data_addresses, needs.numbers) = (true, true, true)
+                }
+                Source::Reason | Source::Record(_) => {}
             }
         }
         needs
     }
 }
 
-/// Reads a segment's part of a table, in chain order. Decoding runs on the runtime's blocking threads.
+/// Reads a segment's part of a table, in chain order. Events are decoded by the thread that polls, a page at a time.
 pub fn scan(
     store: Arc<dyn Store>,
     view: View,
@@ -107,12 +115,18 @@ pub fn scan(
             Rows::Decoded(table) => Keep::Table(table),
         };
         let query = Query { decoder: scan.decoder.clone(), span, keep, needs: scan.needs(), wanted: wanted.to_vec() };
-        let mut search = Search::start(reader, query).await?;
-        while let Some(found) = search.next().await? {
-            let (scan, wanted) = (scan.clone(), wanted.clone());
-            for batch in blocking(move || batches(&scan, &wanted, &found)).await? {
-                yield batch;
+        let (mut pages, mut few) = (Paging::new(Search::start(reader, query).await?, !scan.is_limited), Vec::new());
+        while let Some(found) = pages.next().await? {
+            for batch in batches(&scan, &wanted, &found)? {
+                few.push(batch);
+                if scan.is_limited || few.iter().map(RecordBatch::num_rows).sum::<usize>() >= FEW_ROWS {
+                    yield joined(std::mem::take(&mut few))?;
+                }
             }
+            tokio::task::coop::consume_budget().await;
+        }
+        if !few.is_empty() {
+            yield joined(few)?;
         }
     })
 }
@@ -129,10 +143,12 @@ fn batches(scan: &Scan, wanted: &[Wanted], found: &Found) -> Result<Vec<RecordBa
         Ok(())
     })?;
     batches.retain(|batch| batch.num_rows() > 0);
-    match &batches[..] {
-        [first, _, ..] if batches.iter().map(RecordBatch::num_rows).sum::<usize>() < FEW_ROWS => {
-            Ok(vec![concat_batches(first.schema_ref(), &batches).map_err(|error| Damage(error.to_string()))?])
-        }
-        _ => Ok(batches),
+    Ok(batches)
+}
+
+fn joined(mut batches: Vec<RecordBatch>) -> Result<RecordBatch, Damage> {
+    match batches.len() {
+        1 => Ok(batches.remove(0)),
+        _ => concat_batches(batches[0].schema_ref(), &batches).map_err(|error| Damage(error.to_string())),
     }
 }

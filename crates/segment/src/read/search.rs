@@ -3,6 +3,10 @@
 //! It narrows in steps: the dictionaries rule out the segment, the ID columns rule out pages, the outcomes and IDs
 //! pick events, and only then are values read, for the pages and dictionary pieces that the picked events use.
 
+mod paging;
+
+pub use paging::Paging;
+
 use super::fetch::{Remote, blocking};
 use super::sieve::{Sieve, Wanted};
 use crate::decode::Code;

@@ -98,7 +98,7 @@ async fn pushdown_changes_no_answer() {
             let all = rows(&stored, scan.clone()).await;
             let inner = Span::new(570, 571);
             let cut = all.iter().filter(|row| inner.contains(row[0].parse().unwrap()));
-            assert!(rows(&stored, Scan { span: inner, ..scan.clone() }).await.iter().eq(cut));
+            assert!(rows(&stored, Scan { span: inner, is_limited: true, ..scan.clone() }).await.iter().eq(cut));
             assert_eq!(stored.count(Scan { projection: vec![], ..scan.clone() }).await, Ok(all.len()));
             let mut keys = Vec::new();
             for (nth, column) in table.columns.iter().enumerate() {

@@ -49,7 +49,14 @@ impl Stored {
 pub fn whole(decoder: &Arc<segment::Decoder>, table: &str) -> Scan {
     let table = decoder.table(table).unwrap().clone();
     let projection = (0..table.columns.len()).collect();
-    Scan { decoder: decoder.clone(), table, projection, span: corvid::Span::new(0, u64::MAX), filters: Vec::new() }
+    Scan {
+        decoder: decoder.clone(),
+        table,
+        projection,
+        span: corvid::Span::new(0, u64::MAX),
+        filters: Vec::new(),
+        is_limited: false,
+    }
 }
 
 /// The columns of a table with these names.
