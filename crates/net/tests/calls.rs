@@ -133,6 +133,23 @@ async fn a_call_passes_an_upload_that_is_held_up() {
 }
 
 #[tokio::test]
+async fn an_upload_route_pulses_for_an_empty_upload_too() {
+    let mut routes = Routes::default();
+    routes.handle_upload(|Other, _| std::future::pending());
+    let (peers, address) = testing::pair(routes).await;
+    let (pulse, started) = (Pulse::default(), tokio::time::Instant::now());
+    let heard = async {
+        while pulse.silence() + net::PULSE_INTERVAL > started.elapsed() {
+            tokio::time::sleep(net::PULSE_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        reply = peers.upload(&address, &Other, &[], &pulse, PATIENCE) => panic!("no pulse came before {reply:?}"),
+        () = heard => {}
+    }
+}
+
+#[tokio::test]
 async fn a_handler_runs_to_its_end_after_its_caller_gives_up() {
     let (mut routes, (events, mut seen), release) = (doubler(), mpsc::unbounded_channel(), Arc::new(Notify::new()));
     let released = release.clone();

@@ -102,7 +102,7 @@ impl Local {
         self.disk.set(disk.clone()).ok();
         let watch = async {
             if self.config.keeps_files {
-                tokio::join!(disk.clone().watch(self.ledger.vitals()), self.take_census());
+                tokio::join!(disk.clone().watch(self.ledger.vitals()), self.take_census(&disk));
             }
         };
         tokio::join!(watch, collect::run(&self, &disk), repair::run(&self, &disk), scrub::run(&self, &disk));

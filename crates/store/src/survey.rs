@@ -1,6 +1,7 @@
 //! Asking other stores for their loads: a few before each large write, and all of them in turn for their capacities.
 
 use crate::calls::AskLoad;
+use crate::disk::Disk;
 use crate::load::Load;
 use crate::node::Local;
 use crate::placement::{Ring, lot};
@@ -56,12 +57,13 @@ impl Local {
     }
 
     /// Keeps [`Local::capacities`] up to date. It is replaced whole, since balance compares a store with all others.
-    pub async fn take_census(&self) {
+    pub async fn take_census(&self, disk: &Disk) {
         loop {
             let nodes = self.ledger.view().nodes.clone();
             let mut stores: Vec<&Node> = nodes.iter().filter(|node| node.info.roles.store && node.health.up).collect();
+            stores.retain(|store| store.info.name != *self.name());
             stores.sort_by_cached_key(|store| lot(lot(0, self.name()), &store.info.name));
-            let mut capacities = Capacities::new();
+            let mut capacities = Capacities::from([(self.name().clone(), disk.health.capacity_bytes())]);
             for (nth, stores) in stores.chunks(CENSUS_STORES).enumerate() {
                 if nth > 0 {
                     sleep(CENSUS_REST).await;

@@ -56,6 +56,18 @@ async fn a_read_passes_over_a_paused_and_a_damaged_copy() {
 }
 
 #[tokio::test]
+async fn a_copy_that_is_damaged_after_a_good_read_is_not_believed() {
+    let cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    for bytes in [noise(100), noise(20 * CHUNK_BYTES)] {
+        let file = cluster.publish("n1", &bytes).await;
+        assert_eq!(cluster.store("n1").read(&file, 0..10).await, Ok(bytes.slice(..10)));
+        cluster.flip_bit(&file, "n1", 5);
+        assert_eq!(cluster.store("n1").read(&file, 0..10).await, Ok(bytes.slice(..10)));
+        until("it is repaired", || cluster.is_safe(file.id, &bytes)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_read_fails_when_every_copy_is_damaged_and_the_file_is_listed_as_lost() {
     let cluster = Cluster::of(&["n1", "n2", "n3"]).await;
     let file = cluster.publish("n1", &noise(20 * CHUNK_BYTES)).await;

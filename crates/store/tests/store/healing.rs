@@ -83,6 +83,8 @@ async fn repair_finds_a_way_around_stores_that_are_listed_as_up_and_cannot_be_re
     let mut cluster = Cluster::of(&["a1", "b1"]).await;
     let id = cluster.publish("a1", &noise(5)).await.id;
     cluster.ledger.join(info("c1", net::testing::listener().await.1));
+    let (_silent, address) = net::testing::listener().await;
+    cluster.ledger.join(info("c2", address));
     cluster.start("a2").await;
     until("it has three copies", || cluster.is_safe(id, &noise(5))).await;
 }
