@@ -30,6 +30,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [segment-format](segment-format.md): the layout of stored events, and where its bytes go
 - [derived-tables](derived-tables.md): whether decoded tables are stored or built on reading
 - [storage](storage.md): writing, reading, collecting and repairing copies
+- [placement](placement.md): which stores get a file, between quick repair and few sets of holders
 - [erasure-coding](erasure-coding.md): three copies against erasure coding
 
 ## Answers

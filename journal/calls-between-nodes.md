@@ -23,3 +23,30 @@ What it costs:
 Nodes are known by the cluster's authority and not by address: every certificate carries one fixed name that peers check,
 beside the hosts that clients check. Certificates run from 1975 to 4096, because a clock jump must not partition the
 cluster. The other side of that is that a stolen node key stays valid until the authority is rotated.
+
+## Nothing can queue, except for a thread
+
+That was wrong by half. Calls do not share a connection, but they share the async threads, of which a small node has two. A
+transfer whose socket kept up did not yield, and while both threads were held, nobody polled the other sockets.
+
+`cargo bench -p store` under `taskset -c`, on two cores of a busy machine, with two 25.6 MB puts always under way:
+
+| A 4 KiB read from another node | p99 beside the puts | Runs |
+|---|---|---|
+| Before | 13 to 23 ms | 6 |
+| Transfers yield every 128 KiB | 4.1 and 5.1 ms | 2 |
+| And a cached read stays on its async thread | 1.5 to 2.7 ms | 4 |
+
+The median of a tip write beside them went from 12 to 16 ms to 7 to 9 ms, but for one run at 26 ms. Its p99, 30 to 70 ms, did not improve.
+
+A read may stay on the async thread only if it cannot wait for a disk, or a hung disk would stop the heartbeats. Linux can
+promise that: `RESOLVE_CACHED` for the name and `RWF_NOWAIT` for the bytes. Anything else, a wrong hash included, takes the long
+way. On an idle node that saves about a quarter of a remote read's 200 µs.
+
+Threads of their own for uploads would have needed connections to move between runtimes. We did not build that.
+
+## A preference that did nothing
+
+We sorted X25519 first among the key exchanges, and never looked at the result. A rustls server ranks the groups by its own table,
+so every handshake was sent back for a second round with P-384. A profile of look-ups on cold connections showed it. P-384 is now left
+out, and a test asserts what a handshake agreed on.

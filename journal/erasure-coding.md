@@ -33,4 +33,14 @@ disk, and scans stay local. We kept three copies all the same, for now:
 - One node can answer for a segment instead of three. When it is down or busy, scans and look-ups go to the shards.
 - On one machine, bytes are cheap (all three copies cost 0.39 µs an event), and it would save little.
 
-If a profile across many machines shows sending copies as the largest cost, build "whole, 4+1" for backfilled segments.
+## Priced again, end to end
+
+The table prices storing alone. On the rented machines a node's process took 1.41 µs an event and had 55% of the busy time, so an event cost
+2.6 µs in all. "Whole, 4+1" would move 66 bytes an event where copies move 106, and the source's 56 would cross the tunnels as before.
+At 10 ns a byte that saves 0.4 µs, or 15%, and only while cores are the limit.
+
+A later profile of 83 nodes gives about the same. Of each node's time, backfill had 45%, the async threads 16% and the tunnels 22%.
+Copies were four fifths of its traffic, and three eighths of that would go: about 12 points of those 83, or 14%.
+
+Against that stand the costs above, a repair that reads four shards for one whole copy, and a second stored form of a file, with a
+migration. We did not build it. It would pay where disk or traffic between zones is what costs money.

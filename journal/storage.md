@@ -45,6 +45,25 @@ The price is that a large file is cold when it is first read. Files under 1 MiB,
 file, where the Parquet footer is, still go through the cache. A machine whose cache pages are already warm will gain
 less than this one did. The scrubber reads directly too: through the cache it would check memory and not the disk.
 
+## One copy fewer, and little to show
+
+On two pinned cores a put cost 3.4 to 4.3 CPU-s per GB, far less than on 32, where much went to waking threads. We counted
+the copies of a received byte: the socket's buffer, rustls's record buffer, its plaintext, our piece, and the aligned block
+for the disk. The last two are now one: the store lends `net` its aligned buffer, and has each large file start a piece. The
+writer's own copy goes to the device from where it lies, if that is aligned.
+
+Two alternating runs showed a gain of 24%, and the next three -22%, 4% and 4%: the machine was too busy for seconds to mean much.
+So we counted samples in units of BLAKE3's, whose work is the same in both:
+
+| Three copies of 25.6 MB | Copying | Hashing | AES-GCM | Socket calls | Write, sync, open | Page faults | Futex | All |
+|---|---|---|---|---|---|---|---|---|
+| Before | 2.09 | 1 | 0.73 | 1.70 | 1.22 | 0.61 | 0.25 | 8.6 |
+| After | 1.78 | 1 | 0.72 | 1.50 | 1.45 | 0.51 | 0.18 | 8.3 |
+
+That is 3%, or 7% without a rise in `open` that came from the file system's search past recently deleted inodes. No stage is left that
+could simply go: rustls copies each record once on each side even in its unbuffered interface, and each holder must hash
+what it acknowledges. Kernel TLS was not tried.
+
 ## Reads: a list of chunk hashes
 
 One hash over the file would make a look-up read 100 MB. With a hash for each 64 KiB, and the file's hash taken over that
@@ -67,8 +86,8 @@ name, picks one holder to act and one store to receive. Repair, draining, surplu
 files a first pass takes 26 ms, a pass after 20 changes 0.12 ms, and an idle one 0.05 ms.
 
 Stable partners keep connections few, and make it unlikely that three random losses share a file. They also mean that
-only a dead node's four neighbours hold its data, so it is rebuilt at 200 MB/s however large the cluster is. That is still
-so. But a file with one live copy left at first waited out the same 30 s as any other, and is now copied at once.
+only a dead node's four neighbours hold its data, so it was rebuilt at 200 MB/s however large the cluster was, until
+[placement](placement.md) changed. A file with one live copy left at first waited out the same 30 s as any other, and is now copied at once.
 
 Mistakes on the way:
 
