@@ -2,10 +2,9 @@
 
 use crate::canonical::Members;
 use crate::rejection::Rejection;
-use crate::{Keys, MAX_FILE_BYTES, Report, canonical};
+use crate::{Report, canonical};
 use alloy_primitives::{Bytes, FixedBytes};
-use corvid::{Address, B256, B512, Chain, Checkpoint, Header, Height, Millis, body};
-use ed25519_dalek::{Signer, SigningKey};
+use corvid::{Address, B256, B512, Checkpoint, Header, Height, Millis, body};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +17,7 @@ pub(crate) enum Format {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Document {
-    format: Format,
+    pub(crate) format: Format,
     /// In decimal. It may be too large for a JSON number.
     pub chain_id: String,
     pub chain_key: B256,
@@ -128,22 +127,6 @@ impl Document {
         canonical::parse(file).map(|(document, _)| document)
     }
 
-    /// The keys that the file names. Passing [`verify`](crate::verify()) with these shows nothing about who made it.
-    pub fn own_keys(&self) -> Keys {
-        Keys { chain: self.chain_key, cluster: vec![self.cluster_key] }
-    }
-
-    fn signed(self, key: &SigningKey) -> Result<Self, Rejection> {
-        let signature = key.sign(&message(digest(canonical::of(&self)?)));
-        Ok(Self { signature: signature.to_bytes().into(), ..self })
-    }
-
-    fn write(&self) -> Result<Vec<u8>, IssueError> {
-        let mut file = serde_json::to_vec_pretty(self).expect("every key is a string");
-        file.push(b'\n');
-        if file.len() <= MAX_FILE_BYTES { Ok(file) } else { Err(IssueError::TooLarge) }
-    }
-
     pub fn claim(&self) -> Result<Claim<'_>, Rejection> {
         match (&self.bound, &self.report, &self.event, &self.since) {
             (Some(bound), Some(report), None, _) => Ok(Claim::Certificate(bound, report)),
@@ -162,72 +145,4 @@ pub(crate) fn digest(document: Members) -> B256 {
 /// What the cluster signs.
 pub(crate) fn message(digest: B256) -> Vec<u8> {
     [b"ledgerproof-evidence-v1", digest.as_slice()].concat()
-}
-
-/// A file to be.
-#[derive(Clone, Debug)]
-pub struct Draft {
-    pub chain: Chain,
-    pub log: Head,
-    pub since: Option<Since>,
-    pub bound: Option<Bound>,
-    pub report: Option<Report>,
-    pub event: Option<Event>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum IssueError {
-    #[error("the file would be larger than {} MiB: certify fewer funds at a time", MAX_FILE_BYTES >> 20)]
-    TooLarge,
-    /// This node's data is wrong. Another's may not be.
-    #[error("the file would fail verification: {0}")]
-    Unsound(#[from] Rejection),
-}
-
-impl Draft {
-    fn unsigned(self, key: &SigningKey) -> Document {
-        let Self { chain: Chain { id, key: chain_key }, log, since, bound, report, event } = self;
-        let (format, chain_id, cluster_key) = (Format::V1, id.to_string(), key.verifying_key().to_bytes().into());
-        Document { format, chain_id, chain_key, cluster_key, log, since, report, event, bound, signature: B512::ZERO }
-    }
-
-    /// Signs with an Ed25519 secret, whether or not the draft is true.
-    pub fn sign(self, secret: &B256) -> Result<Document, Rejection> {
-        let key = SigningKey::from_bytes(&secret.0);
-        self.unsigned(&key).signed(&key)
-    }
-
-    /// Signs, and checks the file as its reader will, so that a cluster never hands out one that would be rejected.
-    pub fn issue(self, secret: &B256) -> Result<(Vec<u8>, Signed), IssueError> {
-        let key = SigningKey::from_bytes(&secret.0);
-        let document = self.unsigned(&key);
-        // Signing takes several times the file's size in memory, and does not change that size.
-        document.write()?;
-        let keys = document.own_keys();
-        let file = document.signed(&key)?.write()?;
-        let signed = crate::verify(&file, &keys)?;
-        Ok((file, signed))
-    }
-}
-
-/// A file that has passed [`verify`](crate::verify()).
-#[derive(Clone, Debug)]
-pub struct Signed {
-    pub(crate) document: Document,
-    pub(crate) digest: B256,
-}
-
-impl Signed {
-    pub fn document(&self) -> &Document {
-        &self.document
-    }
-
-    /// Names the file however it is formatted.
-    pub fn digest(&self) -> B256 {
-        self.digest
-    }
-
-    pub fn claim(&self) -> Claim<'_> {
-        self.document.claim().expect("verification has checked the claim")
-    }
 }

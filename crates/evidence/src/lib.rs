@@ -5,6 +5,7 @@
 mod amount;
 mod canonical;
 mod document;
+mod issue;
 mod page;
 pub mod proof;
 mod prover;
@@ -17,10 +18,12 @@ mod verify;
 
 pub use amount::Amount;
 pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};
-pub use document::{Bound, Claim, Document, Draft, Event, Head, IssueError, Signed, Since};
+pub use document::{Bound, Claim, Document, Event, Head, Since};
+pub use issue::{Draft, IssueError};
+pub use page::PAGE_STYLE;
 pub use prover::{ProofError, Prover, Tree};
 pub use rejection::Rejection;
 pub use replay::{ReplayError, Replayed, replay};
 pub use report::{Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, Report, Undecoded, Wallet};
 pub use verdict::Verdict;
-pub use verify::{Keys, check_one_log, verify};
+pub use verify::{Keys, Signed, check_one_log, verify};

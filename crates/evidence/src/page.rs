@@ -4,6 +4,9 @@ use crate::{Amount, Answer, BreakKind, Claim, Event, Fund, Report, Signed, Verdi
 use corvid::Address;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
+/// The page's inline style. Whatever shows the page under a security policy must allow it.
+pub const PAGE_STYLE: &str = include_str!("page.css");
+
 /// Wallets that the page lists. A giant fund's would fill hundreds of sheets, and the file has them all.
 const PRINTED_WALLETS: usize = 200;
 
@@ -19,7 +22,7 @@ impl Signed {
                     meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
                     meta name="viewport" content="width=device-width";
                     title { (verdict.title) }
-                    style { (PreEscaped(include_str!("page.css"))) }
+                    style { (PreEscaped(PAGE_STYLE)) }
                 }
                 body {
                     header { p { "LedgerProof evidence" } h1 { (verdict.title) } }

@@ -3,7 +3,7 @@
 use crate::document::{digest, message};
 use crate::proof::{root_from_consistency, root_from_inclusion};
 use crate::rejection::{Rejection, require};
-use crate::{Bound, Claim, Document, Event, Head, Signed, canonical};
+use crate::{Bound, Claim, Document, Event, Head, canonical};
 use corvid::{B256, Chain, Header};
 use ed25519_dalek::{Signature, VerifyingKey};
 use std::cmp::Reverse;
@@ -14,6 +14,35 @@ pub struct Keys {
     pub chain: B256,
     /// Every key that the cluster has signed with.
     pub cluster: Vec<B256>,
+}
+
+impl Document {
+    /// The keys that the file names. Passing [`verify`] with these shows nothing about who made it.
+    pub fn own_keys(&self) -> Keys {
+        Keys { chain: self.chain_key, cluster: vec![self.cluster_key] }
+    }
+}
+
+/// A file that has passed [`verify`].
+#[derive(Clone, Debug)]
+pub struct Signed {
+    pub(crate) document: Document,
+    pub(crate) digest: B256,
+}
+
+impl Signed {
+    pub fn document(&self) -> &Document {
+        &self.document
+    }
+
+    /// Names the file however it is formatted.
+    pub fn digest(&self) -> B256 {
+        self.digest
+    }
+
+    pub fn claim(&self) -> Claim<'_> {
+        self.document.claim().expect("verification has checked the claim")
+    }
 }
 
 /// Checks everything that can be checked offline.

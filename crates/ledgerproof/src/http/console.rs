@@ -31,14 +31,12 @@ macro_rules! files {
     };
 }
 
-/// A certificate's page opens under the console's policy, which must therefore allow its style.
-const CERTIFICATE_STYLE: &str = include_str!("../../../evidence/src/page.css");
-
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    // A certificate's page opens under the console's policy.
     let policy = format!(
         "default-src 'none'; script-src 'self'; style-src 'self' 'sha256-{}'; img-src 'self'; connect-src 'self'; \
          base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'",
-        BASE64_STANDARD.encode(Sha256::digest(CERTIFICATE_STYLE))
+        BASE64_STANDARD.encode(Sha256::digest(evidence::PAGE_STYLE))
     );
     let page = [("/", "text/html; charset=utf-8", include_str!("../../console/app/index.html"))];
     let icon = files!("image/svg+xml": "icon.svg");

@@ -1,0 +1,65 @@
+//! Signing a file, and checking it before it is handed out.
+
+use crate::document::{Format, digest, message};
+use crate::{Bound, Document, Event, Head, MAX_FILE_BYTES, Rejection, Report, Signed, Since, canonical};
+use corvid::{B256, B512, Chain};
+use ed25519_dalek::{Signer, SigningKey};
+
+/// A file to be.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub chain: Chain,
+    pub log: Head,
+    pub since: Option<Since>,
+    pub bound: Option<Bound>,
+    pub report: Option<Report>,
+    pub event: Option<Event>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum IssueError {
+    #[error("the file would be larger than {} MiB: certify fewer funds at a time", MAX_FILE_BYTES >> 20)]
+    TooLarge,
+    /// This node's data is wrong. Another's may not be.
+    #[error("the file would fail verification: {0}")]
+    Unsound(#[from] Rejection),
+}
+
+impl Draft {
+    fn unsigned(self, key: &SigningKey) -> Document {
+        let Self { chain: Chain { id, key: chain_key }, log, since, bound, report, event } = self;
+        let (format, chain_id, cluster_key) = (Format::V1, id.to_string(), key.verifying_key().to_bytes().into());
+        Document { format, chain_id, chain_key, cluster_key, log, since, report, event, bound, signature: B512::ZERO }
+    }
+
+    /// Signs with an Ed25519 secret, whether or not the draft is true.
+    pub fn sign(self, secret: &B256) -> Result<Document, Rejection> {
+        let key = SigningKey::from_bytes(&secret.0);
+        self.unsigned(&key).signed(&key)
+    }
+
+    /// Signs, and checks the file as its reader will, so that a cluster never hands out one that would be rejected.
+    pub fn issue(self, secret: &B256) -> Result<(Vec<u8>, Signed), IssueError> {
+        let key = SigningKey::from_bytes(&secret.0);
+        let document = self.unsigned(&key);
+        // Signing takes several times the file's size in memory, and does not change that size.
+        document.write()?;
+        let keys = document.own_keys();
+        let file = document.signed(&key)?.write()?;
+        let signed = crate::verify(&file, &keys)?;
+        Ok((file, signed))
+    }
+}
+
+impl Document {
+    fn signed(self, key: &SigningKey) -> Result<Self, Rejection> {
+        let signature = key.sign(&message(digest(canonical::of(&self)?)));
+        Ok(Self { signature: signature.to_bytes().into(), ..self })
+    }
+
+    fn write(&self) -> Result<Vec<u8>, IssueError> {
+        let mut file = serde_json::to_vec_pretty(self).expect("every key is a string");
+        file.push(b'\n');
+        if file.len() <= MAX_FILE_BYTES { Ok(file) } else { Err(IssueError::TooLarge) }
+    }
+}
