@@ -1,5 +1,6 @@
 //! A client of one node's HTTP interface.
 
+use crate::wait::until;
 use anyhow::{Context, Result, ensure};
 use reqwest::RequestBuilder;
 use serde::Deserialize;
@@ -148,6 +149,16 @@ impl Client {
 
     pub async fn watermark(&self) -> Result<Option<u64>> {
         Ok(self.get("/v1/watermark", &[]).await?.ok()?["block"].as_u64())
+    }
+
+    /// Waits until the node reports a W of at least `block`, and returns it.
+    pub async fn certified(&self, block: u64) -> Result<u64> {
+        let attempt = || async {
+            let watermark = self.watermark().await?.context("there is no W yet")?;
+            ensure!(watermark >= block, "W is {watermark}");
+            Ok(watermark)
+        };
+        until(&format!("W to reach {block}"), attempt).await
     }
 
     pub async fn status(&self) -> Result<Status> {

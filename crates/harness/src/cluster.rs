@@ -4,8 +4,7 @@ use crate::chain::{Chain, Site};
 use crate::client::{Client, Status, any_status};
 use crate::load::Target;
 use crate::process::{Process, free_ports, run};
-use crate::wait::until;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
@@ -139,7 +138,7 @@ impl Cluster {
 
     /// Waits until W is at least `block`, and returns it.
     pub async fn certified(&self, block: u64) -> Result<u64> {
-        self.watching(certified(&self.clients[0], block)).await
+        self.watching(self.clients[0].certified(block)).await
     }
 
     /// Runs `work`, and fails early if a node ends by itself. A failure comes with the status and the logs.
@@ -174,14 +173,4 @@ impl Cluster {
         let logs = self.nodes.iter().take(8).map(|node| format!("--- {}\n{}\n", node.name, node.process.last_words(8)));
         format!("{:?}\n{}", self.status().await, logs.collect::<String>())
     }
-}
-
-/// Waits until a node reports a W of at least `block`, and returns it.
-pub async fn certified(client: &Client, block: u64) -> Result<u64> {
-    let attempt = || async {
-        let watermark = client.watermark().await?.context("there is no W yet")?;
-        ensure!(watermark >= block, "W is {watermark}");
-        Ok(watermark)
-    };
-    until(&format!("W to reach {block}"), attempt).await
 }

@@ -3,7 +3,6 @@
 //! On disk it is JSON, one [`Entry`] a line, so a script that injects faults from outside can add its own.
 
 use crate::client::Client;
-use crate::cluster::certified;
 use crate::question::{Answer, Outcome, Question, Subject};
 use crate::rpc::{Position, Rpc};
 use crate::wait::until;
@@ -147,7 +146,7 @@ impl Recorder {
     /// Waits for a node to certify the settled tip as it is now, then asks for everything through it: all rows'
     /// totals, the newest rows, and some funds' holdings.
     pub async fn audit(&self, client: &Client, source: &Rpc, funds: &[String]) -> Result<()> {
-        let block = certified(client, source.settled().await?).await?;
+        let block = client.certified(source.settled().await?).await?;
         let from = block.saturating_sub(corvid::CHECKPOINT_INTERVAL);
         let whole = [Subject::EventCount { from: 0 }, Subject::TransferSum { from: 0 }, Subject::Blocks { from: 0 }];
         let holdings = funds.iter().map(|fund| Subject::Holdings { owner: fund.clone() });

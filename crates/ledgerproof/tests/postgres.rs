@@ -328,7 +328,7 @@ async fn psql_works_and_needs_tls_off_loopback() -> Result<()> {
     let config = std::fs::read_to_string(folder.join("n4.toml"))?;
     std::fs::write(folder.join("n4.toml"), config.replace("bind = \"127.0.0.1\"", "bind = \"::ffff:127.0.0.1\""))?;
     world.cluster.start()?;
-    harness::cluster::certified(world.client(), BLOCK).await?;
+    world.client().certified(BLOCK).await?;
 
     let psql = async |url: &str, command| {
         output(Command::new("psql").args(["-XA", "-v", "ON_ERROR_STOP=1", url, "-c", command])).await

@@ -16,7 +16,7 @@ pub async fn run(clients: &[Client], oracle: &Oracle, funds_file: &Path, funds: 
     let file = FundsFile::read(funds_file)?;
     let (nodes, block) = (Roaming::new(clients)?, oracle.grid().through);
     let indexed = || async { require(nodes.ask(Client::status).await?.index_backlog == 0, "there is a backlog") };
-    crate::cluster::certified(&clients[0], block).await?;
+    clients[0].certified(block).await?;
     for fund in if funds.is_empty() { file.median_and_largest()? } else { funds.to_vec() } {
         let expected = oracle.answer(&Subject::Holdings { owner: fund.clone() }, block);
         let expected = expected.with_context(|| format!("the oracle does not know {fund}"))?;

@@ -4,7 +4,6 @@ use super::{Setup, history_oracle};
 use crate::chain::Site;
 use crate::check::{Latency, check};
 use crate::client::Client;
-use crate::cluster::certified;
 use crate::load::{Kind, Load, Plan, Target};
 use crate::oracle::Oracle;
 use crate::question::{Question, Subject};
@@ -65,14 +64,14 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
         crate::process::run(std::process::Command::new("find").arg(&node.dir).args(evict))?;
     }
     cluster.start()?;
-    futures::future::try_join_all(cluster.clients.iter().map(|client| certified(client, chain.history_end()))).await?;
+    futures::future::try_join_all(cluster.clients.iter().map(|client| client.certified(chain.history_end()))).await?;
     let bench = Bench { options, clients: &cluster.clients, oracle: &oracle };
     bench.phase("cold, after a restart with the page cache dropped", options.rate, oracle.owners()).await.map(drop)
 }
 
 pub async fn run_against(options: &Options, clients: &[Client], oracle: &Oracle) -> Result<()> {
     let block = oracle.grid().through;
-    certified(&clients[0], block).await?;
+    clients[0].certified(block).await?;
     println!("{} events, {} funds", oracle.events(block).unwrap_or(0), oracle.owners().len());
     let bench = Bench { options, clients, oracle };
     bench.phase("first questions", options.rate, oracle.owners()).await?;

@@ -9,7 +9,7 @@ pub use file::Scenario;
 
 use crate::chain::{Chain, Site};
 use crate::check::{Report, check_against_chain};
-use crate::cluster::{Cluster, NodeSpec, certified};
+use crate::cluster::{Cluster, NodeSpec};
 use crate::load::Load;
 use crate::question::{Outcome, Question};
 use crate::record::{Entry, Recorder, now};
@@ -84,7 +84,7 @@ async fn inflict(scenario: &Scenario, chain: &Chain, cluster: &Cluster, recorder
     let history_events = corvid_sim::Profile::load(&chain.profile)?.history_events as f64;
     let nemesis = Nemesis::new(chain, cluster, recorder);
     let calm = || async {
-        certified(&cluster.clients[0], chain.history_end()).await?;
+        cluster.clients[0].certified(chain.history_end()).await?;
         sleep(Duration::from_secs_f64(scenario.calm)).await;
         anyhow::Ok(())
     };

@@ -29,6 +29,9 @@ pub async fn show(client: &Client, format: Format) -> Result<()> {
 fn summary(status: &Status) -> Vec<String> {
     let or_none = |name: &Option<String>| name.clone().unwrap_or_else(|| "none".into());
     let mut lines = vec![match &status.watermark {
+        Some(Watermark { block: Some(block), disputed_from: Some(disputed), .. }) if disputed <= block => {
+            format!("W is block {block}, but the blocks from {disputed} on are disputed, and no longer certified.")
+        }
         Some(Watermark { block: Some(block), time, events, .. }) => {
             format!("Everything through block {block} is here: {} events, to {}.", HumanCount(*events), or_none(time))
         }

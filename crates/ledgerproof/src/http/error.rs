@@ -50,6 +50,10 @@ impl ApiError {
         Self::new(StatusCode::NOT_FOUND, "not_found", message)
     }
 
+    pub fn wrong_method() -> Self {
+        Self::new(StatusCode::METHOD_NOT_ALLOWED, "invalid", "this path takes another method: see /openapi.json")
+    }
+
     pub fn limit(message: impl Display) -> Self {
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, "limit", message)
     }

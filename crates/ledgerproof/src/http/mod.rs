@@ -52,6 +52,7 @@ pub fn router(node: Arc<Node>, answers_queries: bool) -> Router {
         .route("/openapi.json", get(move || async move { Json(description) }))
         .route_layer(middleware::from_fn_with_state(requests.clone(), metrics::observe))
         .fallback(async || ApiError::not_found("there is no such path: see /openapi.json"))
+        .method_not_allowed_fallback(async || ApiError::wrong_method())
         .layer(Extension(requests))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(CatchPanicLayer::new())

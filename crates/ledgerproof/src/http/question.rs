@@ -67,13 +67,17 @@ impl Question {
     }
 
     pub async fn bound(&self, node: &Node, caller: &Caller) -> Result<Bound> {
-        self.resolve(self.at.as_deref(), node, caller).await
+        self.resolve(self.at.as_deref().map(str::parse).transpose()?, node, caller).await
     }
 
     /// The first block of the period.
     pub async fn first_block(&self, node: &Node, caller: &Caller) -> Result<Height> {
-        let Some(after) = &self.after else { return Ok(0) };
-        Ok(self.resolve(Some(after), node, caller).await?.block + 1)
+        let genesis = caller.view.log.segment_at(0).map(|segment| i128::from(segment.summary.first_time));
+        match self.after.as_deref().map(str::parse).transpose()? {
+            None => Ok(0),
+            Some(At::Time(time)) if Some(time.as_millisecond().into()) < genesis => Ok(0),
+            after => Ok(self.resolve(after, node, caller).await?.block + 1),
+        }
     }
 
     /// The books in `file` of the fund that is asked about, or else of all.
@@ -113,9 +117,9 @@ impl Question {
         Ok((Bound::resolve(caller.view.clone(), &*node.store, ask).await?, cursor))
     }
 
-    async fn resolve(&self, at: Option<&str>, node: &Node, caller: &Caller) -> Result<Bound> {
+    async fn resolve(&self, at: Option<At>, node: &Node, caller: &Caller) -> Result<Bound> {
         let ask = Ask {
-            at: at.map(str::parse).transpose()?,
+            at,
             provisional: self.provisional,
             funds_version: self.funds_version.map(FundsVersion),
             decoder_version: self.decoder_version.map(DecoderVersion),

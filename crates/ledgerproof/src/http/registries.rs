@@ -124,7 +124,7 @@ struct AbiAdded {
     tables: Vec<String>,
 }
 
-/// Starts a new decoder version. The old one serves until the new one has caught up.
+/// Starts a new decoder version, unless every event of the ABI is known. The old one serves until the new one has caught up.
 #[utoipa::path(post, path = "/v1/abis", params(AbiName),
     request_body(content = Value, description = "A standard JSON ABI of up to 1 MiB."),
     responses((status = OK, body = AbiAdded), ApiError),
@@ -144,8 +144,11 @@ async fn add_abi(
     let before = segment::Decoder::of(&decoders, decoders.newest()).map_err(ApiError::unavailable)?;
     let version = decoders.add(abi.clone());
     let after = block_in_place(|| segment::Decoder::new(version, decoders.abis(version))).map_err(ApiError::invalid)?;
-    let tables =
-        after.tables().iter().map(|table| table.name.clone()).filter(|name| before.table(name).is_none()).collect();
+    let tables: Vec<_> = after.tables()[before.tables().len()..].iter().map(|table| table.name.clone()).collect();
+    if tables.is_empty() {
+        // A version would have all of history decoded and indexed again, to the same result.
+        return Ok(Json(AbiAdded { decoder_version: before.version().0, tables }));
+    }
     let outcome = change(&node, &admin, request, Command::AddAbi(abi)).await?;
     let Outcome::Decoder(version) = outcome else { unreachable!("{outcome:?} is no answer to an ABI") };
     Ok(Json(AbiAdded { decoder_version: version.0, tables }))

@@ -156,7 +156,7 @@ impl Status {
         let is_confirmed = confirmed.is_some();
         let Caller { view, .. } = Caller::identify(confirmed.unwrap_or_else(|| node.ledger.view()), headers)?;
         let index_backlog = node.holdings.backlog().await;
-        let (nodes, under_replicated) = survey_nodes(node, &view);
+        let (nodes, under_replicated) = tokio::task::block_in_place(|| survey_nodes(node, &view));
         let (log, decoders) = (&view.log, &view.decoders);
         let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
         let problems: BTreeSet<_> = nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems).collect();

@@ -3,7 +3,7 @@
 use crate::world::{SMALL_CHAIN, Turn};
 use anyhow::{Context, Result};
 use harness::check::check_against_chain;
-use harness::cluster::{Manifest, certified};
+use harness::cluster::Manifest;
 use harness::oracle::Funds;
 use harness::process::{Process, free_ports, run, signal};
 use harness::record::Recorder;
@@ -53,7 +53,7 @@ async fn the_demo_certifies_its_chain_and_resumes() -> Result<()> {
     let again = Process::new(&turn.site.family, node.command.clone(), turn.site.log("again"));
     again.start()?;
     recorder.audit(&clients[2], &rpc, &funds.names()).await.with_context(|| again.last_words(20))?;
-    let watermark = certified(&clients[0], 0).await?;
+    let watermark = clients[0].certified(0).await?;
     again.kill();
 
     demo.signal("INT")?;

@@ -2,7 +2,7 @@
 
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::{Context, Result, ensure};
-use harness::cluster::{Manifest, certified};
+use harness::cluster::Manifest;
 use harness::process::{Process, free_ports};
 use harness::wait::{require, until};
 use serde_json::{Value, json};
@@ -113,6 +113,8 @@ async fn a_corrected_fund_and_a_new_abi_leave_earlier_answers_reproducible() -> 
     let count = format!("select count(*) from {}", added["tables"][0].as_str().context("a table")?);
     let answer = until("the new decoder to take over", || async { cli(admin, &["sql", &count]).await }).await?;
     assert_eq!((&answer["decoder_version"], &answer["rows"]), (&added["decoder_version"], &json!([[0]])));
+    let respaced = cli(admin, &["abi", "add", text(&site.write("again.json", &abi.replace(' ', ""))?)]).await?;
+    assert_eq!(respaced, json!({"decoder_version": added["decoder_version"], "tables": []}));
     assert_refused(cli(admin, &["abi", "add", text(&broken)]).await, "[invalid]");
 
     let decoder = before["decoder_version"].to_string();
@@ -195,7 +197,7 @@ async fn a_member_is_replaced_and_credentials_are_rotated_under_load() -> Result
     cli(admin, &["add-node", "--dir", text(&dir), &spec]).await?;
     let grown = Manifest::read(&dir)?;
     let _added = start_nodes(&world.turn.site, &grown, 3)?;
-    certified(&grown.clients()?[3], HISTORY_END).await?;
+    grown.clients()?[3].certified(HISTORY_END).await?;
     let node = async |name: &str| {
         let nodes = cli(admin, &["status"]).await?["nodes"].take();
         nodes.as_array().into_iter().flatten().find(|node| node["name"] == name).cloned().context("it is not listed")
@@ -227,6 +229,9 @@ async fn later_pages_are_certified_and_no_parameter_is_ignored() -> Result<()> {
     ] {
         assert_eq!(client.get(path, &query).await?.error_code(), "invalid", "{path} {query:?}");
     }
+    let since_ever = [("fund", funds[0].clone()), ("after", "1999-12-31Z".into()), ("at", "900".into())];
+    assert_eq!(client.get("/v1/statement", &since_ever).await?.ok()?["from_block"], 0);
+    assert_eq!(client.get("/v1/sql", &[]).await?.error_code(), "invalid");
     let empty = [("fund", funds[0].clone()), ("kind", "statement".into()), ("after", "5".into()), ("at", "5".into())];
     assert_eq!(client.get("/v1/certificate", &empty).await?.error_code(), "invalid");
     Ok(())

@@ -7,7 +7,7 @@ use crate::operations::{cli, cli_as, start_nodes, text};
 use crate::world::Turn;
 use anyhow::{Context, Result, ensure};
 use harness::chain::Chain;
-use harness::cluster::{Manifest, certified};
+use harness::cluster::Manifest;
 use harness::process::run;
 use harness::wait::until;
 use serde_json::{Value, json};
@@ -70,7 +70,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
 
         let then: Value = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
         let token = then["token"].as_str().context("a token")?;
-        certified(&manifest.clients()?[0].with_token(token), 1151).await?;
+        manifest.clients()?[0].with_token(token).certified(1151).await?;
         for pair in then["answers"].as_array().context("answers")? {
             let question: Vec<&str> = pair[0].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
             assert_eq!(cli_as(&manifest, token, &question).await?, pair[1], "{question:?} in {}", archive.display());
@@ -102,7 +102,7 @@ async fn store_for_later_versions() -> Result<()> {
     let manifest = Manifest::read(&dir)?;
     chain.start().await?;
     let running = start_nodes(site, &manifest, 0)?;
-    certified(&manifest.clients()?[0], 1151).await?;
+    manifest.clients()?[0].certified(1151).await?;
     chain.replicas[0].process.kill();
 
     let busiest =
