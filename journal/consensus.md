@@ -93,6 +93,10 @@ all five members' links for 1.4 s, as long as an election timeout. That is a cal
 Pacing alone protects Raft and leaves mirrors stale for too long, so the tree stayed. It needed no tracker: a member hands each asker
 the address of an earlier one, and a mirror already had the code to serve whatever it has applied.
 
+The tree had a fault that showed only with two large messages within 10 s. Places left from the first were handed out for the
+second, so two mirrors could be sent to each other, and waited 6 to 8 s (3 of 3 runs on 13 nodes). A place now names the revision
+that its parent was bound for.
+
 With 20 MB, 400 mirrors and 8 of those cores, the limit is the processor. The unpaced feed cost two elections in one run and four in another. The
 paced one cost none in one run and one in the other, in which the last mirror waited 49 s. The tree took 42 s and lost its leader at a
 load of 156, and 20 s with no election at a load of 45 to 75.

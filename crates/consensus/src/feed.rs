@@ -5,12 +5,13 @@
 //! need one at about the same time are sent to one another. Whatever any node has applied is committed, so it does not
 //! matter which a mirror hears it from.
 
+use crate::relays::{Relays, SHARED_FOR};
 use crate::{member::Post, types::Encoded};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledger::{Revision, State};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -27,12 +28,6 @@ const PIECE_BYTES: usize = 256 << 10;
 
 /// The rate of one node's large messages to all its mirrors together: half of a gigabit link.
 const LARGE_BYTES_PER_SECOND: f64 = 62.5e6;
-
-/// How many others are sent to each mirror that needs a large message.
-const RELAY_FAN_OUT: usize = 2;
-
-/// How long after it asked a mirror is offered to others, and an encoded snapshot is kept for them.
-const SHARED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Follow {
@@ -93,8 +88,7 @@ struct Outlet {
     /// When the next large message may leave. The lock is fair, so it is also their queue.
     free_at: Mutex<Instant>,
     snapshot: Mutex<Option<Update>>,
-    /// The open places in a tree of the mirrors that lately needed a large message, oldest first.
-    relays: parking_lot::Mutex<VecDeque<(Instant, String)>>,
+    relays: Relays,
 }
 
 struct Subscriber {
@@ -144,7 +138,8 @@ impl Subscriber {
             None if self.follow.asks == Asks::Follower => return None,
             _ => {}
         }
-        if let Some(relay) = self.follow.address.as_ref().and_then(|address| self.outlet.relay_for(address)) {
+        let place = |address: &String| self.outlet.relays.place(address, seen, replica.revision());
+        if let Some(relay) = self.follow.address.as_ref().and_then(place) {
             self.is_over = true;
             return Some((relay.into(), Ending::Referral));
         }
@@ -167,15 +162,6 @@ impl Outlet {
             Asks::Member => post.is_in_touch(),
             Asks::Relay => true,
         }
-    }
-
-    /// Gives the mirror at `address` a place in the tree. Returns its parent, unless it is the root.
-    fn relay_for(&self, address: &str) -> Option<String> {
-        let mut relays = self.relays.lock();
-        relays.retain(|(since, relay)| since.elapsed() < SHARED_FOR && relay != address);
-        let parent = relays.pop_front().map(|(_, relay)| relay);
-        relays.extend(std::iter::repeat_n((Instant::now(), address.to_owned()), RELAY_FAN_OUT));
-        parent
     }
 
     /// The large message for a mirror that has `seen`, once those before it have had their time on the link.

@@ -14,6 +14,7 @@ mod log;
 mod machine;
 mod member;
 mod mirror;
+mod relays;
 mod replica;
 mod restart;
 mod seating;
