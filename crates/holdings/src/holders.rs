@@ -8,7 +8,7 @@ use crate::remote::{BRIEF_SILENCE, Remote};
 use crate::section::{self, Piece};
 use bytes::Bytes;
 use corvid::Span;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
 use ledger::{File, State};
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,17 @@ pub struct Read {
     pub detail: Detail,
 }
 
+impl Read {
+    async fn sum(&self, filled: Filled) -> Result<Vec<Bytes>, HoldingsError> {
+        let mut pieces = vec![Vec::new(); self.keys.len()];
+        for ((nth, sources), section) in filled {
+            pieces[nth].push(Piece { section, sources });
+        }
+        let Read { span, detail, .. } = *self;
+        Ok(section::combine_each(pieces, move |pieces| detail.combine(pieces, span)).await?)
+    }
+}
+
 impl net::Call for Read {
     const NAME: &'static str = "holdings.read";
     type Reply = Result<Vec<Bytes>, HoldingsError>;
@@ -46,21 +57,31 @@ pub struct Holders {
 
 impl Holders {
     /// Reads this node's own files, and has the holders of the others sum theirs.
-    pub async fn read(&self, view: &State, mut all: Read) -> Result<Filled, HoldingsError> {
+    pub async fn read(&self, view: &State, read: Read) -> Result<Filled, HoldingsError> {
+        self.read_by_rank(view, read, 0).await
+    }
+
+    /// Asks each file's holder of this rank. What one fails to give is asked of the next, and at last of the store.
+    fn read_by_rank<'a>(
+        &'a self,
+        view: &'a State,
+        mut all: Read,
+        rank: usize,
+    ) -> BoxFuture<'a, Result<Filled, HoldingsError>> {
         let holder = |(file, _): &(File, _)| match file.copy_on(self.remote.here()) {
             Some(_) => None,
-            None => store::holders(&view.nodes, file).first().map(|node| &node.info.name),
+            None => store::holders(&view.nodes, file).get(rank).map(|node| &node.info.name),
         };
         let shares = std::mem::take(&mut all.files).into_iter().into_group_map_by(holder);
-        let read = async |holder, share: Read| {
+        let read = move |holder, share: Read| async move {
             let Some(holder) = holder else { return self.read_here(&share).await };
-            let local = self.serve(&share).boxed();
-            let sums = self.remote.call_or(view.nodes.get(holder), || share.clone(), BRIEF_SILENCE, local).await?;
+            let next = async { share.sum(self.read_by_rank(view, share.clone(), rank + 1).await?).await };
+            let sums = self.remote.call_or(view.nodes.get(holder), || share.clone(), BRIEF_SILENCE, next).await?;
             Ok((0..).map(|nth| (nth, share.span)).zip(sums).collect())
         };
         let reads: Vec<_> =
             shares.into_iter().map(|(holder, files)| read(holder, Read { files, ..all.clone() }).boxed()).collect();
-        stream::iter(reads).buffer_unordered(CALLS_AT_ONCE).try_concat().boxed().await
+        stream::iter(reads).buffer_unordered(CALLS_AT_ONCE).try_concat().boxed()
     }
 
     /// Brings the sections here as they are, from any copy.
@@ -74,11 +95,6 @@ impl Holders {
     }
 
     pub async fn serve(&self, read: &Read) -> Result<Vec<Bytes>, HoldingsError> {
-        let mut pieces = vec![Vec::new(); read.keys.len()];
-        for ((nth, sources), section) in self.read_here(read).await? {
-            pieces[nth].push(Piece { section, sources });
-        }
-        let Read { span, detail, .. } = *read;
-        Ok(section::combine_each(pieces, move |pieces| detail.combine(pieces, span)).await?)
+        read.sum(self.read_here(read).await?).await
     }
 }

@@ -1,4 +1,4 @@
-//! Has another node do a piece of work, and does it here if that node fails or is slow.
+//! Has another node do a piece of work, and finds another way if that node fails or is slow.
 
 use crate::HoldingsError;
 use futures::future::{Either, select};
@@ -9,9 +9,9 @@ use std::{pin::pin, sync::Arc, time::Duration};
 /// How long a node may take over one call, even if it shows that it is working.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// A node that works on a call says so every 40 ms. After this long without a word, a look-up is made here as well.
+/// A node that works on a call says so every 40 ms. After this long without a word, a look-up goes another way as well.
 /// Going by elapsed time instead would double the traffic just when a link is full.
-pub const BRIEF_SILENCE: Duration = Duration::from_millis(150);
+pub const BRIEF_SILENCE: Duration = Duration::from_millis(120);
 
 /// The same for a scan, which costs far more when it is made away from the segments.
 pub const LONG_SILENCE: Duration = Duration::from_millis(1500);
@@ -27,20 +27,20 @@ impl Remote {
         self.ledger.vitals().node()
     }
 
-    /// Gives `node`'s reply, or the result of `local`, which is the same work. Without another node, it is done here.
+    /// Gives `node`'s reply, or the result of `otherwise` if that fails or is no other node. Both do the same work.
     ///
-    /// If the node is silent for longer than `patience`, `local` starts, and the first to finish counts.
+    /// If the node is silent for longer than `patience`, `otherwise` starts, and the first to finish counts.
     pub async fn call_or<C, T>(
         &self,
         node: Option<&Node>,
         call: impl FnOnce() -> C,
         patience: Duration,
-        local: impl Future<Output = Result<T, HoldingsError>>,
+        otherwise: impl Future<Output = Result<T, HoldingsError>>,
     ) -> Result<T, HoldingsError>
     where
         C: net::Call<Reply = Result<T, HoldingsError>>,
     {
-        let Some(node) = node.filter(|node| node.info.name != *self.here()) else { return local.await };
+        let Some(node) = node.filter(|node| node.info.name != *self.here()) else { return otherwise.await };
         let pulse = Pulse::default();
         let falls_silent = pin!(async {
             while let Some(left) = patience.checked_sub(pulse.silence()) {
@@ -49,10 +49,10 @@ impl Remote {
         });
         match select(pin!(self.call(node, call(), &pulse)), falls_silent).await {
             Either::Left((Some(answer), _)) => answer,
-            Either::Left((None, _)) => local.await,
-            Either::Right(((), reply)) => match select(reply, pin!(local)).await {
+            Either::Left((None, _)) => otherwise.await,
+            Either::Right(((), reply)) => match select(reply, pin!(otherwise)).await {
                 Either::Left((Some(answer), _)) | Either::Right((answer, _)) => answer,
-                Either::Left((None, local)) => local.await,
+                Either::Left((None, otherwise)) => otherwise.await,
             },
         }
     }
@@ -67,7 +67,7 @@ impl Remote {
             Ok(Err(error)) => error.to_string(),
             Err(error) => error.to_string(),
         };
-        tracing::debug!(node = %node.info.name, call = C::NAME, cause, "another node's work is done here");
+        tracing::debug!(node = %node.info.name, call = C::NAME, cause, "a call failed, and its work is done another way");
         None
     }
 
