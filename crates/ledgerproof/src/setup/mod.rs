@@ -78,7 +78,11 @@ impl Setup {
             Setup::RotateCredentials { dir } => {
                 credentials::rotate(&Directory::new(&dir)?).map(|next| println!("{next}"))
             }
-            Setup::TrustDisk { config } => Ok(consensus::trust_disk(&Config::load(&config)?.ledger_dir())?),
+            Setup::TrustDisk { config } => {
+                consensus::trust_disk(&Config::load(&config)?.ledger_dir())?;
+                println!("If the member is waiting, it now goes on. If not, this holds for its next start.");
+                Ok(())
+            }
         }
     }
 }
