@@ -36,6 +36,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 ## Answers
 
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
+- [holdings-at-scale](holdings-at-scale.md): folding ahead of W, and which nodes sum a question
 - [undecoded-counts](undecoded-counts.md): keeping counts of undecoded events repeatable as ABIs are added
 - [query-bounds](query-bounds.md): finding the limits in a query that reach past W
 - [exact-numbers](exact-numbers.md): 256-bit amounts in SQL with no rounding

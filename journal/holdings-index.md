@@ -46,7 +46,7 @@ folds give the same, and the legs of at most eight segments are cheap to add.
 
 Eight spans make a fold, level upon level. Cumulative bases would mean fewer reads, but each waits for the one before and
 rewrites every balance of every fund. Folds of one level are independent, so each is made by the node that wrote its
-first segment. They lie below W and are named by blocks, not by segments, so compaction cannot make one wrong.
+first segment. They cover settled blocks and are named by those, not by segments, so compaction cannot make one wrong.
 
 An import must not rewrite the other funds' folds, and a hundred imports must not leave a hundred files for each span.
 So a fold has one base and at most one patch, which holds all funds changed since the base. The price is that a definition
@@ -124,8 +124,7 @@ would be paid on every ingested transfer of every fund, so it was not built.
 
 - Scans of stray wallets are kept in one node's memory, and not stored.
 - The largest fund's look-up has no hot spot left. At 50M events and random blocks it takes 3.3 ms of CPU, of which the
-  merge is about a fifth, JSON about a sixth, and the rows' labels and marks a tenth each. Its slow answers are presumably
-  the first at a fold border. At full size there are too many borders to keep, so that will be the usual case; keeping
-  openings at the borders of higher folds should help, and was not built.
+  merge is about a fifth, JSON about a sixth, and the rows' labels and marks a tenth each. What the full chain then showed
+  is in [holdings-at-scale](holdings-at-scale.md).
 - A patch is rewritten whole by each import, so imports cost more as corrections pile up, until half of the funds have
   changed and everything is indexed anew.

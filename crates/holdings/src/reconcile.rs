@@ -30,21 +30,11 @@ struct Compared {
 }
 
 impl Holdings {
-    /// Compares every fund in the books with the chain, or only `fund`.
-    pub async fn reconcile(
-        &self,
-        as_of: &AsOf,
-        mut books: Books,
-        fund: Option<&str>,
-    ) -> Result<Reconciliation, HoldingsError> {
+    /// Compares every fund in the books with the chain.
+    pub async fn reconcile(&self, as_of: &AsOf, books: Books) -> Result<Reconciliation, HoldingsError> {
         let registry = &as_of.view.funds;
-        let unlisted =
-            registry.iter(as_of.funds).filter(|(name, _)| fund.is_none() && !books.funds.contains_key(*name));
+        let unlisted = registry.iter(as_of.funds).filter(|(name, _)| !books.funds.contains_key(*name));
         let not_in_books = unlisted.map(|(name, _)| name.to_owned()).collect();
-        if let Some(fund) = fund {
-            books.funds.retain(|name, _| name == fund);
-            books.funds.entry(fund.to_owned()).or_default();
-        }
         let names = books.funds.keys().map(|name| Name::of(&Subject::Fund(name.clone()), registry, as_of.funds));
         let definitions = self.gatherer.define(&as_of.view, names.collect::<Result<_, _>>()?).await?;
         let emitted = self.emitters.at(as_of).await?;

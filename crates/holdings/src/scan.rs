@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 const SEGMENTS_PER_CALL: usize = 32;
 
 /// The most calls that one scan has under way. It bounds the replies that wait in memory.
-const CALLS_AT_ONCE: usize = 64;
+const CALLS_AT_ONCE: usize = 128;
 
 /// How long a holder waits to learn of a new fund or segment. A large import takes a while to reach every node, and the
 /// caller would otherwise fetch whole segments.

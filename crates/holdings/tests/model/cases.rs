@@ -100,7 +100,7 @@ async fn reconciliation_lists_every_break() {
     let (node, as_of) = (&world.nodes[1], at(&world, 600));
     let books = |rows: String| import::books(format!("fund,token,amount\n{rows}").as_bytes()).unwrap();
     let rows = format!("oak,{TOKEN},34\noak,{ONE},7\noak,{TWO},0\n");
-    let report = node.reconcile(&as_of, books(rows.clone()), None).await.unwrap();
+    let report = node.reconcile(&as_of, books(rows)).await.unwrap();
     let breaks: Vec<_> = report.breaks.iter().map(|row| (row.token, row.kind, row.difference.to_string())).collect();
     let expected = [
         (ONE, BreakKind::OnlyInBooks, "7".into()),
@@ -109,9 +109,9 @@ async fn reconciliation_lists_every_break() {
     ];
     assert_eq!((&breaks[..], report.matched, report.not_in_books), (&expected[..], 1, vec!["yew".to_owned()]));
 
-    let only_yew = node.reconcile(&as_of, books(rows), Some("yew")).await.unwrap();
+    let only_yew = node.reconcile(&as_of, import::Books { funds: [("yew".into(), Vec::new())].into() }).await.unwrap();
     assert_eq!(only_yew.breaks.iter().map(|row| row.chain.to_string()).collect::<Vec<_>>(), ["65"]);
-    let unknown = node.reconcile(&as_of, books(format!("ash,{TOKEN},1")), None).await;
+    let unknown = node.reconcile(&as_of, books(format!("ash,{TOKEN},1"))).await;
     assert_eq!(unknown, Err(HoldingsError::UnknownFund { name: "ash".into(), version: FundsVersion(1) }));
 }
 

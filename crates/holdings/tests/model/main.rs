@@ -199,7 +199,7 @@ impl Trial {
             (name.to_owned(), Naive::new(stakes, transfers).holdings(as_of.block).into_iter().collect::<Vec<_>>())
         };
         let books = Books { funds: as_of.view.funds.iter(as_of.funds).map(true_books).collect() };
-        let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone(), None).await).await;
+        let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone()).await).await;
         assert_eq!(report.breaks, []);
         let skipped = self.skipped(as_of);
         let wallet_events = as_of.view.funds.iter(as_of.funds).map(|(_, stakes)| skipped.naming(stakes)).sum();

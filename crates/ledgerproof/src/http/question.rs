@@ -93,8 +93,8 @@ impl Question {
     pub async fn reconcile(&self, node: &Node, caller: &Caller, books: Books) -> Result<(Bound, Reconciliation)> {
         books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?;
         let bound = self.bound(node, caller).await?;
-        let mut result = node.holdings.reconcile(&as_of(&bound), books, self.fund.as_deref()).await?;
-        result.not_in_books.retain(|fund| caller.user.may_see(fund));
+        let mut result = node.holdings.reconcile(&as_of(&bound), books).await?;
+        result.not_in_books.retain(|fund| self.fund.is_none() && caller.user.may_see(fund));
         Ok((bound, result))
     }
 

@@ -1,0 +1,91 @@
+# Holdings in a large cluster
+
+**Problem.** On about 100 machines, 4 to 10% of holdings questions failed during backfill, and all funds' answers came 8 to
+22 s after W ([many-machines](many-machines.md)). In that time the five nodes that took the questions were fully busy and
+the others idle. One machine had never shown it: with three nodes, every file is local.
+
+## The stand-in
+
+One machine, shared with other work. Five members took the questions, and 24 or 40 further processes with the worker and
+store roles were pinned to six cores. The chain had 13.2M events, most of them transfers of the funds' wallets, and a
+private build cut it into 1,100 ranges. So it had the full chain's 1,200 funds, its 800,000 balances and a giant of 17,872
+tokens, with three levels of folds in place of four. The oracle checked every answer. Loopback bytes are nearly free and
+no delay could be added, so the figures to trust are bytes and CPU. Each is one run.
+
+Undisturbed, 0.1.0 answered all funds 0.5 s after W here, which showed nothing. Stopping two workers for 7 s did:
+
+| | After W: seconds | MB moved | CPU-s of the five | Questions during backfill: p50, p99 |
+|---|---|---|---|---|
+| 0.1.0 | 4.7 | 5,309 | 19.6 | 6, 379 ms |
+| Now | 0.6 | 227 | 1.5 | 9, 250 ms |
+
+The harness that timed 0.1.0 was the current one. A quarter of these short runs lay between the pause and the moment
+that the nodes were listed as down, so their p99 is the cost of going round a silent node.
+
+## Folding lagged, by design
+
+Folds were cut only below W. A paused worker holds W for 5 s, while 150 segments a second arrive above it. When W jumped,
+a question had to read a thousand segments' files, twice each, and every question queued behind the one that was reading
+their lists of undecoded events. On top of that, a node finished one batch of jobs before it looked for the next, rested up
+to 2 s between looks, and cut no fold of a level past the first missing one below.
+
+Settled segments never change, whether or not W has reached them, so the ledger now takes a fold of any settled run. The
+difficulty is where to cut while the run has holes. Taking any eight stored neighbours makes nodes with different views
+race for overlapping folds, and leaves short folds between them, and so more levels. Instead, ranges that are leased or
+pending count as segments, and folds yet to be made count as folds. Every node then finds the same cuts in any order of
+arrival, and a late range holds up one fold on each level.
+
+## Who sums
+
+Four ways, switched in one build, with 40 stores. The load is 300 questions a second for 8 s at 1,000 blocks, then the
+giant alone, then a reconciliation; about 250 MB of it is the clients' own traffic.
+
+| Files are read by | Summed by | Load: MB | CPU-s of the five | All funds after W: MB | CPU-s of the five | Seconds |
+|---|---|---|---|---|---|---|
+| 64 KiB windows, as in 0.1.0 | The node asked | 1,599 | 8.6 | 755 | 2.8 | 0.55 |
+| Windows | A keeper | 1,470 | 5.1 | 1,221 | 1.5 | 1.16 |
+| Their holders | The node asked | 382 | 7.1 | 302 | 2.2 | 0.50 |
+| Their holders | A keeper | 369 | 4.9 | 284 | 1.5 | 0.89 |
+
+Holders cut the bytes. A window is 96 KiB with its directory and two round trips, for a section that is usually a few
+hundred bytes, and a net sum is about half of a fold's ins and outs. Keepers move what is left off the five. They lose on
+the clock here, since all 40 share six cores and each must first connect to every holder. They were kept because that cost
+is spread over the cluster, while the five have ten cores and five links whatever its size. With fewer than eight stores
+beside the members, the third way is used.
+
+Two more were dropped on paper:
+
+- *Stored balances from block 0.* One for every 64 segments would be some 30 MB each, copied three times, 2.3 times a second,
+  and each waits for the last. One for every 512 saves only the files that a keeper's remembered balances save.
+- *Subtracting from the next border*, which halves the files. A fold has merged what takes effect within it, so a wallet
+  that joins between the block and that border cannot be taken out again.
+
+## Going round a silent node
+
+The first version asked elsewhere after a fixed time. A giant's cold look-up fills a link for longer than any useful
+limit, and would then be sent twice. Calls now go by silence: a node that is working says so every 40 ms. The fallback
+was first a plain read from the store, which tried the same silent node again for 100 ms; asking the next holder took the
+p99 above from 369 ms to 250 and 269.
+
+## What the profile found that we had not looked for
+
+- A third of all CPU after W was P-384. The code put X25519 first, but the server picks by a ranking of its own, so every
+  handshake was retried with the slow curve. It mattered only once every store began to call every other.
+- A 40,000-wallet fund took 6 to 9 s on a chain of 60 segments, and moved 1.5 GB. Some mirrors got the import 6 s late,
+  refused to scan for a fund that they did not know, and the callers fetched whole segments. A holder now waits for its view.
+  With the import on time, it took 0.9 s and 33 MB.
+- On small segments, a third of that fund's scan was building hash sets of its wallets, for every segment anew.
+- Undecoded events were counted by contract for each fund, though answers give only the total.
+
+## A new fund
+
+On full-size segments, a fund of 66 wallets costs about 8 ms of CPU each, and one of 40,000 about 55 ms on the busy machine.
+For 22,000 segments on 200 cores that is 1 s and 6 s. What is left is reading and hashing: 66 wallets touch over half of a
+segment's address dictionary, and all of its address column. Only an index by wallet would avoid that, and
+[holdings-index](holdings-index.md) has its price. So on the full chain the disks will probably decide.
+
+## Left undone
+
+Holdings still pause while a new decoder version is counted. Only the counts of undecoded events differ, but an answer
+must have them. Avoiding the pause needs files that serve two versions and a takeover that waits for them, which changes the
+ledger's stored state.
