@@ -1,8 +1,8 @@
 //! Analysts' commands.
 
-use super::Options;
 use super::client::{Call, Client};
 use super::print::{Format, Rows};
+use super::{Options, pages};
 use crate::setup::read;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
@@ -43,7 +43,7 @@ pub enum Ask {
         /// Where the opening balances stand, in the form of --at [default: before block 0]
         #[arg(long)]
         after: Option<String>,
-        /// Lists each movement, with a running balance
+        /// Lists each movement, with a running balance. For a long list use --format csv, which streams
         #[arg(long)]
         movements: bool,
         /// Lists only this token's movements
@@ -108,11 +108,7 @@ impl Ask {
         match self {
             Ask::Status { follow: true } => super::status::follow(client).await?,
             Ask::Status { follow: false } => super::status::show(client, format).await?,
-            Ask::Gaps => {
-                let reply =
-                    all_pages(client, Call::get("gaps"), "gaps", |next| Call::get("gaps").with("after", next)).await?;
-                format.print(&reply, &Rows::pick(&reply["gaps"], "block tx_index event_index kind last_block note"))?;
-            }
+            Ask::Gaps => pages::gaps(client, format).await?,
             Ask::Sql { query, books, bound } => sql(client, format, query, books, bound).await?,
             Ask::Holdings { subject, bound } => {
                 let reply = client.json(&bound.add_to(subject.add_to(Call::get("holdings")))).await?;
@@ -124,11 +120,8 @@ impl Ask {
                 print_answer(format, &client.json(&call).await?, "lines", columns)?;
             }
             Ask::Statement { subject, after, movements: true, of_token, bound } => {
-                let page = || Call::get("movements").with("limit", Some(holdings::MAX_PAGE_ROWS));
-                let first = bound.add_to(subject.add_to(page())).with("after", after).with("token", of_token);
-                let reply = all_pages(client, first, "movements", |next| page().with("cursor", next)).await?;
-                let columns = "block tx_index event_index kind token amount balance symbol sender recipient tx_hash";
-                print_answer(format, &reply, "movements", columns)?;
+                let question = |call| bound.add_to(subject.add_to(call)).with("after", after).with("token", of_token);
+                pages::movements(client, format, question).await?;
             }
             Ask::Reconcile { books, fund, bound } => {
                 let call = bound.add_to(Call::post("reconcile", read(&books)?)).with("fund", fund);
@@ -171,27 +164,9 @@ async fn sql(
     Ok(out.flush()?)
 }
 
-/// The first page, with the rows under `list` of all later pages added.
-async fn all_pages(client: &Client, first: Call, list: &str, after: impl Fn(Option<&str>) -> Call) -> Result<Value> {
-    let mut reply: Value = client.json(&first).await?;
-    while reply["next"].is_string() {
-        let mut page: Value = client.json(&after(reply["next"].as_str())).await?;
-        let rows = page[list].as_array_mut().context("a page has no rows")?;
-        reply[list].as_array_mut().context("a page has no rows")?.append(rows);
-        reply["next"] = page["next"].take();
-    }
-    Ok(reply)
-}
-
 fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {
     format.print(reply, &Rows::pick(&reply[list], columns))?;
-    let holdings::Undecoded { wallet_events, tokens } = serde_json::from_value(reply["undecoded"].clone())?;
-    if format != Format::Json && wallet_events + tokens > 0 {
-        format.remark(&format!(
-            "Undecoded events are in no balance: {wallet_events} name these wallets, and {tokens} of these tokens have some."
-        ))?;
-    }
-    Ok(())
+    format.remark_on(&serde_json::from_value(reply["undecoded"].clone())?)
 }
 
 fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, bail};
 use comfy_table::{CellAlignment, Table, presets};
+use holdings::Undecoded;
 use serde::Deserialize;
 use serde_json::Value;
 use std::io::{Write, stdout};
@@ -29,6 +30,18 @@ impl Rows {
         Self { columns: columns.split(' ').map(String::from).collect(), rows: objects.iter().map(row).collect() }
     }
 
+    /// The start of a CSV file with these columns, and the bound if `reply` names one.
+    pub fn csv_heading(&self, reply: &Value) -> Result<query::Csv> {
+        let bound = names_bound(reply).then(|| query::Stamp::deserialize(reply)).transpose()?;
+        Ok(query::Csv::new(&self.columns, bound))
+    }
+
+    /// Returns what the file has gained since it was last added to.
+    pub fn add_to(&self, csv: &mut query::Csv) -> bytes::Bytes {
+        self.rows.iter().for_each(|row| csv.row(row.iter().map(text)));
+        csv.take()
+    }
+
     pub fn table(&self) -> Table {
         let mut table = Table::new();
         table.load_preset(presets::ASCII_MARKDOWN).set_header(self.columns.iter().map(|column| printable(column)));
@@ -48,9 +61,19 @@ impl Format {
         match self {
             Format::Table => Ok(writeln!(stdout(), "{}{}", rows.table(), bound_note(reply))?),
             Format::Json => Ok(writeln!(stdout(), "{reply}")?),
-            Format::Csv => Ok(stdout().write_all(&csv(reply, rows)?)?),
+            Format::Csv => Ok(stdout().write_all(&rows.add_to(&mut rows.csv_heading(reply)?))?),
             Format::Parquet => bail!("only `sql` writes Parquet"),
         }
+    }
+
+    /// Warns of undecoded events, if there are any. JSON has the counts already.
+    pub fn remark_on(self, Undecoded { wallet_events, tokens }: &Undecoded) -> Result<()> {
+        if self == Format::Json || wallet_events + tokens == 0 {
+            return Ok(());
+        }
+        self.remark(&format!(
+            "Undecoded events are in no balance: {wallet_events} name these wallets, and {tokens} of these tokens have some."
+        ))
     }
 
     /// Prints a remark where a program that reads the rows will not trip over it.
@@ -60,13 +83,6 @@ impl Format {
             _ => Ok(writeln!(std::io::stderr(), "{remark}")?),
         }
     }
-}
-
-fn csv(reply: &Value, rows: &Rows) -> Result<bytes::Bytes> {
-    let bound = names_bound(reply).then(|| query::Stamp::deserialize(reply)).transpose()?;
-    let mut out = query::Csv::new(&rows.columns, bound);
-    rows.rows.iter().for_each(|row| out.row(row.iter().map(text)));
-    Ok(out.take())
 }
 
 fn names_bound(reply: &Value) -> bool {

@@ -35,6 +35,9 @@ const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// How long an answer waits if every node that is asked stays silent.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The most of a request or an error that is kept. Only a statement that is refused for its size is longer.
+const MAX_TEXT_BYTES: usize = 8 << 20;
+
 /// Each archiving costs two ledger entries.
 const ARCHIVE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -128,13 +131,13 @@ impl QueryLog {
             nonce: rand::random(),
             node: self.ledger.vitals().node().to_string(),
             user: user.to_owned(),
-            request,
+            request: abridged(request),
             block: stamp.and_then(|stamp| stamp.block),
             block_hash: stamp.and_then(|stamp| stamp.block_hash),
             certified: stamp.map(|stamp| stamp.certified),
             funds_version: stamp.map(|stamp| stamp.funds_version.0),
             decoder_version: stamp.map(|stamp| stamp.decoder_version.0),
-            error: outcome.err(),
+            error: outcome.err().map(abridged),
         };
         self.keep(line(&entry).into()).await
     }
@@ -194,6 +197,11 @@ impl QueryLog {
 fn keepers(view: &State) -> impl Iterator<Item = &ledger::NodeInfo> {
     let up = view.nodes.iter().filter(|node| node.health.up).map(|node| &node.info);
     up.filter(|node| node.roles.query || node.roles.ledger)
+}
+
+fn abridged(mut text: String) -> String {
+    text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
+    text
 }
 
 /// The line break comes first, so that an entry never joins one that was cut short.

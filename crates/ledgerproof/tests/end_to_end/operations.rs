@@ -3,7 +3,7 @@
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::{Context, Result, ensure};
 use harness::cluster::Manifest;
-use harness::process::{Process, free_ports};
+use harness::process::{Process, free_ports, run};
 use harness::wait::{require, until};
 use serde_json::{Value, json};
 use std::path::Path;
@@ -234,6 +234,31 @@ async fn later_pages_are_certified_and_no_parameter_is_ignored() -> Result<()> {
     assert_eq!(client.get("/v1/sql", &[]).await?.error_code(), "invalid");
     let empty = [("fund", funds[0].clone()), ("kind", "statement".into()), ("after", "5".into()), ("at", "5".into())];
     assert_eq!(client.get("/v1/certificate", &empty).await?.error_code(), "invalid");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_command_line_joins_pages_of_movements() -> Result<()> {
+    let world = World::certified(&SMALL_CHAIN.replace("60_000", "300_000")).await?;
+    let (admin, client) = (&world.cluster.manifest, world.client());
+    let busiest = "select recipient from transfers group by 1 order by count(*) desc limit 20";
+    let wallets = client.rows(busiest).await?;
+    let rows = wallets.as_array().into_iter().flatten().filter_map(|row| Some(format!("busy,{}\n", row[0].as_str()?)));
+    client.upload("/v1/funds", &[], format!("fund,wallet\n{}", rows.collect::<String>()).into()).await?.ok()?;
+
+    let question = ["statement", "busy", "--movements", "--at", "1279"];
+    let whole = cli(admin, &question).await?;
+    let movements = whole["movements"].as_array().context("movements")?;
+    assert!(movements.len() > 10_000 && whole["next"].is_null(), "{} movements fit in one page", movements.len());
+    let statement = cli(admin, &["statement", "busy", "--at", "1279"]).await?;
+    let marked = movements.iter().filter(|row| row["undecoded"] == true).filter_map(|row| row["token"].as_str());
+    assert_eq!(whole["undecoded"]["tokens"], marked.collect::<std::collections::BTreeSet<_>>().len());
+    assert_eq!(whole["undecoded"]["wallet_events"], statement["undecoded"]["wallet_events"]);
+
+    let mut command = std::process::Command::new(&world.turn.site.binary);
+    let csv = run(command.args(question).args(["--format=csv", "--url", client.url(), "--token", &admin.token]))?;
+    let balances = csv.lines().skip(1).map(|line| line.split(',').nth(6));
+    assert!(balances.eq(movements.iter().map(|row| row["balance"].as_str())), "the CSV file has other rows");
     Ok(())
 }
 
