@@ -9,8 +9,8 @@
 
 /// The most topics that an event can have.
 pub const MAX_TOPICS: usize = 4;
-const TX_HEAD_BYTES: usize = 40;
-const EVENT_HEAD_BYTES: usize = 29;
+pub const TX_HEAD_BYTES: usize = 40;
+pub const EVENT_HEAD_BYTES: usize = 29;
 
 /// One event, borrowed from a body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,34 +28,45 @@ pub struct Event<'a> {
 #[error("the block's body is cut short or malformed")]
 pub struct Malformed;
 
-/// Appends the head of a transaction, which `events` calls of [`put_event`] must follow.
-#[inline]
-pub fn put_transaction(body: &mut Vec<u8>, tx_index: u32, events: u32, tx_hash: &[u8; 32]) {
+/// The start of a transaction, which `events` events must follow.
+#[inline(always)]
+pub fn transaction_head(tx_index: u32, events: u32, tx_hash: &[u8; 32]) -> [u8; TX_HEAD_BYTES] {
     let mut head = [0; TX_HEAD_BYTES];
     head[..4].copy_from_slice(&tx_index.to_le_bytes());
     head[4..8].copy_from_slice(&events.to_le_bytes());
     head[8..].copy_from_slice(tx_hash);
-    body.extend_from_slice(&head);
+    head
 }
 
-/// Appends one event of the current transaction.
-#[inline]
-pub fn put_event(body: &mut Vec<u8>, event_index: u32, contract: &[u8; 20], topics: &[[u8; 32]], data: &[u8]) {
-    assert!(topics.len() <= MAX_TOPICS && u32::try_from(data.len()).is_ok());
-    put_event_head(body, event_index, contract, topics.len() as u8, data.len() as u32);
-    body.extend_from_slice(topics.as_flattened());
-    body.extend_from_slice(data);
-}
-
-/// Appends the start of an event, which its topics and data must follow.
-#[inline]
-pub fn put_event_head(body: &mut Vec<u8>, event_index: u32, contract: &[u8; 20], topics: u8, data_len: u32) {
+/// The start of an event, which its topics and data must follow.
+#[inline(always)]
+pub fn event_head(event_index: u32, contract: &[u8; 20], topics: u8, data_len: u32) -> [u8; EVENT_HEAD_BYTES] {
     let mut head = [0; EVENT_HEAD_BYTES];
     head[..4].copy_from_slice(&event_index.to_le_bytes());
     head[4..24].copy_from_slice(contract);
     head[24] = topics;
     head[25..].copy_from_slice(&data_len.to_le_bytes());
-    body.extend_from_slice(&head);
+    head
+}
+
+#[inline(always)]
+pub fn contract_in(event_head: &[u8; EVENT_HEAD_BYTES]) -> &[u8; 20] {
+    event_head[4..].first_chunk().expect("a head has a contract")
+}
+
+/// Appends the head of a transaction, which `events` calls of [`put_event`] must follow.
+#[inline]
+pub fn put_transaction(body: &mut Vec<u8>, tx_index: u32, events: u32, tx_hash: &[u8; 32]) {
+    body.extend_from_slice(&transaction_head(tx_index, events, tx_hash));
+}
+
+/// Appends one event of the current transaction. Inlined, it copies an event of a known size without a call.
+#[inline(always)]
+pub fn put_event(body: &mut Vec<u8>, event_index: u32, contract: &[u8; 20], topics: &[[u8; 32]], data: &[u8]) {
+    assert!(topics.len() <= MAX_TOPICS && u32::try_from(data.len()).is_ok());
+    body.extend_from_slice(&event_head(event_index, contract, topics.len() as u8, data.len() as u32));
+    body.extend_from_slice(topics.as_flattened());
+    body.extend_from_slice(data);
 }
 
 /// Encodes events in the order given. Neighbours with one `tx_index` and `tx_hash` form a transaction.

@@ -2,11 +2,11 @@
 
 use crate::error::bad;
 use crate::events::{Index, Needs, Shapes, Unpacked, Unpacker};
-use crate::pages::{Content, File};
+use crate::pages::{Content, File, Scope};
 use crate::transfers::Collector;
 use crate::{Damage, Decoder, Outcome, Outcomes, Record, Row, SealError, Transfers, antijoin, outcomes, records};
 use bytes::Bytes;
-use corvid::body::{self, Event};
+use corvid::body::Event;
 use corvid::{B256, Header, Height, Span};
 use ledger::Summary;
 
@@ -14,19 +14,9 @@ use ledger::Summary;
 pub struct ReadBack<'a> {
     pub block: Height,
     pub events: &'a [Event<'a>],
+    /// In the chain's form. The events lie in it.
+    pub body: &'a [u8],
     index: &'a Index,
-}
-
-impl ReadBack<'_> {
-    /// Replaces `body` with the block's, in the chain's form.
-    pub fn encode(&self, body: &mut Vec<u8>) {
-        body.clear();
-        for tx in self.events.chunk_by(|_, next| next.event_index > 0) {
-            body::put_transaction(body, tx[0].tx_index, tx.len() as u32, tx[0].tx_hash);
-            tx.iter()
-                .for_each(|event| body::put_event(body, event.event_index, event.contract, event.topics, event.data));
-        }
-    }
 }
 
 /// Gives `visit` each block of an events file that is all at hand, one at a time so that it is in the cache.
@@ -36,8 +26,9 @@ pub fn each_block(file: &File, mut visit: impl FnMut(&ReadBack<'_>) -> Result<()
         let index = Index::read(file, &shapes, page, Needs::ALL)?;
         let unpacker = Unpacker::new(file, file, &shapes, &index)?;
         for block in cut.span.heights() {
-            let events = unpacker.events(index.events_in(Span::single(block)), &mut room)?;
-            visit(&ReadBack { block, events: &events, index: &index })?;
+            let numbers = index.events_in(Span::single(block));
+            unpacker.unpack(numbers.clone(), &mut room)?;
+            visit(&ReadBack { block, events: &unpacker.unpacked(numbers, &room), body: room.body(), index: &index })?;
         }
     }
     Ok(())
@@ -55,16 +46,15 @@ pub struct Audit {
 /// Hashes every block of an events file, and anti-joins it with each outcomes file.
 ///
 /// `claimed` is only what the files must agree with to be read at all: nothing in the result comes from it.
-pub fn audit(claimed: &Summary, events: &Bytes, outcomes: &[(&Decoder, &Bytes)]) -> Result<Audit, SealError> {
+pub fn audit(claimed: Scope, events: &Bytes, outcomes: &[(&Decoder, &Bytes)]) -> Result<Audit, SealError> {
     let file = File::whole(events, Content::Events, claimed)?;
     let mut joins = outcomes
         .iter()
         .map(|&(decoder, bytes)| Join::new(decoder, bytes, claimed, &file))
         .collect::<Result<Vec<_>, _>>()?;
-    let (mut measured, mut body, mut collector) = (Vec::new(), Vec::new(), Collector::new(events.len() / 64));
+    let (mut measured, mut collector) = (Vec::new(), Collector::new(events.len() / 64));
     each_block(&file, |read| {
-        read.encode(&mut body);
-        measured.push((read.events.len() as u32, Header::hash_content(&body)));
+        measured.push((read.events.len() as u32, Header::hash_content(read.body)));
         joins.iter_mut().try_for_each(|join| join.check(read))?;
         if let Some(join) = joins.first() {
             let numbers = read.index.events_in(Span::single(read.block));
@@ -89,7 +79,7 @@ struct Join<'a> {
 }
 
 impl<'a> Join<'a> {
-    fn new(decoder: &'a Decoder, bytes: &Bytes, claimed: &Summary, events: &File) -> Result<Self, Damage> {
+    fn new(decoder: &'a Decoder, bytes: &Bytes, claimed: Scope, events: &File) -> Result<Self, Damage> {
         let file = File::whole(bytes, Content::Outcomes, claimed)?;
         outcomes::check_cuts(&file, events)?;
         let found = Outcomes { version: decoder.version(), file: bytes.clone(), decoded: 0, no_abi: 0, failed: 0 };
@@ -113,11 +103,7 @@ impl<'a> Join<'a> {
 }
 
 /// Reads a records file, checks it against what was measured from the events, and summarises both.
-pub fn summarise(
-    claimed: &Summary,
-    file: &Bytes,
-    measured: &[(u32, B256)],
-) -> Result<(Summary, Vec<Record>), SealError> {
+pub fn summarise(claimed: Scope, file: &Bytes, measured: &[(u32, B256)]) -> Result<(Summary, Vec<Record>), SealError> {
     let records = records::read_all(file, claimed)?;
     for (Record { header, counts, stored_events, .. }, &(events, content_hash)) in records.iter().zip(measured) {
         let committed = (header.event_count, header.event_count, header.content_hash, header.counts_hash);

@@ -2,10 +2,9 @@
 
 use crate::Damage;
 use crate::error::bad;
-use crate::pages::{Column, Content, Cut, File, Values, Writer};
+use crate::pages::{Column, Content, Cut, File, Scope, Values, Writer};
 use bytes::Bytes;
-use corvid::{B256, Block, Checkpoint, Header, Millis, Span};
-use ledger::Summary;
+use corvid::{B256, Checkpoint, Header, Millis, Span};
 use std::ops::Range;
 
 /// Blocks in one row group, which a look-up of one block reads: about 50 KiB.
@@ -26,9 +25,16 @@ pub struct Record {
     pub checkpoint: Option<Checkpoint>,
 }
 
+/// What a record takes from its block.
+pub struct Claim {
+    pub header: Header,
+    pub hash: B256,
+    pub counts: Vec<u32>,
+}
+
 /// Writes at least one block's record, given the events that each was measured to have.
-pub fn write(blocks: &[Block], stored_events: &[u32], checkpoints: &[Checkpoint]) -> Bytes {
-    let last_hash = blocks[blocks.len() - 1].header.hash();
+pub fn write(blocks: &[Claim], stored_events: &[u32], checkpoints: &[Checkpoint]) -> Bytes {
+    let last_hash = blocks[blocks.len() - 1].hash;
     let mut checkpoints = checkpoints.to_vec();
     checkpoints.sort_by_key(|checkpoint| (checkpoint.height, checkpoint.hash));
     let mut writer = Writer::new(Content::Records, last_hash, blocks.len() * 2 * Header::BYTES);
@@ -38,17 +44,17 @@ pub fn write(blocks: &[Block], stored_events: &[u32], checkpoints: &[Checkpoint]
     writer.finish()
 }
 
-fn write_group(writer: &mut Writer, blocks: &[Block], stored_events: &[u32], checkpoints: &[Checkpoint]) {
+fn write_group(writer: &mut Writer, blocks: &[Claim], stored_events: &[u32], checkpoints: &[Checkpoint]) {
     let headers = || blocks.iter().map(|block| &block.header);
     let longs = |field: fn(&Header) -> u64| headers().map(field).collect::<Vec<_>>();
     let numbers = |field: fn(&Header) -> u32| headers().map(field).collect::<Vec<_>>();
     let hashes = |field: fn(&Header) -> B256| headers().map(|header| field(header).0).collect::<Vec<_>>();
-    let own_hashes = hashes(Header::hash);
+    let own_hashes: Vec<_> = blocks.iter().map(|block| block.hash.0).collect();
     let (mut counts, mut count_borders, mut signatures, mut signature_borders) = (vec![], vec![0], vec![], vec![0]);
-    for (block, hash) in blocks.iter().zip(&own_hashes) {
+    for block in blocks {
         counts.extend_from_slice(&block.counts);
         count_borders.push(counts.len());
-        let found = checkpoints.binary_search_by_key(&(block.header.height, hash.into()), |it| (it.height, it.hash));
+        let found = checkpoints.binary_search_by_key(&(block.header.height, block.hash), |it| (it.height, it.hash));
         signatures.extend(found.map(|nth| checkpoints[nth].signature.0));
         signature_borders.push(signatures.len());
     }
@@ -110,7 +116,7 @@ fn read_page(file: &File, page: usize) -> Result<Vec<Record>, Damage> {
 pub fn read(file: &File, pages: Range<usize>) -> Result<Vec<Record>, Damage> {
     let mut records = Vec::new();
     for page in pages {
-        records.extend(read_page(file, page)?);
+        records.append(&mut read_page(file, page)?);
     }
     Ok(records)
 }
@@ -125,7 +131,7 @@ pub fn times(file: &File, span: Span) -> Result<Vec<Millis>, Damage> {
     (times.len() as u64 == span.len()).then_some(times).ok_or_else(|| bad("times"))
 }
 
-pub fn read_all(bytes: &Bytes, summary: &Summary) -> Result<Vec<Record>, Damage> {
-    let file = File::whole(bytes, Content::Records, summary)?;
+pub fn read_all(bytes: &Bytes, scope: Scope) -> Result<Vec<Record>, Damage> {
+    let file = File::whole(bytes, Content::Records, scope)?;
     read(&file, 0..file.directory.pages.len())
 }

@@ -4,10 +4,11 @@ use crate::audit::{audit, each_block, summarise};
 use crate::error::bad;
 use crate::events::EventsWriter;
 use crate::outcomes::OutcomesWriter;
-use crate::pages::{Content, File};
+use crate::pages::{Content, File, Scope};
+use crate::records::Claim;
 use crate::{Decode, Decoder, Record, SealError, Transfers, records};
 use bytes::Bytes;
-use corvid::{Block, Checkpoint, VerifiedBlock, body::Event};
+use corvid::{Block, Checkpoint, Span, VerifiedBlock, body::Event};
 use ledger::{DecoderVersion, Decoding, FileId, Segment, Summary};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -45,8 +46,7 @@ impl Outcomes {
 
 /// Takes linked blocks one at a time, so that each is encoded while it is in the cache and need not be kept.
 pub struct Sealer<D: ?Sized> {
-    /// The blocks so far, without their bodies.
-    blocks: Vec<Block>,
+    blocks: Vec<Claim>,
     events: EventsWriter,
     outcomes: Vec<(Arc<D>, OutcomesWriter)>,
 }
@@ -61,13 +61,14 @@ impl<D: Decode + ?Sized> Sealer<D> {
     /// Encodes and decodes the next block. After an error the sealer is of no further use.
     pub fn push(&mut self, block: &Block) -> Result<(), SealError> {
         let height = block.header.height;
-        if self.blocks.last().is_some_and(|last| height.checked_sub(1) != Some(last.header.height)) {
+        let parent = (height.checked_sub(1), block.header.parent);
+        if self.blocks.last().is_some_and(|last| parent != (Some(last.header.height), last.hash)) {
             return Err(SealError::Unlinked);
         }
         let parsed = parse(block).ok_or(SealError::Malformed(height))?;
-        self.events.push(height, &parsed, block.body.len());
+        self.events.push(block, &parsed);
         self.outcomes.iter_mut().try_for_each(|(decoder, writer)| writer.push(&**decoder, height, &parsed))?;
-        self.blocks.push(Block { header: block.header, counts: block.counts.clone(), body: Bytes::new() });
+        self.blocks.push(Claim { header: block.header, hash: block.header.hash(), counts: block.counts.clone() });
         Ok(())
     }
 
@@ -76,18 +77,21 @@ impl<D: Decode + ?Sized> Sealer<D> {
     ///
     /// It keeps those of `checkpoints` that name one of the blocks by height and hash.
     pub fn finish(self, checkpoints: &[Checkpoint]) -> Result<Sealed, SealError> {
-        let headers = self.blocks.iter().map(|block| &block.header);
-        let claims = headers.map(|header| (header, header.event_count, header.content_hash));
-        let claimed = Summary::of(claims).ok_or(SealError::Unlinked)?;
+        let (first, last) = self.blocks.first().zip(self.blocks.last()).ok_or(SealError::Unlinked)?;
+        let claimed = Scope {
+            span: Span::new(first.header.height, last.header.height + 1),
+            last_hash: last.hash,
+            events: self.blocks.iter().map(|block| u64::from(block.header.event_count)).sum(),
+        };
         let (events, cuts) = self.events.finish(claimed.last_hash);
         let finish = |(decoder, writer): (_, OutcomesWriter)| (decoder, writer.finish(claimed.last_hash, &cuts));
         let files: Vec<(Arc<D>, Bytes)> = self.outcomes.into_iter().map(finish).collect();
 
         let joined: Vec<_> = files.iter().map(|(decoder, file)| (decoder.rules(), file)).collect();
-        let found = audit(&claimed, &events, &joined)?;
+        let found = audit(claimed, &events, &joined)?;
         let stored_events: Vec<_> = found.measured.iter().map(|&(events, _)| events).collect();
         let records = records::write(&self.blocks, &stored_events, checkpoints);
-        let (summary, _) = summarise(&claimed, &records, &found.measured)?;
+        let (summary, _) = summarise(claimed, &records, &found.measured)?;
         Ok(Sealed { summary, records, events, outcomes: found.outcomes, transfers: found.transfers })
     }
 }
@@ -139,7 +143,7 @@ pub fn redecode(summary: &Summary, events: &Bytes, decoder: &(impl Decode + ?Siz
     let mut writer = OutcomesWriter::new(0);
     each_block(&file, |read| writer.push(decoder, read.block, read.events))?;
     let outcomes = writer.finish(summary.last_hash, &file.directory.cuts().collect::<Vec<_>>());
-    let mut found = audit(summary, events, &[(decoder.rules(), &outcomes)])?;
+    let mut found = audit(summary.into(), events, &[(decoder.rules(), &outcomes)])?;
     Ok(found.outcomes.remove(0))
 }
 
@@ -153,8 +157,9 @@ pub fn verify(
     outcomes: &[(Arc<Decoder>, Bytes)],
 ) -> Result<Transfers, SealError> {
     let joined: Vec<_> = outcomes.iter().map(|(decoder, file)| (&**decoder, file)).collect();
-    let found = audit(&segment.summary, events, &joined)?;
-    if summarise(&segment.summary, records, &found.measured)?.0 != segment.summary {
+    let scope = Scope::from(&segment.summary);
+    let found = audit(scope, events, &joined)?;
+    if summarise(scope, records, &found.measured)?.0 != segment.summary {
         return Err(bad("summary").into());
     }
     let is_listed =
@@ -175,9 +180,8 @@ pub fn unseal(
     let checkpoints = records.iter().filter_map(|record| record.checkpoint).collect();
     let (mut records, mut blocks) = (records.into_iter(), Vec::new());
     each_block(&File::whole(events, Content::Events, summary)?, |read| {
-        let (record, mut body) = (records.next().ok_or_else(|| bad("records"))?, Vec::new());
-        read.encode(&mut body);
-        let block = Block { header: record.header, counts: record.counts, body: body.into() };
+        let record = records.next().ok_or_else(|| bad("records"))?;
+        let block = Block { header: record.header, counts: record.counts, body: Bytes::copy_from_slice(read.body) };
         blocks.push(block.verify().map_err(|_| SealError::ReadBack(read.block))?);
         Ok(())
     })?;
@@ -191,7 +195,7 @@ pub fn checkpoints(summary: &Summary, records: &Bytes) -> Result<Vec<Checkpoint>
 
 /// A file's records, if they link up to the summary's last hash.
 fn linked_records(summary: &Summary, file: &Bytes) -> Result<Vec<Record>, SealError> {
-    let records = records::read_all(file, summary)?;
+    let records = records::read_all(file, summary.into())?;
     let first = records
         .iter()
         .rev()

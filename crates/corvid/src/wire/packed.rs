@@ -205,7 +205,7 @@ impl Unpacker<'_> {
     fn event(&mut self, event_index: u32) -> Option<()> {
         let Shape { topic0, topics, data_len } = self.shape()?;
         let contract = self.word()?;
-        body::put_event_head(&mut self.out, event_index, contract.last_chunk()?, topics, data_len);
+        self.out.extend_from_slice(&body::event_head(event_index, contract.last_chunk()?, topics, data_len));
         let bytes = usize::from(topics) * WORD + data_len as usize;
         self.has_room(bytes)?;
         let end = self.out.len() + bytes;

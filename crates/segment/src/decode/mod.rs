@@ -55,7 +55,8 @@ pub trait Decode: Send + Sync {
 pub struct Decoder {
     version: DecoderVersion,
     rules: Vec<Rule>,
-    by_topic0: HashMap<Word, Vec<u32>>,
+    /// The rules whose `topic0` starts with each eight bytes.
+    by_prefix: HashMap<u64, Vec<u32>>,
     tables: Vec<Arc<Table>>,
 }
 
@@ -67,7 +68,7 @@ impl Decoder {
         for name in tables.iter().map(|table| table.name.as_str()).chain(RESERVED) {
             names.take(&[name]);
         }
-        let mut decoder = Self { version, rules: Vec::new(), by_topic0: HashMap::default(), tables };
+        let mut decoder = Self { version, rules: Vec::new(), by_prefix: HashMap::default(), tables };
         for (name, declaration) in BUILT_IN {
             let event = alloy_json_abi::Event::parse(declaration).expect("built-in events parse");
             decoder.add(Rule::new(&event).expect("built-in events are valid"), names.take(&[name]), "token");
@@ -110,7 +111,7 @@ impl Decoder {
         fields.extend(rule.fields.iter().cloned());
         fields.iter_mut().for_each(|field| field.name = names.take(&[&field.name]));
         self.tables.push(Arc::new(Table::decoded(name, number, &rule.declaration, fields)));
-        self.by_topic0.entry(rule.topic0).or_default().push(number);
+        self.by_prefix.entry(prefix(&rule.topic0)).or_default().push(number);
         self.rules.push(rule);
     }
 
@@ -134,14 +135,19 @@ impl Decoder {
 
     #[inline]
     fn candidates(&self, topic0: &Word) -> impl Iterator<Item = (u32, &Rule)> {
-        let numbers = self.by_topic0.get(topic0).map_or(&[][..], Vec::as_slice);
-        numbers.iter().map(|&number| (number, &self.rules[number as usize]))
+        let numbers = self.by_prefix.get(&prefix(topic0)).map_or(&[][..], Vec::as_slice);
+        numbers.iter().map(|&number| (number, &self.rules[number as usize])).filter(|(_, rule)| rule.topic0 == *topic0)
     }
 
     #[inline]
     pub fn outcome(&self, event: &Event<'_>) -> Outcome {
         event.topics.first().map_or(Outcome::NoAbi, |topic0| first_fit(self.candidates(topic0), event))
     }
+}
+
+#[inline]
+fn prefix(topic0: &Word) -> u64 {
+    u64::from_le_bytes(topic0.as_chunks().0[0])
 }
 
 /// The outcome of an event among the rules with its signature. A failure is that of the first with as many topics.

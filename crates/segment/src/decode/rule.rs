@@ -1,7 +1,7 @@
 //! One event of an ABI: which raw events it takes, and where its columns are in them.
 
 use super::Failure;
-use super::types::{Scalar, Type, Word, address, check_sequence};
+use super::types::{Padding, Scalar, Type, Word, address, check_sequence};
 use crate::table::{Kind, Source};
 use alloy_primitives::keccak256;
 use corvid::body::{Event, MAX_TOPICS};
@@ -23,8 +23,10 @@ pub(crate) struct Rule {
     head_bytes: usize,
     /// Bit n is set if the nth topic must be an address.
     address_topics: u8,
-    /// Whether addresses in topics and the data's length are all there is to check, as in most events.
+    /// Whether its topics need no other check, and its data is all scalars, as in most events.
     is_plain: bool,
+    /// The words of plain data that have padding, each under its number.
+    padded: Vec<(usize, Padding)>,
 }
 
 /// A column to be, under its name in the ABI.
@@ -61,6 +63,10 @@ impl Rule {
         if fields.len() > MAX_FIELDS {
             return Err(format!("it has more than {MAX_FIELDS} fields"));
         }
+        let padding = |(nth, kind): (usize, &Type)| match kind {
+            Type::Scalar(scalar) if !scalar.fills_word() => Some((nth, scalar.padding())),
+            _ => None,
+        };
         Ok(Self {
             topic0: keccak256(format!("{}({})", event.name, types.join(","))).0,
             declaration: format!("{}({})", event.name, declared.join(", ")),
@@ -68,7 +74,8 @@ impl Rule {
             is_shadowed: false,
             address_topics: (1..).zip(&topics).map(|(nth, scalar)| u8::from(*scalar == Scalar::Address) << nth).sum(),
             is_plain: topics.iter().all(|scalar| scalar.fills_word() || *scalar == Scalar::Address)
-                && data.iter().all(|kind| matches!(kind, Type::Scalar(scalar) if scalar.fills_word())),
+                && data.iter().all(|kind| matches!(kind, Type::Scalar(_))),
+            padded: data.iter().enumerate().filter_map(padding).collect(),
             fields,
             topics,
             data,
@@ -100,6 +107,7 @@ impl Rule {
         if self.is_plain
             && event.data.len() == self.head_bytes
             && (is_dirty(1) | is_dirty(2) | is_dirty(3)) & self.address_topics == 0
+            && self.padded.iter().all(|(nth, padding)| padding.is_in(&event.data.as_chunks().0[*nth]))
         {
             return Ok(());
         }

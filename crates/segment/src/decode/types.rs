@@ -75,20 +75,32 @@ impl Scalar {
     pub fn check(self, word: &Word) -> Result<(), Failure> {
         match self {
             Self::Address => address(word).map(drop).ok_or(Failure::AddressPadding),
-            _ => self.is_padded(word).then_some(()).ok_or(Failure::ValuePadding),
+            _ if self.fills_word() => Ok(()),
+            _ => self.padding().is_in(word).then_some(()).ok_or(Failure::ValuePadding),
         }
     }
 
-    fn is_padded(self, word: &Word) -> bool {
-        let value = self.bytes();
-        let is_negative = matches!(self, Self::Int(_)) && word[value.start] >= 0x80;
-        let [high, low] =
-            [0, 1].map(|half| u128::from_be_bytes(word.as_chunks().0[half]) ^ u128::from(is_negative).wrapping_neg());
-        let leading = if high == 0 { 128 + low.leading_zeros() } else { high.leading_zeros() };
-        let trailing = if low == 0 { 128 + high.trailing_zeros() } else { low.trailing_zeros() };
-        leading as usize >= 8 * value.start
-            && trailing as usize >= 8 * (WORD - value.end)
-            && (self != Self::Bool || low <= 1)
+    pub fn padding(self) -> Padding {
+        let (value, mut mask) = (self.bytes(), [0xff; WORD]);
+        let sign = matches!(self, Self::Int(_)).then_some(value.start);
+        mask[value].fill(if self == Self::Bool { 0xfe } else { 0 });
+        Padding { mask, sign }
+    }
+}
+
+/// The bits of a word that must be zero, or else repeat the value's sign.
+#[derive(Debug)]
+pub struct Padding {
+    mask: Word,
+    /// The byte that has the sign.
+    sign: Option<usize>,
+}
+
+impl Padding {
+    #[inline]
+    pub fn is_in(&self, word: &Word) -> bool {
+        let fill = self.sign.map_or(0, |at| (word[at] >> 7).wrapping_neg());
+        word.iter().zip(&self.mask).fold(0, |all, (byte, mask)| all | ((byte ^ fill) & mask)) == 0
     }
 }
 
@@ -170,6 +182,9 @@ impl Type {
                 let rest = &data[WORD..];
                 if len > rest.len() / element.head_bytes() {
                     return Err(Failure::Length);
+                }
+                if matches!(**element, Self::Scalar(scalar) if scalar.fills_word()) {
+                    return Ok(WORD + len * WORD);
                 }
                 Ok(WORD + check_sequence(std::iter::repeat_n(&**element, len), len * element.head_bytes(), rest)?)
             }

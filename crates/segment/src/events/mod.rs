@@ -36,7 +36,7 @@ pub fn is_address(topics: usize, slot: usize, word: &Word) -> bool {
 }
 
 /// All of an event's layout. A segment has a few hundred, so an event's is a short ID.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Shape {
     /// Zeros if there are no topics.
     pub topic0: Word,
@@ -49,7 +49,6 @@ pub struct Shape {
 impl Shape {
     pub const BYTES: usize = WORD + 9;
 
-    #[inline]
     fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
         bytes[..WORD].copy_from_slice(&self.topic0);

@@ -1,15 +1,17 @@
 //! Puts events together again, for sealing and scrubbing. Queries read `columns` from the same index and values.
 
 mod columns;
+mod rows;
 
 pub use columns::{Cells, Part};
+pub use rows::Unpacked;
 
 use super::{ADDRESS, ADDRESS_SLOTS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_EVENTS, TX_HASH, TX_INDEX};
 use crate::Damage;
 use crate::decode::types::{WORD, Word};
 use crate::error::bad;
 use crate::pages::{Cut, Entries, File, List, PIECE_ENTRIES};
-use corvid::{Height, Position, Span, body::Event, word};
+use corvid::{Height, Position, Span, word};
 use std::ops::Range;
 
 /// Words placed at once. Few events have more of one kind, so the loop that places them is predictable.
@@ -80,6 +82,17 @@ struct Layout {
     forms: u32,
     /// The slots of the addresses, and then those of the other words below [`ADDRESS_SLOTS`].
     slots: [u8; ADDRESS_SLOTS + LANES],
+}
+
+impl Layout {
+    /// What an event has when its shape is not wanted.
+    const BARE: Self = Self {
+        shape: Shape { topic0: [0; WORD], topics: 0, data_len: 0, addresses: 0 },
+        addresses: 0,
+        topic_addresses: 0,
+        forms: 0,
+        slots: [0; _],
+    };
 }
 
 /// The shapes of one file.
@@ -278,16 +291,6 @@ pub struct Unpacker<'a> {
     bytes: &'a [u8],
 }
 
-/// Room for unpacked events, to be used again and again.
-#[derive(Default)]
-pub struct Unpacked {
-    words: Vec<Word>,
-    contracts: Vec<[u8; 20]>,
-    /// The places in `words` to fill, each with its word's place among the page's addresses or forms.
-    addresses: Vec<(u32, u32)>,
-    forms: Vec<(u32, u32)>,
-}
-
 impl<'a> Unpacker<'a> {
     /// `file` has the page's value columns at hand, and `dictionaries` the pieces that its events need.
     pub fn new(file: &'a File, dictionaries: &'a File, shapes: &'a Shapes, index: &'a Index) -> Result<Self, Damage> {
@@ -308,99 +311,6 @@ impl<'a> Unpacker<'a> {
         }
         let (contracts, addresses) = (dictionaries.entries(CONTRACT)?, dictionaries.entries(ADDRESS)?);
         Ok(Self { index, shapes, tx_hashes, contracts, addresses, forms, bytes })
-    }
-
-    /// The events with these numbers.
-    pub fn events<'b>(
-        &'b self,
-        events: impl ExactSizeIterator<Item = u32> + Clone,
-        room: &'b mut Unpacked,
-    ) -> Result<Vec<Event<'b>>, Damage> {
-        let (index, needs) = (self.index, self.index.needs);
-        room.words.clear();
-        if needs.has_shapes() {
-            self.lay_out(events.clone(), room);
-            self.fill(room).ok_or_else(|| bad("addresses"))?;
-        }
-        room.contracts.resize(if needs.contract { events.len() } else { 0 }, [0; 20]);
-        for (contract, event) in room.contracts.iter_mut().zip(events.clone()) {
-            let Some(entry) = self.contracts.get(index.contracts[event as usize]) else { return Err(bad("contracts")) };
-            *contract = *entry;
-        }
-        let (mut words, contracts) = (&room.words[..], &room.contracts);
-        let event = |(nth, event): (usize, u32)| {
-            let (mut topics, mut data) = (&[][..], &[][..]);
-            if let Some(&id) = index.shapes.get(event as usize) {
-                let shape = &self.shapes.0[id as usize].shape;
-                let own;
-                (own, words) = words.split_at(1 + shape.words());
-                (topics, data) = (
-                    &own[..shape.topics.into()],
-                    &own[1 + shape.topic_words()..].as_flattened()[..shape.data_len as usize],
-                );
-            }
-            let Position { tx_index, event_index, .. } = index.position(event);
-            let tx_hash = self.tx_hashes.get(index.tx_of[event as usize] as usize).unwrap_or(&[0; WORD]);
-            Event { tx_index, event_index, tx_hash, contract: contracts.get(nth).unwrap_or(&[0; 20]), topics, data }
-        };
-        Ok(events.enumerate().map(event).collect())
-    }
-
-    /// Gives each event room for `topic0` and its words, and lists where each word goes.
-    ///
-    /// Events of all shapes are mixed at random, so a loop over one event's words would mispredict once or twice for
-    /// each. The lists turn that into one long loop for each kind of word, in which cache misses overlap as well.
-    fn lay_out(&self, events: impl Iterator<Item = u32> + Clone, room: &mut Unpacked) {
-        let (index, needs) = (self.index, self.index.needs);
-        let layout = |event: u32| &self.shapes.0[index.shapes[event as usize] as usize];
-        room.words.resize(events.clone().map(|event| 1 + layout(event).shape.words()).sum(), [0; WORD]);
-        room.addresses.clear();
-        room.forms.clear();
-        let mut at = 0;
-        for event in events {
-            let (Layout { shape, addresses, topic_addresses, forms, slots }, (address, form)) =
-                (layout(event), index.starts[event as usize]);
-            room.words[at as usize] = shape.topic0;
-            at += 1;
-            let first = if needs.topic_addresses { 0 } else { *topic_addresses };
-            let end = if needs.data_addresses { *addresses } else { *topic_addresses };
-            place(&mut room.addresses, at, &slots[first as usize..], address + first, end - first);
-            if needs.numbers {
-                let listed = *forms.min(&(ADDRESS_SLOTS as u32 - addresses));
-                place(&mut room.forms, at, &slots[*addresses as usize..], form, listed);
-                if listed < *forms {
-                    room.forms.extend((at + ADDRESS_SLOTS as u32..).zip(form + listed..form + forms));
-                }
-            }
-            at += addresses + forms;
-        }
-    }
-
-    fn fill(&self, room: &mut Unpacked) -> Option<()> {
-        let (words, ids) = (&mut room.words[..], &self.index.addresses[..]);
-        for &(at, nth) in &room.addresses {
-            *words[at as usize].last_chunk_mut()? = *self.addresses.get(ids[nth as usize])?;
-        }
-        for &(at, nth) in &room.forms {
-            let (form, start) = self.forms[nth as usize];
-            words[at as usize] = word::restore(form as u8, &self.bytes[start as usize..]);
-        }
-        Some(())
-    }
-}
-
-/// Lists `count` words from `first` on, each with its slot's place after `at`.
-#[inline(always)]
-fn place(list: &mut Vec<(u32, u32)>, at: u32, slots: &[u8], first: u32, count: u32) {
-    let (end, mut done) = (list.len() + count as usize, 0);
-    loop {
-        let slots: &[u8; LANES] = slots[done..].first_chunk().expect("the slots are padded");
-        let entry = |lane: usize| (at.wrapping_add(slots[lane].into()), first.wrapping_add((done + lane) as u32));
-        list.extend_from_slice(&std::array::from_fn::<_, LANES, _>(entry));
-        done += LANES;
-        if done >= count as usize {
-            return list.truncate(end);
-        }
     }
 }
 

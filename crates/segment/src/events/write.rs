@@ -1,12 +1,12 @@
 //! Takes events apart into columns.
 
-use super::interner::Interner;
+use super::interner::{Addresses, Shapes};
 use super::{Shape, is_address};
 use crate::decode::types::{WORD, Word};
 use crate::pages::{Column, Content, Cut, Values, Writer};
 use bytes::Bytes;
 use corvid::word::{self, padded};
-use corvid::{B256, Height, Span, body::Event};
+use corvid::{B256, Block, Height, Span, body::Event};
 
 /// A page ends at the first block that brings it to this many events. It is the least that a read decodes.
 const PAGE_EVENTS: u32 = 8192;
@@ -27,11 +27,13 @@ pub struct EventsWriter {
     tx_index: Vec<u32>,
     tx_events: Vec<u32>,
     tx_hashes: Vec<Word>,
-    contracts: Interner<20>,
-    shapes: Interner<{ Shape::BYTES }>,
-    addresses: Interner<20>,
+    contracts: Addresses,
+    shapes: Shapes,
+    addresses: Addresses,
     forms: Vec<u8>,
     bytes: Vec<u8>,
+    /// Room for one block's part of `bytes`.
+    trimmed: Vec<u8>,
     borders: Borders,
     cuts: Vec<Cut>,
     page_bytes: usize,
@@ -45,11 +47,12 @@ impl EventsWriter {
             tx_index: Vec::with_capacity(events / 2),
             tx_events: Vec::with_capacity(events / 2),
             tx_hashes: Vec::with_capacity(events / 2),
-            contracts: Interner::new(events, events / 5),
-            shapes: Interner::new(events, events / 256),
-            addresses: Interner::new(2 * events, events),
+            contracts: Addresses::new(events),
+            shapes: Shapes::new(events),
+            addresses: Addresses::new(2 * events),
             forms: Vec::with_capacity(3 * events),
             bytes: Vec::with_capacity(24 * events),
+            trimmed: Vec::new(),
             borders: Borders {
                 transactions: vec![0],
                 events: vec![0],
@@ -62,19 +65,18 @@ impl EventsWriter {
         }
     }
 
-    /// Adds the next block, whose body is `body_bytes` long. Each transaction's events must count up from 0.
-    pub fn push(&mut self, block: Height, events: &[Event<'_>], body_bytes: usize) {
-        for event in events {
-            match self.tx_events.last_mut() {
-                Some(count) if event.event_index > 0 => *count += 1,
-                _ => {
-                    self.tx_index.push(event.tx_index);
-                    self.tx_events.push(1);
-                    self.tx_hashes.push(*event.tx_hash);
-                }
-            }
-            self.push_event(event);
+    /// Adds the next block, whose `events` must stand where its counts say.
+    pub fn push(&mut self, block: &Block, events: &[Event<'_>]) {
+        let (body_bytes, mut first) = (block.body.len(), 0);
+        for (tx_index, &count) in (0..).zip(&block.counts).filter(|&(_, &count)| count > 0) {
+            self.tx_index.push(tx_index);
+            self.tx_events.push(count);
+            self.tx_hashes.push(*events[first].tx_hash);
+            first += count as usize;
         }
+        self.contracts.extend(events.iter().map(|event| *event.contract));
+        self.push_words(events, body_bytes / WORD + events.len());
+        let block = block.header.height;
         self.blocks.push(block);
         self.borders.transactions.push(self.tx_index.len());
         self.borders.events.push(self.shapes.len());
@@ -93,41 +95,61 @@ impl EventsWriter {
         }
     }
 
-    #[inline]
-    fn push_event(&mut self, event: &Event<'_>) {
-        let (topic0, topics) = event.topics.split_first().unwrap_or((&[0; WORD], &[]));
-        let (data, tail) = event.data.as_chunks();
-        let last = (!tail.is_empty()).then(|| padded(tail));
-        let mut addresses = 0;
-        for (slot, word) in topics.iter().chain(data).chain(&last).enumerate() {
-            if is_address(event.topics.len(), slot, word) {
-                addresses |= 1 << slot;
-                self.addresses.push(word.last_chunk().expect("an address fits a word"));
-            } else {
-                let start = self.bytes.len();
-                self.bytes.extend_from_slice(&[0; WORD]);
-                let form = word::trim(word, self.bytes.last_chunk_mut().expect("it was just added"));
-                self.bytes.truncate(start + word::length(form));
-                self.forms.push(form);
+    /// Sorts the words into addresses and others with no branch, which would be mispredicted, and then stores each
+    /// kind in a loop of its own.
+    fn push_words(&mut self, events: &[Event<'_>], most_words: usize) {
+        let tails = events.iter().map(|event| event.data.as_chunks::<WORD>().1).filter(|tail| !tail.is_empty());
+        let tails: Vec<Word> = tails.map(padded).collect();
+        let (mut tails, mut room) = (tails.iter(), vec![&[0; WORD]; 2 * most_words]);
+        let (addresses, others) = room.split_at_mut(most_words);
+        let (mut address_count, mut other_count) = (0usize, 0usize);
+        for event in events {
+            let (mut mask, mut slot) = (0, 0usize);
+            let mut sort = |word| {
+                let is_address = is_address(event.topics.len(), slot, word);
+                (addresses[address_count], others[other_count]) = (word, word);
+                address_count = address_count.wrapping_add(is_address.into());
+                other_count = other_count.wrapping_add((!is_address).into());
+                mask |= u32::from(is_address).wrapping_shl(slot as u32);
+                slot = slot.wrapping_add(1);
+            };
+            let (topic0, topics) = event.topics.split_first().unwrap_or((&[0; WORD], &[]));
+            let (data, tail) = event.data.as_chunks();
+            topics.iter().for_each(&mut sort);
+            data.iter().for_each(&mut sort);
+            if !tail.is_empty() {
+                sort(tails.next().expect("each tail was padded"));
             }
+            let (topics, data_len) = (event.topics.len() as u8, event.data.len() as u32);
+            self.shapes.push(Shape { topic0: *topic0, topics, data_len, addresses: mask });
         }
-        let shape =
-            Shape { topic0: *topic0, topics: event.topics.len() as u8, data_len: event.data.len() as u32, addresses };
-        self.shapes.push(&shape.to_bytes());
-        self.contracts.push(event.contract);
+        self.addresses
+            .extend(addresses[..address_count].iter().map(|word| *word.last_chunk::<20>().expect("it fits a word")));
+        self.push_numbers(&others[..other_count]);
+    }
+
+    fn push_numbers(&mut self, words: &[&Word]) {
+        let (room, mut len) = (&mut self.trimmed, 0usize);
+        room.resize(room.len().max(words.len() * WORD), 0);
+        let room = &mut room[..];
+        self.forms.extend(words.iter().map(|word| {
+            let form = word::trim(word, room[len..].first_chunk_mut().expect("there is room for every word"));
+            len = len.wrapping_add(word::length(form));
+            form
+        }));
+        self.bytes.extend_from_slice(&room[..len]);
     }
 
     /// The file of at least one block, and where its pages are cut.
     pub fn finish(self, last_hash: B256) -> (Bytes, Vec<Cut>) {
-        let (contracts, contract_ids) = self.contracts.finish();
-        let (shapes, shape_ids) = self.shapes.finish();
-        let (addresses, address_ids) = self.addresses.finish();
-        let (contracts, shapes, addresses) =
-            (contracts.as_flattened(), shapes.as_flattened(), addresses.as_flattened());
+        let (contracts, shapes, addresses) = (self.contracts.finish(), self.shapes.finish(), self.addresses.finish());
         let (tx_hashes, borders) = (self.tx_hashes.as_flattened(), &self.borders);
         let plain: usize =
-            [contracts, shapes, addresses, tx_hashes, &self.forms, &self.bytes].map(<[u8]>::len).iter().sum();
-        let packed = 3 * (2 * self.tx_index.len() + 2 * shape_ids.len() + address_ids.len());
+            [&contracts.entries, &shapes.entries, &addresses.entries, tx_hashes, &self.forms, &self.bytes]
+                .map(<[u8]>::len)
+                .iter()
+                .sum();
+        let packed = 3 * (2 * self.tx_index.len() + 2 * shapes.ids.len() + addresses.ids.len());
         let mut writer = Writer::new(Content::Events, last_hash, plain + packed + 100 * self.blocks.len() + 4096);
         writer.row_group(
             &self.cuts,
@@ -136,9 +158,9 @@ impl EventsWriter {
                 Column::list("tx_index", Values::Small(&self.tx_index), &borders.transactions),
                 Column::list("tx_events", Values::Small(&self.tx_events), &borders.transactions),
                 Column::list("tx_hash", Values::Fixed(WORD, tx_hashes), &borders.transactions),
-                Column::list("contract", Values::Ids(&contract_ids, 20, contracts), &borders.events),
-                Column::list("shape", Values::Ids(&shape_ids, Shape::BYTES, shapes), &borders.events),
-                Column::list("address", Values::Ids(&address_ids, 20, addresses), &borders.addresses),
+                Column::list("contract", Values::Ids(&contracts.ids, 20, &contracts.entries), &borders.events),
+                Column::list("shape", Values::Ids(&shapes.ids, Shape::BYTES, &shapes.entries), &borders.events),
+                Column::list("address", Values::Ids(&addresses.ids, 20, &addresses.entries), &borders.addresses),
                 Column::list("word_form", Values::Tiny(&self.forms), &borders.forms),
                 Column::list("word_bytes", Values::Blobs(&self.bytes), &borders.bytes),
             ],

@@ -13,6 +13,7 @@ pub use read::{Entries, File, List, Tail};
 pub use write::{Column, Values, Writer};
 
 use corvid::{B256, Height, Span};
+use ledger::Summary;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -27,6 +28,20 @@ pub enum Content {
     Records,
     Events,
     Outcomes,
+}
+
+/// What each of a segment's files must hold to be read at all.
+#[derive(Clone, Copy)]
+pub struct Scope {
+    pub span: Span,
+    pub last_hash: B256,
+    pub events: u64,
+}
+
+impl From<&Summary> for Scope {
+    fn from(summary: &Summary) -> Self {
+        Self { span: summary.span(), last_hash: summary.last_hash, events: summary.stored_events }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

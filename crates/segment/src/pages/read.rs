@@ -1,11 +1,10 @@
 //! Reads pages from the parts of a file that are at hand. Nothing in a file is trusted.
 
-use super::{Content, Dictionary, Directory, PIECE_ENTRIES, VERSION, bits};
+use super::{Content, Dictionary, Directory, PIECE_ENTRIES, Scope, VERSION, bits};
 use crate::Damage;
 use crate::error::bad;
 use bytes::Bytes;
 use corvid::{Span, varint, word::padded};
-use ledger::Summary;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -34,15 +33,15 @@ impl Tail {
 }
 
 impl Directory {
-    /// Checks that the pages hold exactly what `summary` says, and that everything lies within a file of `bytes`.
-    pub fn check(&self, content: Content, summary: &Summary, bytes: u64) -> Result<(), Damage> {
+    /// Checks that the pages hold exactly what `scope` says, and that everything lies within a file of `bytes`.
+    pub fn check(&self, content: Content, scope: impl Into<Scope>, bytes: u64) -> Result<(), Damage> {
+        let scope = scope.into();
         let follow = |at, span: Span| (at == span.start && at < span.end).then_some(span.end);
-        let end = self.cuts().try_fold(summary.span().start, |at, cut| follow(at, cut.span));
+        let end = self.cuts().try_fold(scope.span.start, |at, cut| follow(at, cut.span));
         let events: u64 = self.cuts().map(|cut| u64::from(cut.events)).sum();
-        if (self.content, self.last_hash, end, events)
-            != (content, summary.last_hash, Some(summary.span().end), summary.stored_events)
+        if (self.content, self.last_hash, end, events) != (content, scope.last_hash, Some(scope.span.end), scope.events)
         {
-            return Err(Damage(format!("a file is not the {content:?} of blocks {}", summary.span())));
+            return Err(Damage(format!("a file is not the {content:?} of blocks {}", scope.span)));
         }
         let is_sound = |it: &Dictionary| {
             let width = usize::from(it.width);
@@ -112,9 +111,9 @@ impl File {
         Self { directory, parts: Vec::new() }
     }
 
-    pub fn whole(bytes: &Bytes, content: Content, summary: &Summary) -> Result<Self, Damage> {
+    pub fn whole(bytes: &Bytes, content: Content, scope: impl Into<Scope>) -> Result<Self, Damage> {
         let Tail::Found(directory) = Tail::read(bytes)? else { return Err(bad("footer")) };
-        directory.check(content, summary, bytes.len() as u64)?;
+        directory.check(content, scope, bytes.len() as u64)?;
         Ok(Self { directory: directory.into(), parts: vec![(0, bytes.clone())] })
     }
 

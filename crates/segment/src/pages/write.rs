@@ -28,7 +28,7 @@ pub enum Values<'a> {
     /// The same, from bytes.
     Tiny(&'a [u8]),
     /// IDs in a sorted dictionary of byte strings of the given width.
-    Ids(&'a [u32], usize, &'a [u8]),
+    Ids(&'a [u32], usize, &'a Bytes),
     /// One byte string for each row, end to end.
     Blobs(&'a [u8]),
 }
@@ -70,10 +70,10 @@ impl<'a> Column<'a> {
     }
 
     /// The dictionary page's body and the width of its entries, if the column is better off with one.
-    fn dictionary(&self) -> Option<(Vec<u8>, usize)> {
+    fn dictionary(&self) -> Option<(Bytes, usize)> {
         let counting = |max: u32| ((0..=max).flat_map(u32::to_le_bytes).collect(), size_of::<u32>());
         match self.values {
-            Values::Ids(_, width, entries) => Some((entries.to_vec(), width)),
+            Values::Ids(_, width, entries) => Some((entries.clone(), width)),
             Values::Tiny(values) => values.iter().max().map(|&max| counting(max.into())).or(Some(counting(0))),
             Values::Small(values) => {
                 values.iter().max().filter(|&&max| (max as usize) < values.len() / 2).map(|&max| counting(max))
@@ -182,9 +182,8 @@ impl Writer {
             let len = (body.len() / width) as u32;
             let fences =
                 body.chunks(PIECE_ENTRIES * width).skip(1).flat_map(|piece| &piece[..width]).copied().collect();
-            let at = self
-                .put(ParquetPage::DictionaryPage { buf: body.into(), num_values: len, encoding, is_sorted: true })?
-                .at;
+            let at =
+                self.put(ParquetPage::DictionaryPage { buf: body, num_values: len, encoding, is_sorted: true })?.at;
             if matches!(column.values, Values::Ids(..)) {
                 dictionary = Dictionary { at, len, width: width as u8, fences };
             }
