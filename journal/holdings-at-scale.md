@@ -19,7 +19,7 @@ Undisturbed, 0.1.0 answered all funds 0.5 s after W here, which showed nothing. 
 | 0.1.0 | 4.7 | 5,309 | 19.6 | 6, 379 ms |
 | Now | 0.6 | 227 | 1.5 | 9, 250 ms |
 
-The harness that timed 0.1.0 was the current one. A quarter of these short runs lay between the pause and the moment
+One harness timed both, and the second row also has that day's changes to the store and to TLS. A quarter of these short runs lay between the pause and the moment
 that the nodes were listed as down, so their p99 is the cost of going round a silent node.
 
 ## Folding lagged, by design
@@ -38,7 +38,7 @@ arrival, and a late range holds up one fold on each level.
 ## Who sums
 
 Four ways, switched in one build, with 40 stores. The load is 300 questions a second for 8 s at 1,000 blocks, then the
-giant alone, then a reconciliation; about 250 MB of it is the clients' own traffic.
+giant alone, then a reconciliation. The bytes include the clients' own traffic.
 
 | Files are read by | Summed by | Load: MB | CPU-s of the five | All funds after W: MB | CPU-s of the five | Seconds |
 |---|---|---|---|---|---|---|
@@ -48,7 +48,7 @@ giant alone, then a reconciliation; about 250 MB of it is the clients' own traff
 | Their holders | A keeper | 369 | 4.9 | 284 | 1.5 | 0.89 |
 
 Holders cut the bytes. A window is 96 KiB with its directory and two round trips, for a section that is usually a few
-hundred bytes, and a net sum is about half of a fold's ins and outs. Keepers move what is left off the five. They lose on
+hundred bytes, and a net sum has one posting for a token where a fold has two or more. Keepers move what is left off the five. They lose on
 the clock here, since all 40 share six cores and each must first connect to every holder. They were kept because that cost
 is spread over the cluster, while the five have ten cores and five links whatever its size. With fewer than eight stores
 beside the members, the third way is used.
