@@ -99,7 +99,10 @@ pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
     let node = store.node.clone();
     routes.handle(move |AskLoad| {
         let node = node.clone();
-        async move { node.disk().await.map(|disk| node.meter.load(disk.health.held_bytes(), disk.health.capacity_bytes())) }
+        async move {
+            let health = &node.disk().await?.health;
+            Ok(node.meter.load(health.held_bytes(), health.capacity_bytes()))
+        }
     });
     let node = store.node.clone();
     routes.handle_stream(move |call| scrub::check_here(node.clone(), call));
