@@ -1,9 +1,10 @@
 //! One node's query engine: its threads, memory and admission.
 
-use crate::exact::sum::Summing;
+use crate::exact::{percentile::Percentile, sum::Summing};
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, stars::SharedFirst};
 use crate::scatter::Cluster;
+use crate::tables::series::SeriesFunction;
 use crate::threads::{HomeStore, Threads};
 use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
@@ -171,7 +172,7 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
         .with_scalar_functions(Defaults::default_scalar_functions())
         .with_aggregate_functions(Defaults::default_aggregate_functions())
         .with_window_functions(Defaults::default_window_functions())
-        .with_table_function_list(Defaults::default_table_functions())
+        .with_table_function_list(Defaults::default_table_functions().into_iter().map(SeriesFunction::around).collect())
         .build())
 }
 
@@ -180,8 +181,8 @@ fn exact_state(plain: SessionState) -> SessionState {
     let scalars = deferred(Defaults::default_scalar_functions());
     let mut aggregates = Defaults::default_aggregate_functions();
     // An approximate percentile allocates as many centroids as it is asked for.
-    aggregates
-        .retain(|function| !matches!(function.name(), "sum" | "avg") && !function.name().starts_with("approx_perc"));
+    aggregates.retain(|function| !matches!(function.name(), "sum" | "avg") && !function.name().contains("percentile"));
+    aggregates.push(Arc::new(Percentile.into()));
     aggregates.extend([Summing::Sum, Summing::Average].map(|summing| Arc::new(AggregateUDF::from(summing))));
     let planners = [vec![Arc::new(Planner) as Arc<dyn ExprPlanner>], Defaults::default_expr_planners()].concat();
     SessionStateBuilder::new_from_existing(plain)

@@ -10,6 +10,7 @@ mod engine;
 mod error;
 mod exact;
 mod gaps;
+mod memory;
 mod plan;
 mod render;
 mod restraint;

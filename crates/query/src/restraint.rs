@@ -1,5 +1,6 @@
 //! Holds back the steps of a plan that would pass the limits on time and memory, or trust an order that is not there.
 
+use crate::memory::{Copying, Seen};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, Statistics, config::ConfigOptions};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
@@ -23,14 +24,14 @@ pub(crate) struct Restrain;
 impl PhysicalOptimizerRule for Restrain {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         let restrain = |node: Plan| {
-            if node.is::<WindowAggExec>() {
-                node.map_children(|input| Ok(Transformed::yes(Arc::new(FenceExec::new(input, Fence::Held)) as _)))
-            } else if node.children().len() > 1 || node.is::<UnnestExec>() {
-                // A join can give rows without end from inputs that it holds, and only scans yield the thread.
-                Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as _))
-            } else {
-                Ok(Transformed::no(node))
-            }
+            let mut copyings = Copying::of(&node).into_iter();
+            let node = node.map_children(|input| match copyings.next().flatten() {
+                Some(copying) => Ok(Transformed::yes(Arc::new(FenceExec::new(input, Fence::Copied(copying))) as _)),
+                None => Ok(Transformed::no(input)),
+            })?;
+            // A join can give rows without end from inputs that it holds, and only scans yield the thread.
+            let is_endless = node.data.children().len() > 1 || node.data.is::<UnnestExec>();
+            Ok(if is_endless { Transformed::yes(Arc::new(CooperativeExec::new(node.data)) as _) } else { node })
         };
         Ok(plan.transform_up(restrain)?.data)
     }
@@ -69,16 +70,16 @@ impl PhysicalOptimizerRule for ForgetOrders {
 }
 
 fn is_opaque(node: &Plan) -> bool {
-    let is_final = node.downcast_ref::<AggregateExec>().is_some_and(|step| *step.mode() != AggregateMode::Partial);
+    let groups = |step: &AggregateExec| *step.mode() != AggregateMode::Partial || step.group_expr().has_grouping_set();
     let is_window = node.is::<WindowAggExec>() || node.is::<BoundedWindowAggExec>();
     let has_inputs = node.children().len() > 1 && !node.is::<ScalarSubqueryExec>();
-    is_final || is_window || has_inputs || node.is::<UnnestExec>()
+    node.downcast_ref().is_some_and(groups) || is_window || has_inputs || node.is::<UnnestExec>()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 enum Fence {
-    /// The rows are charged to the memory pool, for a window that keeps them all and then copies them.
-    Held,
+    /// Memory is reserved for the copies that the next step makes.
+    Copied(Copying),
     /// Nothing is promised about the rows.
     Unknown,
 }
@@ -94,7 +95,7 @@ struct FenceExec {
 impl FenceExec {
     fn new(input: Plan, fence: Fence) -> Self {
         let mut properties = PlanProperties::clone(input.properties());
-        if fence == Fence::Unknown {
+        if let Fence::Unknown = fence {
             let partitions = Partitioning::UnknownPartitioning(properties.partitioning.partition_count());
             properties = properties.with_partitioning(partitions);
             properties = properties.with_eq_properties(EquivalenceProperties::new(input.schema()));
@@ -105,7 +106,7 @@ impl FenceExec {
 
 impl DisplayAs for FenceExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "FenceExec: {:?}", self.fence)
+        write!(f, "FenceExec: {}", if let Fence::Unknown = self.fence { "order" } else { "memory" })
     }
 }
 
@@ -123,7 +124,7 @@ impl ExecutionPlan for FenceExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
-        Ok(Arc::new(Self::new(children.remove(0), self.fence)))
+        Ok(Arc::new(Self::new(children.remove(0), self.fence.clone())))
     }
 
     fn apply_expressions(
@@ -144,16 +145,11 @@ impl ExecutionPlan for FenceExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        if self.fence != Fence::Held {
-            return self.input.execute(partition, context);
-        }
-        let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
+        let Fence::Copied(copying) = self.fence.clone() else { return self.input.execute(partition, context) };
+        let (memory, mut seen) = (MemoryConsumer::new(self.name()).register(context.memory_pool()), Seen::default());
         let batches = self.input.execute(partition, context)?.map(move |batch| {
             let batch = batch?;
-            batch
-                .columns()
-                .iter()
-                .try_for_each(|column| memory.try_grow(2 * column.to_data().get_slice_memory_size()?))?;
+            memory.try_resize(copying.reserve(&batch, &mut seen)?)?;
             Ok(batch)
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))

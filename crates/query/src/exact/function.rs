@@ -114,7 +114,7 @@ impl ScalarUDFImpl for Exact {
             Self::TryCast(to) => try_convert(&args[0], to)?,
             Self::Time(clock) => clock.apply(&args[0])?,
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,
-            Self::Limited(size) => size.check(&args[0], is_constant).map(|()| args[0].clone())?,
+            Self::Limited(size) => size.check(&args[0], is_constant, call.number_rows).map(|()| args[0].clone())?,
             Self::Varying if is_constant => {
                 return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());
             }

@@ -5,6 +5,7 @@ pub(crate) mod convert;
 mod float;
 pub(crate) mod function;
 pub(crate) mod number;
+pub(crate) mod percentile;
 pub(crate) mod sum;
 pub(crate) mod text;
 pub(crate) mod time;

@@ -3,8 +3,8 @@
 use super::convert::strict_cast;
 use crate::QueryError;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringArray};
-use datafusion::arrow::compute::{kernels::length::length, max};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::{compute::max, error::ArrowError};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -17,40 +17,65 @@ pub(crate) enum Size {
     Insertion,
     /// Text or a list that is built from others, and could double at each step.
     Result,
+    /// A column of any text or lists, which may have this many bytes in a batch.
+    Share(usize),
 }
 
 const MAX_PADDING: i64 = 4096;
-const MAX_INSERTION_BYTES: i64 = 64;
+const MAX_INSERTION_BYTES: usize = 64;
 /// Room for the hex of any likely event's data.
-const MAX_VALUE_BYTES: i64 = 1 << 20;
+const MAX_VALUE_BYTES: usize = 1 << 20;
 /// A constant may be repeated for each row of a batch.
 pub(crate) const MAX_CONSTANT_BYTES: usize = 64 << 10;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 
 impl Size {
-    pub fn check(self, values: &ArrayRef, is_constant: bool) -> Result<(), QueryError> {
-        let greatest = |values: &ArrayRef| {
+    /// A constant comes as one value, though it stands for `rows`.
+    pub fn check(self, values: &ArrayRef, is_constant: bool, rows: usize) -> Result<(), QueryError> {
+        let greatest = || {
             Ok::<_, QueryError>(max(strict_cast(values, &DataType::Int64)?.as_primitive::<Int64Type>()).unwrap_or(0))
         };
-        let longest = || if values.data_type().is_string() { greatest(&length(values)?) } else { Ok(0) };
+        let bytes = || values.to_data().get_slice_memory_size();
+        let too_long = "the query builds text or lists that are too long";
         let problem = match self {
-            Self::Padding if greatest(values)? > MAX_PADDING => {
-                format!("text may be padded to {MAX_PADDING} characters")
-            }
-            Self::Insertion if longest()? > MAX_INSERTION_BYTES => {
+            Self::Padding if greatest()? > MAX_PADDING => format!("text may be padded to {MAX_PADDING} characters"),
+            Self::Insertion if longest(values)? > MAX_INSERTION_BYTES => {
                 format!("a replacement or separator may have {MAX_INSERTION_BYTES} bytes")
             }
-            Self::Result => {
-                let room = if is_constant { MAX_CONSTANT_BYTES } else { MAX_BATCH_BYTES };
-                if longest()? <= MAX_VALUE_BYTES && values.to_data().get_slice_memory_size()? <= room {
-                    return Ok(());
-                }
-                "the query builds text or lists that are too long".into()
+            Self::Result if bytes()? > if is_constant { MAX_CONSTANT_BYTES } else { MAX_BATCH_BYTES } => {
+                too_long.into()
             }
+            Self::Result if values.data_type().is_string() && longest(values)? > MAX_VALUE_BYTES => too_long.into(),
+            Self::Share(room) if bytes()? * if is_constant { rows } else { 1 } > room => too_long.into(),
             _ => return Ok(()),
         };
         Err(QueryError::Limit(problem))
     }
+}
+
+/// Whether values of this type can have any size. A number has at most about a kilobyte.
+pub(crate) fn is_unbounded(data_type: &DataType) -> bool {
+    data_type.is_string() || data_type.is_nested() || matches!(data_type, DataType::Binary | DataType::BinaryView)
+}
+
+/// About the bytes of the longest value, in a column whose values differ in size.
+pub(crate) fn longest(values: &ArrayRef) -> Result<usize, ArrowError> {
+    Ok(match values.data_type() {
+        DataType::List(_) => {
+            let lists = values.as_list::<i32>();
+            let item = longest(lists.values())? + size_of::<u128>();
+            (lists.offsets().lengths().max().unwrap_or(0) * item).min(lists.values().to_data().get_slice_memory_size()?)
+        }
+        DataType::Struct(_) => values.as_struct().columns().iter().map(longest).sum::<Result<_, _>>()?,
+        DataType::Utf8 => values.as_string::<i32>().offsets().lengths().max().unwrap_or(0),
+        DataType::Binary => values.as_binary::<i32>().offsets().lengths().max().unwrap_or(0),
+        DataType::LargeUtf8 => values.as_string::<i64>().offsets().lengths().max().unwrap_or(0),
+        DataType::LargeBinary => values.as_binary::<i64>().offsets().lengths().max().unwrap_or(0),
+        DataType::Utf8View => values.as_string_view().lengths().max().unwrap_or(0) as usize,
+        DataType::BinaryView => values.as_binary_view().lengths().max().unwrap_or(0) as usize,
+        other if other.is_nested() => values.to_data().get_slice_memory_size()?,
+        _ => 0,
+    })
 }
 
 /// `LIKE` patterns that use `escape`, as ones that use a backslash.

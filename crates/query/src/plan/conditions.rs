@@ -2,12 +2,15 @@
 
 use super::size::MAX_DEPTH;
 use crate::{QueryError, error::invalid};
-use datafusion::sql::sqlparser::ast::{BinaryOperator as Op, Expr, UnaryOperator, Value};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator as Op, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator, Value,
+};
 
 /// The operands of `expr` have been rewritten already.
 pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
     let is_logic = |op: &Op| matches!(op, Op::And | Op::Or);
     Ok(match expr {
+        Expr::Function(ref call) if let Some(values) = row_of(call) => Expr::Tuple(values),
         Expr::AnyOp { left, compare_op: Op::Eq, right, .. } if matches!(*right, Expr::Array(_)) => {
             in_array(left, *right, false)
         }
@@ -40,6 +43,16 @@ pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
         }
         other => other,
     })
+}
+
+/// The values of `ROW(a, b)`, which is another way to write `(a, b)`.
+fn row_of(call: &Function) -> Option<Vec<Expr>> {
+    let FunctionArguments::List(list) = &call.args else { return None };
+    let value = |arg: &FunctionArg| match arg {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value.clone()),
+        _ => None,
+    };
+    call.name.to_string().eq_ignore_ascii_case("row").then(|| list.args.iter().map(value).collect())?
 }
 
 fn is_parameter(expr: &Expr) -> bool {

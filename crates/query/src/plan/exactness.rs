@@ -6,7 +6,7 @@
 
 use super::functions::Deferred;
 use super::membership::{Place, with_unknowns};
-use super::{correlated, logic, repeats, texts, times};
+use super::{correlated, logic, repeats, texts, times, windows};
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
@@ -83,12 +83,16 @@ fn retyped(expr: Expr, outer: &[&DFSchema]) -> Expr {
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     let check_node = |node: &LogicalPlan| {
         let schema = merge_schema(&node.inputs());
+        windows::check_order_is_stated(node)?;
         if let LogicalPlan::Sort(sort) = node {
             times::check_ordered(sort.expr.iter().map(|key| &key.expr), &schema)?;
         }
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
                 times::check_ordered(ordered_by(expr), &schema)?;
+                if let Expr::WindowFunction(call) = expr {
+                    windows::check_call(call, &schema)?;
+                }
                 if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = expr {
                     let (from, to) = (expr.get_type(&schema)?, field.data_type());
                     if !from.is_null() && !from.equals_datatype(to) && (holds_ours(&from) || holds_ours(to)) {
@@ -168,6 +172,12 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {}
         Expr::BinaryExpr(binary) => {
+            for operand in
+                [&mut binary.left, &mut binary.right].into_iter().filter(|_| binary.op == Operator::StringConcat)
+            {
+                let data_type = operand.get_type(schema)?;
+                times::as_text(operand, &data_type);
+            }
             as_text(vec![&mut binary.left, &mut binary.right], schema)?;
             match binary.op {
                 Operator::StringConcat => return Ok(texts::limited(expr, Size::Result)),
@@ -384,9 +394,6 @@ fn exact_aggregate(function: &mut Arc<AggregateUDF>, args: &mut [Expr], schema: 
 fn exact_window(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
     let params = &mut call.params;
     match (&mut call.fun, &mut params.args[..]) {
-        (function, _) if matches!(function.name(), "array_agg" | "string_agg") => {
-            return invalid!("{function} over a window would copy its rows into every row: use GROUP BY");
-        }
         (WindowFunctionDefinition::AggregateUDF(function), args) => exact_aggregate(function, args, schema)?,
         // The default of `lag` and `lead`.
         (WindowFunctionDefinition::WindowUDF(_), [value, _, default]) => unify(vec![value, default], schema)?,

@@ -189,6 +189,9 @@ fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: 
         if let Some(nested) = types.iter().find(|data_type| data_type.is_nested() && holds_ours(data_type)) {
             return invalid!("{name} cannot read a {nested}: cast its items to text first");
         }
+        if name.starts_with("concat") {
+            args.iter_mut().zip(types).for_each(|(arg, data_type)| times::as_text(arg, data_type));
+        }
         for (arg, data_type) in args.iter_mut().zip(types).filter(|(_, data_type)| is_ours(data_type)) {
             let wanted = match is_hex(data_type) {
                 true if BYTE_READERS.contains(&name) => DataType::Binary,

@@ -3,18 +3,23 @@
 //! Each side of a comparison is traced down the plan. If one side is a steadily rising or falling function of a block
 //! or time column and the other is constant, the function is evaluated at W and just after it.
 
-use super::exactness::is_constant;
+mod spelling;
+
+use super::{exactness::is_constant, times::text_of};
 use crate::QueryError;
 use crate::exact::{arithmetic::Operation, function::Exact};
-use crate::tables::chain::ChainTable;
+use crate::tables::{chain::ChainTable, series::Series};
 use corvid::{Height, Millis};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::catalog::default_table_source::source_as_provider;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::unicode::expr_fn::left as left_fn;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Operator, binary_expr, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use spelling::Spelling;
 
 /// Far enough above any block, and any time in milliseconds, to show which way a function goes: about 35 years.
 const FAR: i64 = 1 << 40;
@@ -34,6 +39,8 @@ enum Origin {
     Constant(Expr),
     /// What the value is at the horizon, just past it, and far past it.
     Chain(Box<[Expr; 3]>),
+    /// The same for a month or an hour, which comes round again, and so is a limit only together with the year.
+    Cycle(Box<[Expr; 3]>),
 }
 
 pub(crate) struct Checker {
@@ -90,6 +97,14 @@ impl Checker {
             Expr::Case(case) if let Some(subject) = &case.expr => check(subject, Operator::Eq, false, &|| {
                 case.when_then_expr.iter().flat_map(|(when, _)| of(when)).collect()
             })?,
+            Expr::ScalarFunction(call) if let ("array_has", [list, item]) = (call.name(), &call.args[..]) => {
+                let items = || of(list).into_iter().flat_map(|list| self.items(list)).collect();
+                check(item, Operator::Eq, negated, &items)?
+            }
+            Expr::Like(like) if let Some(prefix) = text_of(&like.pattern).and_then(spelling::prefix_of) => {
+                let start = left_fn((*like.expr).clone(), lit(prefix.chars().count() as i64));
+                check(&start, Operator::Eq, negated != like.negated, &|| vec![Origin::Constant(lit(prefix))])?
+            }
             Expr::InSubquery(test) => {
                 check(&test.expr, Operator::Eq, negated != test.negated, &|| self.column(&test.subquery.subquery, 0))?
             }
@@ -138,6 +153,12 @@ impl Checker {
         let mut constants = constants.peekable();
         if constants.peek().is_none() {
             return false;
+        }
+        if let Some(spelling) = Spelling::of(&probes[1], |part| self.fold(part.clone())) {
+            let is_past = |constant: &Expr| {
+                text_of(&self.fold(constant.clone())).is_some_and(|text| spelling.is_past(text, self.horizon))
+            };
+            return matches!(operator, Eq | IsNotDistinctFrom) && constants.any(is_past);
         }
         let [last, next, far] = probes.each_ref().map(|probe| self.fold(probe.clone()));
         let falls = self.holds(&far, Lt, &last) == Some(true);
@@ -206,26 +227,39 @@ impl Checker {
             Ok(TreeNodeRecursion::Continue)
         });
         // The shared column of a full join.
-        let is_coalesce = matches!(expr, Expr::ScalarFunction(call) if call.func.name() == "coalesce");
+        let is_coalesce = is_call(expr, "coalesce");
         let origin = |operands: Vec<Origin>| {
             let with = |probe: usize| {
                 let mut operands = operands.iter().map(|operand| match operand {
                     Origin::Constant(value) => value.clone(),
-                    Origin::Chain(probes) => probes[probe].clone(),
+                    Origin::Chain(probes) | Origin::Cycle(probes) => probes[probe].clone(),
                 });
                 let replace = |old| Ok(datafusion::common::tree_node::Transformed::yes(operands.next().unwrap_or(old)));
                 expr.clone().map_children(replace).ok().map(|replaced| replaced.data)
             };
+            let probes = || Some(Box::new([with(0)?, with(1)?, with(2)?]));
+            let has_cycle = operands.iter().any(|operand| matches!(operand, Origin::Cycle(_)));
             let mut varying = (0..operands.len()).filter(|&nth| matches!(operands[nth], Origin::Chain(_)));
             match (varying.next(), varying.next()) {
-                (None, _) if !expr.is_volatile_node() => Some(Origin::Constant(with(0)?)),
+                _ if expr.is_volatile_node() => None,
+                (None, _) if has_cycle => probes().map(Origin::Cycle),
+                (None, _) => Some(Origin::Constant(with(0)?)),
                 (Some(nth), other) if is_steady(expr, nth) && (other.is_none() || is_coalesce) => {
-                    Some(Origin::Chain(Box::new([with(0)?, with(1)?, with(2)?])))
+                    probes().map(Origin::Chain)
                 }
+                (Some(_), None) if is_call(expr, "date_part") => probes().map(Origin::Cycle),
                 _ => None,
             }
         };
         traced.map_or_else(|_| Vec::new(), |_| combinations.into_iter().filter_map(origin).collect())
+    }
+
+    /// The items of a constant list, or else the origin itself.
+    fn items(&self, origin: Origin) -> Vec<Origin> {
+        let Origin::Constant(constant) = &origin else { return vec![origin] };
+        let Expr::Literal(ScalarValue::List(list), _) = self.fold(constant.clone()) else { return vec![origin] };
+        let item = |nth| ScalarValue::try_from_array(list.values(), nth).ok();
+        (0..list.values().len()).filter_map(item).map(|item| Origin::Constant(lit(item))).collect()
     }
 
     /// The origins of one of a plan's output columns.
@@ -247,9 +281,16 @@ impl Checker {
             LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
                 plan.inputs().into_iter().flat_map(|input| self.column(input, index)).collect()
             }
+            LogicalPlan::Unnest(unnest) => {
+                let origins = unnest.dependency_indices.get(index).map(|&source| self.column(&unnest.input, source));
+                origins.into_iter().flatten().flat_map(|origin| self.items(origin)).collect()
+            }
             LogicalPlan::TableScan(scan) => {
-                let is_chain =
-                    source_as_provider(&scan.source).is_ok_and(|table| table.downcast_ref::<ChainTable>().is_some());
+                let Ok(table) = source_as_provider(&scan.source) else { return Vec::new() };
+                if let Some(series) = table.downcast_ref::<Series>() {
+                    return series.ends.iter().cloned().map(Origin::Constant).collect();
+                }
+                let is_chain = table.downcast_ref::<ChainTable>().is_some();
                 let (block, time) = (self.horizon.block as i64, self.horizon.time as i64);
                 let moment = |step: i64| {
                     lit(ScalarValue::TimestampMicrosecond(Some((time + step).saturating_mul(1000)), Some("UTC".into())))
@@ -267,34 +308,35 @@ impl Checker {
     }
 }
 
-/// Whether `expr` only rises, or only falls, as its `nth` operand rises.
+fn is_call(expr: &Expr, name: &str) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.name() == name)
+}
+
+/// Whether `expr` only rises, or only falls, as its `nth` operand rises, or else has a [`Spelling`].
 fn is_steady(expr: &Expr, nth: usize) -> bool {
     use Operation::*;
-    let keeps_order = |to: &datafusion::arrow::datatypes::DataType| {
-        use datafusion::arrow::datatypes::DataType::*;
-        to.is_numeric() || matches!(to, &crate::NUMERIC | Date32 | Date64 | Timestamp(..))
+    let keeps_order = |to: &DataType| {
+        use DataType::*;
+        to.is_numeric() || to.is_string() || matches!(to, &crate::NUMERIC | Date32 | Date64 | Timestamp(..))
     };
     match (expr, Exact::of(expr)) {
         (_, Some((Exact::Apply(Add | Subtract | Multiply), _))) => true,
         (_, Some((Exact::Apply(Divide | Div | Round | Trunc | Floor | Ceil | Abs), _))) => nth == 0,
         (_, Some((Exact::Cast(to) | Exact::TryCast(to), _))) => keeps_order(to),
-        (_, Some((Exact::Time(_) | Exact::Nullable | Exact::Finite, _))) => true,
+        (_, Some((Exact::Time(_) | Exact::Nullable | Exact::Finite | Exact::RoundFloat, _))) => true,
         (Expr::Cast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::TryCast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::BinaryExpr(binary), _) => matches!(binary.op, Operator::Plus | Operator::Minus | Operator::Multiply),
-        (Expr::ScalarFunction(call), _) => {
-            match (call.func.name(), call.args.first()) {
-                ("date_part", Some(Expr::Literal(part, _))) => {
-                    part.try_as_str().flatten().is_some_and(|part| part.eq_ignore_ascii_case("year"))
-                }
-                ("to_char", _) => call.args.get(1).and_then(super::times::text_of).is_some_and(|format| {
-                    "%Y%m%d%H%M%S".starts_with(&format.replace([' ', '-', '/', ':', '.', 'T'], ""))
-                }),
-                (name, _) => {
-                    matches!(name, "date_trunc" | "date_bin" | "to_unixtime" | "to_date" | "to_local_time" | "coalesce")
-                }
+        (Expr::ScalarFunction(call), _) => match (call.name(), &call.args[..]) {
+            ("date_part", [part, _]) => text_of(part)
+                .is_some_and(|part| ["year", "isoyear"].contains(&&*part.trim_matches('\'').to_lowercase())),
+            ("to_char", [_, format]) => text_of(format).is_some_and(spelling::has_year),
+            ("substr", [_, start, ..]) => nth == 0 && *start == lit(1i64),
+            ("left" | "make_date", _) => nth == 0,
+            (name, _) => {
+                matches!(name, "date_trunc" | "date_bin" | "to_unixtime" | "to_date" | "to_local_time" | "coalesce")
             }
-        }
+        },
         _ => false,
     }
 }

@@ -148,7 +148,7 @@ pub(crate) fn guarded(plan: &LogicalPlan) -> Result<LogicalPlan> {
             Ok(expr.transform_down(guard)?.update_data(|expr| name.restore(expr)))
         })
     };
-    Ok(plan.clone().transform_up_with_subqueries(guard_node)?.data)
+    super::budget::shared(plan.clone().transform_up_with_subqueries(guard_node)?.data)
 }
 
 fn guard(expr: Expr) -> Result<Transformed<Expr>> {

@@ -2,9 +2,10 @@
 //!
 //! `syntax` prepares the parsed statement, `functions` lets DataFusion's planner accept our types, `exactness` gives
 //! every operation on them its exact form, and `limits` refuses constants past the watermark. `narrowing`
-//! finds filters for the scans of a wide query. `size` bounds a statement, and `rules` lists the optimisations. The other modules each mend, or
+//! finds filters for the scans of a wide query. `size` and `budget` bound a statement, and `rules` lists the optimisations. The other modules each mend, or
 //! refuse, one kind of thing that DataFusion would answer differently from PostgreSQL.
 
+mod budget;
 mod conditions;
 mod correlated;
 pub(crate) mod exactness;
@@ -24,3 +25,4 @@ pub(crate) mod syntax;
 mod texts;
 mod times;
 mod using;
+mod windows;

@@ -60,18 +60,42 @@ pub(crate) fn name_columns(items: &mut [SelectItem]) {
     }
 }
 
-/// Under `DISTINCT`, DataFusion finds a sort key in the select list only by its name.
+/// `ORDER BY (1)` means the first result, as it does without the parentheses.
+pub(super) fn unwrap_keys(query: &mut Query) {
+    if let Some(OrderByKind::Expressions(keys)) = query.order_by.as_mut().map(|order| &mut order.kind) {
+        for key in keys {
+            while let Expr::Nested(inner) = &key.expr {
+                key.expr = Expr::clone(inner);
+            }
+        }
+    }
+}
+
+/// Points sort keys at the results that they mean. A bare name means a result before a column, also one whose alias
+/// [`name_columns`] made up. Under `DISTINCT`, DataFusion finds a key in the select list only by its name.
 pub(crate) fn name_sort_keys(query: &mut Query) {
     let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else { return };
-    let (Some(Distinct::Distinct), OrderByKind::Expressions(keys)) = (&select.distinct, &mut order.kind) else {
-        return;
-    };
-    for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Value(_) | Expr::Identifier(_))) {
-        let alias = select.projection.iter().find_map(|item| match item {
-            SelectItem::ExprWithAlias { expr, alias } if *expr == key.expr => Some(alias),
+    let OrderByKind::Expressions(keys) = &mut order.kind else { return };
+    let aliased = || {
+        select.projection.iter().filter_map(|item| match item {
+            SelectItem::ExprWithAlias { expr, alias } => Some((expr, alias)),
             _ => None,
-        });
-        if let Some(alias) = alias {
+        })
+    };
+    let is_named = |item: &SelectItem, name: &str| match item {
+        SelectItem::ExprWithAlias { alias, .. } => normalized(alias) == name,
+        SelectItem::UnnamedExpr(column) => name_of(column).is_some_and(|own| own == name),
+        _ => true,
+    };
+    for key in keys {
+        let result = match &key.expr {
+            Expr::Identifier(name) if !select.projection.iter().any(|item| is_named(item, &normalized(name))) => {
+                aliased().find(|(_, alias)| shown(&alias.value) == normalized(name))
+            }
+            Expr::Identifier(_) | Expr::Value(_) => None,
+            written => aliased().find(|(expr, _)| *expr == written && select.distinct == Some(Distinct::Distinct)),
+        };
+        if let Some((_, alias)) = result {
             key.expr = Expr::Identifier(alias.clone());
         }
     }

@@ -29,6 +29,12 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
     }
 }
 
+/// The parser takes `ISNULL` after a result for its name.
+pub(super) fn check_results(results: &[SelectItem]) -> Result<(), QueryError> {
+    let is_misread = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { alias, .. } if alias.quote_style.is_none() && normalized(alias) == "isnull");
+    if results.iter().any(is_misread) { invalid!("ISNULL is not supported: write IS NULL") } else { Ok(()) }
+}
+
 pub(super) fn check_relation(relation: &TableFactor) -> Result<(), QueryError> {
     match relation {
         TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
@@ -45,8 +51,8 @@ pub(super) fn check_relation(relation: &TableFactor) -> Result<(), QueryError> {
 pub(super) fn check_order(query: &Query) -> Result<(), QueryError> {
     let (SetExpr::Select(select), Some(order)) = (&*query.body, &query.order_by) else { return Ok(()) };
     let OrderByKind::Expressions(keys) = &order.kind else { return Ok(()) };
-    let is_grouped = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
-    for item in select.projection.iter().filter(|_| !is_grouped) {
+    let groups = if let GroupByExpr::Expressions(groups, _) = &select.group_by { &groups[..] } else { &[] };
+    for item in &select.projection {
         let SelectItem::ExprWithAlias { expr, alias } = item else { continue };
         let computes_with_it = |expr: &Expr| {
             let is_it = |part: &Expr| match part {
@@ -55,7 +61,9 @@ pub(super) fn check_order(query: &Query) -> Result<(), QueryError> {
             };
             !matches!(expr, Expr::Identifier(_)) && visit_expressions(expr, is_it).is_break()
         };
-        if computes_with_it(expr) && keys.iter().any(|key| computes_with_it(&key.expr)) {
+        // In a grouped query, a column that is not a key can stand only in an aggregate, which sees no result.
+        let is_visible = groups.is_empty() || groups.iter().any(|group| name_of(group) == Some(normalized(alias)));
+        if is_visible && computes_with_it(expr) && keys.iter().any(|key| computes_with_it(&key.expr)) {
             return invalid!("{alias} in ORDER BY could be the column or the result: name the result differently");
         }
     }

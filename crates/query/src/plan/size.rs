@@ -14,6 +14,8 @@ pub(super) const MAX_DEPTH: usize = 500;
 const MAX_RELATIONS: usize = 1000;
 /// A CTE is planned again wherever it is named, so a short statement can have a vast plan.
 const MAX_PLAN_NODES: usize = 10_000;
+/// As in PostgreSQL.
+const MAX_COLUMNS: usize = 1664;
 /// Each batch of rows is copied for each of them, and a `CUBE` has two to the power of its columns.
 const MAX_GROUPING_SETS: usize = 256;
 
@@ -21,17 +23,19 @@ pub(super) fn check_statement(statement: &Statement) -> Result<(), QueryError> {
     match statement.visit(&mut Gauge::default()) {
         ControlFlow::Continue(()) => Ok(()),
         ControlFlow::Break(()) => Err(QueryError::Limit(format!(
-            "a statement may be {MAX_DEPTH} deep, name {MAX_RELATIONS} tables, and have {MAX_GROUPING_SETS} grouping sets"
+            "a statement may be {MAX_DEPTH} deep, name {MAX_RELATIONS} tables, and have {MAX_COLUMNS} columns \
+             and {MAX_GROUPING_SETS} grouping sets"
         ))),
     }
 }
 
 pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<(), QueryError> {
     let mut nodes = 0;
-    plan.apply_with_subqueries(|_| {
+    plan.apply_with_subqueries(|step| {
         nodes += 1;
-        if nodes > MAX_PLAN_NODES {
-            return Err(QueryError::Limit(format!("a plan may have {MAX_PLAN_NODES} steps")).into());
+        if nodes > MAX_PLAN_NODES || step.schema().fields().len() > MAX_COLUMNS {
+            let limit = format!("a plan may have {MAX_PLAN_NODES} steps, of {MAX_COLUMNS} columns");
+            return Err(QueryError::Limit(limit).into());
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
@@ -94,6 +98,9 @@ impl Visitor for Gauge {
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        if select.projection.len() > MAX_COLUMNS {
+            return ControlFlow::Break(());
+        }
         let GroupByExpr::Expressions(keys, _) = &select.group_by else { return ControlFlow::Continue(()) };
         let sets = keys.iter().map(grouping_sets).fold(1, usize::saturating_mul);
         if sets > MAX_GROUPING_SETS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

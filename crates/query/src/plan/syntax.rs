@@ -64,7 +64,10 @@ pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
 
 /// Refuses all but queries, fills in `params` if they are given, and keeps every literal exact.
 pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
-    statement.visit(&mut Preparer { params }).break_value().map_or(Ok(()), Err)
+    statement
+        .visit(&mut Preparer { params })
+        .break_value()
+        .map_or_else(|| super::windows::check_inherited(statement), Err)
 }
 
 struct Preparer<'a> {
@@ -88,15 +91,16 @@ impl VisitorMut for Preparer<'_> {
 
     fn pre_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
         super::names::name_columns(&mut select.projection);
-        flow(select.into.is_none().then_some(()).ok_or_else(read_only))
+        flow(select.into.is_none().then_some(()).ok_or_else(read_only).and(refusals::check_results(&select.projection)))
     }
 
     fn post_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
         super::stars::mark(select);
-        ControlFlow::Continue(())
+        flow(super::windows::inherit(select))
     }
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
+        super::names::unwrap_keys(query);
         flow(
             refusals::check_order(query)
                 .and_then(|()| refusals::check_ctes(query))

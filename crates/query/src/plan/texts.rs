@@ -36,7 +36,9 @@ pub(super) fn limited(expr: Expr, size: Size) -> Expr {
 pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>) -> Expr {
     let limit = |arg: &mut Expr, size| *arg = limited(std::mem::take(arg), size);
     match (function.name(), &mut args[..]) {
-        ("lpad" | "rpad", [_, length, ..]) => limit(length, Size::Padding),
+        ("lpad" | "rpad", [_, length, ..]) => {
+            *length = limited(Exact::NotNegative.call(vec![std::mem::take(length)]), Size::Padding)
+        }
         ("regexp_like", [_, pattern, ..]) => keep_regex(pattern),
         ("regexp_replace", [_, _, insertion, ..]) => {
             if let Some(text) = text_of(insertion) {

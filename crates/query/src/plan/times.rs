@@ -87,6 +87,13 @@ pub(super) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Ex
     })
 }
 
+/// Writes a time that is joined to text as its cast to text does.
+pub(super) fn as_text(expr: &mut Expr, data_type: &DataType) {
+    if let Timestamp(..) = data_type {
+        *expr = clock(Clock::Text, std::mem::take(expr));
+    }
+}
+
 /// Readies values that are compared. DataFusion would order intervals by months, then days, then the rest.
 pub(super) fn compare(exprs: &mut [&mut Expr], types: &[DataType]) -> Result<()> {
     let is_zoned = types.iter().any(|other| matches!(other, Timestamp(_, Some(_))));

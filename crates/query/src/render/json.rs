@@ -31,12 +31,10 @@ impl Answer {
                     columns.iter().for_each(|cells| cells.write(row, &mut out));
                     close(b']', &mut out);
                     out.push(b',');
-                }
-                if out.len() > self.json_bytes {
-                    let limit = self.json_bytes;
-                    return Err(QueryError::Limit(format!(
-                        "a JSON answer may have {limit} bytes: ask for CSV or Parquet"
-                    )));
+                    if out.len() > self.json_bytes {
+                        let limit = format!("a JSON answer may have {} bytes: ask for CSV or Parquet", self.json_bytes);
+                        return Err(QueryError::Limit(limit));
+                    }
                 }
             }
             close(b']', &mut out);

@@ -67,17 +67,19 @@ impl ScatterExec {
         gather: Gather,
     ) -> Option<Arc<dyn ExecutionPlan>> {
         let codec = Codec { source: scan.source.clone(), pieces: Arc::new([]) };
-        let description = displayable(&*fragment).indent(false).to_string();
+        let steps = described(&*fragment);
         let bytes = codec.encode(fragment).ok().filter(|_| !scan.pieces.is_empty())?;
-        codec
-            .decode(&bytes, &cluster.context)
-            .ok()
-            .filter(|decoded| decoded.schema() == *properties.eq_properties.schema())?;
+        // The encoding can lose things without a word, such as the high bits of a limit.
+        let decoded = codec.decode(&bytes, &cluster.context).ok()?;
+        let is_same = described(&*decoded).split_last()?.1 == steps.split_last()?.1;
+        if !is_same || decoded.schema() != *properties.eq_properties.schema() {
+            return None;
+        }
         Some(Arc::new(Self {
             cluster: cluster.clone(),
             scan: scan.clone(),
             fragment: bytes,
-            description: description.lines().map(str::trim).collect::<Vec<_>>().join(" <- ").into(),
+            description: steps.join(" <- ").into(),
             properties: properties.clone(),
             gather,
             queues: queues(scan, properties.partitioning.partition_count(), gather).into(),
@@ -119,6 +121,11 @@ impl ScatterExec {
         }
         Ok(stream::iter(held).chain(rest).inspect(move |_| _ = &memory).boxed())
     }
+}
+
+/// A line for each step of a fragment, the scan's last.
+fn described(fragment: &dyn ExecutionPlan) -> Vec<String> {
+    displayable(fragment).indent(false).to_string().lines().map(|line| line.trim().into()).collect()
 }
 
 /// The nodes that have a piece's events.

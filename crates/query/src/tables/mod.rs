@@ -6,6 +6,7 @@ pub(crate) mod order;
 pub(crate) mod registries;
 pub(crate) mod scan;
 mod selection;
+pub(crate) mod series;
 
 use crate::Snapshot;
 use async_trait::async_trait;

@@ -103,6 +103,44 @@ async fn keys_subqueries_and_orders_are_not_trusted_too_far() {
 }
 
 #[tokio::test]
+async fn windows_and_sort_keys_are_read_as_written() {
+    let v = "(values (1, 9), (1, 11), (2, 30), (3, -5)) v(k, n)";
+    let cases = [
+        (format!("select sum(n) over (w order by n) from {v} window w as (partition by k) order by n desc"), "30"),
+        (
+            format!("select n from {v} window w as (partition by k) order by sum(n) over (w order by n)"),
+            "!extended only",
+        ),
+        (format!("select n::text from {v} order by n desc"), "9"),
+        (format!("select n from {v} order by (1)"), "-5"),
+        (format!("select -k k from {v} group by k order by k + 0"), "!name the result"),
+        (format!("select array_agg(n) from (select n from {v} order by n) t"), "!its own ORDER BY"),
+        (format!("select row_number() over () from (select n from {v} order by n) t"), "!its own ORDER BY"),
+        (format!("select sum(n::float8) over (order by n rows 1 preceding) from {v}"), "!use NUMERIC"),
+        (format!("select percentile_cont(0.9) within group (order by n desc) from {v}"), "-0.8000000000000025"),
+        (format!("select percentile_cont(0.25) within group (order by n) from {v} group by k order by k"), "9.5"),
+        (
+            "select row(1, null::int) = row(1, null::int), 'at ' || timestamp '2025-03-01'".into(),
+            "null at 2025-03-01 00:00:00",
+        ),
+        (
+            "select count(*) from generate_series(timestamp '2025-01-01', timestamp '2025-01-02', interval '1 hour')"
+                .into(),
+            "25",
+        ),
+        ("select count(*) > 0 from (select * from events where tx_index = 1 limit 4294967296) t".into(), "true"),
+        (
+            format!("select array_agg(distinct k order by k), array_agg(distinct k order by k desc) from {v}"),
+            "!another order",
+        ),
+        (format!("select rpad('a', n, 'b') from {v} order by n"), ""),
+        ("select 1 isnull".into(), "!IS NULL"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
 async fn floats_and_subscripts_follow_postgres() {
     let cases = [
         ("select (array[1, 2, 3])[-1], (array[1, 2, 3])[-1:2], (array[1, 2, 3])[1:-1]", "null [1,2] []"),
@@ -191,6 +229,30 @@ async fn endless_work_over_few_rows_counts_as_wide_and_can_be_stopped() {
     let short = |config: &mut query::Config| config.time_limit = Duration::from_secs(2);
     Cluster::empty(None, no_turns).await.filled().await.expect(&endless.map(|sql| (sql, "!busy"))).await;
     Cluster::empty(None, short).await.filled().await.expect(&endless.map(|sql| (sql, "!ran for longer"))).await;
+}
+
+#[tokio::test]
+async fn a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for() {
+    let long = "(select string_agg(tx_hash, '') x from events where block < 300)";
+    let many = |column: &str, times| format!("select {} from generate_series(1, 9000)", vec![column; times].join(", "));
+    let cases = [
+        (format!("select max(length(x || block)) from {long} t, events"), "!more memory"),
+        (format!("select max(length(x)) from {long} t join events on length(x) % 1 = block % 1"), "!more memory"),
+        (format!("select {long} from events"), "!more memory"),
+        (
+            format!("select max(x) over () from (select * from {long} t union all select tx_hash::text from events) t"),
+            "!more memory",
+        ),
+        (format!("select x, unnest(l) from {long} t, (select array_agg(block) l from events) u"), "!more memory"),
+        (many("lpad(value::text, 4000)", 1000), "!too long"),
+        (many("lpad('', 4000)", 1000), "!too long"),
+        (many("1", 2000), "!columns"),
+        (format!("select count(x) from {long} t join blocks on block < 3 and x <> hash::text"), "3"),
+    ];
+    for wide_rows in [0, u64::MAX] {
+        let small = |config: &mut query::Config| (config.memory_bytes, config.wide_rows) = (64 << 20, wide_rows);
+        Cluster::empty(None, small).await.filled().await.expect(&cases).await;
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,71 @@
+//! `generate_series` and `range`, with their ends kept where the check of limits can find them.
+
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
+use datafusion::catalog::{Session, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, TableType, cast, lit};
+use datafusion::physical_plan::ExecutionPlan;
+use std::sync::Arc;
+
+#[derive(Debug)]
+pub(crate) struct SeriesFunction(Arc<TableFunction>);
+
+impl SeriesFunction {
+    pub fn around(function: Arc<TableFunction>) -> Arc<TableFunction> {
+        Arc::new(TableFunction::new(function.name().into(), Arc::new(Self(function))))
+    }
+}
+
+impl TableFunctionImpl for SeriesFunction {
+    fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
+        let mut written = args.exprs().iter().map(in_nanoseconds).collect::<Result<Vec<_>>>()?;
+        let rows = self.0.function().call_with_args(TableFunctionArgs::new(&written, args.session()))?;
+        written.truncate(2);
+        let data_type = rows.schema().field(0).data_type().clone();
+        let mut ends: Vec<Expr> = written.into_iter().map(|end| cast(end, data_type.clone())).collect();
+        // A range stops short of its last end.
+        if let Some(last) = ends.last_mut().filter(|_| self.0.name() == "range") {
+            *last = cast(cast(last.clone(), DataType::Int64) - lit(1i64), data_type);
+        }
+        Ok(Arc::new(Series { rows, ends }))
+    }
+}
+
+/// DataFusion's series take times in no other unit.
+fn in_nanoseconds(arg: &Expr) -> Result<Expr> {
+    match arg.as_literal() {
+        Some(time @ ScalarValue::TimestampMicrosecond(_, zone)) => {
+            time.cast_to(&DataType::Timestamp(TimeUnit::Nanosecond, zone.clone())).map(lit)
+        }
+        _ => Ok(arg.clone()),
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Series {
+    rows: Arc<dyn TableProvider>,
+    /// Constants, between which all its values lie.
+    pub ends: Vec<Expr>,
+}
+
+#[async_trait]
+impl TableProvider for Series {
+    fn schema(&self) -> SchemaRef {
+        self.rows.schema()
+    }
+
+    fn table_type(&self) -> TableType {
+        self.rows.table_type()
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        self.rows.scan(session, projection, filters, limit).await
+    }
+}
