@@ -6,7 +6,10 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// The layout of the folder and the encoding of everything in it, the ledger's state and requests included.
-const FORMAT_VERSION: &str = "1";
+const FORMAT_VERSION: &str = "2";
+
+/// It only lacks [`ledger::Command::Split`], so marking it anew is the whole migration.
+const EARLIER_VERSION: &str = "1";
 
 /// The version is in the name of an empty file, where no flipped bit can turn it into another.
 const FORMAT_PREFIX: &str = "format-";
@@ -19,7 +22,7 @@ const DAMAGED: &str = "raft.damaged";
 pub enum StartError {
     #[error("cannot use {}: {cause}", dir.display())]
     Io { dir: PathBuf, cause: io::Error },
-    #[error("{} holds a ledger of format {found}, and this version reads format {FORMAT_VERSION}", dir.display())]
+    #[error("{} holds a ledger of format {found}, and this version reads formats up to {FORMAT_VERSION}", dir.display())]
     Format { dir: PathBuf, found: String },
     #[error("{} holds no ledger", dir.display())]
     Empty { dir: PathBuf },
@@ -48,15 +51,20 @@ impl Folder {
     pub fn open(dir: &Path) -> Result<Self, StartError> {
         let failed = |cause| StartError::Io { dir: dir.into(), cause };
         durable::create_dir(dir).map_err(failed)?;
-        let folder = Self(dir.into());
+        let (folder, mark) = (Self(dir.into()), format!("{FORMAT_PREFIX}{FORMAT_VERSION}"));
         for entry in fs::read_dir(dir).map_err(failed)? {
-            match entry.map_err(failed)?.file_name().to_string_lossy().strip_prefix(FORMAT_PREFIX) {
+            let entry = entry.map_err(failed)?;
+            match entry.file_name().to_string_lossy().strip_prefix(FORMAT_PREFIX) {
                 Some(FORMAT_VERSION) => return Ok(folder),
+                Some(EARLIER_VERSION) => {
+                    fs::rename(entry.path(), dir.join(mark)).and_then(|()| durable::sync_dir(dir)).map_err(failed)?;
+                    return Ok(folder);
+                }
                 Some(found) => return Err(StartError::Format { dir: dir.into(), found: found.into() }),
                 None => {}
             }
         }
-        folder.mark(&format!("{FORMAT_PREFIX}{FORMAT_VERSION}")).map(|()| folder)
+        folder.mark(&mark).map(|()| folder)
     }
 
     /// Where the log and the snapshot are.

@@ -165,6 +165,14 @@ fn a_folder_of_another_format_or_with_no_ledger_is_refused() {
 }
 
 #[test]
+fn a_folder_of_the_first_format_is_marked_so_that_an_older_version_refuses_it() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("format-1"), "").unwrap();
+    consensus::mark_founder(dir.path()).unwrap();
+    assert_eq!(["format-1", "format-2"].map(|mark| dir.path().join(mark).exists()), [false, true]);
+}
+
+#[test]
 fn random_crashes_with_one_bad_disk_at_a_time_lose_no_acknowledged_write() {
     let mut random = StdRng::seed_from_u64(7);
     let mut cluster = Cluster::running(5);
