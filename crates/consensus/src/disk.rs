@@ -8,9 +8,10 @@ use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, ops::Range, path::Path};
+use tokio::sync::SetOnce;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
@@ -44,7 +45,7 @@ pub struct Disk {
 
 #[derive(Default)]
 struct Status {
-    failure: OnceLock<io::Error>,
+    failure: SetOnce<io::Error>,
     syncing_since: Mutex<Option<Instant>>,
 }
 
@@ -78,6 +79,11 @@ impl Disk {
         self.status.failure.get()
     }
 
+    /// Waits for [`Disk::failure`]. Raft learns only of those of its own writes.
+    pub async fn failed(&self) -> io::Error {
+        copy(self.status.failure.wait().await)
+    }
+
     /// How long the write in progress has taken so far.
     pub fn stall(&self) -> Duration {
         self.status.syncing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
@@ -92,11 +98,11 @@ fn keep_writing(database: Database, queued: mpsc::Receiver<(Vec<Write>, Done)>, 
         if failure.get().is_none()
             && let Err(error) = commit(&database, &writes)
         {
-            failure.get_or_init(|| to_io(error));
+            failure.set(to_io(error)).ok();
         }
         *syncing_since.lock() = None;
         for done in waiting {
-            done(failure.get().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string()))));
+            done(failure.get().map_or(Ok(()), |error| Err(copy(error))));
         }
     }
 }
@@ -129,6 +135,10 @@ fn read(database: &Database) -> Result<(Option<Header>, BTreeMap<u64, Entry>), r
         entries.insert(entry.log_id.index, entry);
     }
     Ok((header, entries))
+}
+
+fn copy(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
 }
 
 fn to_io(error: redb::Error) -> io::Error {

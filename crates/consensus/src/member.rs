@@ -180,6 +180,7 @@ impl Post {
         tokio::select! {
             never = stand_when_fit => never,
             fatal = self.attend(&incumbent, raft) => Err(io::Error::other(fatal)),
+            error = incumbent.log.disk().failed() => Err(error),
         }
     }
 
@@ -200,8 +201,10 @@ impl Post {
             }
             hearing.floor().is_some() || (Instant::now() > quiet_until && folder.is_trusted())
         };
-        incumbent.canvass(self, hearing, is_enough).await;
-        folder.unmark_trusted()
+        tokio::select! {
+            () = incumbent.canvass(self, hearing, is_enough) => folder.unmark_trusted(),
+            error = incumbent.log.disk().failed() => Err(error),
+        }
     }
 
     async fn open(self: &Arc<Self>, folder: &Folder) -> io::Result<(Arc<Incumbent>, Machine)> {
