@@ -1,6 +1,6 @@
 //! One node's query engine: its threads, memory and admission.
 
-use crate::exact::{percentile::Percentile, sum::Summing};
+use crate::exact::{distinct::CountDistinct, percentile::Percentile, sum::Summing};
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, stars::SharedFirst};
 use crate::scatter::Cluster;
@@ -13,7 +13,7 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults as Defaults};
 use datafusion::logical_expr::{AggregateUDF, planner::ExprPlanner};
 use datafusion::prelude::SessionConfig;
-use ledger::{Ledger, User};
+use ledger::{Ledger, User, View};
 use std::{fs, io, path::PathBuf, sync::Arc, time::Duration};
 use store::Store;
 use tokio::runtime::Handle;
@@ -130,20 +130,23 @@ impl Engine {
     }
 
     /// Runs one statement. Errors that are known before the first row come from here, and the rest from the answer.
+    ///
+    /// `view` must come from [`Ledger::confirmed_view`], after the request did.
     pub async fn sql(
         self: &Arc<Self>,
+        view: View,
         text: &str,
         ask: Ask,
         user: &User,
         extra: Vec<Extra>,
     ) -> Result<Answer, QueryError> {
-        let session = self.session(self.pin(ask).await?, user);
+        let session = self.session(Snapshot::new(view, self.store.clone(), ask).await?, user);
         extra.into_iter().try_for_each(|table| session.add_table(table))?;
         session.run(text, Vec::new()).await
     }
 }
 
-/// DataFusion's own functions, with no file formats or table factories: SQL has no way to name a file.
+/// What runs a fragment. It has no file formats or table factories: SQL has no way to name a file.
 fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
     let disk = DiskManagerBuilder::default()
         .with_mode(DiskManagerMode::Directories(vec![config.dir.clone()]))
@@ -166,11 +169,13 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    // A fragment names its aggregates, and the later of two with one name stands.
+    let ours = [Arc::new(CountDistinct.into()), Arc::new(Percentile.into())];
     Ok(SessionStateBuilder::new()
         .with_config(session)
         .with_runtime_env(runtime.build_arc()?)
         .with_scalar_functions(Defaults::default_scalar_functions())
-        .with_aggregate_functions(Defaults::default_aggregate_functions())
+        .with_aggregate_functions([Defaults::default_aggregate_functions(), ours.into()].concat())
         .with_window_functions(Defaults::default_window_functions())
         .with_table_function_list(Defaults::default_table_functions().into_iter().map(SeriesFunction::around).collect())
         .build())

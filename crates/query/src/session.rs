@@ -1,6 +1,6 @@
 //! Plans and runs one user's statements at one bound.
 
-use crate::plan::{exactness, limits::Checker, logic::guarded, names, narrowing::narrow, size, syntax};
+use crate::plan::{exactness, finish::finished, limits::Checker, names, narrowing::narrow, size, syntax};
 use crate::scatter::Scattering;
 use crate::tables::{Tables, registries::HoldingsFunction, scan::work};
 use crate::threads::{forward, produce_on, run_on};
@@ -235,7 +235,7 @@ impl Session {
             other => (other, false),
         };
         let logical = self.state.optimizer().optimize(plan, &*self.state, |_, _| {})?;
-        let physical = self.state.query_planner().create_physical_plan(&guarded(&logical)?, &*self.state).await?;
+        let physical = self.state.query_planner().create_physical_plan(&finished(&logical)?, &*self.state).await?;
         Ok(Planned { logical, physical, is_explained })
     }
 

@@ -102,7 +102,7 @@ async fn sql(State(node): App, caller: Caller, body: Body) -> Result<Response> {
         let (funds_version, decoder_version) = (funds_version.map(FundsVersion), decoder_version.map(DecoderVersion));
         let ask = Ask { at, provisional: provisional.unwrap_or(false), funds_version, decoder_version };
         let books = books.map(|books| block_in_place(|| books_table(books.as_bytes()))).transpose()?;
-        let answer = node.engine.sql(&sql, ask, &caller.user, books.into_iter().collect()).await?;
+        let answer = node.engine.sql(caller.view.clone(), &sql, ask, &caller.user, books.into_iter().collect()).await?;
         let stamp = answer.bound;
         let (content_type, body) = match format {
             Format::Json => ("application/json", answer.json().await?.into()),

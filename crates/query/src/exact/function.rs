@@ -6,10 +6,10 @@ use super::float;
 use super::text::{Size, with_backslashes};
 use super::time::Clock;
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::{Arc, LazyLock};
@@ -100,6 +100,14 @@ impl ScalarUDFImpl for Exact {
                 args[0].clone()
             }
         })
+    }
+
+    /// Those that are put into a finished plan must not change what it says of NULL.
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let types: Vec<_> = call.arg_fields.iter().map(|arg| arg.data_type().clone()).collect();
+        let keeps_nulls = matches!(self, Self::Limited(_) | Self::Time(Clock::Day));
+        let is_nullable = !keeps_nulls || call.arg_fields[0].is_nullable();
+        Ok(Arc::new(Field::new(self.name(), self.return_type(&types)?, is_nullable)))
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {

@@ -2,6 +2,7 @@
 
 pub(crate) mod arithmetic;
 pub(crate) mod convert;
+pub(crate) mod distinct;
 mod float;
 pub(crate) mod function;
 pub(crate) mod number;
@@ -11,8 +12,9 @@ pub(crate) mod text;
 pub(crate) mod time;
 
 use crate::QueryError;
-use datafusion::arrow::array::{ArrayRef, LargeBinaryArray, NullBufferBuilder};
-use datafusion::arrow::{buffer::OffsetBuffer, datatypes::DataType};
+use datafusion::arrow::array::{ArrayRef, BooleanArray, LargeBinaryArray};
+use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
+use datafusion::arrow::datatypes::DataType;
 use std::sync::Arc;
 
 /// The Arrow type of an exact number. No other value has it.
@@ -30,19 +32,25 @@ pub(crate) fn is_ours(data_type: &DataType) -> bool {
     *data_type == NUMERIC || is_hex(data_type)
 }
 
+/// The values, with NULL for those that a `FILTER` clause leaves out.
+fn passing(values: &ArrayRef, filter: Option<&BooleanArray>) -> Result<ArrayRef, QueryError> {
+    let Some(filter) = filter else { return Ok(values.clone()) };
+    let left_out = BooleanArray::from_iter(filter.iter().map(|passes| Some(passes != Some(true))));
+    Ok(datafusion::arrow::compute::nullif(values, &left_out)?)
+}
+
 /// Builds a column of numbers. `write` appends one row's bytes, or nothing for NULL.
 pub(crate) fn numbers(
     rows: usize,
     mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<(), QueryError>,
 ) -> Result<ArrayRef, QueryError> {
     let (mut bytes, mut offsets) = (Vec::with_capacity(rows * 12 + 32), Vec::with_capacity(rows + 1));
-    let mut nulls = NullBufferBuilder::new(rows);
     offsets.push(0);
     for row in 0..rows {
-        let start = bytes.len();
         write(row, &mut bytes)?;
-        nulls.append(bytes.len() > start);
         offsets.push(bytes.len() as i64);
     }
-    Ok(Arc::new(LargeBinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls.finish())))
+    let nulls = NullBuffer::new(BooleanBuffer::collect_bool(rows, |row| offsets[row] < offsets[row + 1]));
+    let nulls = Some(nulls).filter(|nulls| nulls.null_count() > 0);
+    Ok(Arc::new(LargeBinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls)))
 }

@@ -4,7 +4,7 @@ use super::arithmetic::divide;
 use super::convert::convert;
 use super::function::AS_GIVEN;
 use super::number::{self, Number};
-use super::{NUMERIC, numbers};
+use super::{NUMERIC, numbers, passing};
 use crate::{QueryError, error::invalid};
 use alloy_primitives::Uint;
 use bigdecimal::BigDecimal;
@@ -171,12 +171,8 @@ fn merge(state: &[ArrayRef], totals: &mut [Total], groups: impl Iterator<Item = 
     Ok(())
 }
 
-/// The values as numbers, with NULL for those that a `FILTER` clause leaves out.
 fn operands(values: &ArrayRef, filter: Option<&BooleanArray>) -> Result<ArrayRef> {
-    let values = convert(values, &NUMERIC)?;
-    let Some(filter) = filter else { return Ok(values) };
-    let left_out = BooleanArray::from_iter(filter.iter().map(|passes| Some(passes != Some(true))));
-    Ok(datafusion::arrow::compute::nullif(&values, &left_out)?)
+    Ok(passing(&convert(values, &NUMERIC)?, filter)?)
 }
 
 struct Grouped {

@@ -4,7 +4,8 @@ use super::convert::strict_cast;
 use crate::{QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringArray};
 use datafusion::arrow::datatypes::{
-    DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    DataType, Date32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    TimestampMicrosecondType,
 };
 use jiff::{Timestamp, fmt::temporal::Pieces, tz::Offset, tz::TimeZone};
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub(crate) enum Clock {
         is_compared: bool,
     },
     Text,
+    /// The date of an instant in UTC.
+    Day,
 }
 
 impl Clock {
@@ -43,6 +46,7 @@ impl Clock {
             Self::FromWall(_) => instant_type(),
             Self::Length { .. } => DataType::Int64,
             Self::Text => DataType::Utf8,
+            Self::Day => DataType::Date32,
         }
     }
 
@@ -63,6 +67,10 @@ impl Clock {
                 let intervals = strict_cast(values, &INTERVAL)?;
                 let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
                 intervals.try_unary(|interval| length(interval, *is_compared))?
+            }
+            Self::Day => {
+                let day = |micros: i64| micros.div_euclid(DAY_MICROS as i64) as i32;
+                return Ok(Arc::new(values.as_primitive::<TimestampMicrosecondType>().unary::<_, Date32Type>(day)));
             }
             Self::Text => {
                 let is_zoned = matches!(values.data_type(), DataType::Timestamp(_, Some(_)));

@@ -1,19 +1,18 @@
 //! Shares out the memory for computed columns, which no pool counts, among all that a plan has.
 
+use super::finish::rewritten;
 use crate::exact::function::Exact;
 use crate::exact::text::{Size, is_unbounded};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, utils::merge_schema};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 
 /// For one batch of rows, through all the steps of a plan.
 const PLAN_BYTES: usize = 512 << 20;
 /// So few cannot pass that within their own limits, and are not slowed by a check.
 const FEW_COLUMNS: usize = 8;
 
-/// This hides the columns from the optimiser, so it comes last.
-pub(crate) fn shared(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub(super) fn shared(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut columns = 0;
     let plan = each_computed(plan, &mut |column| {
         columns += 1;
@@ -28,23 +27,17 @@ pub(crate) fn shared(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// Visits each text or list that is computed, or that a list of results repeats in every row.
 fn each_computed(plan: LogicalPlan, visit: &mut impl FnMut(Expr) -> Transformed<Expr>) -> Result<LogicalPlan> {
-    let in_step = |step: LogicalPlan| {
-        if matches!(step, LogicalPlan::Values(_) | LogicalPlan::TableScan(_)) {
-            return Ok(Transformed::no(step));
-        }
-        let (schema, names) = (merge_schema(&step.inputs()), NamePreserver::new(&step));
-        let is_large = |expr: &Expr| expr.get_type(&schema).is_ok_and(|data_type| is_unbounded(&data_type));
-        step.map_expressions(|whole| {
-            let name = names.save(&whole);
-            let is_repeated = whole.clone().unalias().as_literal().is_some();
-            let rewritten = whole.transform_up(|part| {
-                let is_computed =
-                    matches!(part, Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_) | Expr::Case(_));
-                let is_counted = (is_computed || is_repeated && part.as_literal().is_some()) && is_large(&part);
-                Ok(if is_counted { visit(part) } else { Transformed::no(part) })
-            })?;
-            Ok(if rewritten.transformed { rewritten.update_data(|expr| name.restore(expr)) } else { rewritten })
+    rewritten(plan, &mut |whole, schema| {
+        let is_repeated = match &whole {
+            Expr::Alias(alias) => alias.expr.as_literal().is_some(),
+            other => other.as_literal().is_some(),
+        };
+        whole.transform_up(|part| {
+            let is_computed =
+                matches!(part, Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_) | Expr::Case(_));
+            let is_counted = (is_computed || is_repeated && part.as_literal().is_some())
+                && part.get_type(schema).is_ok_and(|data_type| is_unbounded(&data_type));
+            Ok(if is_counted { visit(part) } else { Transformed::no(part) })
         })
-    };
-    Ok(plan.transform_up_with_subqueries(in_step)?.data)
+    })
 }

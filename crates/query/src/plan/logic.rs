@@ -135,20 +135,9 @@ pub(super) fn keep_varying(item: &mut Expr) {
     }
 }
 
-/// Evaluates the terms of an `AND` or `OR` that may fail only for rows that the other terms leave open. This hides
-/// them from the optimiser, so it comes last.
-pub(crate) fn guarded(plan: &LogicalPlan) -> Result<LogicalPlan> {
-    let guard_node = |node: LogicalPlan| {
-        let names = NamePreserver::new(&node);
-        node.map_expressions(|expr| {
-            if !may_fail(&expr) || matches!(expr, Expr::GroupingSet(_)) {
-                return Ok(Transformed::no(expr));
-            }
-            let name = names.save(&expr);
-            Ok(expr.transform_down(guard)?.update_data(|expr| name.restore(expr)))
-        })
-    };
-    super::budget::shared(plan.clone().transform_up_with_subqueries(guard_node)?.data)
+/// Evaluates the terms of an `AND` or `OR` that may fail only for rows that the other terms leave open.
+pub(super) fn guarded(expr: Expr) -> Result<Transformed<Expr>> {
+    if may_fail(&expr) { expr.transform_down(guard) } else { Ok(Transformed::no(expr)) }
 }
 
 fn guard(expr: Expr) -> Result<Transformed<Expr>> {

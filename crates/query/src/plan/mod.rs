@@ -2,17 +2,18 @@
 //!
 //! `syntax` prepares the parsed statement, `functions` lets DataFusion's planner accept our types, `exactness` gives
 //! every operation on them its exact form, and `limits` refuses constants past the watermark. `narrowing`
-//! finds filters for the scans of a wide query. `size` and `budget` bound a statement, and `rules` lists the optimisations. The other modules each mend, or
+//! finds filters for the scans of a wide query. `size` and `budget` bound a statement, and `rules` lists the optimisations, which `finish` follows. The other modules each mend, or
 //! refuse, one kind of thing that DataFusion would answer differently from PostgreSQL.
 
 mod budget;
 mod conditions;
 mod correlated;
 pub(crate) mod exactness;
+pub(crate) mod finish;
 pub(crate) mod functions;
 pub(crate) mod keys;
 pub(crate) mod limits;
-pub(crate) mod logic;
+mod logic;
 mod membership;
 pub(crate) mod names;
 pub(crate) mod narrowing;

@@ -72,6 +72,9 @@ impl Cells {
             _ if self.texts.is_null(row) => out.extend(b"null"),
             "bigint" | "boolean" | "json" => out.extend(text.as_bytes()),
             "double precision" if text.ends_with(|last: char| last.is_ascii_digit()) => out.extend(text.as_bytes()),
+            "numeric" | "address" | "hash" | "bytea" => {
+                ["\"", text, "\""].iter().for_each(|part| out.extend(part.as_bytes()))
+            }
             _ => write_value(&text, out),
         }
         out.push(b',');

@@ -7,7 +7,7 @@ mod codec;
 mod exec;
 mod task;
 
-use crate::{plan::logic::guarded, tables::scan::ScanExec, threads::Threads};
+use crate::{plan::finish::finished, tables::scan::ScanExec, threads::Threads};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SessionState, TaskContext};
@@ -54,7 +54,7 @@ impl Scattering {
     }
 
     pub async fn plan(&self, plan: LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
-        let plan = guarded(&self.optimize(plan)?)?;
+        let plan = finished(&self.optimize(plan)?)?;
         self.cluster.scatter(self.state.query_planner().create_physical_plan(&plan, &self.state).await?)
     }
 }

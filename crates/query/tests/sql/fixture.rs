@@ -203,7 +203,7 @@ impl Cluster {
     }
 
     pub async fn answer(&self, sql: &str, ask: Ask) -> Result<Answer, QueryError> {
-        self.engine().sql(sql, ask, &user(None), Vec::new()).await
+        self.engine().sql(self.ledger.view(), sql, ask, &user(None), Vec::new()).await
     }
 
     pub async fn ask(&self, sql: &str, ask: Ask) -> Result<Value, QueryError> {

@@ -65,6 +65,7 @@ async fn wide_scans_run_on_the_holders_and_give_the_same_rows() {
         BY_TOKEN,
         "select count(*), avg(amount / 1e18), max(block_time) from transfers where amount % 2 = 0 and sender::text like '0xa%'",
         "select count(distinct sender), sum(distinct amount), round(sum(block::float)) from transfers",
+        "select token, count(*), count(distinct sender), count(distinct tx_hash) filter (where amount > 1e18) from transfers group by 1 order by 1",
         "select amount, tx_hash from transfers order by amount desc, tx_hash limit 7",
         "select block, tx_index, event_index from transfers where amount > 1e20 order by 1, 2, 3",
         "select block, tx_index, event_index from transfers where amount > 1e20 order by 1 desc, 2 desc, 3 desc limit 300",
@@ -113,6 +114,26 @@ async fn joins_and_subqueries_narrow_the_scans_beside_them() {
         let plan = scattered.rows(&format!("explain {sql}")).await.to_string();
         assert!(plan.contains(scan), "{sql}: {plan}");
         assert_eq!(scattered.rows(&sql).await, here.rows(&sql).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn distinct_counts_equal_counts_of_distinct_rows() {
+    for cluster in [Cluster::new().await, Cluster::wide().await] {
+        for (key, value) in [("block", "topic3"), ("contract", "tx_hash"), ("tx_index", "contract")] {
+            // Sorted rows make groups leave the aggregate while others stay.
+            let rows =
+                |kept: String| format!("(select {kept} from (select * from events order by {key} limit 25000000) e) t");
+            let counted = format!(
+                "select {key}, count(distinct {value}), count(*) > 0 from {} group by 1 order by 1",
+                rows("*".into())
+            );
+            let listed = format!(
+                "select {key}, count({value}), true from {} group by 1 order by 1",
+                rows(format!("distinct {key}, {value}"))
+            );
+            assert_eq!(cluster.rows(&counted).await, cluster.rows(&listed).await, "{counted}");
+        }
     }
 }
 

@@ -1,0 +1,60 @@
+//! The last rewrites of an optimised plan. Each would hide something from the optimiser.
+
+use super::{budget, logic};
+use crate::exact::{ADDRESS, HASH, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, utils::merge_schema};
+use std::sync::Arc;
+
+pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let quickened = rewritten(plan.clone(), &mut |expr, schema| expr.transform_up(|part| quicker(part, schema)))?;
+    budget::shared(rewritten(quickened, &mut |expr, _| logic::guarded(expr))?)
+}
+
+/// Rewrites each expression that is evaluated for rows, given the columns that it may name. Results keep their names.
+pub(super) fn rewritten(
+    plan: LogicalPlan,
+    rewrite: &mut dyn FnMut(Expr, &DFSchema) -> Result<Transformed<Expr>>,
+) -> Result<LogicalPlan> {
+    let in_step = |step: LogicalPlan| {
+        if matches!(step, LogicalPlan::Values(_) | LogicalPlan::TableScan(_)) {
+            return Ok(Transformed::no(step));
+        }
+        let (schema, names) = (merge_schema(&step.inputs()), NamePreserver::new(&step));
+        step.map_expressions(|expr| {
+            // Its parts are found by their names, and it cannot have one itself.
+            if matches!(expr, Expr::GroupingSet(_)) {
+                return Ok(Transformed::no(expr));
+            }
+            let name = names.save(&expr);
+            let expr = rewrite(expr, &schema)?;
+            Ok(if expr.transformed { expr.update_data(|expr| name.restore(expr)) } else { expr })
+        })
+    };
+    Ok(plan.transform_up_with_subqueries(in_step)?.data)
+}
+
+/// Puts a kernel of ours in place of one that is far slower on the chain's types.
+fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    match &mut expr {
+        Expr::AggregateFunction(call)
+            if call.func.name() == "count"
+                && call.params.distinct
+                && let [value] = &call.params.args[..]
+                && matches!(value.get_type(schema), Ok(ADDRESS | HASH)) =>
+        {
+            (call.func, call.params.distinct) = (Arc::new(CountDistinct.into()), false);
+            Ok(Transformed::yes(expr))
+        }
+        Expr::Cast(cast)
+            if *cast.field.data_type() == DataType::Date32
+                && cast.expr.get_type(schema).is_ok_and(|from| from == instant_type()) =>
+        {
+            Ok(Transformed::yes(Exact::Time(Clock::Day).call(vec![std::mem::take(&mut cast.expr)])))
+        }
+        _ => Ok(Transformed::no(expr)),
+    }
+}
