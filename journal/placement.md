@@ -102,3 +102,20 @@ One run each, with only 60 segments, so it shows where copies go and not a speed
 On six nodes we killed one that held 577 MB, under 100 holdings questions a second. Its copies were back 36 s later, 4 s after the grace
 period, in six commits. The p99 of the questions was 3.9 ms before the repair and 5.2 ms during it. One sender had nearly half of the
 work, and in the model too the busiest node takes three times the mean. Sharing that out would need the holders to agree on more than a lot.
+
+## What the full chain showed
+
+On 86 rented nodes in three zones, with disks 85 to 95% full, a destroyed node's copies were back 23 s after the grace period, twice the
+model's time. Rounds of 256 MB took up to 15 s, so the senders' pace was not the limit. The logs pointed to two mistakes of ours:
+
+- **Balancing ran beside the repair**, and made a third of the copies. Its rest after backfill was cancelled by any change in a node's standing.
+  It now waits until 30 s after backfill, after the node's own repairs, and after any node's grace period.
+- **Targets were drawn by free space.** On nearly full disks that favours the few emptiest many times over, and balancing chose the same
+  ones. A store with a tenth of its space free now counts as much as any.
+
+We also cut the grace period to 22 s, which still outlasts a 20 s pause, let the pace grow with the cores, and doubled the uploads under way. A shorter
+grace for a large cluster was rejected: every restart of one node would set most of the others copying.
+
+Three nodes warned of absent copies meanwhile. A round let go of its view once it had planned, so a file could be replaced and collected before
+the round read it or asked about it. That fits the times, and two holders warning of one file 4 ms apart, but we did not reproduce it. No listed copy was lost.
+A round now holds its view.

@@ -2,14 +2,17 @@
 
 use super::plan::{Planner, Round, Step};
 use crate::placement::{holders, lot, zone_mates};
-use ledger::{COPIES, File, Node, NodeName, State, Task};
+use ledger::{COPIES, File, Node, NodeName, State};
 use std::time::{Duration, Instant};
 
 /// A store is out of balance when it differs from its fair load by this share of it, and by at least this much.
 const IMBALANCE: f64 = 0.2;
 const IMBALANCE_BYTES: f64 = (1 << 20) as f64;
 
-/// The rest after backfill, whose last work goes first, and after a pass over this node's files that moved none.
+/// A round is short, since a repair waits for its end.
+const ROUND_BYTES: u64 = 128 << 20;
+
+/// The rest after a pass over this node's files that moved none.
 const BALANCE_REST: Duration = Duration::from_secs(30);
 
 /// What this node owes a light store.
@@ -22,11 +25,6 @@ struct Debt<'a> {
 
 impl Planner {
     pub(super) fn balance(&mut self, state: &State, now: Instant) -> Vec<Step> {
-        let is_backfilling = state.log.pending.values().any(|pending| !pending.faulty)
-            || state.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)));
-        if is_backfilling {
-            self.balance_rested = Some(now + BALANCE_REST);
-        }
         if self.balance_rested.is_some_and(|rested| now < rested) {
             return Vec::new();
         }
@@ -72,7 +70,7 @@ impl Planner {
         let mut leases: Vec<&[&File]> = leases.filter(|files| state.leases.get(files[0].id.epoch).is_none()).collect();
         // Holders that are all heavy would otherwise all move the same files.
         leases.sort_by_cached_key(|files| (!self.looks_after(files[0]), self.company(files[0])));
-        let (mut steps, mut round) = (Vec::new(), Round::default());
+        let (mut steps, mut round) = (Vec::new(), Round::of(ROUND_BYTES));
         let mut owed: f64 = debts.iter().map(|debt| debt.bytes).sum();
         for files in leases {
             if owed <= 0.0 {

@@ -17,20 +17,23 @@ use ledger::{COPIES, File, FileId, Grant, LedgerError, NodeName, Nodes, Replica,
 use parking_lot::Mutex;
 use plan::{Planner, Step};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{ops::RangeInclusive, sync::Arc};
 use tokio::time::{sleep, sleep_until};
 
 /// The rest when there is nothing to do, and after a round that achieved nothing.
-const IDLE_REST: Duration = Duration::from_secs(1);
+const IDLE_REST: Duration = Duration::from_millis(250);
 const FAILED_REST: Duration = Duration::from_secs(3);
 
-/// The most that a node sends for files that are short of copies, and for others. Look-ups need the rest of its link.
-const URGENT_BYTES_PER_MICROSECOND: u64 = 80;
+/// The most that a node sends for each core, if files are short of copies. Look-ups need the rest of its link and CPU.
+const URGENT_BYTES_PER_MICROSECOND: u64 = 40;
+const URGENT_CORES: RangeInclusive<u64> = 2..=4;
+
+/// The most that a node sends for other files.
 const CALM_BYTES_PER_MICROSECOND: u64 = 40;
 
-/// Uploads under way at once, so that one is being read or synced while another is sent.
-const UPLOADS: usize = 3;
+/// Uploads under way at once, so that a store that is slow to take one does not hold up the rest.
+const UPLOADS: usize = 6;
 
 /// What one upload may carry, unless it is of one larger file. It is held in memory, and synced in one go.
 const PARCEL_BYTES: u64 = 16 << 20;
@@ -41,22 +44,25 @@ const CONFIRM_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
     let mut planner = Planner::new(node.name().clone());
     loop {
-        let (view, steps);
-        view = node.ledger.view();
-        planner.capacities = node.capacities.lock().clone();
-        (steps, planner) = blocking(move || (planner.plan(&view, Instant::now()), planner)).await;
-        if steps.is_empty() {
-            sleep(IDLE_REST).await;
-            continue;
-        }
-        match round(node, disk, &mut planner, &steps).await {
-            Ok(done) if done >= steps.len() => {}
-            Ok(_) => sleep(FAILED_REST).await,
-            Err(error) => {
-                tracing::warn!(%error, "a round of repair was not committed");
-                sleep(FAILED_REST).await;
+        // Held through the round, so that no copy that it reads or asks about is collected meanwhile.
+        let view = node.ledger.view();
+        let (state, steps);
+        (state, planner.capacities) = (view.clone(), node.capacities.lock().clone());
+        (steps, planner) = blocking(move || (planner.plan(&state, Instant::now()), planner)).await;
+        let rest = if steps.is_empty() {
+            IDLE_REST
+        } else {
+            match round(node, disk, &mut planner, &steps).await {
+                Ok(done) if done >= steps.len() => continue,
+                Ok(_) => FAILED_REST,
+                Err(error) => {
+                    tracing::warn!(%error, "a round of repair was not committed");
+                    FAILED_REST
+                }
             }
-        }
+        };
+        drop(view);
+        sleep(rest).await;
     }
 }
 
@@ -89,7 +95,9 @@ async fn add_copies(
     steps: &[Step],
 ) -> (BTreeMap<FileId, Replica>, BTreeSet<NodeName>) {
     let is_urgent = steps.iter().any(|step| step.file.copies_up(nodes) < COPIES);
-    let pace = if is_urgent { URGENT_BYTES_PER_MICROSECOND } else { CALM_BYTES_PER_MICROSECOND };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+    let urgent_pace = URGENT_BYTES_PER_MICROSECOND * cores.clamp(*URGENT_CORES.start(), *URGENT_CORES.end());
+    let pace = if is_urgent { urgent_pace } else { CALM_BYTES_PER_MICROSECOND };
     let (added, failed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeSet::new()));
     let next_start = Mutex::new(tokio::time::Instant::now());
     let upload = async |(target, files): (NodeName, Vec<File>)| {

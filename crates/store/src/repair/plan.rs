@@ -6,18 +6,24 @@
 use crate::changes::Seen;
 use crate::placement::{holders, lot, zone_mates};
 use crate::survey::Capacities;
-use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State};
+use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State, Task};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 /// How long a node may be down before its copies are made again elsewhere. It outlasts a restart or a 20 s pause.
-const GRACE: Duration = Duration::from_secs(30);
+const GRACE: Duration = Duration::from_secs(22);
+
+/// How long balancing waits after backfill, a repair or a node's grace period, since those go first.
+const QUIET: Duration = Duration::from_secs(30);
+
+/// A store with this share of its space free is as good for a repair as any. Favouring the emptiest would swamp them.
+const ROOMY: f64 = 0.1;
 
 /// How long a store that failed a repair is the last choice. It may be up and yet cut off from this node.
 const SHUNNING: Duration = Duration::from_secs(60);
 
 /// What one round may do. It ends in one commit.
-const ROUND_BYTES: u64 = 256 << 20;
+const ROUND_BYTES: u64 = 512 << 20;
 const ROUND_FILES: usize = 512;
 
 /// A change to one file's copies. With both parts, it is a move.
@@ -41,6 +47,7 @@ pub(super) struct Planner {
     pub own_files: BTreeSet<FileId>,
     /// Those that have not been found in order since they, or the nodes, last changed.
     unsettled: BTreeSet<FileId>,
+    busy_at: Option<Instant>,
     pub balance_rested: Option<Instant>,
     pub draws: u64,
 }
@@ -61,6 +68,7 @@ impl Planner {
             own_files,
             unsettled,
             balance_rested,
+            busy_at: None,
             draws: 0,
         }
     }
@@ -74,7 +82,7 @@ impl Planner {
         self.follow_files(state);
         self.follow_nodes(&state.nodes, now);
         let (mut steps, mut settled) = (Vec::new(), Vec::new());
-        let mut round = Round::default();
+        let mut round = Round::of(ROUND_BYTES);
         for &id in &self.unsettled {
             match state.files.get(id).and_then(|file| self.mend(file)) {
                 Some(step) if round.takes(&step) => steps.push(step),
@@ -83,7 +91,13 @@ impl Planner {
             }
         }
         settled.iter().for_each(|id| _ = self.unsettled.remove(id));
-        if steps.is_empty() { self.balance(state, now) } else { steps }
+        let is_backfilling = state.log.pending.values().any(|pending| !pending.faulty)
+            || state.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)));
+        if is_backfilling || steps.iter().any(|step| step.add.is_some()) {
+            self.busy_at = Some(now);
+        }
+        let is_quiet = steps.is_empty() && self.busy_at.is_none_or(|busy_at| now - busy_at > QUIET);
+        if is_quiet { self.balance(state, now) } else { steps }
     }
 
     fn follow_files(&mut self, state: &State) {
@@ -107,6 +121,9 @@ impl Planner {
         self.down_since = down.map(|name| (name.clone(), self.down_since.get(name).copied().unwrap_or(now))).collect();
         let gone = self.down_since.iter().filter(|(_, since)| now - **since >= GRACE).map(|(name, _)| name.clone());
         let gone: BTreeSet<NodeName> = gone.collect();
+        if self.down_since.len() > self.gone.len() {
+            self.busy_at = Some(now);
+        }
         let standing = |node| (Node::takes_writes(node), node.health.up, node.draining, &node.info);
         let forgiven = self.shunned_since.extract_if(.., |_, since| now - *since > SHUNNING).count();
         if forgiven > 0 || gone != self.gone || !nodes.iter().map(standing).eq(self.nodes.iter().map(standing)) {
@@ -154,14 +171,15 @@ impl Planner {
         holders(&self.nodes, file).into_iter().min_by_key(rank).is_some_and(|node| node.info.name == self.node)
     }
 
-    /// A draw among the stores in the best zones, in which the chance of each goes by its free space.
+    /// A draw among the stores in the best zones, in which one that is nearly full has less chance.
     fn target(&self, file: &File, beside: &[&Node]) -> Option<&Node> {
         let company = self.company(file);
         let rank = |store: &Node| {
             let name = &store.info.name;
             let capacity = self.capacities.get(name).or(self.capacities.get(&self.node));
-            let free_bytes = capacity.map_or(0, |capacity| capacity.saturating_sub(self.bytes_on(name))) + 1;
-            let draw = -(lot(company, name) as f64 / u64::MAX as f64).ln() / free_bytes as f64;
+            let weight =
+                capacity.map_or(0.0, |&all| (all as f64 * ROOMY).min(all.saturating_sub(self.bytes_on(name)) as f64));
+            let draw = -(lot(company, name) as f64 / u64::MAX as f64).ln() / (weight + 1.0);
             (self.is_shunned(store), zone_mates(store, beside.iter().copied()), draw.abs().to_bits())
         };
         let free = self.nodes.iter().filter(|node| node.takes_writes() && file.copy_on(&node.info.name).is_none());
@@ -182,17 +200,21 @@ impl Planner {
     }
 }
 
-#[derive(Default)]
+/// What is left of a round. Its last step may overdraw it.
 pub(super) struct Round {
     files: usize,
     bytes: u64,
 }
 
 impl Round {
+    pub fn of(bytes: u64) -> Self {
+        Self { files: ROUND_FILES, bytes }
+    }
+
     pub fn takes(&mut self, step: &Step) -> bool {
-        let has_room = self.files < ROUND_FILES && self.bytes < ROUND_BYTES;
-        self.files += 1;
-        self.bytes += if step.add.is_some() { step.file.bytes } else { 0 };
+        let has_room = self.files > 0 && self.bytes > 0;
+        self.files = self.files.saturating_sub(1);
+        self.bytes = self.bytes.saturating_sub(if step.add.is_some() { step.file.bytes } else { 0 });
         has_room
     }
 }

@@ -139,6 +139,16 @@ fn the_copies_of_a_dead_node_are_made_once_each_and_spread_out() {
 }
 
 #[test]
+fn balancing_waits_while_a_lost_node_is_repaired() {
+    let mut model = Model::new(12, 40);
+    (12..18).for_each(|nth| model.add_node(nth));
+    let lost = model.files_on(4);
+    model.kill(4);
+    assert_eq!(model.run(45), lost);
+    assert!(model.run(45) > 0);
+}
+
+#[test]
 fn repair_spares_a_disk_that_is_nearly_full() {
     let mut model = Model::new(12, 40);
     let held = model.files_on(7);
