@@ -77,12 +77,35 @@ p99 above from 369 ms to 250 and 269.
 - On small segments, a third of that fund's scan was building hash sets of its wallets, for every segment anew.
 - Undecoded events were counted by contract for each fund, though answers give only the total.
 
+## On the full chain
+
+A rehearsal at `681d5ce`, on 86 nodes with 352 cores and all faults, had every fund right 1.0 s after W. No question failed
+during backfill. Split by kind, its record showed what was still slow:
+
+| During backfill, ms | p50, in five stretches of 15 s |
+|---|---|
+| W alone, which is one confirmed read of the ledger | 53 to 92 |
+| Holdings at a random block | 82 to 146 |
+| Holdings at W | 197 to 327 |
+
+A question at W needs the newest emitters of undecoded events, and both its node and the keeper of that list extended it
+one turn at a time. So by our reading it waited for up to two turns at each. Extensions now start at once, each from where
+the last one will end, and only their results are applied in order.
+
 ## A new fund
 
-On full-size segments, a fund of 66 wallets costs about 8 ms of CPU each, and one of 40,000 about 55 ms on the busy machine.
-For 22,000 segments on 200 cores that is 1 s and 6 s. What is left is reading and hashing: 66 wallets touch over half of a
-segment's address dictionary, and all of its address column. Only an index by wallet would avoid that, and
-[holdings-index](holdings-index.md) has its price. So on the full chain the disks will probably decide.
+That rehearsal answered for a new fund of 66 wallets after 5.1 s, and for one of 40,000 after 13.3 s. On one machine,
+with cold full-size segments, each segment costs:
+
+| Wallets | CPU | Read from disk | With the kernel's read-ahead off |
+|---|---|---|---|
+| 66 | 9 ms | 8.7 MB | 7.4 MB |
+| 40,000 | 55 ms | 23 to 25 MB | 21 MB |
+
+At 260 segments a node, both times work out at 430 to 500 MB/s from each disk, and the CPU explains only a part. So we take
+the disks to be the limit. Sixty-six wallets touch over half of a segment's address dictionary, and all of its address
+column. Only an index by wallet would avoid that, and [holdings-index](holdings-index.md) has its price. The time falls
+with the number of nodes, and the aim of 2 s would take over 200.
 
 ## Left undone
 

@@ -10,13 +10,14 @@ use crate::remote::{BRIEF_SILENCE, LONG_SILENCE};
 use crate::{AsOf, HoldingsError, keepers, section};
 use corvid::{Address, Height, Span};
 use foldhash::HashMap;
-use futures::FutureExt;
+use futures::future::{self, BoxFuture, FutureExt, Shared};
 use ledger::{DecoderVersion, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use store::blocking;
+use tokio::task::JoinError;
 
 /// Decoder versions kept in memory: the active one, and a few older ones that questions name.
 const VERSIONS_KEPT: u64 = 4;
@@ -38,14 +39,15 @@ impl net::Call for News {
 
 pub struct Emitters {
     gatherer: Arc<Gatherer>,
-    versions: Cache<DecoderVersion, Arc<Version>>,
+    versions: Cache<DecoderVersion, Arc<Mutex<Version>>>,
 }
 
 /// One decoder version's first blocks below some certified block. They never change, so the map only grows.
 #[derive(Default)]
 struct Version {
-    known: Mutex<Known>,
-    extending: Arc<tokio::sync::Mutex<()>>,
+    known: Known,
+    /// The last extension that is under way, and the block that it goes up to. Each ends after the one before.
+    extending: Option<(Height, Extension)>,
 }
 
 #[derive(Clone, Default)]
@@ -54,11 +56,13 @@ struct Known {
     firsts: Arc<Firsts>,
 }
 
+type Extension = Shared<BoxFuture<'static, Result<Arc<Firsts>, HoldingsError>>>;
+
 /// For whom the list is wanted.
 #[derive(Clone, Copy, PartialEq)]
 enum Asker {
     Question,
-    /// It is never passed on, since nodes may disagree for a moment on who the keeper is.
+    /// It is not passed on, since nodes may disagree for a moment on who the keeper is.
     OtherNode,
 }
 
@@ -119,54 +123,81 @@ impl Emitters {
         end: Height,
         asker: Asker,
     ) -> Result<Arc<Firsts>, HoldingsError> {
-        let version = self.versions.get_with(decoder, Arc::default);
-        let enough = || Some(version.known.lock().clone()).filter(|known| known.end >= end).map(|known| known.firsts);
-        if let Some(firsts) = enough() {
-            return Ok(firsts);
-        }
-        let extended = async {
-            let turn = version.extending.clone().lock_owned().await;
-            if let Some(firsts) = enough() {
-                return Ok(firsts);
-            }
-            // It goes on if this question is given up, because others are waiting behind it.
-            let extension = version.clone().extend(self.gatherer.clone(), decoder, end, asker);
-            let task = tokio::spawn(async move { (extension.await, turn).0 });
-            task.await.map_err(|error| HoldingsError::Unavailable(error.to_string()))?
-        };
+        let view = keepers::view_for(&self.gatherer.remote, end, decoder).await?;
         let not_ready = |_| HoldingsError::NotReady(Name::Emitters.to_string());
-        tokio::time::timeout(PATIENCE, extended).await.map_err(not_ready)?
+        tokio::time::timeout(PATIENCE, self.reach(view, decoder, end, asker)).await.map_err(not_ready)?
+    }
+
+    /// Starts to read the blocks below `end` that nobody is reading yet. It does not wait for earlier reads to end,
+    /// because during backfill nearly every question at W finds one under way.
+    fn reach(
+        &self,
+        view: View,
+        decoder: DecoderVersion,
+        end: Height,
+        asker: Asker,
+    ) -> BoxFuture<'static, Result<Arc<Firsts>, HoldingsError>> {
+        let shared = self.versions.get_with(decoder, Arc::default);
+        let mut version = shared.lock();
+        let known = future::ready(Ok(version.known.firsts.clone())).boxed();
+        let (start, before) = match &version.extending {
+            Some((start, extension)) if version.known.end < end => (*start, extension.clone().boxed()),
+            _ => (version.known.end, known),
+        };
+        if end <= start {
+            return before;
+        }
+        // Going on to W spares the questions that follow. An older version is scanned, so it goes no further than asked.
+        let span = Span::new(start, if decoder == view.decoders.active { view.log.watermark_end() } else { end });
+        let (news, shared) = (news(self.gatherer.clone(), view, decoder, span, asker), shared.clone());
+        // In a task, since it must go on if this question is given up.
+        let task = tokio::spawn(async move {
+            let firsts = async {
+                let (firsts, news) = futures::try_join!(before, news)?;
+                Ok(blocking(move || with_news(firsts, news)).await)
+            };
+            let firsts = firsts.await;
+            shared.lock().finish(span.end, &firsts);
+            firsts
+        });
+        let ended = |task: Result<_, JoinError>| task.map_err(|error| HoldingsError::Unavailable(error.to_string()))?;
+        version.extending.insert((span.end, task.map(ended).boxed().shared())).1.clone().boxed()
     }
 }
 
 impl Version {
-    /// The active version goes past `end` to the newest W, so that one turn serves every question that is waiting.
-    async fn extend(
-        self: Arc<Self>,
-        gatherer: Arc<Gatherer>,
-        decoder: DecoderVersion,
-        end: Height,
-        asker: Asker,
-    ) -> Result<Arc<Firsts>, HoldingsError> {
-        let view = keepers::view_for(&gatherer.remote, end, decoder).await?;
-        let (Known { end: start, mut firsts }, is_active) =
-            (self.known.lock().clone(), decoder == view.decoders.active);
-        let span = Span::new(start, if is_active { view.log.watermark_end() } else { end });
-        let keeper = keepers::choose(keepers::of_index(&view), 0, 0).filter(|_| asker == Asker::Question);
-        let patience = if is_active { BRIEF_SILENCE } else { LONG_SILENCE };
-        let local = read(&gatherer, &view, decoder, span).boxed();
-        let mut news = gatherer.remote.call_or(keeper, || News { decoder, span }, patience, local).await?;
-        let firsts = blocking(move || {
-            news.retain(|contract, _| !firsts.contains_key(contract));
-            if !news.is_empty() {
-                Arc::make_mut(&mut firsts).extend(news);
-            }
-            firsts
-        });
-        let firsts = firsts.await;
-        *self.known.lock() = Known { end: span.end, firsts: firsts.clone() };
-        Ok(firsts)
+    /// A failure ends the extensions behind it too, so the next question starts again from what is known.
+    fn finish(&mut self, end: Height, result: &Result<Arc<Firsts>, HoldingsError>) {
+        match result {
+            Ok(firsts) if self.known.end < end => self.known = Known { end, firsts: firsts.clone() },
+            Ok(_) => {}
+            Err(_) => self.extending = None,
+        }
+        self.extending.take_if(|(last_end, _)| *last_end <= self.known.end);
     }
+}
+
+/// `news` is of the blocks that follow those of `firsts`.
+fn with_news(mut firsts: Arc<Firsts>, mut news: Firsts) -> Arc<Firsts> {
+    news.retain(|contract, _| !firsts.contains_key(contract));
+    if !news.is_empty() {
+        Arc::make_mut(&mut firsts).extend(news);
+    }
+    firsts
+}
+
+/// At least the contracts whose first undecoded event is in `span`.
+async fn news(
+    gatherer: Arc<Gatherer>,
+    view: View,
+    decoder: DecoderVersion,
+    span: Span,
+    asker: Asker,
+) -> Result<Firsts, HoldingsError> {
+    let keeper = keepers::choose(keepers::of_index(&view), 0, 0).filter(|_| asker == Asker::Question);
+    let patience = if decoder == view.decoders.active { BRIEF_SILENCE } else { LONG_SILENCE };
+    let here = read(&gatherer, &view, decoder, span).boxed();
+    gatherer.remote.call_or(keeper, || News { decoder, span }, patience, here).await
 }
 
 /// Every emitter in `span`, with its first block there.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use corvid::Span;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
-use ledger::{File, State};
+use ledger::{COPIES, File, State};
 use serde::{Deserialize, Serialize};
 
 /// Files that are read at once for one caller.
@@ -68,9 +68,14 @@ impl Holders {
         mut all: Read,
         rank: usize,
     ) -> BoxFuture<'a, Result<Filled, HoldingsError>> {
+        // A look-up starts with the writer, whose caches then serve the file. Sweeps need the disks of all its holders.
+        let first = if let [key, _, ..] = all.keys[..] { key as usize % COPIES } else { 0 };
         let holder = |(file, _): &(File, _)| match file.copy_on(self.remote.here()) {
             Some(_) => None,
-            None => store::holders(&view.nodes, file).get(rank).map(|node| &node.info.name),
+            None => {
+                let holders = store::holders(&view.nodes, file);
+                (rank < holders.len()).then(|| &holders[(first + rank) % holders.len()].info.name)
+            }
         };
         let shares = std::mem::take(&mut all.files).into_iter().into_group_map_by(holder);
         let read = move |holder, share: Read| async move {

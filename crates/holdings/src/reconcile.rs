@@ -15,10 +15,10 @@ use std::ops::RangeInclusive;
 use store::blocking;
 
 /// Funds whose pieces are read together. More would hold more in memory, and fewer would make more requests.
-const FUNDS_PER_BATCH: usize = 48;
+const FUNDS_PER_BATCH: usize = 24;
 
 /// Batches under way at once: one for each keeper, within these limits on this node's memory.
-const BATCHES_AT_ONCE: RangeInclusive<usize> = 4..=32;
+const BATCHES_AT_ONCE: RangeInclusive<usize> = 8..=64;
 
 /// One fund's comparison.
 #[derive(Default)]

@@ -94,7 +94,7 @@ pub struct Scanner {
 
 impl Scanner {
     pub fn new(remote: Remote, store: Arc<dyn Store>) -> Self {
-        let width = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
+        let width = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(6, 8);
         let rosters = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(ROSTERS_KEPT);
         Self { remote, store, slots: Semaphore::new(width), width, rosters: rosters.time_to_idle(ROSTER_IDLE).build() }
     }

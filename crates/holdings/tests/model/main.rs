@@ -1,6 +1,7 @@
 //! Every answer, against a naive model, while the registries, the folds, the segments and the tip all change.
 
 mod cases;
+mod cluster;
 mod naive;
 mod world;
 
@@ -9,7 +10,7 @@ use corvid::{Height, Span};
 use holdings::{Amount, AsOf, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded, import::Books};
 use ledger::{Abi, Command, DecoderVersion, FileId, FundsVersion, Ownership};
 use naive::{Naive, Row, Skipped, Transfer};
-use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom, seq::SliceRandom};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use world::{HISTORY, World};
@@ -391,59 +392,4 @@ async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late
         // The undecoded events need ten again. Each takes two reads at most, where a scan would take 150 at least.
         assert!(trial.world.store.reads.load(Ordering::Relaxed) <= 2 * 20, "{name}");
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_range_that_is_late_holds_up_only_its_own_folds() {
-    let mut trial = Trial::new(106, true).await;
-    trial.import(&FUNDS[..3]);
-    let mut ranges = trial.world.open_ranges(HISTORY / 64);
-    let late = ranges.remove(3);
-    ranges.shuffle(&mut trial.rng);
-    for (nth, span) in ranges.into_iter().enumerate() {
-        trial.world.store_range(span).await;
-        if nth % 20 == 0 {
-            trial.world.until_folded().await;
-        }
-    }
-    let starts = async |world: &World, level: usize| {
-        world.until_folded().await;
-        let folds = world.view().index.levels[level].clone();
-        folds.values().map(|fold| (fold.span.start / 64, fold.span.len() / 64)).collect::<Vec<_>>()
-    };
-    assert_eq!(starts(&trial.world, 0).await, (1..18).map(|nth| (nth * 8, 8)).collect::<Vec<_>>());
-    assert_eq!(starts(&trial.world, 1).await, [(64, 64)]);
-    assert_eq!(trial.world.view().log.watermark_end(), late.start);
-
-    trial.world.store_range(late).await;
-    assert_eq!(starts(&trial.world, 1).await, [(0, 64), (64, 64)]);
-    trial.check().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn keepers_and_holders_that_fall_silent_cost_no_answer() {
-    let mut trial = Trial::new(107, true).await;
-    trial.import(&FUNDS);
-    trial.world.backfill(70).await;
-    trial.world.until_folded().await;
-    for name in ["a", "e", "f", "g", "h", "i", "j", "k"] {
-        trial.world.silence(name).await;
-    }
-    let (as_of, transfers) = (trial.world.as_of(70 * 64 - 5, FundsVersion(1)), naive::transfers(&trial.world.blocks));
-    for (name, stakes) in as_of.view.funds.iter(as_of.funds) {
-        let holdings = holdings_of(&trial.world.nodes[3], &as_of, &Subject::Fund(name.into())).await;
-        assert_eq!(holdings, Naive::new(stakes, &transfers).holdings(as_of.block));
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_unregistered_wallet_is_scanned_once_whichever_nodes_are_asked() {
-    let mut trial = Trial::new(109, true).await;
-    trial.world.backfill(40).await;
-    trial.world.until_folded().await;
-    let (as_of, wallet) = (trial.world.as_of(40 * 64 - 1, FundsVersion(0)), trial.wallets[0]);
-    let first = holdings_of(&trial.world.nodes[0], &as_of, &Subject::Wallet(wallet)).await;
-    trial.world.store.reads.store(0, Ordering::Relaxed);
-    assert_eq!(holdings_of(&trial.world.nodes[1], &as_of, &Subject::Wallet(wallet)).await, first);
-    assert_eq!(trial.world.store.reads.load(Ordering::Relaxed), 0);
 }

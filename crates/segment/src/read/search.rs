@@ -138,17 +138,22 @@ impl<'a> Search<'a> {
             return Ok(None);
         }
         let (plan, needs) = (self.plan.clone(), self.plan.query.needs);
-        let ids = self.events.pages(step.iter().copied(), &needs.index_columns()).await?;
-        let outcomes = match &self.outcomes {
-            Some(file) => Some(file.pages(step.iter().copied(), &[outcomes::OUTCOME]).await?),
-            None => None,
+        let outcomes = async {
+            let Some(file) = &self.outcomes else { return Ok(None) };
+            file.pages(step.iter().copied(), &[outcomes::OUTCOME]).await.map(Some)
         };
+        let columns = needs.index_columns();
+        let (ids, outcomes) = futures::try_join!(self.events.pages(step.iter().copied(), &columns), outcomes)?;
         let (pages, pieces) = blocking(move || plan.pick_all(&ids, outcomes.as_ref(), step)).await?;
-        for (column, marks) in [CONTRACT, ADDRESS].into_iter().zip(pieces) {
-            self.events.pieces(&mut self.dictionaries, column, (0..marks.len()).filter(|&piece| marks[piece])).await?;
-        }
-        let numbers: Vec<_> = pages.iter().map(|picked| picked.index.page).collect();
-        let values = self.events.pages(numbers.into_iter(), &needs.value_columns()).await?;
+        let dictionaries = async {
+            for (column, marks) in [CONTRACT, ADDRESS].into_iter().zip(pieces) {
+                let marked = (0..marks.len()).filter(|&piece| marks[piece]);
+                self.events.pieces(&mut self.dictionaries, column, marked).await?;
+            }
+            Ok(())
+        };
+        let (numbers, columns): (Vec<_>, _) = (pages.iter().map(|it| it.index.page).collect(), needs.value_columns());
+        let (values, ()) = futures::try_join!(self.events.pages(numbers.into_iter(), &columns), dictionaries)?;
         Ok(Some(Found { plan: self.plan.clone(), values, dictionaries: self.dictionaries.clone(), pages }))
     }
 }

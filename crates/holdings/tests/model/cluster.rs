@@ -1,0 +1,98 @@
+//! What only a backfill in progress or a large cluster brings: holes, keepers, and nodes that fall silent.
+
+use crate::naive::{self, Naive};
+use crate::world::{HISTORY, World};
+use crate::{FUNDS, Trial, check_undecoded, holdings_of};
+use holdings::{HoldingsError, Subject};
+use ledger::{Command, FundsVersion, Ownership};
+use rand::seq::SliceRandom;
+use std::sync::atomic::Ordering;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_that_is_late_holds_up_only_its_own_folds() {
+    let mut trial = Trial::new(106, true).await;
+    trial.import(&FUNDS[..3]);
+    let mut ranges = trial.world.open_ranges(HISTORY / 64);
+    let late = ranges.remove(3);
+    ranges.shuffle(&mut trial.rng);
+    for (nth, span) in ranges.into_iter().enumerate() {
+        trial.world.store_range(span).await;
+        if nth % 20 == 0 {
+            trial.world.until_folded().await;
+        }
+    }
+    let starts = async |world: &World, level: usize| {
+        world.until_folded().await;
+        let folds = world.view().index.levels[level].clone();
+        folds.values().map(|fold| (fold.span.start / 64, fold.span.len() / 64)).collect::<Vec<_>>()
+    };
+    assert_eq!(starts(&trial.world, 0).await, (1..18).map(|nth| (nth * 8, 8)).collect::<Vec<_>>());
+    assert_eq!(starts(&trial.world, 1).await, [(64, 64)]);
+    assert_eq!(trial.world.view().log.watermark_end(), late.start);
+
+    trial.world.store_range(late).await;
+    assert_eq!(starts(&trial.world, 1).await, [(0, 64), (64, 64)]);
+    trial.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keepers_and_holders_that_fall_silent_cost_no_answer() {
+    let mut trial = Trial::new(107, true).await;
+    trial.import(&FUNDS);
+    trial.world.backfill(70).await;
+    trial.world.until_folded().await;
+    for name in ["a", "e", "f", "g", "h", "i", "j", "k"] {
+        trial.world.silence(name).await;
+    }
+    let (as_of, transfers) = (trial.world.as_of(70 * 64 - 5, FundsVersion(1)), naive::transfers(&trial.world.blocks));
+    for (name, stakes) in as_of.view.funds.iter(as_of.funds) {
+        let holdings = holdings_of(&trial.world.nodes[3], &as_of, &Subject::Fund(name.into())).await;
+        assert_eq!(holdings, Naive::new(stakes, &transfers).holdings(as_of.block));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unregistered_wallet_is_scanned_once_whichever_nodes_are_asked() {
+    let mut trial = Trial::new(109, true).await;
+    trial.world.backfill(40).await;
+    trial.world.until_folded().await;
+    let (as_of, wallet) = (trial.world.as_of(40 * 64 - 1, FundsVersion(0)), trial.wallets[0]);
+    let first = holdings_of(&trial.world.nodes[0], &as_of, &Subject::Wallet(wallet)).await;
+    trial.world.store.reads.store(0, Ordering::Relaxed);
+    assert_eq!(holdings_of(&trial.world.nodes[1], &as_of, &Subject::Wallet(wallet)).await, first);
+    assert_eq!(trial.world.store.reads.load(Ordering::Relaxed), 0);
+}
+
+/// Reads are held back, so each question finds the undecoded events of the ones before it still being read.
+#[tokio::test(flavor = "multi_thread")]
+async fn questions_that_overlap_while_w_rises_get_their_own_blocks_marks() {
+    let mut trial = Trial::new(111, false).await;
+    let stakes: Vec<_> =
+        trial.wallets.iter().map(|&wallet| Ownership { wallet, from_block: 0, to_block: None }).collect();
+    trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
+    let ranges = trial.world.open_ranges(HISTORY / 64);
+    let (stalled, mut questions) = (trial.world.store.gate.write().await, Vec::new());
+    for ranges in ranges.chunks(10) {
+        for &span in ranges {
+            trial.world.store_range(span).await;
+        }
+        let (node, as_of) = (trial.world.nodes[0].clone(), trial.world.as_of(ranges[9].last() - 3, FundsVersion(1)));
+        questions.push(tokio::spawn(async move {
+            loop {
+                match node.holdings(&as_of, &Subject::Fund("giant".into())).await {
+                    Err(HoldingsError::NotReady(_)) => {}
+                    answer => return (as_of, answer.unwrap()),
+                }
+            }
+        }));
+    }
+    drop(stalled);
+    let (transfers, mut marked) = (naive::transfers(&trial.world.blocks), 0);
+    for question in questions {
+        let (as_of, answer) = question.await.unwrap();
+        let marks = answer.holdings.iter().map(|row| (row.token, row.undecoded));
+        check_undecoded(&answer.undecoded, marks, &trial.skipped(&as_of), &Naive::new(&stakes, &transfers));
+        marked += answer.undecoded.tokens;
+    }
+    assert!(marked > 0);
+}
