@@ -114,7 +114,8 @@ model's time. Rounds of 256 MB took up to 15 s, so the senders' pace was not the
   ones. A store with a tenth of its space free now counts as much as any.
 
 We also cut the grace period to 22 s, which still outlasts a 20 s pause, let the pace grow with the cores, and doubled the uploads under way. A shorter
-grace for a large cluster was rejected: every restart of one node would set most of the others copying.
+grace for a large cluster was rejected: every restart of one node would set most of the others copying. The six-node run above then took 25 s from the
+kill, not 36, and the questions' p99 was 6.3 ms before the repair and 5.9 ms during it.
 
 Three nodes warned of absent copies meanwhile. A round let go of its view once it had planned, so a file could be replaced and collected before
 the round read it or asked about it. That fits the times, and two holders warning of one file 4 ms apart, but we did not reproduce it. No listed copy was lost.

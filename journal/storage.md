@@ -71,6 +71,10 @@ list, a 4 KiB read takes 0.11 ms locally and 0.25 ms from another node. The list
 ledger's hash vouches for it and the file can give it again. The holder checks the bytes, not the reader: nodes do not
 lie, TLS covers the wire, and it is the holder that must report the damage.
 
+With 8 MiB of read-ahead, the kernel fetched much that nobody wanted. Cold reads of a 26 MiB file, as means of 30, without and with
+`POSIX_FADV_RANDOM`: its first 64 KiB took 0.25 and 0.06 MiB from the device, three columns 9 and 8, and twelve pieces in a row 24 and 12,
+in 10 and 14 ms. The whole file cost 10 and 16 ms of CPU. So only a read of a part gives that advice.
+
 ## Collection
 
 A copy need wait for readers only if it was ever listed. A node cannot know that: it looks at the

@@ -1,8 +1,8 @@
-//! Reading what the kernel has in memory, with no risk of waiting for a disk.
+//! Dealings with the kernel's page cache: reading only what it has, and keeping out what nobody asked for.
 
-use std::path::Path;
+use std::{fs::File, path::Path};
 
-/// `None` unless the file's name and all of these bytes are cached.
+/// Never waits for a disk: `None` unless the file's name and all of these bytes are cached.
 #[cfg(target_os = "linux")]
 pub(super) fn read(path: &Path, offset: u64, length: usize) -> Option<Vec<u8>> {
     use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
@@ -19,3 +19,12 @@ pub(super) fn read(path: &Path, offset: u64, length: usize) -> Option<Vec<u8>> {
 pub(super) fn read(_: &Path, _: u64, _: usize) -> Option<Vec<u8>> {
     None
 }
+
+/// What follows a part of a file is mostly another column or fund. It is only advice, so a refusal is ignored.
+#[cfg(target_os = "linux")]
+pub(super) fn stop_reading_ahead(file: &File) {
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random).ok();
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn stop_reading_ahead(_: &File) {}

@@ -57,6 +57,9 @@ impl Disk {
 
     async fn read_from_disk(self: &Arc<Self>, copy: Stored, whole: Range<u64>) -> Result<Vec<u8>, ReadError> {
         self.with_file(copy, move |disk, file| {
+            if whole.end - whole.start < copy.bytes {
+                cached::stop_reading_ahead(file);
+            }
             let bytes = read_at(file, whole.clone())?;
             if bytes.len() as u64 == copy.bytes {
                 check_whole(&copy, Sums::of(&bytes))?;
