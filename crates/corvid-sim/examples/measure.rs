@@ -47,6 +47,12 @@ fn merkle_root(block: &Block) -> Option<blake3::Hash> {
     level.pop()
 }
 
+/// Drops each frame before it takes the next, as a worker does.
+fn open(mut chunk: &[u8]) {
+    let mut decoder = wire::Decoder::default();
+    std::iter::from_fn(|| decoder.read(&mut chunk).expect("the chunk is sound")).for_each(discard);
+}
+
 /// Reads the span's logs over loopback, 16 blocks a call, and returns the bytes received.
 #[tokio::main]
 async fn read_logs(simulator: &Simulator, span: Span) -> anyhow::Result<usize> {
@@ -90,7 +96,7 @@ fn main() -> anyhow::Result<()> {
         let encode = |frames| wire::encode(frames, codec);
         let source = nanoseconds(events, || frames.chunks(chunk_blocks).map(encode).for_each(discard)).1;
         let chunks: Vec<_> = frames.chunks(chunk_blocks).map(encode).collect();
-        let client = nanoseconds(events, || chunks.iter().map(|chunk| wire::decode(chunk)).for_each(discard)).1;
+        let client = nanoseconds(events, || chunks.iter().for_each(|chunk| open(chunk))).1;
         let bytes = chunks.iter().map(|chunk| chunk.len()).sum::<usize>() as f64 / events as f64;
         println!("{codec:?}: {bytes:.1} B/event, source {source:.0} ns/event, client {client:.0} ns/event");
     }

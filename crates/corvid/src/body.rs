@@ -28,25 +28,27 @@ pub struct Event<'a> {
 #[error("the block's body is cut short or malformed")]
 pub struct Malformed;
 
-/// The start of a transaction, which `events` events must follow.
+/// Writes the start of a transaction, which `events` events must follow.
 #[inline(always)]
-pub fn transaction_head(tx_index: u32, events: u32, tx_hash: &[u8; 32]) -> [u8; TX_HEAD_BYTES] {
-    let mut head = [0; TX_HEAD_BYTES];
+pub fn write_transaction_head(head: &mut [u8; TX_HEAD_BYTES], tx_index: u32, events: u32, tx_hash: &[u8; 32]) {
     head[..4].copy_from_slice(&tx_index.to_le_bytes());
     head[4..8].copy_from_slice(&events.to_le_bytes());
     head[8..].copy_from_slice(tx_hash);
-    head
 }
 
-/// The start of an event, which its topics and data must follow.
+/// Writes the start of an event, which its topics and data must follow.
 #[inline(always)]
-pub fn event_head(event_index: u32, contract: &[u8; 20], topics: u8, data_len: u32) -> [u8; EVENT_HEAD_BYTES] {
-    let mut head = [0; EVENT_HEAD_BYTES];
+pub fn write_event_head(
+    head: &mut [u8; EVENT_HEAD_BYTES],
+    event_index: u32,
+    contract: &[u8; 20],
+    topics: u8,
+    data_len: u32,
+) {
     head[..4].copy_from_slice(&event_index.to_le_bytes());
     head[4..24].copy_from_slice(contract);
     head[24] = topics;
     head[25..].copy_from_slice(&data_len.to_le_bytes());
-    head
 }
 
 #[inline(always)]
@@ -57,14 +59,27 @@ pub fn contract_in(event_head: &[u8; EVENT_HEAD_BYTES]) -> &[u8; 20] {
 /// Appends the head of a transaction, which `events` calls of [`put_event`] must follow.
 #[inline]
 pub fn put_transaction(body: &mut Vec<u8>, tx_index: u32, events: u32, tx_hash: &[u8; 32]) {
-    body.extend_from_slice(&transaction_head(tx_index, events, tx_hash));
+    write_transaction_head(grow(body), tx_index, events, tx_hash);
+}
+
+/// Appends the start of an event, which its topics and data must follow.
+#[inline(always)]
+pub fn put_event_head(body: &mut Vec<u8>, event_index: u32, contract: &[u8; 20], topics: u8, data_len: u32) {
+    write_event_head(grow(body), event_index, contract, topics, data_len);
+}
+
+/// Appends room to write in. Bytes that are put together elsewhere stall the processor when they are copied at once.
+#[inline(always)]
+pub(crate) fn grow<const N: usize>(bytes: &mut Vec<u8>) -> &mut [u8; N] {
+    bytes.extend_from_slice(&[0; N]);
+    bytes.last_chunk_mut().expect("they were just added")
 }
 
 /// Appends one event of the current transaction. Inlined, it copies an event of a known size without a call.
 #[inline(always)]
 pub fn put_event(body: &mut Vec<u8>, event_index: u32, contract: &[u8; 20], topics: &[[u8; 32]], data: &[u8]) {
     assert!(topics.len() <= MAX_TOPICS && u32::try_from(data.len()).is_ok());
-    body.extend_from_slice(&event_head(event_index, contract, topics.len() as u8, data.len() as u32));
+    put_event_head(body, event_index, contract, topics.len() as u8, data.len() as u32);
     body.extend_from_slice(topics.as_flattened());
     body.extend_from_slice(data);
 }

@@ -109,6 +109,11 @@ fn trim_sparse(word: Word, window: &mut Word) -> u8 {
 /// The word of a form whose bytes stand at the start of `bytes`.
 #[inline(always)]
 pub fn restore(form: u8, bytes: &[u8]) -> Word {
+    from_lanes(restore_lanes(form, bytes))
+}
+
+#[inline(always)]
+pub(crate) fn restore_lanes(form: u8, bytes: &[u8]) -> Lanes {
     let last;
     let window: &Word = match bytes.first_chunk() {
         Some(window) => window,
@@ -117,12 +122,11 @@ pub fn restore(form: u8, bytes: &[u8]) -> Word {
             &last
         }
     };
-    let (mut word, fill) = ([0; WORD], u64::from(form >= ONES).wrapping_neg());
-    let stored = window.as_chunks().0.iter().zip(&MASKS[length(form)]);
-    for (lane, (bytes, mask)) in word.as_chunks_mut().0.iter_mut().rev().zip(stored) {
-        *lane = ((u64::from_le_bytes(*bytes) ^ fill) & mask ^ fill).to_be_bytes();
+    if (SPARSE..FORMS).contains(&form) {
+        return lanes(&restore_sparse(window));
     }
-    if (SPARSE..FORMS).contains(&form) { restore_sparse(window) } else { word }
+    let (stored, masks, fill) = (lanes(window), &MASKS[length(form)], u64::from(form >= ONES).wrapping_neg());
+    std::array::from_fn(|lane| ((stored[3 - lane] ^ fill) & masks[3 - lane] ^ fill).swap_bytes())
 }
 
 #[cold]

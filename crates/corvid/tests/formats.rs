@@ -38,12 +38,14 @@ fn frames() -> Vec<Frame> {
 
 #[test]
 fn a_reply_decodes_however_the_network_cuts_it() {
-    let reply = Compression::ALL.map(|codec| wire::encode(&frames(), codec)).concat();
+    let sent = frames();
+    let reply = Compression::ALL.map(|codec| wire::encode(&sent, codec)).concat();
     for piece in [1, 2, 9, 100, reply.len()] {
-        let mut decoder = Decoder::default();
-        let chunks: Vec<_> = reply.chunks(piece).flat_map(|bytes| decoder.push(bytes).unwrap()).collect();
-        let decoded: Vec<_> = chunks.into_iter().flat_map(|chunk| chunk.frames().unwrap()).collect();
-        assert_eq!(decoded, Compression::ALL.map(|_| frames()).concat());
+        let (mut decoder, mut decoded) = (Decoder::default(), Vec::new());
+        for mut bytes in reply.chunks(piece) {
+            decoded.extend(std::iter::from_fn(|| decoder.read(&mut bytes).unwrap()));
+        }
+        assert!(decoded == Compression::ALL.map(|_| sent.clone()).concat(), "in pieces of {piece}");
         assert_eq!(decoder.finish(), Ok(()));
     }
 }

@@ -97,15 +97,14 @@ impl Source {
     }
 
     async fn attempt(&self, span: Span) -> Result<Run, Trouble> {
-        let path = Request::Blocks { span, compression: Compression::Lz4 }.path();
+        let path = Request::Blocks { span, compression: Compression::Packed }.path();
         let mut reply = self.http.get(format!("{}{path}", self.url)).send().await?.error_for_status()?;
         let (mut decoder, mut run) = (Decoder::default(), Run::default());
         while run.read.blocks < span.len() {
-            for chunk in decoder.push(&reply.chunk().await?.ok_or("the reply stopped early")?)? {
-                for frame in chunk.frames()? {
-                    if let Frame::Block(block) = frame {
-                        run.push(block, span, &self.rules)?;
-                    }
+            let mut bytes = reply.chunk().await?.ok_or("the reply stopped early")?;
+            while let Some(frame) = decoder.read(&mut bytes)? {
+                if let Frame::Block(block) = frame {
+                    run.push(block, span, &self.rules)?;
                 }
             }
         }

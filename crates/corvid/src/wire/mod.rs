@@ -1,15 +1,17 @@
 //! The native endpoint's requests and replies, with no I/O.
 //!
-//! A [`Request`] is an HTTP GET. Every reply is a run of [`Chunk`]s, each holding whole [`Frame`]s. Cutting a reply
-//! into chunks ([`Decoder`]) only copies bytes, while opening one ([`Chunk::frames`]) may decompress, so the two can
-//! run on different threads. Nothing decoded here has been verified.
+//! A [`Request`] is an HTTP GET. Every reply is a run of chunks, each holding whole [`Frame`]s. A [`Decoder`]
+//! turns its bytes into frames as they arrive. Nothing decoded here has been verified.
 //!
 //! ```text
 //! chunk = codec:u8 stored_len:u32 plain_len:u32 stored
 //! frame = kind:u8 len:u32 payload
 //! ```
 
+mod chunk;
 mod packed;
+
+pub use chunk::{Decoder, decode, encode, encode_parts};
 
 use crate::{B256, B512, Block, Checkpoint, Header, Height, Span};
 use bytes::{Buf, BufMut, Bytes};
@@ -24,13 +26,8 @@ pub const MAX_DENSITY_SAMPLES: u32 = 1 << 17;
 /// How long [`Request::Tip`] waits for a change before it repeats the tip. Longer silence means a dead connection.
 pub const LONG_POLL: Duration = Duration::from_secs(1);
 
-const CHUNK_HEAD_BYTES: usize = 9;
 const FRAME_HEAD_BYTES: usize = 5;
 const BLOCK_KIND: u8 = 2;
-/// The highest level that does not entropy-code literals, which are hashes and amounts, and would gain 2%.
-const ZSTD_LEVEL: i32 = -1;
-/// A smaller body is cheaper to copy than to send as a part of its own.
-const LEAST_SHARED_BYTES: usize = 16 << 10;
 
 /// How a chunk's frames are stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,13 +167,16 @@ pub enum WireError {
 }
 
 impl Frame {
-    /// The bytes that end the frame, which [`Frame::put`] leaves to its caller.
+    /// The bytes that end the frame, which [`Frame::start`] leaves out.
     fn body(&self) -> Bytes {
         if let Self::Block(block) = self { block.body.clone() } else { Bytes::new() }
     }
 
-    fn put(&self, out: &mut Vec<u8>) {
-        let start = out.len();
+    /// The frame's bytes up to its body.
+    fn start(&self) -> Vec<u8> {
+        let counts = if let Self::Block(block) = self { size_of_val(&block.counts[..]) } else { 0 };
+        let mut bytes = Vec::with_capacity(2 * Header::BYTES + counts);
+        let out = &mut bytes;
         out.put_bytes(0, FRAME_HEAD_BYTES);
         let put_numbers = |out: &mut Vec<u8>, numbers: &[u64]| numbers.iter().for_each(|&n| out.put_u64_le(n));
         let put_checkpoint = |out: &mut Vec<u8>, checkpoint: &Checkpoint| {
@@ -217,9 +217,10 @@ impl Frame {
                 7
             }
         };
-        let len = (out.len() - start - FRAME_HEAD_BYTES + self.body().len()) as u32;
-        out[start] = kind;
-        out[start + 1..start + FRAME_HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
+        let len = (out.len() - FRAME_HEAD_BYTES + self.body().len()) as u32;
+        out[0] = kind;
+        out[1..FRAME_HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
+        bytes
     }
 
     fn take(input: &mut Bytes) -> Option<Self> {
@@ -269,136 +270,4 @@ fn take_checkpoint(input: &mut Bytes) -> Option<Checkpoint> {
         hash: B256::new(take_array(input)?),
         signature: B512::new(take_array(input)?),
     })
-}
-
-/// Encodes `frames` as one chunk.
-pub fn encode(frames: &[Frame], compression: Compression) -> Bytes {
-    encode_parts(frames, compression).concat().into()
-}
-
-/// Encodes `frames` as one chunk, in parts to be sent in order. Uncompressed, large bodies are shared and not copied.
-///
-/// Frames that the codec cannot express go uncompressed.
-pub fn encode_parts(frames: &[Frame], compression: Compression) -> Vec<Bytes> {
-    let squeeze = |compress: fn(&[u8]) -> Vec<u8>| {
-        let plain = plain_parts(frames).concat();
-        Some((compress(&plain), plain.len()))
-    };
-    let compressed = match compression {
-        Compression::None => None,
-        Compression::Lz4 => squeeze(lz4_flex::block::compress),
-        Compression::Zstd => squeeze(|plain| zstd::bulk::compress(plain, ZSTD_LEVEL).expect("any bytes compress")),
-        Compression::Packed => packed::pack(frames),
-    };
-    let head = |compression: Compression, stored_len: usize, plain_len: usize| {
-        [&[compression as u8][..], &(stored_len as u32).to_le_bytes(), &(plain_len as u32).to_le_bytes()]
-            .concat()
-            .into()
-    };
-    if let Some((stored, plain_len)) = compressed {
-        return vec![head(compression, stored.len(), plain_len), stored.into()];
-    }
-    let mut parts = plain_parts(frames);
-    let len = parts.iter().map(Bytes::len).sum();
-    parts.insert(0, head(Compression::None, len, len));
-    parts
-}
-
-fn plain_parts(frames: &[Frame]) -> Vec<Bytes> {
-    let (mut parts, mut run) = (Vec::new(), Vec::new());
-    for frame in frames {
-        frame.put(&mut run);
-        match frame.body() {
-            body if body.len() >= LEAST_SHARED_BYTES => parts.extend([std::mem::take(&mut run).into(), body]),
-            body => run.put_slice(&body),
-        }
-    }
-    parts.push(run.into());
-    parts
-}
-
-/// Whole frames as they crossed the network.
-#[derive(Clone, Debug)]
-pub struct Chunk {
-    compression: Compression,
-    plain_len: usize,
-    stored: Vec<u8>,
-}
-
-impl Chunk {
-    /// The bytes that the frames take once opened.
-    pub fn plain_len(&self) -> usize {
-        self.plain_len
-    }
-
-    /// Decompresses and parses. The blocks' bodies share one buffer.
-    pub fn frames(self) -> Result<Vec<Frame>, WireError> {
-        let plain = match self.compression {
-            Compression::None => Some(self.stored),
-            Compression::Lz4 => lz4_flex::block::decompress(&self.stored, self.plain_len).ok(),
-            Compression::Zstd => zstd::bulk::decompress(&self.stored, self.plain_len).ok(),
-            Compression::Packed => packed::unpack(&self.stored, self.plain_len),
-        };
-        let mut plain = Bytes::from(plain.filter(|plain| plain.len() == self.plain_len).ok_or(WireError::Chunk)?);
-        let mut frames = Vec::new();
-        while !plain.is_empty() {
-            frames.push(Frame::take(&mut plain).ok_or(WireError::Frame)?);
-        }
-        Ok(frames)
-    }
-}
-
-/// Cuts a reply into chunks as its bytes arrive. It holds at most one unfinished chunk.
-#[derive(Debug, Default)]
-pub struct Decoder {
-    head: Vec<u8>,
-    /// The unfinished chunk, and the stored length that its head promised.
-    open: Option<(Chunk, usize)>,
-}
-
-impl Decoder {
-    /// Takes the next bytes of the reply, and returns the chunks that they complete.
-    pub fn push(&mut self, mut input: &[u8]) -> Result<Vec<Chunk>, WireError> {
-        let mut fill = |buffer: &mut Vec<u8>, len: usize| {
-            let (taken, rest) = input.split_at(input.len().min(len - buffer.len()));
-            buffer.extend_from_slice(taken);
-            input = rest;
-            buffer.len() == len
-        };
-        let mut chunks = Vec::new();
-        loop {
-            if let Some((chunk, stored_len)) = &mut self.open {
-                if !fill(&mut chunk.stored, *stored_len) {
-                    return Ok(chunks);
-                }
-                chunks.extend(self.open.take().map(|(chunk, _)| chunk));
-                self.head.clear();
-            }
-            if !fill(&mut self.head, CHUNK_HEAD_BYTES) {
-                return Ok(chunks);
-            }
-            let mut head = &self.head[..];
-            let compression = *Compression::ALL.get(usize::from(head.get_u8())).ok_or(WireError::Chunk)?;
-            let (stored_len, plain_len) = (head.get_u32_le() as usize, head.get_u32_le() as usize);
-            if stored_len.max(plain_len) > MAX_CHUNK_BYTES {
-                return Err(WireError::TooLarge(stored_len.max(plain_len)));
-            }
-            self.open = Some((Chunk { compression, plain_len, stored: Vec::with_capacity(stored_len) }, stored_len));
-        }
-    }
-
-    /// Checks that the reply ended between chunks.
-    pub fn finish(self) -> Result<(), WireError> {
-        if self.head.is_empty() { Ok(()) } else { Err(WireError::CutShort) }
-    }
-}
-
-/// Decodes a whole reply.
-pub fn decode(reply: &[u8]) -> Result<Vec<Frame>, WireError> {
-    let mut decoder = Decoder::default();
-    let mut frames = Vec::new();
-    for chunk in decoder.push(reply)? {
-        frames.append(&mut chunk.frames()?);
-    }
-    decoder.finish().map(|()| frames)
 }

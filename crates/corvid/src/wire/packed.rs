@@ -5,8 +5,9 @@
 
 use super::{BLOCK_KIND, FRAME_HEAD_BYTES, Frame};
 use crate::body::{self, Event, MAX_TOPICS};
-use crate::word::{self, FORMS, WORD, Word, padded};
+use crate::word::{self, FORMS, Lanes, WORD, Word, padded};
 use crate::{Block, Header, varint};
+use bytes::{Buf, Bytes};
 use std::hint::select_unpredictable;
 
 /// The words that a reference can reach. They take 256 KiB, which fits a core's own cache.
@@ -19,6 +20,8 @@ const SHAPE_SLOTS: u8 = 128;
 const REFERENCE_BYTES: usize = 2;
 /// The form and the bytes of the longest literal.
 const LITERAL_BYTES: usize = 1 + WORD;
+/// Enough for most events with their share of a transaction's head, so that a body is rarely moved.
+const TYPICAL_EVENT_BYTES: usize = 220;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Shape {
@@ -30,7 +33,7 @@ struct Shape {
 
 /// What both ends remember of a chunk so far.
 struct Memory {
-    ring: Box<[Word; RING_WORDS]>,
+    ring: Box<[Lanes; RING_WORDS]>,
     /// The place in `ring` that the next word is written to.
     next: usize,
     shapes: [Shape; SHAPE_SLOTS as usize],
@@ -38,14 +41,14 @@ struct Memory {
 
 impl Memory {
     fn new() -> Self {
-        let ring = vec![[0; WORD]; RING_WORDS].try_into().expect("the length is the array's");
+        let ring = vec![[0; 4]; RING_WORDS].try_into().expect("the length is the array's");
         Self { ring, next: 0, shapes: [Shape::default(); SHAPE_SLOTS as usize] }
     }
 
     /// Notes a word that took `bytes`. It stays only if a reference to it would be shorter.
     #[inline(always)]
-    fn note(&mut self, word: &Word, bytes: usize) {
-        self.ring[self.next % RING_WORDS] = *word;
+    fn note(&mut self, word: Lanes, bytes: usize) {
+        self.ring[self.next % RING_WORDS] = word;
         self.next = self.next.wrapping_add(usize::from(bytes > REFERENCE_BYTES)) % RING_WORDS;
     }
 }
@@ -62,10 +65,9 @@ pub fn pack(frames: &[Frame]) -> Option<(Vec<u8>, usize)> {
     let table = vec![0; 1 << TABLE_BITS].try_into().expect("the length is the array's");
     let bodies: usize = frames.iter().map(|frame| frame.body().len()).sum();
     let mut packer = Packer { memory: Memory::new(), table, out: Vec::with_capacity(bodies / 3) };
-    let (mut plain, mut plain_len) = (Vec::new(), bodies);
+    let mut plain_len = bodies;
     for frame in frames {
-        plain.clear();
-        frame.put(&mut plain);
+        let plain = frame.start();
         plain_len += plain.len();
         match frame {
             Frame::Block(block) => packer.block(block)?,
@@ -132,12 +134,11 @@ impl Packer {
     #[inline(always)]
     fn word(&mut self, word: &Word) {
         let start = self.out.len();
-        self.out.extend_from_slice(&[0; LITERAL_BYTES]);
-        let token: &mut [u8; LITERAL_BYTES] = self.out.last_chunk_mut().expect("it was just added");
+        let token = body::grow::<LITERAL_BYTES>(&mut self.out);
         let form = word::trim(word, token.last_chunk_mut().expect("a word fits a literal"));
         let literal_bytes = word::length(form) + 1;
         let known = &mut self.table[slot(word, 0, TABLE_BITS)];
-        let old = word::lanes(&self.memory.ring[usize::from(*known) % RING_WORDS]);
+        let old = self.memory.ring[usize::from(*known) % RING_WORDS];
         let difference = old.into_iter().zip(word::lanes(word)).fold(0, |all, (old, new)| all | (old ^ new));
         let is_known = (difference == 0) & (literal_bytes > REFERENCE_BYTES);
         let reference = known.wrapping_add(u16::from(FORMS) << 8).to_be_bytes();
@@ -145,103 +146,114 @@ impl Packer {
         *known = select_unpredictable(is_known, *known, self.memory.next as u16);
         let bytes = select_unpredictable(is_known, REFERENCE_BYTES, literal_bytes);
         self.out.truncate(start.wrapping_add(bytes));
-        self.memory.note(word, bytes);
+        self.memory.note(word::lanes(word), bytes);
     }
 }
 
-/// The frames that were packed, as they stand in a plain chunk. It gives up once they pass `plain_len` bytes.
-pub fn unpack(stored: &[u8], plain_len: usize) -> Option<Vec<u8>> {
-    let mut unpacker =
-        Unpacker { memory: Memory::new(), rest: stored, out: Vec::with_capacity(plain_len + WORD), plain_len };
-    while let Some(&kind) = unpacker.rest.first() {
-        if kind == BLOCK_KIND {
-            unpacker.block()?;
-        } else {
-            let len = u32::from_le_bytes(*unpacker.rest[1..].first_chunk()?);
-            unpacker.copy(FRAME_HEAD_BYTES + len as usize)?;
-        }
-    }
-    Some(unpacker.out)
-}
-
-struct Unpacker<'a> {
+/// Opens a chunk a frame at a time, so that each block is still in the cache when it is used.
+pub struct Unpacker {
     memory: Memory,
-    rest: &'a [u8],
-    out: Vec<u8>,
-    plain_len: usize,
+    stored: Bytes,
+    /// The bytes that the remaining frames must take in a plain chunk.
+    plain_left: usize,
+    /// Its buffer takes the next body, if the caller has done with it.
+    last_body: Bytes,
 }
 
-impl Unpacker<'_> {
-    fn has_room(&self, bytes: usize) -> Option<()> {
-        (self.out.len() + bytes <= self.plain_len).then_some(())
+impl Unpacker {
+    pub fn new(stored: Bytes, plain_len: usize) -> Self {
+        Self { memory: Memory::new(), stored, plain_left: plain_len, last_body: Bytes::new() }
     }
 
-    fn copy(&mut self, bytes: usize) -> Option<()> {
-        self.has_room(bytes)?;
-        self.out.extend_from_slice(self.rest.split_off(..bytes)?);
-        Some(())
+    pub fn is_done(&self) -> bool {
+        self.stored.is_empty() && self.plain_left == 0
     }
 
-    fn block(&mut self) -> Option<()> {
-        let start = self.out.len();
-        self.copy(1)?;
-        self.out.extend_from_slice(&[0; size_of::<u32>()]);
-        self.copy(Header::BYTES)?;
-        let transactions: u32 = varint::take(&mut self.rest)?;
-        self.has_room(transactions as usize * size_of::<u32>())?;
-        let counts: Vec<u32> = (0..transactions).map(|_| varint::take(&mut self.rest)).collect::<Option<_>>()?;
-        self.out.extend_from_slice(&transactions.to_le_bytes());
-        self.out.extend(counts.iter().flat_map(|count| count.to_le_bytes()));
-        for (tx_index, &count) in (0..).zip(&counts).filter(|&(_, &count)| count > 0) {
-            body::put_transaction(&mut self.out, tx_index, count, self.rest.split_off(..WORD)?.first_chunk()?);
-            (0..count).try_for_each(|event_index| self.event(event_index))?;
+    /// The next frame, unless the chunk is malformed.
+    pub fn frame(&mut self) -> Option<Frame> {
+        if *self.stored.first()? == BLOCK_KIND {
+            return self.block().map(Frame::Block);
         }
-        let len = (self.out.len() - start - FRAME_HEAD_BYTES) as u32;
-        self.out[start + 1..start + FRAME_HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
-        Some(())
+        let before = self.stored.len();
+        let frame = Frame::take(&mut self.stored)?;
+        self.plain_left = self.plain_left.checked_sub(before - self.stored.len())?;
+        Some(frame)
     }
 
+    fn block(&mut self) -> Option<Block> {
+        let (header, mut rest) = self.stored[1..].split_first_chunk()?;
+        let (header, transactions) = (Header::from_bytes(header), varint::take::<u32>(&mut rest)? as usize);
+        let before_body = FRAME_HEAD_BYTES + Header::BYTES + (1 + transactions) * size_of::<u32>();
+        let room = self.plain_left.checked_sub(before_body)?;
+        let counts: Vec<u32> = (0..transactions).map(|_| varint::take(&mut rest)).collect::<Option<_>>()?;
+        let mut body = std::mem::take(&mut self.last_body).try_into_mut().map_or(Vec::new(), Vec::from);
+        body.clear();
+        body.reserve(room.min(header.event_count as usize * TYPICAL_EVENT_BYTES));
+        let mut reader = Reader { memory: &mut self.memory, rest, body, room };
+        for (tx_index, &count) in (0..).zip(&counts).filter(|&(_, &count)| count > 0) {
+            body::put_transaction(&mut reader.body, tx_index, count, reader.rest.split_off(..WORD)?.first_chunk()?);
+            (0..count).try_for_each(|event_index| reader.event(event_index))?;
+        }
+        let (taken, body) = (self.stored.len() - reader.rest.len(), Bytes::from(reader.body));
+        self.stored.advance(taken);
+        (self.plain_left, self.last_body) = (room - body.len(), body.clone());
+        Some(Block { header, counts, body })
+    }
+}
+
+/// Reads one block's events.
+struct Reader<'a> {
+    memory: &'a mut Memory,
+    rest: &'a [u8],
+    body: Vec<u8>,
+    /// The most that `body` may take.
+    room: usize,
+}
+
+impl Reader<'_> {
     #[inline(always)]
     fn event(&mut self, event_index: u32) -> Option<()> {
-        let Shape { topic0, topics, data_len } = self.shape()?;
+        let slot = self.shape()?;
+        let Shape { topics, data_len, .. } = self.memory.shapes[slot];
         let contract = self.word()?;
-        self.out.extend_from_slice(&body::event_head(event_index, contract.last_chunk()?, topics, data_len));
-        let bytes = usize::from(topics) * WORD + data_len as usize;
-        self.has_room(bytes)?;
-        let end = self.out.len() + bytes;
+        body::put_event_head(&mut self.body, event_index, word::from_lanes(contract).last_chunk()?, topics, data_len);
+        let end =
+            Some(self.body.len() + usize::from(topics) * WORD + data_len as usize).filter(|&end| end <= self.room)?;
         if topics > 0 {
-            self.out.extend_from_slice(&topic0);
+            self.body.extend_from_slice(&self.memory.shapes[slot].topic0);
         }
-        while self.out.len() < end {
-            let word = self.word()?;
-            self.out.extend_from_slice(&word);
+        while self.body.len() < end {
+            *body::grow(&mut self.body) = word::from_lanes(self.word()?);
         }
-        self.out.truncate(end);
+        self.body.truncate(end);
         Some(())
     }
 
+    /// Reads a shape, and gives its slot.
     #[inline(always)]
-    fn shape(&mut self) -> Option<Shape> {
+    fn shape(&mut self) -> Option<usize> {
         let byte = *self.rest.split_off_first()?;
         let slot = usize::from(byte % SHAPE_SLOTS);
         if byte >= SHAPE_SLOTS {
             let topics = *self.rest.split_off_first().filter(|&&topics| usize::from(topics) <= MAX_TOPICS)?;
             let data_len = varint::take(&mut self.rest)?;
-            self.memory.shapes[slot] = Shape { topic0: self.word()?, topics, data_len };
+            let topic0 = self.word()?;
+            self.memory.shapes[slot] = Shape { topic0: word::from_lanes(topic0), topics, data_len };
         }
-        Some(self.memory.shapes[slot])
+        Some(slot)
     }
 
+    /// In lanes, since bytes that were just stored in pieces stall the processor when they are loaded whole.
     #[inline(always)]
-    fn word(&mut self) -> Option<Word> {
+    fn word(&mut self) -> Option<Lanes> {
         let (&form, after) = self.rest.split_first()?;
         let is_reference = form >= FORMS;
         let place = u16::from_be_bytes([form.wrapping_sub(FORMS), after.first().copied().unwrap_or(0)]);
-        let literal = word::restore(form, after);
-        let word = *select_unpredictable(is_reference, &self.memory.ring[usize::from(place) % RING_WORDS], &literal);
+        let (known, literal) = (self.memory.ring[usize::from(place) % RING_WORDS], word::restore_lanes(form, after));
+        let lanes = std::array::from_fn(|lane| select_unpredictable(is_reference, known[lane], literal[lane]));
         let bytes = select_unpredictable(is_reference, REFERENCE_BYTES, word::length(form) + 1);
         self.rest = self.rest.get(bytes..)?;
-        self.memory.note(&word, bytes);
-        Some(word)
+        self.memory.note(lanes, bytes);
+        Some(lanes)
     }
 }

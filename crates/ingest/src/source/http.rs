@@ -1,10 +1,11 @@
 //! A native endpoint over HTTP.
 
 use super::{Endpoint, SourceError};
+use bytes::Bytes;
 use corvid::wire::{Compression, Decoder, Frame, Request};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use reqwest::{Client, Response, StatusCode, Url, redirect};
 use std::net::IpAddr;
@@ -102,12 +103,12 @@ impl Endpoint for HttpEndpoint {
             }
             let response = response.map_err(|_| SourceError::Unreachable)?;
             match response.status() {
-                StatusCode::OK => Ok(stream::try_unfold((response, Decoder::default()), next_frames)),
+                StatusCode::OK => Ok(stream::try_unfold((response, Decoder::default(), Bytes::new()), next_frame)),
                 StatusCode::TOO_MANY_REQUESTS => Err(SourceError::RateLimited),
                 status => Err(SourceError::Status(status.as_u16())),
             }
         };
-        opening.try_flatten_stream().map_ok(|frames| stream::iter(frames).map(Ok)).try_flatten().boxed()
+        opening.try_flatten_stream().boxed()
     }
 }
 
@@ -122,21 +123,21 @@ async fn before<T>(deadline: &mut Instant, waiting: impl Future<Output = T>) -> 
     }
 }
 
-type Reading = (Response, Decoder);
+/// A reply, with the bytes of it that the decoder has not had yet.
+type Reading = (Response, Decoder, Bytes);
 
-/// Reads until at least one chunk is whole.
-async fn next_frames((mut response, mut decoder): Reading) -> Result<Option<(Vec<Frame>, Reading)>, SourceError> {
+async fn next_frame(reading: Reading) -> Result<Option<(Frame, Reading)>, SourceError> {
+    let (mut response, mut decoder, mut bytes) = reading;
     let mut deadline = Instant::now() + SILENCE;
-    let mut frames = Vec::new();
-    while frames.is_empty() {
-        let bytes = before(&mut deadline, response.chunk()).await?;
-        let Some(bytes) = bytes.map_err(|_| SourceError::CutShort)? else {
+    loop {
+        if let Some(frame) = decoder.read(&mut bytes).map_err(|_| SourceError::Malformed)? {
+            return Ok(Some((frame, (response, decoder, bytes))));
+        }
+        let more = before(&mut deadline, response.chunk()).await?;
+        let Some(more) = more.map_err(|_| SourceError::CutShort)? else {
             return decoder.finish().map(|()| None).map_err(|_| SourceError::CutShort);
         };
-        deadline = (deadline + Duration::from_secs_f64(bytes.len() as f64 / LEAST_RATE)).min(Instant::now() + SILENCE);
-        for chunk in decoder.push(&bytes).map_err(|_| SourceError::Malformed)? {
-            frames.append(&mut chunk.frames().map_err(|_| SourceError::Malformed)?);
-        }
+        deadline = (deadline + Duration::from_secs_f64(more.len() as f64 / LEAST_RATE)).min(Instant::now() + SILENCE);
+        bytes = more;
     }
-    Ok(Some((frames, (response, decoder))))
 }

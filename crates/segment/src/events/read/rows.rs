@@ -130,11 +130,11 @@ impl Unpacker<'_> {
                 let tx = index.tx_of[number as usize] as usize;
                 let end = index.transactions.get(tx + 1).map_or(index.tx_of.len() as u32, |next| next.first_event);
                 let hash = self.tx_hashes.get(tx).unwrap_or(&[0; WORD]);
-                *before.last_chunk_mut()? = body::transaction_head(position.tx_index, end - number, hash);
+                body::write_transaction_head(before.last_chunk_mut()?, position.tx_index, end - number, hash);
             }
             let contract = index.contracts.get(number as usize).map_or(Some(&[0; 20]), |&id| self.contracts.get(id))?;
             let (head, rest) = rest.split_first_chunk_mut()?;
-            *head = body::event_head(position.event_index, contract, shape.topics, shape.data_len);
+            body::write_event_head(head, position.event_index, contract, shape.topics, shape.data_len);
             if shape.topics > 0 {
                 *rest.first_chunk_mut()? = shape.topic0;
             }
