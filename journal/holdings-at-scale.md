@@ -51,7 +51,7 @@ Holders cut the bytes. A window is 96 KiB with its directory and two round trips
 hundred bytes, and a net sum has one posting for a token where a fold has two or more. Keepers move what is left off the five. They lose on
 the clock here, since all 40 share six cores and each must first connect to every holder. They were kept because that cost
 is spread over the cluster, while the five have ten cores and five links whatever its size. With fewer than eight stores
-beside the members, the third way is used.
+beside the members, the third way is used. The second was only ever a switch in that build.
 
 Two more were dropped on paper:
 
@@ -109,6 +109,10 @@ with the number of nodes, and the aim of 2 s would take over 200.
 
 ## Left undone
 
-Holdings still pause while a new decoder version is counted. Only the counts of undecoded events differ, but an answer
-must have them. Avoiding the pause needs files that serve two versions and a takeover that waits for them, which changes the
-ledger's stored state.
+Holdings still pause while a new decoder version is counted: 3.0 s on the stand-in, where 0.1.0 took 5.0. It has not been
+timed on the full chain. Only the counts of undecoded events differ, but an answer must have them. Neither of two ways out
+was built:
+
+- Files that serve two versions, and a takeover that waits for them. That changes the ledger's stored state.
+- Rewriting the segments' own files before the takeover, and the folds after it. Until then every look-up would scan up to
+  eight segments, which at 300 a second may be worse than the pause.

@@ -3,10 +3,13 @@
 use crate::naive::{self, Naive};
 use crate::world::{HISTORY, World};
 use crate::{FUNDS, Trial, check_undecoded, holdings_of};
+use corvid::Span;
 use holdings::{HoldingsError, Subject};
-use ledger::{Command, FundsVersion, Ownership};
+use ledger::index::{Cohort, IndexTask, IndexWork, Part};
+use ledger::{Command, DecoderVersion, FundsVersion, Ownership, Refusal, Task, Work};
 use rand::seq::SliceRandom;
 use std::sync::atomic::Ordering;
+use store::{Priority, Store};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_range_that_is_late_holds_up_only_its_own_folds() {
@@ -95,4 +98,28 @@ async fn questions_that_overlap_while_w_rises_get_their_own_blocks_marks() {
         marked += answer.undecoded.tokens;
     }
     assert!(marked > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ledger_refuses_a_fold_over_a_hole_or_the_tip() {
+    let mut world = World::new(112, "", false).await;
+    let ranges = world.open_ranges(4);
+    for nth in [1, 3] {
+        world.store_range(ranges[nth]).await;
+    }
+    world.follow(world.sim.blocks(Span::new(256, 258)).collect()).await;
+    let commit = async |start, end| {
+        let grant = world.grant(Some(Task::Index(IndexTask::Fold { level: 0, span: Span::new(start, end) }))).await;
+        let (name, cohort) = (grant.next_name(), Cohort { at: FundsVersion(0), since: Default::default() });
+        let files = world.store.put(vec![(name, "sums".into())], Priority::Bulk).await.unwrap();
+        let base = Part { cohort, decoder: DecoderVersion(0), files: vec![(0, name)] };
+        let result = grant.commit(files, Work::Index(IndexWork::Base(base))).await;
+        grant.release().await;
+        result
+    };
+    for (start, end) in [(0, 128), (64, 192), (64, 256), (192, 258), (128, 192), (70, 70)] {
+        let refusal = Refusal::Invalid(format!("{} is not settled", Span::new(start, end)));
+        assert_eq!(commit(start, end).await, Err(refusal.into()));
+    }
+    assert_eq!(commit(70, 128).await, Ok(()));
 }

@@ -125,7 +125,7 @@ impl World {
         }
     }
 
-    async fn grant(&self, task: Option<Task>) -> Grant {
+    pub async fn grant(&self, task: Option<Task>) -> Grant {
         Grant::acquire(&(self.ledger.clone() as Arc<dyn Ledger>), task).await.unwrap()
     }
 
