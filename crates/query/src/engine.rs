@@ -42,6 +42,8 @@ pub struct Config {
     pub queue_limit: Duration,
     /// The rows to be read from which a query counts as wide.
     pub wide_rows: u64,
+    /// The segments that a wide query reads in one turn on a thread. More merge more groups; fewer make others wait less.
+    pub task_pieces: usize,
     /// How long any other query may run before it counts as wide after all.
     pub quick_time: Duration,
     /// The size of a JSON reply, which is held whole. CSV and Parquet stream, and have no limit.
@@ -62,6 +64,7 @@ impl Config {
             wide_queries: 4,
             queue_limit: Duration::from_secs(60),
             wide_rows: 500_000,
+            task_pieces: 8,
             quick_time: Duration::from_secs(1),
             json_bytes: 256 << 20,
             holdings: None,
@@ -116,7 +119,15 @@ impl Engine {
         let wide = lane("sql-wide", WIDE_NICENESS, config.wide_queries)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
         let plain = plain_state(&config).map_err(io::Error::other)?;
-        let cluster = Cluster::start(ledger.clone(), store.clone(), peers, plain.task_ctx(), &wide.threads, routes);
+        let cluster = Cluster::start(
+            ledger.clone(),
+            store.clone(),
+            peers,
+            plain.task_ctx(),
+            &wide.threads,
+            config.task_pieces,
+            routes,
+        );
         Ok(Arc::new(Self { config, state: exact_state(plain), quick, wide, cluster, ledger, store }))
     }
 

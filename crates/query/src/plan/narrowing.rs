@@ -2,28 +2,31 @@
 //!
 //! A fund's wallets, or the blocks of a day, are usually named by a join or a subquery and not by constants.
 
-use crate::exact::{ADDRESS, HASH};
+use crate::exact::{ADDRESS, HASH, is_hex};
 use crate::scatter::Scattering;
 use crate::tables::scan::work;
 use datafusion::arrow::compute::concat_batches;
-use datafusion::arrow::{array::RecordBatch, datatypes::DataType};
+use datafusion::arrow::{array::RecordBatch, datatypes::DataType, datatypes::FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, NullEquality, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::{max, min};
 use datafusion::logical_expr::utils::{disjunction, split_binary, split_conjunction};
-use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, Sort, lit};
 use datafusion::physical_plan::collect;
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 /// The most addresses or hashes that are handed to a scan.
 const MAX_VALUES: usize = 50_000;
 /// A side of a join is run twice only if the other reads this many times as much.
 const MIN_WORK_RATIO: u64 = 10;
+/// A top-N is run twice only if it has so few rows, and has this many columns beside its keys.
+const MAX_TOP_ROWS: usize = 1000;
+const MIN_COLUMNS_SPARED: usize = 2;
 
 /// `plan` must be optimised already, so that its joins have their keys.
 pub(crate) async fn narrow(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
     let plan = planner.optimize(inline_subqueries(plan, planner).await?)?;
-    narrow_joins(plan, planner).await
+    narrow_steps(plan, planner).await
 }
 
 async fn run(plan: &LogicalPlan, planner: &Scattering) -> Result<RecordBatch> {
@@ -66,17 +69,56 @@ async fn inline_subqueries(plan: LogicalPlan, planner: &Scattering) -> Result<Lo
     Ok(plan.transform(in_filter)?.data)
 }
 
-async fn narrow_joins(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
+async fn narrow_steps(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
     if matches!(plan, LogicalPlan::RecursiveQuery(_)) {
         return Ok(plan);
     }
     let mut inputs = Vec::new();
     for input in plan.inputs() {
-        inputs.push(Box::pin(narrow_joins(input.clone(), planner)).await?);
+        inputs.push(Box::pin(narrow_steps(input.clone(), planner)).await?);
     }
     let mut inputs = inputs.into_iter();
     let plan = plan.map_children(|old| Ok(Transformed::yes(inputs.next().unwrap_or(old))))?.data;
-    let LogicalPlan::Join(mut join) = plan else { return Ok(plan) };
+    match plan {
+        LogicalPlan::Join(join) => narrow_join(join, planner).await,
+        LogicalPlan::Sort(sort) => narrow_top(sort, planner).await,
+        other => Ok(other),
+    }
+}
+
+/// Finds the blocks of a top-N from its sort keys alone, so that its other columns are read only for those.
+async fn narrow_top(mut sort: Sort, planner: &Scattering) -> Result<LogicalPlan> {
+    let keys: HashSet<_> = sort.expr.iter().flat_map(|key| key.expr.column_refs()).collect();
+    let is_block = |(_, field): &(_, &FieldRef)| field.name() == "block" && !field.is_nullable();
+    let block = sort.input.schema().iter().find(is_block).map(Expr::from).filter(|block| *block != sort.expr[0].expr);
+    let is_worth_it = sort.fetch.is_some_and(|rows| rows <= MAX_TOP_ROWS)
+        && sort.input.schema().fields().len() >= keys.len() + MIN_COLUMNS_SPARED
+        && is_sweep(&sort.input);
+    let top = LogicalPlan::Sort(sort.clone());
+    let is_steady = is_repeatable(&sort.input)? && is_repeatable_step(&top)?;
+    let Some(block) = block.filter(|_| is_worth_it && is_steady) else { return Ok(top) };
+    let blocks = run(&LogicalPlanBuilder::from(top).project([block.clone()])?.build()?, planner).await?;
+    sort.input =
+        Arc::new(LogicalPlanBuilder::from(sort.input).filter(block.in_list(literals(&blocks)?, false))?.build()?);
+    Ok(LogicalPlan::Sort(sort))
+}
+
+/// Whether `plan` is one scan that skips by no address, and so has to build most of its rows.
+fn is_sweep(plan: &LogicalPlan) -> bool {
+    let is_on_hex = |filter: &Expr| {
+        let is_hex_literal = |part: &Expr| Ok(part.as_literal().is_some_and(|value| is_hex(&value.data_type())));
+        filter.exists(is_hex_literal).unwrap_or(true)
+    };
+    match plan {
+        LogicalPlan::TableScan(scan) => !scan.filters.iter().any(is_on_hex),
+        LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
+            is_sweep(plan.inputs()[0])
+        }
+        _ => false,
+    }
+}
+
+async fn narrow_join(mut join: Join, planner: &Scattering) -> Result<LogicalPlan> {
     let (left, right) = (join.left.clone(), join.right.clone());
     // A side may lose the rows that match nothing only if the join would not have returned them.
     let (left_may_lose, right_may_lose) = match join.join_type {
@@ -161,10 +203,19 @@ fn is_repeatable(plan: &LogicalPlan) -> Result<bool> {
             }
             _ => false,
         };
-        let has_subquery = node.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop;
-        Ok(!is_plain || has_subquery || node.expressions().iter().any(Expr::is_volatile))
+        Ok(!is_plain || !is_repeatable_step(node)?)
     };
     Ok(!plan.exists(varies)?)
+}
+
+fn is_repeatable_step(step: &LogicalPlan) -> Result<bool> {
+    let has_subquery = step.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop;
+    Ok(!has_subquery && !step.expressions().iter().any(Expr::is_volatile))
+}
+
+/// The values of the first column.
+fn literals(rows: &RecordBatch) -> Result<Vec<Expr>> {
+    (0..rows.num_rows()).map(|row| ScalarValue::try_from_array(rows.column(0), row).map(lit)).collect()
 }
 
 async fn filter_by(small: &LogicalPlan, key: Expr, columns: Vec<Expr>, planner: &Scattering) -> Result<Option<Expr>> {
@@ -180,7 +231,6 @@ async fn filter_by(small: &LogicalPlan, key: Expr, columns: Vec<Expr>, planner: 
     if keys.num_rows() > MAX_VALUES {
         return Ok(None);
     }
-    let keys = (0..keys.num_rows()).map(|row| ScalarValue::try_from_array(keys.column(0), row).map(lit));
-    let keys = keys.collect::<Result<Vec<_>>>()?;
+    let keys = literals(&keys)?;
     Ok(disjunction(columns.into_iter().map(|column| column.in_list(keys.clone(), false))))
 }

@@ -7,16 +7,17 @@ use bytes::Bytes;
 use datafusion::common::{Result, tree_node::TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, displayable};
-use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{Node, NodeName};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered};
+use ledger::NodeName;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, iter::successors, sync::Arc};
 
-/// The most pieces in one task. More merge more groups before sending; fewer lose less work with a node.
-const PIECES_PER_TASK: usize = 8;
+/// The most pieces whose groups one node merges. More send less; fewer lose less work with a node.
+const MERGED_PIECES: usize = 512;
 /// A task's rows are held back until it ends, so that it can be run again. Past this they flow, and it cannot.
 const HELD_BYTES: usize = 16 << 20;
 /// Tasks under way for one scan, over all nodes.
@@ -68,6 +69,7 @@ impl ScatterExec {
     ) -> Option<Arc<dyn ExecutionPlan>> {
         let codec = Codec { source: scan.source.clone(), pieces: Arc::new([]) };
         let steps = described(&*fragment);
+        let has_groups = fragment.downcast_ref::<AggregateExec>().is_some_and(|step| !step.group_expr().is_empty());
         let bytes = codec.encode(fragment).ok().filter(|_| !scan.pieces.is_empty())?;
         // The encoding can lose things without a word, such as the high bits of a limit.
         let decoded = codec.decode(&bytes, &cluster.context).ok()?;
@@ -75,6 +77,13 @@ impl ScatterExec {
         if !is_same || decoded.schema() != *properties.eq_properties.schema() {
             return None;
         }
+        let partitions = properties.partitioning.partition_count();
+        let queues = match gather {
+            Gather::AsDone => {
+                queues(shares(scan, &scan.pieces, &BTreeSet::new()), partitions, cluster.task_pieces, has_groups)
+            }
+            _ => (0..partitions).map(|nth| vec![assigned(scan, &scan.pieces_of(nth), &BTreeSet::new())]).collect(),
+        };
         Some(Arc::new(Self {
             cluster: cluster.clone(),
             scan: scan.clone(),
@@ -82,29 +91,37 @@ impl ScatterExec {
             description: steps.join(" <- ").into(),
             properties: properties.clone(),
             gather,
-            queues: queues(scan, properties.partitioning.partition_count(), gather).into(),
+            queues: queues.into(),
             failed: Arc::default(),
         }))
     }
 
-    /// Tries each holder in turn, and at last this node, which reads whatever copies are left.
-    async fn run(self: Arc<Self>, Task { node, pieces }: Task) -> Result<Batches, QueryError> {
-        let here = self.cluster.ledger.vitals().node();
-        let mut holders = holders(&self.scan, &pieces[0]);
-        holders.sort_by_key(|holder| Some(&holder.info.name) != node.as_ref());
-        for node in holders.into_iter().take_while(|node| node.info.name != *here) {
-            if self.failed.lock().contains(&node.info.name) {
-                continue;
-            }
-            match self.hold(self.cluster.run_at(&node.info.address, self.fragment.clone(), &pieces)).await {
-                Err(error @ (QueryError::Unavailable(_) | QueryError::Limit(_))) => {
-                    tracing::debug!(node = %node.info.name, %error, "a task goes to another copy");
-                    self.failed.lock().insert(node.info.name.clone());
+    /// The pieces of a node that fails are shared out among their other holders. The last resort is this node, which
+    /// reads whatever copies are left.
+    fn run(self: Arc<Self>, Task { node, pieces }: Task) -> BoxFuture<'static, Result<Batches, QueryError>> {
+        Box::pin(async move {
+            let (cluster, source) = (&self.cluster, &self.scan.source);
+            let elsewhere = node.filter(|name| name != cluster.ledger.vitals().node());
+            let Some(node) = elsewhere.and_then(|name| source.view.nodes.get(&name)) else {
+                return self.hold(cluster.clone().run_here(self.fragment.clone(), source.clone(), pieces).await?).await;
+            };
+            if !self.failed.lock().contains(&node.info.name) {
+                match self.hold(cluster.run_at(&node.info.address, self.fragment.clone(), &pieces)).await {
+                    Err(error @ (QueryError::Unavailable(_) | QueryError::Limit(_))) => {
+                        tracing::debug!(node = %node.info.name, %error, "a task goes to other copies");
+                        self.failed.lock().insert(node.info.name.clone());
+                    }
+                    outcome => return outcome,
                 }
-                outcome => return outcome,
             }
-        }
-        self.hold(self.cluster.run_here(&self.fragment, self.scan.source.clone(), pieces).await?).await
+            let shares = shares(&self.scan, &pieces, &self.failed.lock());
+            let started: FuturesUnordered<_> = shares.into_iter().map(|task| self.start(task)).collect();
+            Ok(started.try_flatten().boxed())
+        })
+    }
+
+    fn start(self: &Arc<Self>, task: Task) -> impl Future<Output = Result<Batches, QueryError>> + use<> {
+        run_on(&self.cluster.workers, self.clone().run(task))
     }
 
     /// Waits until `batches` has ended, or has given as much as can be held.
@@ -128,33 +145,40 @@ fn described(fragment: &dyn ExecutionPlan) -> Vec<String> {
     displayable(fragment).indent(false).to_string().lines().map(|line| line.trim().into()).collect()
 }
 
-/// The nodes that have a piece's events.
-fn holders<'a>(scan: &'a ScanExec, piece: &Piece) -> Vec<&'a Node> {
-    let view = &scan.source.view;
-    view.files.get(piece.segment.events).map_or_else(Vec::new, |file| store::holders(&view.nodes, file))
+/// A task for each piece, at whichever of its holders has the least to read so far.
+fn assigned(scan: &ScanExec, pieces: &[Piece], failed: &BTreeSet<NodeName>) -> Vec<Task> {
+    let (view, mut loads) = (&scan.source.view, BTreeMap::<&NodeName, u64>::new());
+    let assign = |piece: &Piece| {
+        let holders =
+            view.files.get(piece.segment.events).map_or_else(Vec::new, |file| store::holders(&view.nodes, file));
+        let names = holders.into_iter().map(|holder| &holder.info.name).filter(|name| !failed.contains(name));
+        let node = names.min_by_key(|name| loads.get(name).copied());
+        node.into_iter().for_each(|name| *loads.entry(name).or_default() += piece.work());
+        Task { node: node.cloned(), pieces: vec![piece.clone()] }
+    };
+    pieces.iter().map(assign).collect()
 }
 
-/// Gives each piece to whichever of its holders has the least to read so far.
-fn queues(scan: &ScanExec, partitions: usize, gather: Gather) -> Vec<Vec<Vec<Task>>> {
-    let mut loads = BTreeMap::<&NodeName, u64>::new();
-    let mut assign = |piece: Piece| {
-        let holders = holders(scan, &piece).into_iter().map(|holder| &holder.info.name);
-        let node = holders.min_by_key(|name| loads.get(name).copied());
-        node.into_iter().for_each(|name| *loads.entry(name).or_default() += piece.work());
-        Task { node: node.cloned(), pieces: vec![piece] }
-    };
-    if gather != Gather::AsDone {
-        return (0..partitions).map(|nth| vec![scan.pieces_of(nth).into_iter().map(&mut assign).collect()]).collect();
-    }
+/// A task for each node, with all that it is assigned.
+fn shares(scan: &ScanExec, pieces: &[Piece], failed: &BTreeSet<NodeName>) -> Vec<Task> {
     let mut shares = BTreeMap::<_, Vec<Piece>>::new();
-    for task in scan.pieces.iter().cloned().map(assign) {
+    for task in assigned(scan, pieces, failed) {
         shares.entry(task.node).or_default().extend(task.pieces);
     }
+    shares.into_iter().map(|(node, pieces)| Task { node, pieces }).collect()
+}
+
+/// Cuts each node's share into tasks, and deals those to the partitions. A long share of groups is left to the node.
+fn queues(shares: Vec<Task>, partitions: usize, task_pieces: usize, has_groups: bool) -> Vec<Vec<Vec<Task>>> {
     let (mut queues, mut turns) = (vec![Vec::new(); partitions], (0..partitions).cycle());
-    for (node, pieces) in shares {
-        for (share, nth) in pieces.chunks(pieces.len().div_ceil(partitions)).zip(&mut turns) {
+    for Task { node, pieces } in shares {
+        let (queue_pieces, task_pieces) = match has_groups && pieces.len() > partitions * task_pieces {
+            true => (MERGED_PIECES, MERGED_PIECES),
+            false => (pieces.len().div_ceil(partitions), task_pieces),
+        };
+        for (queue, nth) in pieces.chunks(queue_pieces).zip(&mut turns) {
             let task = |pieces: &[Piece]| Task { node: node.clone(), pieces: pieces.to_vec() };
-            queues[nth].push(share.chunks(PIECES_PER_TASK).map(task).collect());
+            queues[nth].push(queue.chunks(task_pieces).map(task).collect());
         }
     }
     queues
@@ -177,7 +201,7 @@ impl ExecutionPlan for ScatterExec {
 
     fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let (scatter, queues) = (Arc::new(self.clone()), self.queues[partition].clone());
-        let start = move |task| run_on(&scatter.cluster.workers, scatter.clone().run(task));
+        let start = move |task| scatter.start(task);
         let most_tasks = (MAX_TASKS / self.queues.len()).max(TASKS_PER_THREAD);
         let batches = if self.gather == Gather::AsDone {
             let follow = move |queue| stream::iter(queue).map(start.clone()).buffer_unordered(TASKS_PER_THREAD).boxed();

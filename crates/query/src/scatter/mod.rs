@@ -5,6 +5,7 @@
 
 mod codec;
 mod exec;
+mod merge;
 mod task;
 
 use crate::{plan::finish::finished, tables::scan::ScanExec, threads::Threads};
@@ -37,6 +38,7 @@ pub(crate) struct Cluster {
     workers: Handle,
     /// Of `workers`. Other nodes are taken to have as many.
     threads: usize,
+    task_pieces: usize,
     /// Bounds the segments that are open for tasks, however many nodes send them.
     turns: Semaphore,
 }
@@ -66,6 +68,7 @@ impl Cluster {
         peers: net::Peers,
         context: Arc<TaskContext>,
         workers: &Threads,
+        task_pieces: usize,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let cluster = Arc::new(Self {
@@ -76,6 +79,7 @@ impl Cluster {
             home: Handle::current(),
             workers: workers.handle.clone(),
             threads: workers.count,
+            task_pieces,
             turns: Semaphore::new(TASKS_PER_THREAD * workers.count),
         });
         let serving = cluster.clone();

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use corvid::{B256, Span};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::ipc::{reader::StreamReader, writer::StreamWriter};
+use datafusion::physical_plan::aggregates::AggregateExec;
 use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -42,10 +43,24 @@ impl net::Call for RunFragment {
 
 impl Cluster {
     /// Reads each file from whichever copy the store can reach.
-    ///
+    pub(super) async fn run_here(
+        self: Arc<Self>,
+        fragment: Bytes,
+        source: Source,
+        pieces: Vec<Piece>,
+    ) -> Result<Batches, QueryError> {
+        if pieces.len() > self.task_pieces {
+            let plan = Codec { source: source.clone(), pieces: Arc::new([]) }.decode(&fragment, &self.context)?;
+            if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
+                return Ok(self.run_merged(aggregate.clone(), fragment, source, pieces));
+            }
+        }
+        self.run_in_turn(&fragment, source, pieces).await
+    }
+
     /// The turn ends with the first batch: by then an aggregate has done its reading, and from then on a task may be
     /// held up by its reader, who may be waiting for another task.
-    pub(super) async fn run_here(
+    pub(super) async fn run_in_turn(
         &self,
         fragment: &[u8],
         source: Source,
@@ -80,7 +95,8 @@ impl Cluster {
                 _ => Err(QueryError::Unavailable(format!("this node lists another segment for {span}"))),
             };
             let pieces = call.pieces.iter().map(piece).collect::<Result<_, _>>()?;
-            let batches = self.run_here(&call.fragment, Source { store: self.store.clone(), view }, pieces).await?;
+            let batches =
+                self.clone().run_here(call.fragment, Source { store: self.store.clone(), view }, pieces).await?;
             forward(batches.map(|batch| encode(&batch?)), sender).await
         });
         stream::unfold(rows, async |mut rows| match tokio::time::timeout(PULSE, rows.next()).await {

@@ -118,9 +118,9 @@ impl Cluster {
         Self::empty(None, |_| {}).await.filled().await
     }
 
-    /// Every scan counts as wide, and so is scattered if it can be.
+    /// Every scan counts as wide, and so is scattered if it can be. A whole table is enough for nodes to merge their groups.
     pub async fn wide() -> Self {
-        Self::empty(None, |config| config.wide_rows = 0).await.filled().await
+        Self::empty(None, |config| (config.wide_rows, config.task_pieces) = (0, 2)).await.filled().await
     }
 
     pub async fn empty(issued: Option<u64>, configure: impl Fn(&mut Config)) -> Self {

@@ -118,6 +118,15 @@ async fn joins_and_subqueries_narrow_the_scans_beside_them() {
 }
 
 #[tokio::test]
+async fn a_top_n_reads_its_other_columns_only_where_its_rows_are() {
+    let (here, scattered) = (Cluster::new().await, Cluster::wide().await);
+    let sql = "select * from transfers where tx_index > 0 order by amount desc, block, tx_index, event_index limit 2";
+    let plan = scattered.rows(&format!("explain {sql}")).await.to_string();
+    assert!(plan.contains("blocks=2,"), "{plan}");
+    assert_eq!(scattered.rows(sql).await, here.rows(sql).await);
+}
+
+#[tokio::test]
 async fn distinct_counts_equal_counts_of_distinct_rows() {
     for cluster in [Cluster::new().await, Cluster::wide().await] {
         for (key, value) in [("block", "topic3"), ("contract", "tx_hash"), ("tx_index", "contract")] {
