@@ -7,6 +7,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 
 - [header-commitments](header-commitments.md): what a header must commit to for a gap to be named cheaply
 - [chain-generator](chain-generator.md): generating any of 45 million blocks without the ones before it
+- [packed-codec](packed-codec.md): sending blocks for a quarter of zstd's CPU
 
 ## The ledger
 
@@ -20,6 +21,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [backfill-ranges](backfill-ranges.md): cutting history into ranges from estimates that may be wrong
 - [source-cost](source-cost.md): what compression and hashing cost when fetching
 - [backfill-cost](backfill-cost.md): why a whole cluster spent more than the sum of its stages
+- [sealing-cost](sealing-cost.md): why an idle machine was slower, and four ways to build a dictionary
 - [idle-cores](idle-cores.md): what a large cluster waited for, and sharing ranges among unequal endpoints
 - [tip](tip.md): following forks with one step that keeps no memory
 - [gaps](gaps.md): naming a missing event when the source controls the evidence

@@ -73,5 +73,4 @@ run, three quarters of the samples were on the async threads, mostly in waking u
 
 In the five-node profile sealing and indexing have about 60%, and storing and the rest 40%. The largest items are the
 dictionaries (9%), copies on the async threads, most of them for TLS and the disk (6%), unpacking for the read-back
-(6%), and BLAKE3 (4% for content, 4% for files). We did not try link-time optimisation or one codegen unit for the whole
-build.
+(6%), and BLAKE3 (4% for content, 4% for files). [sealing-cost.md](sealing-cost.md) goes on from here.

@@ -138,7 +138,8 @@ Another virtual machine of the same size, freshly started.
 | | 1.25 | 9.4 | 318,000 | 1,093 | 43.3 |
 
 **We expected the idle machine to be cheaper, and it took 1.6 times the CPU for each event**, at 3M events as at 100M. We
-do not know why, as no profile was taken there. Its host, and the price of first touching a page on it, are suspects. So
+do not know why, as no profile was taken there. Its host, and the price of first touching a page on it, are suspects
+([a later profile](sealing-cost.md) cleared the pages). So
 figures from the two machines must not be compared with each other.
 
 `harness queries --events 30000000 --seed 7311 --no-search --seconds 4` there, three runs:

@@ -130,6 +130,7 @@ The 550 and 960 above were taken with the system allocator, which the shipped bi
 plain cost is the kernel's, and about 250 of the zstd cost is zstd's. On four cores shared with three nodes, a backfill
 of 15M events went from 5.21, 5.15 and 5.35 s to 4.59, 4.67 and 4.86 s. The nodes then needed 830 ns an event, so the
 source outruns them about three times plain, and under twice with zstd: still short of the aim between machines.
+[packed-codec.md](packed-codec.md) replaces zstd.
 
 `ledgerproof demo` served its first block after 0.3 to 0.4 s on two cores, before and after, so that was left alone.
 
