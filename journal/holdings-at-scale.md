@@ -19,8 +19,9 @@ Undisturbed, 0.1.0 answered all funds 0.5 s after W here, which showed nothing. 
 | 0.1.0 | 4.7 | 5,309 | 19.6 | 6, 379 ms |
 | Now | 0.6 | 227 | 1.5 | 9, 250 ms |
 
-One harness timed both, and the second row also has that day's changes to the store and to TLS. A quarter of these short runs lay between the pause and the moment
-that the nodes were listed as down, so their p99 is the cost of going round a silent node.
+One harness timed both, and the second row also has the changes made meanwhile to the store and to TLS. A quarter of
+these short runs lay between the pause and the moment that the nodes were listed as down, so their p99 is the cost of
+going round a silent node.
 
 ## Folding lagged, by design
 
