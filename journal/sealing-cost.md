@@ -13,14 +13,14 @@ wrong.**
 | | |
 |---|---|
 | The processor | Has no AVX-512. The busy machine's has, and an earlier machine of this kind was Zen 3 against our Zen 4. |
-| Sealing alone on one core | 442 ns, against about 345 on the busy machine; BLAKE3 68, against 50 |
-| The same functions with all cores at work | 1.5 to 2.4 times their cost on the busy machine, whether or not they miss the cache |
+| Sealing alone on one core | 442 ns, against 382 to 458 on the busy machine (best runs 431, and 360 to 403); BLAKE3 68, against 50 |
+| The same functions with all cores at work | 1.4 to 2.4 times their cost on the busy machine, whether or not they miss the cache |
 | Page faults and their TLB flushes | About 80 of 1,560 ns, by the kernel's largest symbols |
 | Never returning memory (`MIMALLOC_PURGE_DELAY=-1`) | 144.5 CPU-s, against 146.0 and 146.7 |
 | The disk | Took 1.6 to 2.1 GB a second throughout, with up to 12 cores waiting for it. Three copies are 15 GB. |
-| With the data in memory (`--dir /dev/shm`) | No core idle, but 202 CPU-s, most of the rise in the kernel. 9.0 s against 9.7 and 10.2. |
+| With the data in memory (`--dir /dev/shm`) | Hardly a core idle, but 202 CPU-s, most of the rise in the kernel. 9.0 s against 9.7 and 10.2. |
 
-So the cores wait for the disk. An older processor explains a factor of 1.3. The rest comes when all cores run, and is spread
+So the cores wait for the disk. An older processor explains a factor of 1.2 at most. The rest comes when all cores run, and is spread
 evenly, as it would be if two virtual cores shared a real one; a guest cannot see whether they do. Figures from the two machines
 still must not be compared.
 
@@ -35,14 +35,14 @@ Hashing addresses was the largest stage. Four designs, in ns an event for both a
 
 | Design | Alone | What it waits for |
 |---|---|---|
-| A hash table, with batched look-ups (9e92c81) | about 55 | Two cache misses a key |
+| A hash table, with batched look-ups (9e92c81) | 68 | Two cache misses a key |
 | Append each key to one of 256 buckets, then sort each | 61 | Stores to 512 places in memory |
 | Sort prefixes, then fetch the keys in order | 77 | One miss a key to load, and one to store |
 | **Deal each batch into buckets within the cache, then sort each** (c457d0c) | 50 | Nothing in particular |
 
 We expected the second to take half of the table's time, and misses that overlap to be nearly free in the third. Only the first and last
-were committed. Alone they are close. The last wins in a cluster, where the caches are shared: the table's functions took 92 ns
-there, shapes included, and their faults 32 more.
+were committed. In a cluster, where the caches are shared, the table's functions took 92 ns with shapes,
+and their faults 32 more. The last design took about 55.
 
 Shapes left the table too. A library hash map took 22 ns for them, and a small cache in front of it is lost in the noise.
 

@@ -74,6 +74,43 @@ fn a_chunk_cannot_open_to_more_than_it_declares() {
     }
 }
 
+#[test]
+fn a_packed_block_is_laid_out_as_documented() {
+    let number = |value: u16| B256::left_padding_from(&value.to_be_bytes()).0;
+    let first = Event { topics: &[[3; 32], number(0x0102)], data: &[0xff; 32], ..EVENT };
+    let second = Event { event_index: 1, topics: &[[3; 32], number(7)], data: &number(0x0102), ..EVENT };
+    let block = Block { body: body::encode(&[first, second]).into(), ..block() };
+    let plain_len = wire::encode(&[Frame::Block(block.clone())], Compression::None).len() - 9;
+    let start = [&[2][..], &block.header.to_bytes(), &[2, 0, 2], &[1; 32]].concat();
+    let first = [&[128 + 5, 2, 32, 32][..], &[3; 32], &[20], &[2; 20], &[2, 2, 1], &[33]].concat();
+    let second = [5, 96, 1, 1, 7, 96, 2];
+    let reply = chunk(Compression::Packed, &[&start[..], &first, &second].concat(), plain_len);
+    assert_eq!(wire::decode(&reply), Ok(vec![Frame::Block(block)]));
+}
+
+#[test]
+fn words_repeat_in_a_packed_block_at_any_distance() {
+    let word = |nth: u32| Header::hash_content(&nth.to_le_bytes()).0;
+    let packed_len = |distance: u32| {
+        let data: Vec<_> = (0..4 * distance).flat_map(|nth| word(nth % distance)).collect();
+        let body = body::encode(&[Event { data: &data, ..EVENT }]).into();
+        let frames = vec![Frame::Block(Block { counts: vec![0, 1], body, ..block() })];
+        let reply = wire::encode(&frames, Compression::Packed);
+        assert!(reply[0] == Compression::Packed as u8 && wire::decode(&reply) == Ok(frames), "at {distance}");
+        reply.len() as f64 / data.len() as f64
+    };
+    assert!(packed_len(500) < 0.4);
+    assert!((8188..8196).chain([20_000]).map(packed_len).all(|share| share < 1.04));
+}
+
+#[test]
+fn a_chunk_is_not_opened_before_its_frames_are_wanted() {
+    let one = wire::encode(&[Frame::Density(vec![0; 100_000])], Compression::Zstd);
+    let mut reply = &one.repeat(3)[..];
+    assert!(Decoder::default().read(&mut reply).unwrap().is_some());
+    assert_eq!(reply.len(), 2 * one.len());
+}
+
 /// A well-formed chunk head, so that `stored` reaches the decompressor and the frame parser.
 fn chunk(codec: Compression, stored: &[u8], plain_len: usize) -> Vec<u8> {
     [&[codec as u8][..], &(stored.len() as u32).to_le_bytes(), &(plain_len as u32).to_le_bytes(), stored].concat()

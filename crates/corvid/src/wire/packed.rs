@@ -12,7 +12,7 @@ use std::hint::select_unpredictable;
 
 /// The words that a reference can reach. They take 256 KiB, which fits a core's own cache.
 const RING_WORDS: usize = 1 << 13;
-/// The slots of the packer's hash table.
+/// Two to this power is the number of slots in the packer's hash table.
 const TABLE_BITS: u32 = 14;
 /// The shapes that are remembered. A shape's byte is its slot, plus this if its definition follows.
 const SHAPE_SLOTS: u8 = 128;

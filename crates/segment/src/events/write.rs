@@ -76,7 +76,10 @@ impl EventsWriter {
         }
         self.contracts.extend(events.iter().map(|event| *event.contract));
         self.push_words(events, body_bytes / WORD + events.len());
-        let block = block.header.height;
+        self.end_block(block.header.height, events.len() as u32, body_bytes);
+    }
+
+    fn end_block(&mut self, block: Height, events: u32, body_bytes: usize) {
         self.blocks.push(block);
         self.borders.transactions.push(self.tx_index.len());
         self.borders.events.push(self.shapes.len());
@@ -85,11 +88,11 @@ impl EventsWriter {
         self.borders.bytes.push(self.bytes.len());
         match self.cuts.last_mut() {
             Some(cut) if cut.events < PAGE_EVENTS && self.page_bytes < PAGE_BYTES => {
-                (cut.span.end, cut.events) = (block + 1, cut.events + events.len() as u32);
+                (cut.span.end, cut.events) = (block + 1, cut.events + events);
                 self.page_bytes += body_bytes;
             }
             _ => {
-                self.cuts.push(Cut { span: Span::single(block), events: events.len() as u32, time: 0 });
+                self.cuts.push(Cut { span: Span::single(block), events, time: 0 });
                 self.page_bytes = body_bytes;
             }
         }
