@@ -60,8 +60,9 @@ def ledgerproof(rig: Rig, store: Path) -> Run:
             processes.enter_context(running(rig.pinned(node["command"]), store / f"{node['name']}.log"))
         with subprocess.Popen([*judge, "--oracle", rig.oracle], stdout=subprocess.PIPE) as harness:
             assert harness.stdout is not None
-            # Its first line comes when the holdings are right. It then checks the totals of the tables.
-            harness.stdout.readline()
+            # This line comes when the holdings are right. It then checks the totals of the tables.
+            if not any(line.startswith(b"W covered history") for line in harness.stdout):
+                raise BenchmarkError("the harness never said that the backfill had finished")
             seconds = stopwatch.seconds()
             wait_until("the folding still owed", lambda: status("index_backlog") == 0)
             cost = replace(stopwatch.read(bystander_pid=harness.pid), seconds=seconds)
