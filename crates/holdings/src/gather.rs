@@ -232,7 +232,11 @@ impl Gatherer {
         Ok(Some(steps))
     }
 
-    async fn scan_and_remember(&self, order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+    async fn scan_and_remember(&self, mut order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+        // A statement or a fold of the same span will recall the sum, so holders must not net their part of it.
+        if order.detail == Detail::Net {
+            order.detail = Detail::SUMS;
+        }
         // The scan that this one waited for may have been the same.
         let steps = self.steps(&order, false)?.expect("it was not allowed to wait");
         let lacking = lacking(&steps);

@@ -123,3 +123,20 @@ async fn the_ledger_refuses_a_fold_over_a_hole_or_the_tip() {
     }
     assert_eq!(commit(70, 128).await, Ok(()));
 }
+
+/// The replaced definition is in the first segments' files, whose holders reply with net sums, and is scanned after them.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_remembered_for_a_balance_leaves_a_statement_its_flows() {
+    let mut trial = Trial::new(113, false).await;
+    for _ in 0..2 {
+        trial.import(&FUNDS[..1]);
+        trial.world.backfill(40).await;
+    }
+    let (as_of, transfers) = (trial.world.as_of(80 * 64 - 1, FundsVersion(1)), naive::transfers(&trial.world.blocks));
+    let subject = Subject::Fund(FUNDS[0].into());
+    let naive = Naive::new(as_of.view.funds.get(FUNDS[0], as_of.funds).unwrap().1, &transfers);
+    holdings_of(&trial.world.nodes[0], &as_of, &subject).await;
+    for node in trial.world.nodes.clone() {
+        trial.check_period(&node, &as_of, &subject, &naive, 0).await;
+    }
+}

@@ -132,9 +132,21 @@ impl Trial {
 
     async fn check_subject(&mut self, as_of: &AsOf, subject: &Subject, naive: &Naive<'_>) {
         let node = self.world.nodes.choose(&mut self.rng).unwrap().clone();
-        let (first, closing) = (self.block_below(as_of.block + 1), naive.holdings(as_of.block));
+        let first = self.block_below(as_of.block + 1);
+        self.check_period(&node, as_of, subject, naive, first).await;
+    }
+
+    async fn check_period(
+        &mut self,
+        node: &Holdings,
+        as_of: &AsOf,
+        subject: &Subject,
+        naive: &Naive<'_>,
+        first: Height,
+    ) {
+        let closing = naive.holdings(as_of.block);
         let question = format!("{subject:?} of version {} from {first} through {}", as_of.funds, as_of.block);
-        assert_eq!(holdings_of(&node, as_of, subject).await, closing, "{question}");
+        assert_eq!(holdings_of(node, as_of, subject).await, closing, "{question}");
         let (answer, skipped) = (ready(async || node.holdings(as_of, subject).await).await, self.skipped(as_of));
         check_undecoded(
             &answer.undecoded,
