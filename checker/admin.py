@@ -8,6 +8,8 @@ from checker.history import Ask
 
 FUNDS = 4
 """Few, so that most imports are corrections."""
+MANY_FUNDS = 70
+"""Enough to have a small cluster's index written anew, and not patched."""
 MOST_ABIS = 5
 """Each costs the cluster a pass over all of its events."""
 MOST_USERS = 40
@@ -24,11 +26,22 @@ class Admin(Visitor):
         self._abis = self._names = 0
 
     def step(self) -> None:
-        steps = [self.import_fund, self.add_abi, self.add_user, self.revoke, self.list_registry, self.impersonate]
-        self.random.choices(steps, [3, 0.3, 1, 0.4, 2, 12])[0]()
+        steps = [self.import_fund, self.import_many, self.add_abi, self.add_user, self.revoke, self.list_registry]
+        self.random.choices([*steps, self.impersonate], [3, 0.1, 0.3, 1, 0.4, 2, 12])[0]()
 
     def import_fund(self) -> None:
-        fund = f"audit-{self.tag}-{self.random.randrange(FUNDS)}"
+        self._import([self.random.randrange(FUNDS)])
+
+    def import_many(self) -> None:
+        self._import(list(range(MANY_FUNDS)))
+
+    def _import(self, numbers: list[int]) -> None:
+        funds = [f"audit-{self.tag}-{number}" for number in numbers]
+        body = "fund,wallet,from_block,to_block\n" + "".join(f"{f},{row}\n" for f in funds for row in self._holds())
+        if self.call("import", {"body": body}).answered:
+            self.shared.funds += [fund for fund in funds[: FUNDS + 1] if fund not in self.shared.funds] * 3
+
+    def _holds(self) -> list[str]:
         # A wallet that is never repeated makes each import a change, and so a version of its own.
         rows = [f"0x{self.random.randbytes(20).hex()},0,"]
         wallets = self.random.choices(self.shared.wallets, k=5)
@@ -36,9 +49,7 @@ class Admin(Visitor):
             start = self.random.choice([0, self.block(), self.shared.watermark + self.random.randrange(200)])
             end = self.random.choice(["", start + 1, start + 1 + self.block()])
             rows.append(f"{wallet},{start},{end}")
-        body = "fund,wallet,from_block,to_block\n" + "".join(f"{fund},{row}\n" for row in rows)
-        if self.call("import", {"body": body}).answered and fund not in self.shared.funds:
-            self.shared.funds += [fund] * 3
+        return rows
 
     def add_abi(self) -> None:
         first = self.shared.deposit_version is None
@@ -52,6 +63,7 @@ class Admin(Visitor):
         abi = [{"type": "event", "name": event, "inputs": inputs, "anonymous": False}]
         entry = self.call("add_abi", {"name": event.lower(), "body": json.dumps(abi)})
         if entry.answered:
+            self.call("add_abi_again", entry.ask | {"note": {"version": entry.reply["decoder_version"]}})
             self._abis += 1
             if first:
                 self.shared.deposit_version = entry.reply["decoder_version"]

@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta, timezone
 
 from checker.client import Client, User
 from checker.history import Ask, Entry
-from checker.queries import BRANCH, QUERIES
+from checker.queries import BRANCH, FAR_BLOCK, INDEX_AGAINST_EVENTS, PAST_WATERMARK, QUERIES
 
 PINS: tuple[str, ...] = ("funds_version", "decoder_version")
 PAGES_PER_WALK = 8
@@ -34,7 +34,7 @@ class Visitor:
         self.client, self.shared, self.random = client, shared, random.Random(seed)
 
     def call(self, kind: str, ask: Ask, user: User | None = None) -> Entry:
-        entry = self.client.call(self.random.choice(list(self.client.nodes)), kind, ask, user)
+        entry = self.client.call(self.random.choice(self.client.uncrowded_nodes()), kind, ask, user)
         time.sleep(PAUSE_S)
         return entry
 
@@ -50,7 +50,8 @@ class Visitor:
 class Analyst(Visitor):
     def step(self) -> None:
         steps = [self.watermark, self.holdings, self.statement, self.movements, self.reconcile, self.certificate]
-        self.random.choice([*steps, self.sql, self.sql, self.sql, self.branch, self.repeat, self.repeat])()
+        steps += [self.branch, self.cross_check, self.overreach, *[self.sql] * 3, *[self.repeat] * 2]
+        self.random.choice(steps)()
 
     def ask(self, kind: str, ask: Ask) -> Entry:
         entry = self.call(kind, ask)
@@ -146,12 +147,21 @@ class Analyst(Visitor):
                 return
             ask["decoder_version"] = self.shared.deposit_version
         # PostgreSQL's notice shortens the hash, so there an orphan could not be told from a wrong answer.
-        self.ask("sql" if "provisional" in ask else self.random.choice(["sql", "pg"]), ask)
+        self.ask(self.random.choice(["sql", "csv"] if "provisional" in ask else ["sql", "csv", "pg", "pg"]), ask)
 
     def branch(self) -> None:
         self.call(
             "sql", {"sql": BRANCH.format(first=self.shared.watermark), "provisional": True, "note": {"branch": True}}
         )
+
+    def cross_check(self) -> None:
+        at = self.shared.watermark + self.random.randint(1, 90)
+        sql = INDEX_AGAINST_EVENTS.format(fund=self.random.choice(self.shared.funds), at=at)
+        self.call("sql", {"sql": sql, "at": at, "provisional": True, "note": {"cross_check": True}})
+
+    def overreach(self) -> None:
+        ask = {"sql": self.random.choice(PAST_WATERMARK), "note": {"overreach": True, "block": FAR_BLOCK}}
+        self.call(self.random.choice(["sql", "csv", "pg"]), ask)
 
     def repeat(self) -> None:
         if self.shared.answers:

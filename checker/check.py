@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
-from checker import judge_answers, judge_history
+from checker import judge_answers, judge_history, judge_undecoded
 from checker.case import Case, Verdicts
 from checker.chain import Chain, settled_tip
 from checker.history import History
@@ -19,13 +19,19 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_answers.reconciliations,
     judge_answers.sql,
     judge_answers.one_branch,
+    judge_answers.index_agrees,
+    judge_answers.refusals,
     judge_answers.certificates,
+    judge_undecoded.undecoded,
     judge_history.watermark_never_falls,
     judge_history.same_answer_again,
     judge_history.registries_survive,
+    judge_history.repeats_are_harmless,
     judge_history.tokens,
     judge_history.fund_limits,
     judge_history.query_log,
+    judge_history.admin_log,
+    judge_history.log_windows,
     judge_history.clean_errors,
     judge_history.heals,
 ]

@@ -1,6 +1,8 @@
 """Sends one request to one node, and writes it down."""
 
+import csv
 import json
+import re
 import ssl
 import time
 from contextlib import closing
@@ -14,12 +16,16 @@ from checker.history import NO_REPLY, Ask, Entry, Json, Recorder
 
 TIMEOUT_S = 6.0
 """Longer than a node waits for a quorum, so that its 503 is seen."""
+MOST_WAITING = 2
+"""Requests open at one node, before clients prefer the others."""
 
 ROUTES = {
     "sql": ("POST", "/v1/sql"),
+    "csv": ("POST", "/v1/sql"),
     "reconcile": ("POST", "/v1/reconcile"),
     "import": ("POST", "/v1/funds"),
     "add_abi": ("POST", "/v1/abis"),
+    "add_abi_again": ("POST", "/v1/abis"),
     "add_user": ("PUT", "/v1/users/{subject}"),
     "revoke": ("DELETE", "/v1/users/{subject}"),
 }
@@ -27,6 +33,8 @@ ROUTES = {
 
 NOTES = ("body", "subject", "note")
 """The members of an ask that are not parameters. `note` is for the judge."""
+
+CSV_BOUND = re.compile(r"(.*) at block (\d+) (0x\w+) \(funds version (\d+); decoder version (\d+)\)")
 
 
 @dataclass(frozen=True)
@@ -62,16 +70,23 @@ class Client:
     def __init__(self, cluster: Json, ca: Path | None, recorder: Recorder) -> None:
         self.nodes = {node["name"]: node for node in query_nodes(cluster)}
         self.recorder = recorder
+        self._waiting: list[str] = []
         self._admin = User(cluster.get("user", "admin"), cluster["token"])
         secure = any(node["http"].startswith("https") for node in self.nodes.values())
         self._tls = ssl.create_default_context(cafile=ca) if secure else None
 
+    def uncrowded_nodes(self) -> list[str]:
+        """Otherwise every client soon waits for a paused node, and the others go unasked while it matters most."""
+        return [node for node in self.nodes if self._waiting.count(node) < MOST_WAITING] or list(self.nodes)
+
     def call(self, node: str, kind: str, ask: Ask, user: User | None = None) -> Entry:
         sent = time.monotonic()
+        self._waiting.append(node)
         try:
             status, reply = self._send(self.nodes[node], kind, ask, user or self._admin)
         except (OSError, HTTPException) as error:
             status, reply = NO_REPLY, repr(error)
+        self._waiting.remove(node)
         entry = Entry(kind, ask, node, user.name if user else None, sent, time.monotonic(), status, reply)
         token = reply.pop("token") if kind == "add_user" and entry.answered else None
         self.recorder.add(entry)
@@ -85,15 +100,25 @@ class Client:
         method, path = ROUTES.get(kind, ("GET", f"/v1/{kind}"))
         url, body = node["http"] + path.format(**ask), ask.get("body")
         parameters = {name: value for name, value in ask.items() if name not in NOTES}
-        if kind == "sql":
-            body = json.dumps(parameters)
+        if kind in ("sql", "csv"):
+            body = json.dumps(parameters | ({"format": "csv"} if kind == "csv" else {}))
         elif parameters:
             url += "?" + urlencode({name: "true" if value is True else value for name, value in parameters.items()})
         status, reply = fetch(url, method, body, user.token, self._tls)
         try:
-            return status, json.loads(reply)
+            return status, _export(reply.decode()) if kind == "csv" and status == 200 else json.loads(reply)
         except ValueError:
             return status, reply.decode(errors="replace")
+
+
+def _export(text: str) -> Json:
+    """A CSV export in the shape of a JSON answer. Hex is never empty, so an empty cell is a NULL."""
+    heading, *rows = csv.reader(text.splitlines())
+    reply: Json = {"rows": [[cell or None for cell in row[:-1]] for row in rows]}
+    if bound := CSV_BOUND.fullmatch(heading[-1]):
+        reply |= {"certified": bound[1] == "certified", "block": int(bound[2]), "block_hash": bound[3]}
+        reply |= {"funds_version": int(bound[4]), "decoder_version": int(bound[5])}
+    return reply
 
 
 def query_nodes(cluster: Json) -> list[Json]:

@@ -80,26 +80,33 @@ class Faults:
                     shutil.rmtree(node.dir)
                 node.start()
 
+    def _victim(self, chance: random.Random) -> Node:
+        """In a large cluster, a random node is seldom the leader or the tip's owner."""
+        node, role = chance.choice(self._nodes), chance.choice(["leader", "tip_owner", "", ""])
+        if role and (status := self._client.call(node.name, "status", {})).answered:
+            return next((other for other in self._nodes if other.name == status.reply[role]), node)
+        return node
+
     def kill(self, chance: random.Random) -> None:
-        self._restart("kill", [chance.choice(self._nodes)], chance)
+        self._restart("kill", [self._victim(chance)], chance)
 
     def kill_all(self, chance: random.Random) -> None:
         self._restart("kill_all", self._nodes, chance)
 
     def pause(self, chance: random.Random) -> None:
-        node = chance.choice(self._nodes)
+        node = self._victim(chance)
         with self._striking("pause", [node]):
             node.signal(signal.SIGSTOP)
             time.sleep(chance.uniform(*LASTS_S))
             node.signal(signal.SIGCONT)
 
     def wipe(self, chance: random.Random) -> None:
-        node = chance.choice(self._nodes)
+        node = self._victim(chance)
         self._restart("wipe", [node], chance)
         self._await_repair(node)
 
     def older_disk(self, chance: random.Random) -> None:
-        node = chance.choice(self._nodes)
+        node = self._victim(chance)
         copy = node.dir.with_suffix(".older")
         with self._striking("older_disk", [node]):
             node.kill()
@@ -128,7 +135,7 @@ class Faults:
         with self._striking("withhold", []):
             self._control("withhold", {"block": json.loads(fetch(f"{self._corvid}/control/state")[1])["head"] + 5})
             time.sleep(2 * chance.uniform(*LASTS_S))
-            self._control("release", {})
+            self._control("release", {"kind": "withhold"})
 
     def _control(self, call: str, body: Json) -> None:
         status, reply = fetch(f"{self._corvid}/control/{call}", "POST", json.dumps(body))

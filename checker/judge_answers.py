@@ -154,8 +154,8 @@ def _movement(row: Json) -> Movement:
 
 
 def sql(case: Case) -> Verdicts:
-    """Rows over HTTP and PostgreSQL are the oracle's, to the last digit."""
-    for entry in case.history.answers("sql", "pg"):
+    """Rows in JSON, in CSV and over PostgreSQL are the oracle's, to the last digit."""
+    for entry in case.history.answers("sql", "csv", "pg"):
         note = entry.ask.get("note", {})
         if "query" in note and not entry.bounded:
             yield entry, "names no bound"
@@ -182,6 +182,20 @@ def one_branch(case: Case) -> Verdicts:
             seams = [(row[0], row[2], row[4]) for row in rows[1:]], [(a[0] + 1, a[1], b[3]) for a, b in pairwise(rows)]
             ends = [rows[0][1], rows[-1][1]], [case.chain.hashes[rows[0][0]], entry.reply["block_hash"]]
             yield entry, differ(*seams) or differ(*ends)
+
+
+def index_agrees(case: Case) -> Verdicts:
+    """Provisional holdings are the sum of the same answer's transfers, on an orphaned branch too."""
+    for entry in case.history.answers("sql"):
+        if "cross_check" in entry.ask.get("note", {}):
+            yield entry, differ(entry.reply["rows"], [])
+
+
+def refusals(case: Case) -> Verdicts:
+    """SQL with a constant limit past W is refused, in whatever form."""
+    for entry in case.history.entries:
+        if "overreach" in entry.ask.get("note", {}) and not entry.undecided:
+            yield entry, differ(entry.status, 409)
 
 
 def certificates(case: Case) -> Verdicts:

@@ -1,5 +1,6 @@
 """Judges the promises that relate one request to others."""
 
+import hashlib
 import json
 import re
 from bisect import bisect_left
@@ -10,7 +11,7 @@ from itertools import accumulate
 from checker.analyst import PINS, pinned
 from checker.case import Case, Verdicts, differ
 from checker.history import NO_REPLY, Entry
-from checker.load import is_whole
+from checker.load import is_whole, logged_at
 
 ERROR_CODES = {401: {"unauthorized"}, 403: {"forbidden"}, 409: {"past_watermark"}, 503: {"unavailable", "not_ready"}}
 
@@ -50,7 +51,7 @@ def same_answer_again(case: Case) -> Verdicts:
 def registries_survive(case: Case) -> Verdicts:
     """An acknowledged import or ABI is on every node from then on, and no version is ever taken back."""
     for name in PINS:
-        naming = [e for e in case.history.entries if e.answered and name in e.reply and e.kind != "add_abi"]
+        naming = [e for e in case.history.entries if e.answered and name in e.reply and "add_abi" not in e.kind]
         floor = _highest_before((entry.done, entry.reply[name]) for entry in naming)
         for entry in naming:
             if not entry.ask.keys() & {name, "cursor"}:
@@ -60,6 +61,12 @@ def registries_survive(case: Case) -> Verdicts:
         listed = {abi["name"]: abi["decoder_version"] for abi in entry.reply["abis"]}
         added = [change.ask["name"] for change in case.history.answers("add_abi") if change.done < entry.sent]
         yield entry, differ([name for name in added if name in listed], added)
+
+
+def repeats_are_harmless(case: Case) -> Verdicts:
+    """An ABI that is sent a second time makes no version."""
+    for entry in case.history.answers("add_abi_again"):
+        yield entry, differ(entry.reply["decoder_version"], entry.ask["note"]["version"])
 
 
 def tokens(case: Case) -> Verdicts:
@@ -91,7 +98,7 @@ def fund_limits(case: Case) -> Verdicts:
 def query_log(case: Case) -> Verdicts:
     """The log has each analyst's answered questions with their bounds, whatever became of the node."""
     for listing in case.history.answers("log"):
-        if listing.user is None:
+        if listing.user is None and "user" in listing.ask:
             logged = Counter(
                 (row["node"], row["block"], row["funds_version"], row["decoder_version"])
                 for row in listing.reply["entries"]
@@ -106,6 +113,38 @@ def query_log(case: Case) -> Verdicts:
                     )
                     logged[key] -= 1
                     yield entry, "is not in the query log" if logged[key] < 0 else None
+
+
+def _whole_logs(case: Case) -> list[Entry]:
+    return [e for e in case.history.answers("log") if e.user is None and not e.ask.keys() & {"user", "since"}]
+
+
+def admin_log(case: Case) -> Verdicts:
+    """The log has each of the admin's answered questions and changes, and no entry twice."""
+    for listing in _whole_logs(case):
+        rows = listing.reply["entries"]
+        yield listing, differ(len(rows), len({json.dumps(row) for row in rows}))
+        logged = Counter((row["node"], row["request"].removeprefix("postgres: "), row["block"]) for row in rows)
+        for entry in case.history.answers("sql", "csv", "pg"):
+            if entry.user is None and entry.bounded and entry.done < listing.sent:
+                key = (entry.node, entry.ask["sql"], entry.reply["block"])
+                logged[key] -= 1
+                yield entry, "is not in the query log" if logged[key] < 0 else None
+        changes = " ".join(row["request"] for row in rows if row["block"] is None)
+        for entry in case.history.answers("add_user", "import", "add_abi"):
+            digest = hashlib.sha256(entry.ask["body"].encode()).hexdigest()
+            mark = f"{entry.ask['subject']}:" if entry.kind == "add_user" else digest
+            yield entry, None if mark in changes else "is not in the query log"
+
+
+def log_windows(case: Case) -> Verdicts:
+    """`since`, `until` and `limit` give the newest entries of that part of the whole log."""
+    for whole in _whole_logs(case):
+        for entry in case.history.answers("log"):
+            if "since" in entry.ask:
+                since, until = (logged_at({"time": entry.ask[name]}) for name in ("since", "until"))
+                rows = [row for row in whole.reply["entries"] if since <= logged_at(row) < until]
+                yield entry, differ(entry.reply["entries"], rows[-entry.ask["limit"] :])
 
 
 def clean_errors(case: Case) -> Verdicts:

@@ -12,7 +12,8 @@ from checker.accounts import parse_funds
 from checker.admin import Admin
 from checker.analyst import Analyst, Shared, pinned
 from checker.client import Client, User, query_nodes
-from checker.history import Ask, Entry, Recorder
+from checker.history import Ask, Entry, Json, Recorder
+from checker.queries import UNDECODED
 
 SAMPLED_FUNDS = 12
 MOST_WALLETS = 1000
@@ -20,6 +21,9 @@ MOST_WALLETS = 1000
 PATIENCE_S = 120.0
 """For a node to answer, at the start and after the last fault."""
 REPEATS_PER_NODE = 15
+WHOLE_LOG = 1_000_000
+"""The most entries that one listing may have."""
+LOG_WINDOWS = 6
 EXTREME_WALLETS = "select sender, recipient from transfers order by amount desc, block desc limit 12"
 
 
@@ -64,8 +68,18 @@ class Load:
         with ThreadPoolExecutor(len(self.client.nodes)) as pool:
             list(pool.map(self._sweep, self.client.nodes))
         deadline = time.monotonic() + PATIENCE_S
+
+        def insist(kind: str, ask: Ask) -> Entry:
+            return self._insist(random.choice(list(self.client.nodes)), kind, ask, deadline)
+
         for user, _ in self._admin.users:
-            self._insist(random.choice(list(self.client.nodes)), "log", {"user": user.name, "limit": 100_000}, deadline)
+            insist("log", {"user": user.name, "limit": WHOLE_LOG})
+        if (whole := insist("log", {"limit": WHOLE_LOG})).answered:
+            for _ in range(LOG_WINDOWS):
+                since, until = (row["time"] for row in sorted(random.sample(whole.reply["entries"], 2), key=logged_at))
+                insist("log", {"since": since, "until": until, "limit": random.choice([1, 100, 2000])})
+        for version in {answer.reply["decoder_version"] for answer in self._shared.answers}:
+            insist("sql", {"sql": UNDECODED, "decoder_version": version, "note": {"undecoded": True}})
 
     def _sweep(self, node: str) -> None:
         deadline = time.monotonic() + PATIENCE_S
@@ -85,6 +99,12 @@ class Load:
         if entry.undecided:
             self.client.recorder.add(replace(entry, kind="gave_up", ask={"kind": kind, **ask}))
         return entry
+
+
+def logged_at(row: Json) -> tuple[str, str]:
+    """Orders the query log's times, whose fractions have up to nine digits."""
+    seconds, _, fraction = row["time"].removesuffix("Z").partition(".")
+    return seconds, fraction.ljust(9, "0")
 
 
 def is_whole(status: Entry) -> bool:

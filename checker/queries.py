@@ -148,3 +148,28 @@ BRANCH = (
     "where b.block >= {first} group by 1, 2, 3, 4 order by 1"
 )
 """Asked provisionally. An orphaned branch is gone by the time of the check, so this is judged against itself."""
+
+INDEX_AGAINST_EVENTS = (
+    "with owned as (select wallet from funds where fund = '{fund}' and from_block <= {at} "
+    "and (to_block is null or to_block > {at})) "
+    "select token, sum(amount) from (select token, amount from holdings('{fund}') "
+    "union all select token, -amount from transfers where recipient in (select wallet from owned) "
+    "union all select token, amount from transfers where sender in (select wallet from owned)) legs "
+    "group by token having sum(amount) <> 0"
+)
+"""Asked provisionally. It has no rows if the index and the events agree, which they must on an orphaned branch too."""
+
+UNDECODED = f"select {POSITION} from undecoded"
+
+FAR_BLOCK = 900_000_000
+PAST_WATERMARK = [
+    f"select count(*) from transfers where block <= {FAR_BLOCK}",
+    f"select count(*) from events where block - 100 <= {FAR_BLOCK}",
+    f"select hash from blocks where block::text = '{FAR_BLOCK}'",
+    f"with t as (select block as b from events) select count(*) from t where b in (5, {FAR_BLOCK})",
+    f"select hash from blocks join (values (5), ({FAR_BLOCK})) v (b) on block = b",
+    f"select hash from blocks where block = any (array[5, {FAR_BLOCK}])",
+    "select count(*) from transfers where block_time::date = '2200-01-01'",
+    "select count(*) from blocks where time::text like '2200-12%'",
+    "select count(*) from blocks where to_char(time, 'Mon YYYY') = 'Dec 2200'",
+]

@@ -10,7 +10,7 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 
-from checker import history, judge_answers, judge_history
+from checker import history, judge_answers, judge_history, judge_undecoded
 from checker.case import Case, Verdicts
 from checker.chain import Chain
 from checker.check import PROMISES, read_chain
@@ -20,7 +20,7 @@ from checker.load import Load
 
 WRONG_HASH = "0x" + "ab" * 32
 ROUND_S = 5.0
-ENOUGH_ENTRIES = 6000
+ENOUGH_ENTRIES = 8000
 """Counted rather than timed, so that a slow machine also asks each kind of question."""
 
 
@@ -103,7 +103,7 @@ class DoctoredRecords(unittest.TestCase):
         self.caught(judge_answers.reconciliations, "reconcile", lambda e: e.reply["breaks"].pop())
 
     def test_a_wrong_last_digit_in_sql(self) -> None:
-        for kind in ("sql", "pg"):
+        for kind in ("sql", "csv", "pg"):
             self.caught(
                 judge_answers.sql,
                 kind,
@@ -118,6 +118,16 @@ class DoctoredRecords(unittest.TestCase):
             lambda e: e.reply["rows"][1].__setitem__(1, WRONG_HASH),
             lambda e: len(e.reply["rows"]) > 2,
         )
+
+    def test_an_index_that_differs_from_the_events(self) -> None:
+        self.caught(judge_answers.index_agrees, "sql", lambda e: e.reply["rows"].append(["0x", "1"]))
+
+    def test_an_answer_past_the_watermark(self) -> None:
+        self.caught(judge_answers.refusals, "pg", lambda e: setattr(e, "status", 200), lambda e: e.status == 409)
+
+    def test_undecoded_events(self) -> None:
+        self.caught(judge_undecoded.undecoded, "holdings", lambda e: add_one(e.reply["undecoded"], "wallet_events"))
+        self.caught(judge_undecoded.undecoded, "sql", lambda e: e.reply["rows"].append(self.chain.transfers[0][:3]))
 
     def test_certificates(self) -> None:
         self.caught(judge_answers.certificates, "certificate", lambda e: e.reply["log"].update(root=WRONG_HASH))
@@ -137,6 +147,9 @@ class DoctoredRecords(unittest.TestCase):
         self.caught(judge_history.registries_survive, "funds", lambda e: e.reply.update(funds_version=1))
         self.caught(judge_history.registries_survive, "abis", lambda e: e.reply.update(abis=[]))
 
+    def test_a_repeated_abi_that_makes_a_version(self) -> None:
+        self.caught(judge_history.repeats_are_harmless, "add_abi_again", lambda e: add_one(e.reply, "decoder_version"))
+
     def test_tokens(self) -> None:
         self.caught(judge_history.tokens, "me", lambda e: setattr(e, "status", 200), lambda e: e.status == 401)
         self.caught(judge_history.tokens, "me", lambda e: setattr(e, "status", 401))
@@ -145,8 +158,12 @@ class DoctoredRecords(unittest.TestCase):
         self.caught(judge_history.fund_limits, "me", lambda e: e.reply.update(funds=list(self.honest.setting["funds"])))
 
     def test_an_emptied_query_log(self) -> None:
-        fullest = max(self.honest.answers("log"), key=lambda e: len(e.reply["entries"]) * (e.user is None))
+        fullest = max(self.honest.answers("log"), key=lambda e: len(e.reply["entries"]) * ("user" in e.ask))
         self.caught_in(judge_history.query_log, fullest, lambda e: e.reply.update(entries=[]))
+
+    def test_a_log_with_an_entry_repeated_or_lost(self) -> None:
+        self.caught(judge_history.admin_log, "log", lambda e: e.reply["entries"].append(e.reply["entries"][0]))
+        self.caught(judge_history.log_windows, "log", lambda e: e.reply["entries"].pop())
 
     def test_an_internal_error(self) -> None:
         self.caught_in(judge_history.clean_errors, self.honest.of("sql")[-1], lambda e: setattr(e, "status", 500))
