@@ -36,6 +36,10 @@ exercise client TLS as well. Proxies were not built.
   for each kind of rule then made a second cut of the same flow fail as a duplicate. Each rule now has its own.
 - **The fork test failed its own checker.** It withheld events to hold ranges open and did not record that, so the gaps counted
   as invented. It was the first sign that the gap check works on a real record.
+- **It added seconds of its own to a large backfill.** It kept 16 questions in flight however many nodes there were, parsed each
+  reply while the clock ran, opened its connections only after W, and asked every node for its status at once. None of that
+  showed on three nodes. It now keeps eight in flight for each node and checks the replies after the clock has stopped, so times
+  taken before that change are not comparable with later ones.
 
 ## What it found
 
@@ -55,3 +59,10 @@ at the same block. Optimised, at a load near 100, they showed 1.6 s and 1.2 s. S
 After that fix, the long set's 299 faults broke no promise at f37ccc1 (optimised, 32 cores at a load average of 80 to 195). The
 worst lag was 0.46 s healthy and 2.07 s with one node failing, and the slowest return after a total restart took 11.9 s. One scenario
 was run a second time, because the first had stopped on the duplicate rule above.
+
+Much later `full-disks` failed once, having passed before: the disks had room again, and the ledger never came back.
+A member notes another's start on its disk, and that write had found no room. A failed write ends all writing until the log is
+reopened, but only Raft reopened it, and only after a write of its own. This member was still waiting for answers, so it ran no
+Raft, and it stayed silent for good. With three members the others then wait for it. A member that runs Raft with no leader was
+open to the same. `consensus/tests/full_disks.rs` fails one sync in each state, and timed out before the fix. The scenario then
+passed three times unchanged, which by itself shows little for a fault so rare.

@@ -60,7 +60,7 @@ fn stamped(bound: &Bound, body: impl Serialize) -> Result<(Stamp, Response)> {
 
 /// How the query log names a request that came with a file.
 pub fn with_file(request: impl std::fmt::Display, file: &[u8]) -> String {
-    format!("{request} (file with SHA-256 {:x})", corvid::B256::new(Sha256::digest(file).into()))
+    format!("{request} (file with SHA-256 {:x})", corvid::B256::new(block_in_place(|| Sha256::digest(file)).into()))
 }
 
 #[derive(Deserialize, ToSchema)]
