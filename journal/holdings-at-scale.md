@@ -78,6 +78,21 @@ p99 above from 369 ms to 250 and 269.
 - On small segments, a third of that fund's scan was building hash sets of its wallets, for every segment anew.
 - Undecoded events were counted by contract for each fund, though answers give only the total.
 
+## A wrong statement, found by reading
+
+Holders' net sums brought a bug that the model test missed. A long scan remembers the sum of its whole span, under a key
+that does not say how much detail it has. That was sound while every sum kept its kinds apart. Now a balance could leave one
+with net replies in it, and a statement of the same span on that node then took those for its flows: in the test that
+showed it, an inflow of -3,181,470,111 and no outflow, in place of 3,083,241,021 and 6,264,711,132. The line still footed. A
+fold of that span would have recalled the same sum, and stored it.
+
+It needed more than 16 segments to scan, files on other nodes for the rest, and the same span twice. A long scan now asks
+its holders for full sums. Adding the detail to the key would have been as safe, but would scan again for the statement.
+
+The model test had drawn each period's start at random, so it almost never had the span of a balance. It now starts a quarter
+of them at block 0. Its files had also all been on the same three nodes, and its nodes had shared one view. A second layout
+scatters the files, and has most nodes see the ledger up to 600 ms late.
+
 ## On the full chain
 
 A rehearsal at `681d5ce`, on 86 nodes with 352 cores and all faults, had every fund right 1.0 s after W. No question failed

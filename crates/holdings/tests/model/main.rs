@@ -2,6 +2,7 @@
 
 mod cases;
 mod cluster;
+mod lagging;
 mod naive;
 mod world;
 
@@ -12,8 +13,9 @@ use ledger::{Abi, Command, DecoderVersion, FileId, FundsVersion, Ownership};
 use naive::{Naive, Row, Skipped, Transfer};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::Ordering;
-use world::{HISTORY, World};
+use world::{HISTORY, Layout, World};
 
 const FUNDS: [&str; 6] = ["alder", "birch", "cedar", "elm", "fir", "hazel"];
 
@@ -52,7 +54,10 @@ struct Trial {
 
 impl Trial {
     async fn new(seed: u64, folds: bool) -> Self {
-        let world = World::new(seed, "", folds).await;
+        Self::of(World::new(seed, "", folds).await, seed)
+    }
+
+    fn of(world: World, seed: u64) -> Self {
         let sample: Vec<_> = world.sim.blocks(Span::new(HISTORY - 128, HISTORY)).collect();
         let wallets =
             naive::transfers(&sample).iter().flat_map(|transfer| [transfer.sender, transfer.recipient]).collect();
@@ -132,7 +137,8 @@ impl Trial {
 
     async fn check_subject(&mut self, as_of: &AsOf, subject: &Subject, naive: &Naive<'_>) {
         let node = self.world.nodes.choose(&mut self.rng).unwrap().clone();
-        let first = self.block_below(as_of.block + 1);
+        // A period from block 0 has the same span as a balance, and so meets what was remembered for that.
+        let first = if self.rng.random_bool(0.25) { 0 } else { self.block_below(as_of.block + 1) };
         self.check_period(&node, as_of, subject, naive, first).await;
     }
 
@@ -257,8 +263,16 @@ impl Trial {
     }
 }
 
-async fn run_trial(seed: u64) {
-    let mut trial = Trial::new(seed, true).await;
+/// `HOLDINGS_SEEDS=100..200` takes the place of `usual`.
+fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("HOLDINGS_SEEDS") else { return usual };
+    let (start, end) = text.split_once("..").expect("a range of seeds");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+async fn run_trial(seed: u64, layout: Layout) {
+    println!("seed {seed}");
+    let mut trial = Trial::of(World::of_layout(seed, "", true, layout).await, seed);
     trial.import(&FUNDS[..3]);
     for _ in 0..HISTORY / 64 / 25 {
         trial.world.backfill(25).await;
@@ -279,10 +293,15 @@ async fn run_trial(seed: u64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_equal_the_model_through_corrections_abis_folds_losses_compactions_and_forks() {
-    let seeds = std::env::var("HOLDINGS_SEEDS").map_or(3, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
-        println!("seed {seed}");
-        run_trial(seed).await;
+    for seed in seeds(0..3) {
+        run_trial(seed, Layout::Even).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_equal_the_model_with_scattered_files_and_nodes_that_see_the_ledger_late() {
+    for seed in seeds(3..4) {
+        run_trial(seed, Layout::Uneven).await;
     }
 }
 

@@ -1,14 +1,16 @@
 //! A small cluster in one process, fed with a simulated chain by hand.
 
+use crate::lagging::Lagging;
 use async_trait::async_trait;
 use bytes::Bytes;
 use corvid::{Block, Height, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
 use holdings::{AsOf, Config, Holdings};
 use ledger::{
-    Abi, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Roles, Segment,
-    Task, View, Work,
+    Abi, COPIES, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Ledger, LocalLedger, Node, NodeInfo,
+    Replica, Roles, Segment, Task, View, Work,
 };
+use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use segment::Decoder;
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,12 +28,24 @@ pub struct CountingStore {
     pub reads: AtomicUsize,
     /// Reads wait while a test holds this for writing.
     pub gate: tokio::sync::RwLock<()>,
+    /// With it, each file is listed on three of its nodes at random.
+    scatters_over: Option<Arc<LocalLedger>>,
 }
 
 #[async_trait]
 impl Store for CountingStore {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
-        self.store.put(files, priority).await
+        let mut files = self.store.put(files, priority).await?;
+        if let Some(ledger) = &self.scatters_over {
+            let view = ledger.view();
+            for File { id, copies, .. } in &mut files {
+                let nodes = view.nodes.iter().choose_multiple(&mut StdRng::seed_from_u64(id.epoch.0 ^ id.seq), COPIES);
+                let copy =
+                    |node: &Node| Replica { node: node.info.name.clone(), incarnation: node.incarnation, name: *id };
+                *copies = nodes.into_iter().map(copy).collect();
+            }
+        }
+        Ok(files)
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
@@ -41,10 +55,19 @@ impl Store for CountingStore {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Layout {
+    /// The first three nodes hold every file, and all nodes have the same view.
+    Even,
+    /// Files are scattered over all nodes. Most see the ledger late: they do their share, but take no questions.
+    Uneven,
+}
+
 pub struct World {
     pub sim: Simulator,
     pub ledger: Arc<LocalLedger>,
     pub store: Arc<CountingStore>,
+    /// Those that take questions.
     pub nodes: Vec<Arc<Holdings>>,
     /// The stored blocks, the tip's present branch included.
     pub blocks: Vec<Block>,
@@ -56,8 +79,12 @@ pub struct World {
 
 impl World {
     /// `extra_events` is the text of the profile's file of that name. Odd seeds have thousands of tokens, and
-    /// enough further stores for keepers. Only the first three nodes hold files.
+    /// enough further stores for keepers.
     pub async fn new(seed: u64, extra_events: &str, folds: bool) -> Self {
+        Self::of_layout(seed, extra_events, folds, Layout::Even).await
+    }
+
+    pub async fn of_layout(seed: u64, extra_events: &str, folds: bool, layout: Layout) -> Self {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join("extra.jsonl"), extra_events).unwrap();
         let contracts = if seed.is_multiple_of(2) { 20 } else { 5000 };
@@ -85,16 +112,21 @@ impl World {
             store: MemoryStore::new(ledger.clone()),
             reads: AtomicUsize::new(0),
             gate: Default::default(),
+            scatters_over: (layout == Layout::Uneven).then(|| ledger.clone()),
         });
         let credentials = net::testing::credentials();
-        let start = |(ledger, listener): (Arc<LocalLedger>, _)| {
+        let (mut nodes, mut _servers) = (Vec::new(), Vec::new());
+        for ((nth, ledger), listener) in (0..).zip(ledgers).zip(listeners) {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
+            let name = ledger.vitals().node().as_str();
             // One node has next to no memory, so it forgets everything and sums its scans as they come.
-            let cache_bytes = if ledger.vitals().node().as_str() == "c" { 4096 } else { Config::default().cache_bytes };
+            let cache_bytes = if name == "c" { 4096 } else { Config::default().cache_bytes };
+            let lags = layout == Layout::Uneven && !["a", "d", "e"].contains(&name);
+            let ledger: Arc<dyn Ledger> = if lags { Lagging::start(ledger, seed << 8 | nth) } else { ledger };
             let node = Holdings::start(Config { folds, cache_bytes }, ledger, store.clone(), peers, &mut routes);
-            (node, routes.serve(listener, &credentials).unwrap())
-        };
-        let (nodes, _servers) = ledgers.into_iter().zip(listeners).map(start).unzip();
+            nodes.extend((!lags).then_some(node));
+            _servers.push(routes.serve(listener, &credentials).unwrap());
+        }
         Self { sim, ledger, store, nodes, blocks: Vec::new(), tip: None, silent: Vec::new(), _servers, _dir: dir }
     }
 
