@@ -44,6 +44,9 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [exact-numbers](exact-numbers.md): 256-bit amounts in SQL with no rounding
 - [distributed-scans](distributed-scans.md): running scans where the data is
 - [sql-against-postgres](sql-against-postgres.md): holding SQL to PostgreSQL's answers
+- [trusting-less](trusting-less.md): taking whole classes of wrong answer out of the SQL optimiser
+- [query-memory](query-memory.md): keeping one query from taking a node's memory
+- [scan-cost](scan-cost.md): what a SQL scan spends on each event
 - [postgres-protocol](postgres-protocol.md): the server, its catalogue, and a transaction's bound
 - [proof-scheme](proof-scheme.md): what a certificate proves, and with which accumulator
 - [query-log](query-log.md): keeping the record of a question through the loss of its node

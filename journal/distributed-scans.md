@@ -59,3 +59,21 @@ thirty-second of that segment first, together with a quicker segment reader, gav
 
 Query threads run at a lower priority, and own no sockets: a pooled connection that they had opened could later carry
 a heartbeat. Their reads and calls hop to the node's main runtime.
+
+## Sharing out the work
+
+On 83 nodes a sum over all transfers kept the cores only 40% busy. Each segment went to a holder picked by its hash, and
+each partition took its tasks' rows in order, so one slow task held back the start of others. A segment now goes to
+whichever holder has the least so far, each node works through its own queue, and a thread has two tasks, so that one
+computes while the other reads. With the quicker [scan](scan-cost.md), counting and summing 4.95B transfers went from
+27 s on 87 two-core nodes to 3.1 s on 85 four-core ones.
+
+The same sum by token then still took 11.5 s. Each task of eight segments sent nearly all 20,000 tokens to the one node that
+was asked. Simply making tasks longer would hold a thread's turn for seconds, with other queries behind it, and let a
+group by wallet fill the memory. So a node that is given a long share still runs it eight segments at a time, and merges
+the partial groups itself. If merging does not halve them, it stops trying and sends them on. A lost task is now a whole
+share, so its segments are dealt out again among their other holders, where before one holder took them all. On three nodes
+at 30M events, a query of 0.6 to 0.8 s gave the same bytes in 1.0 s with a node killed, and in 2.6 s with one paused.
+
+A search with a `LIMIT` used to start 48 whole segments at once, and spent 912 CPU-milliseconds on the first 1,000
+transfers of a token. It now tries one segment, then eight, then 64, and each stops at the limit: 220 to 240.

@@ -53,3 +53,9 @@ and printing. Nothing was tuned after these runs: rows were written in place and
 Testing here found two faults in the engine. A sum of 19,000 terms overflowed the stack, because it was cloned before its
 depth was checked. And a nested-loop join kept every wide thread busy after its client had gone, although the test of
 cancellation passed: that test saw only that the client got its error.
+
+## SCRAM
+
+It was considered again and left out. SCRAM needs a salted verifier made from the password, and the ledger keeps only a hash
+of each token, from which none can be made. Every user would need a new token, and the ledger a new field. A token is 256
+random bits and travels only inside TLS or over loopback, so little would be gained.

@@ -35,3 +35,17 @@ step past it. One form was missed at first: the shared column of a full join is 
   that need it.
 - **The bound in a CSV file.** A comment line breaks most readers, and a column of values repeats a hundred bytes a row
   and vanishes with an empty answer. It is the heading of an empty last column.
+
+## Text, parts of dates, and lists
+
+`block::text = '600'`, `to_char(time, 'Mon YYYY') = 'Dec 2025'` and `block in (select unnest(array[600]))` were at first
+answered through W. The answer was true and named its bound, but the promise is that a query past W is marked or refused,
+and each of these names a time that has not been certified. They are now refused.
+
+Such text does not order as its source does, so evaluating it at W shows nothing. The constant is read back instead, to a
+number or to the last day that it can mean. A month or an hour is traced like the year, but counts only once a sum or
+`make_date` joins it to one: `extract(month from time) = 12` asks about every December, and sets no limit. A series
+counts by its two ends, which catches the calendar that is joined to transfers and would show zeros for days to come.
+
+The price is some refusals of harmless queries. `extract(year from time) = 2025 and extract(month from time) = 3` is
+refused all through 2025, since each comparison is judged alone.

@@ -39,10 +39,10 @@ promised about the rows that come out of grouping sets, or of outer joins, where
 taken for a constant and left out of a sort. Later it found that `NOT IN` ignored NULLs for a constant operand,
 and that a condition with no column was pushed below a grand total, which then appeared though the condition was false.
 The last find, after about 30,000 queries, was that a `CASE` in an `IN` list could be taken for a constant. Finds had
-slowed to about one in 8,000 queries and had not stopped, so more is likely to be there.
+slowed to about one in 8,000 queries and had not stopped. [trusting-less](trusting-less.md) goes on from there.
 
 Nine differences were PostgreSQL's. With `where j = 0 group by rollup (j) order by j`, version 15 takes `j` for a constant
-and does not sort. The grammar now writes `j between 1 and 1`.
+and does not sort. The grammar now writes `j between 1 and 1`, over a subquery with `offset 0`.
 
 ## Choices
 
@@ -63,8 +63,3 @@ threads. Joins also had to be made to yield: one whose inputs were in memory cou
 
 `ROLLUP` over no rows was put down to DataFusion, which handles it. The missing grand total was ours: a scattered scan of
 no segments ran no task, so no aggregate ran at all.
-
-## What is left
-
-Memory is counted for joins, sorts, aggregates and whole-partition windows, and functions have limits on what they build.
-Rows between steps are not counted. Only a process for each query would close that.

@@ -1,6 +1,7 @@
 //! One node's query engine: its threads, memory and admission.
 
 use crate::exact::{distinct::CountDistinct, percentile::Percentile, sum::Summing};
+use crate::memory::Pool;
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, stars::SharedFirst};
 use crate::scatter::Cluster;
@@ -8,7 +9,6 @@ use crate::tables::series::SeriesFunction;
 use crate::threads::{HomeStore, Threads};
 use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::memory_pool::GreedyMemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults as Defaults};
 use datafusion::logical_expr::{AggregateUDF, planner::ExprPlanner};
@@ -163,7 +163,7 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
         .with_mode(DiskManagerMode::Directories(vec![config.dir.clone()]))
         .with_max_temp_directory_size(config.spill_bytes);
     let runtime = RuntimeEnvBuilder::new()
-        .with_memory_pool(Arc::new(GreedyMemoryPool::new(config.memory_bytes)))
+        .with_memory_pool(Arc::new(Pool::new(config.memory_bytes)))
         .with_disk_manager_builder(disk);
     let mut session = SessionConfig::new()
         .with_default_catalog_and_schema(crate::CATALOG, crate::SCHEMA)

@@ -83,7 +83,8 @@ impl From<DataFusionError> for QueryError {
         let message = match (causes.find_map(|cause| cause.downcast_ref::<Self>()), error.find_root()) {
             (Some(Self::Invalid(message)), _) => message.clone(),
             (Some(ours), _) => return ours.clone(),
-            (None, DataFusionError::ResourcesExhausted(_)) => {
+            (None, DataFusionError::ResourcesExhausted(cause)) => {
+                tracing::debug!(cause, "a query ran out of memory");
                 return Self::Limit(
                     "the query needs more memory than is free for queries: narrow it, or ask again".into(),
                 );

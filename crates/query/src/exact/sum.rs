@@ -26,11 +26,13 @@ const PLACES: usize = 18;
 pub(crate) enum Summing {
     Sum,
     Average,
+    /// The sum of numbers, with its point then moved left by this many places.
+    Shifted(u8),
 }
 
 impl AggregateUDFImpl for Summing {
     fn name(&self) -> &str {
-        if *self == Self::Sum { "sum" } else { "avg" }
+        if *self == Self::Average { "avg" } else { "sum" }
     }
 
     fn signature(&self) -> &Signature {
@@ -153,7 +155,12 @@ impl Total {
         let fractions = BigDecimal::new(self.fractions.into(), PLACES as i64);
         let sum =
             Number::read(&out.split_off(start))?.to_decimal() + fractions + *self.rest.clone().unwrap_or_default();
-        number::write_decimal(&if summing == Summing::Sum { sum } else { divide(&sum, &self.count.into()) }, out)
+        let result = match summing {
+            Summing::Sum => sum,
+            Summing::Average => divide(&sum, &self.count.into()),
+            Summing::Shifted(places) => sum * BigDecimal::new(1.into(), places.into()),
+        };
+        number::write_decimal(&result, out)
     }
 }
 

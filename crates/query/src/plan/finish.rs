@@ -1,10 +1,12 @@
 //! The last rewrites of an optimised plan. Each would hide something from the optimiser.
 
 use super::{budget, logic};
-use crate::exact::{ADDRESS, HASH, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
+use crate::exact::number::{Number, POWERS_OF_TEN};
+use crate::exact::{ADDRESS, HASH, NUMERIC, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
+use crate::exact::{arithmetic::Operation, sum::Summing};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, utils::merge_schema};
 use std::sync::Arc;
@@ -49,6 +51,16 @@ fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             (call.func, call.params.distinct) = (Arc::new(CountDistinct.into()), false);
             Ok(Transformed::yes(expr))
         }
+        // `sum(amount / 1e18)` is exactly `sum(amount) / 1e18`.
+        Expr::AggregateFunction(call)
+            if call.func.inner().downcast_ref() == Some(&Summing::Sum)
+                && let Some((Exact::Apply(Operation::Divide), [amount, unit])) = Exact::of(&call.params.args[0])
+                && amount.get_type(schema).is_ok_and(|data_type| data_type == NUMERIC)
+                && let Some(places) = zeros_of(unit) =>
+        {
+            (call.func, call.params.args) = (Arc::new(Summing::Shifted(places).into()), vec![amount.clone()]);
+            Ok(Transformed::yes(expr))
+        }
         Expr::Cast(cast)
             if *cast.field.data_type() == DataType::Date32
                 && cast.expr.get_type(schema).is_ok_and(|from| from == instant_type()) =>
@@ -57,4 +69,14 @@ fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         }
         _ => Ok(Transformed::no(expr)),
     }
+}
+
+/// The exponent of a constant power of ten.
+fn zeros_of(unit: &Expr) -> Option<u8> {
+    let unit = match unit.as_literal()? {
+        ScalarValue::Int64(unit) => i128::from((*unit)?),
+        ScalarValue::LargeBinary(unit) => Number::read(unit.as_ref()?).ok()?.to_i128()?,
+        _ => return None,
+    };
+    POWERS_OF_TEN.binary_search(&unit).ok()?.try_into().ok()
 }

@@ -1,7 +1,8 @@
 //! The plan node that hands out a fragment's tasks and gathers their rows.
 
+use super::shares::{Task, assigned, queues, shares};
 use super::{Cluster, TASKS_PER_THREAD, codec::Codec, task::Batches};
-use crate::tables::scan::{Piece, ScanExec, leaf_plan};
+use crate::tables::scan::{ScanExec, leaf_plan};
 use crate::{QueryError, threads::run_on};
 use bytes::Bytes;
 use datafusion::common::{Result, tree_node::TreeNodeRecursion};
@@ -13,16 +14,13 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered};
 use ledger::NodeName;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
-use std::{fmt, iter::successors, sync::Arc};
+use std::collections::BTreeSet;
+use std::{fmt, sync::Arc};
 
-/// The most pieces whose groups one node merges. More send less; fewer lose less work with a node.
-const MERGED_PIECES: usize = 512;
 /// A task's rows are held back until it ends, so that it can be run again. Past this they flow, and it cannot.
 const HELD_BYTES: usize = 16 << 20;
 /// Tasks under way for one scan, over all nodes.
 const MAX_TASKS: usize = 512;
-
 /// Each round of a search for a few rows has this many times the tasks of the one before.
 const ROUND_GROWTH: usize = 8;
 
@@ -35,13 +33,6 @@ pub(super) enum Gather {
     InOrder,
     /// Piece by piece, starting with few at once.
     UntilEnough,
-}
-
-/// Some pieces, and the node that is asked first. There is none if no node lists a copy.
-#[derive(Clone)]
-struct Task {
-    node: Option<NodeName>,
-    pieces: Vec<Piece>,
 }
 
 #[derive(Clone)]
@@ -96,6 +87,33 @@ impl ScatterExec {
         }))
     }
 
+    /// The tasks that one partition may have under way.
+    fn most_tasks(&self) -> usize {
+        (MAX_TASKS / self.queues.len()).max(TASKS_PER_THREAD)
+    }
+
+    fn as_done(self: Arc<Self>, queues: Vec<Vec<Task>>) -> Batches {
+        let most_queues = self.most_tasks() / TASKS_PER_THREAD;
+        let start = move |task| self.start(task);
+        let follow = move |queue| stream::iter(queue).map(start.clone()).buffer_unordered(TASKS_PER_THREAD).boxed();
+        stream::iter(queues).flat_map_unordered(most_queues, follow).try_flatten().boxed()
+    }
+
+    fn in_order(self: Arc<Self>, tasks: Vec<Task>) -> Batches {
+        let stores = self.scan.source.view.nodes.iter().filter(|node| node.info.roles.store && node.health.up);
+        let depth = (stores.count() * self.cluster.threads / self.queues.len()).clamp(1, self.most_tasks());
+        let (mut size, mut tasks) =
+            (if self.gather == Gather::UntilEnough { 1 } else { tasks.len() }, tasks.into_iter());
+        let rounds = std::iter::from_fn(move || {
+            let round: Vec<_> = tasks.by_ref().take(size).collect();
+            size *= ROUND_GROWTH;
+            (!round.is_empty()).then_some(round)
+        });
+        let start = move |task| self.start(task);
+        let follow = move |round| stream::iter(round).map(start.clone()).buffered(depth);
+        stream::iter(rounds).flat_map(follow).try_flatten().boxed()
+    }
+
     /// The pieces of a node that fails are shared out among their other holders. The last resort is this node, which
     /// reads whatever copies are left.
     fn run(self: Arc<Self>, Task { node, pieces }: Task) -> BoxFuture<'static, Result<Batches, QueryError>> {
@@ -145,45 +163,6 @@ fn described(fragment: &dyn ExecutionPlan) -> Vec<String> {
     displayable(fragment).indent(false).to_string().lines().map(|line| line.trim().into()).collect()
 }
 
-/// A task for each piece, at whichever of its holders has the least to read so far.
-fn assigned(scan: &ScanExec, pieces: &[Piece], failed: &BTreeSet<NodeName>) -> Vec<Task> {
-    let (view, mut loads) = (&scan.source.view, BTreeMap::<&NodeName, u64>::new());
-    let assign = |piece: &Piece| {
-        let holders =
-            view.files.get(piece.segment.events).map_or_else(Vec::new, |file| store::holders(&view.nodes, file));
-        let names = holders.into_iter().map(|holder| &holder.info.name).filter(|name| !failed.contains(name));
-        let node = names.min_by_key(|name| loads.get(name).copied());
-        node.into_iter().for_each(|name| *loads.entry(name).or_default() += piece.work());
-        Task { node: node.cloned(), pieces: vec![piece.clone()] }
-    };
-    pieces.iter().map(assign).collect()
-}
-
-/// A task for each node, with all that it is assigned.
-fn shares(scan: &ScanExec, pieces: &[Piece], failed: &BTreeSet<NodeName>) -> Vec<Task> {
-    let mut shares = BTreeMap::<_, Vec<Piece>>::new();
-    for task in assigned(scan, pieces, failed) {
-        shares.entry(task.node).or_default().extend(task.pieces);
-    }
-    shares.into_iter().map(|(node, pieces)| Task { node, pieces }).collect()
-}
-
-/// Cuts each node's share into tasks, and deals those to the partitions. A long share of groups is left to the node.
-fn queues(shares: Vec<Task>, partitions: usize, task_pieces: usize, has_groups: bool) -> Vec<Vec<Vec<Task>>> {
-    let (mut queues, mut turns) = (vec![Vec::new(); partitions], (0..partitions).cycle());
-    for Task { node, pieces } in shares {
-        let (queue_pieces, task_pieces) = match has_groups && pieces.len() > partitions * task_pieces {
-            true => (MERGED_PIECES, MERGED_PIECES),
-            false => (pieces.len().div_ceil(partitions), task_pieces),
-        };
-        for (queue, nth) in pieces.chunks(queue_pieces).zip(&mut turns) {
-            let task = |pieces: &[Piece]| Task { node: node.clone(), pieces: pieces.to_vec() };
-            queues[nth].push(queue.chunks(task_pieces).map(task).collect());
-        }
-    }
-    queues
-}
-
 impl fmt::Debug for ScatterExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "ScatterExec: {}", self.description)
@@ -201,25 +180,8 @@ impl ExecutionPlan for ScatterExec {
 
     fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let (scatter, queues) = (Arc::new(self.clone()), self.queues[partition].clone());
-        let start = move |task| scatter.start(task);
-        let most_tasks = (MAX_TASKS / self.queues.len()).max(TASKS_PER_THREAD);
-        let batches = if self.gather == Gather::AsDone {
-            let follow = move |queue| stream::iter(queue).map(start.clone()).buffer_unordered(TASKS_PER_THREAD).boxed();
-            stream::iter(queues).flat_map_unordered(most_tasks / TASKS_PER_THREAD, follow).try_flatten().boxed()
-        } else {
-            let stores = self.scan.source.view.nodes.iter().filter(|node| node.info.roles.store && node.health.up);
-            let depth = (stores.count() * self.cluster.threads / self.queues.len()).clamp(1, most_tasks);
-            let first = if self.gather == Gather::UntilEnough { 1 } else { usize::MAX };
-            let (mut tasks, sizes) =
-                (queues.into_iter().flatten(), successors(Some(first), |size| Some(size.saturating_mul(ROUND_GROWTH))));
-            let rounds = sizes
-                .map(move |size| tasks.by_ref().take(size).collect::<Vec<_>>())
-                .take_while(|round| !round.is_empty());
-            stream::iter(rounds)
-                .flat_map(move |round| stream::iter(round).map(start.clone()).buffered(depth))
-                .try_flatten()
-                .boxed()
-        };
+        let batches =
+            if self.gather == Gather::AsDone { scatter.as_done(queues) } else { scatter.in_order(queues.concat()) };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.err_into())))
     }
 }

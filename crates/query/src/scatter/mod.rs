@@ -6,6 +6,7 @@
 mod codec;
 mod exec;
 mod merge;
+mod shares;
 mod task;
 
 use crate::{plan::finish::finished, tables::scan::ScanExec, threads::Threads};

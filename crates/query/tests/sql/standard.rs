@@ -134,6 +134,7 @@ async fn windows_and_sort_keys_are_read_as_written() {
             "!another order",
         ),
         (format!("select rpad('a', n, 'b') from {v} order by n"), ""),
+        (format!("select sum(n * 0.5 / 100), sum(distinct (k * 1.0 / 1e2)), sum(n / 10) from {v}"), "0.225 0.06 4"),
         ("select 1 isnull".into(), "!IS NULL"),
     ];
     Cluster::new().await.expect(&cases).await;
@@ -253,6 +254,21 @@ async fn a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for() {
         let small = |config: &mut query::Config| (config.memory_bytes, config.wide_rows) = (64 << 20, wide_rows);
         Cluster::empty(None, small).await.filled().await.expect(&cases).await;
     }
+}
+
+#[tokio::test]
+async fn sorts_and_aggregates_larger_than_memory_spill() {
+    let small = |config: &mut query::Config| (config.memory_bytes, config.wide_rows) = (96 << 20, 0);
+    let rows = "(select tx_hash, data, block * 100 + value n from events, generate_series(1, 60)) t";
+    let events = events_in(corvid::Span::new(0, W + 1)) * 60;
+    let cases = [
+        (
+            format!("select max(r) from (select row_number() over (order by tx_hash, n, data) r from {rows}) u"),
+            events.to_string(),
+        ),
+        (format!("select sum(c) from (select count(*) c from {rows} group by tx_hash, n, data) u"), events.to_string()),
+    ];
+    Cluster::empty(None, small).await.filled().await.expect(&cases).await;
 }
 
 #[tokio::test]
