@@ -35,3 +35,13 @@ where it had to refuse: its neighbours keep its entries.
 
 `log` still reads the whole log, in batches, keeping only what it will return. Pieces are not in order of time, and the
 ledger does not know their times.
+
+## When every copy is lost
+
+The reader passed over a piece with no copy, so that it would not take the rest of the log with it. The checker wiped six disks
+at once and got a log that lacked 75 entries and did not say so. The dead pieces also counted as under-replicated for ever.
+
+Failing every later reading would have been as bad. Naming the lost node and times would need both in the ledger, a change of its
+stored format. So a dead piece is replaced, by the commit that replaces any piece, with a note of the loss. The note is in the
+log itself, so it outlives a restore. It gives only an upper limit on the time. The neighbour's piece often has the same entries,
+so it says that they *may* be missing.

@@ -152,6 +152,9 @@ impl Administer {
         };
         let reply: Value = serde_json::from_slice(&body)?;
         options.format.print(&reply, &Rows::pick(list.map_or(&reply, |list| &reply[list]), columns))?;
+        if let Some(time) = reply["losses"].as_array().and_then(|losses| losses.last()?["time"].as_str()) {
+            options.format.remark(&format!("Part of the log was lost: entries from before {time} may be missing."))?;
+        }
         Ok(ExitCode::SUCCESS)
     }
 

@@ -55,15 +55,20 @@ impl Filter {
 struct Log {
     #[schema(value_type = Vec<Entry>)]
     entries: BTreeSet<Entry>,
+    /// A note for each piece of the log that lost every copy, and may have held entries that were asked for.
+    #[schema(value_type = Vec<Entry>)]
+    losses: BTreeSet<Entry>,
 }
 
 /// Who asked what, at which bound, oldest first.
 #[utoipa::path(get, path = "/v1/log", params(Filter), responses((status = OK, body = Log), ApiError))]
 async fn query_log(State(node): App, _: Admin, Params(filter): Params<Filter>) -> Result<Json<Log>> {
     let mut batches = std::pin::pin!(node.query_log.entries().await.map_err(ApiError::unavailable)?);
-    let mut entries = BTreeSet::new();
+    let (mut entries, mut losses) = (BTreeSet::new(), BTreeSet::new());
     while let Some(batch) = batches.try_next().await.map_err(ApiError::unavailable)? {
-        entries.extend(batch.into_iter().filter(|entry| filter.admits(entry)));
+        let (lost, asked): (Vec<_>, Vec<_>) = batch.into_iter().partition(Entry::is_loss);
+        losses.extend(lost.into_iter().filter(|loss| filter.since.is_none_or(|since| since <= loss.time)));
+        entries.extend(asked.into_iter().filter(|entry| filter.admits(entry)));
         while filter.limit.is_some_and(|limit| entries.len() > limit) {
             entries.pop_first();
         }
@@ -71,7 +76,7 @@ async fn query_log(State(node): App, _: Admin, Params(filter): Params<Filter>) -
             return Err(ApiError::limit(format!("over {MAX_ENTRIES} entries match: narrow `since` and `until`")));
         }
     }
-    Ok(Json(Log { entries }))
+    Ok(Json(Log { entries, losses }))
 }
 
 /// What the chain cannot give again, for `ledgerproof restore`. It holds the signing key, so keep it secret.

@@ -1,7 +1,7 @@
 //! The entries that have left the spools: compressed pieces in the store, with the same copies as everything else.
 
-use super::Entry;
 use super::spool::Spool;
+use super::{Entry, line};
 use anyhow::{Error, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -17,6 +17,8 @@ const PIECE_BYTES: usize = 256 << 10;
 
 /// Entries that are parsed at a time. The whole log would not fit in memory.
 const BATCH_ENTRIES: usize = 4096;
+
+const ZSTD_LEVEL: i32 = 1;
 
 pub struct Archive {
     ledger: Arc<dyn Ledger>,
@@ -38,16 +40,31 @@ impl Archive {
             let Some(outgoing) = block_in_place(|| spool.outgoing())? else { break };
             let (replaces, earlier) = open_piece.take().filter(|(_, bytes)| bytes.len() < PIECE_BYTES).unzip();
             let mut bytes = Vec::from(earlier.unwrap_or_default());
-            block_in_place(|| zstd::stream::copy_encode(File::open(&outgoing)?, &mut bytes, 1))?;
+            block_in_place(|| zstd::stream::copy_encode(File::open(&outgoing)?, &mut bytes, ZSTD_LEVEL))?;
             let bytes = Bytes::from(bytes);
-            let grant = Grant::acquire(&self.ledger, Some(Task::Archive)).await?;
-            let piece = grant.next_name();
-            let files = self.store.put(vec![(piece, bytes.clone())], Priority::Bulk).await?;
-            grant.commit(files, Work::Archive { piece, replaces }).await?;
-            *open_piece = Some((piece, bytes));
+            *open_piece = Some((self.commit(bytes.clone(), replaces).await?, bytes));
             fs::remove_file(outgoing)?;
         }
         Ok(())
+    }
+
+    /// Puts a note in the place of each piece that has lost every copy. Nothing can make such a piece again.
+    pub async fn write_off_lost(&self, note: impl Fn(FileId) -> Entry) -> Result<()> {
+        let view = self.ledger.view();
+        let is_lost = |piece: &FileId| view.files.get(*piece).is_some_and(|file| file.copies.is_empty());
+        for piece in view.query_log.iter().copied().filter(is_lost) {
+            self.commit(zstd::encode_all(&line(&note(piece))[..], ZSTD_LEVEL)?.into(), Some(piece)).await?;
+            tracing::error!(%piece, "a piece of the query log has lost every copy");
+        }
+        Ok(())
+    }
+
+    async fn commit(&self, bytes: Bytes, replaces: Option<FileId>) -> Result<FileId> {
+        let grant = Grant::acquire(&self.ledger, Some(Task::Archive)).await?;
+        let piece = grant.next_name();
+        let files = self.store.put(vec![(piece, bytes)], Priority::Bulk).await?;
+        grant.commit(files, Work::Archive { piece, replaces }).await?;
+        Ok(piece)
     }
 
     /// The entries that `view` lists, in no order and with repeats.
@@ -55,13 +72,9 @@ impl Archive {
         let (store, pieces) = (self.store.clone(), view.query_log.clone());
         let read = move |piece| {
             let (store, view) = (store.clone(), view.clone());
-            async move {
-                // A piece whose every copy is lost is gone for good, and must not take the rest of the log with it.
-                let Some(file) = view.files.get(piece).filter(|file| !file.copies.is_empty()) else { return Ok(None) };
-                batches(store.read_all(file).await?).map(Some)
-            }
+            async move { batches(store.read_all(view.files.get(piece).expect("a view lists its pieces")).await?) }
         };
-        stream::iter(pieces).then(read).try_filter_map(async |batches| Ok(batches.map(stream::iter))).try_flatten()
+        stream::iter(pieces).then(read).map_ok(stream::iter).try_flatten()
     }
 }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use corvid::{B256, Height};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
-use ledger::{Ledger, State};
+use ledger::{Ledger, NodeName, State};
 use net::{Call, Peers, Routes};
 use serde::{Deserialize, Serialize};
 use spool::Spool;
@@ -61,6 +61,13 @@ pub struct Entry {
     pub funds_version: Option<u64>,
     pub decoder_version: Option<u64>,
     pub error: Option<String>,
+}
+
+impl Entry {
+    /// Whether this is the cluster's own note that entries from before its time may be missing. No user's name is empty.
+    pub fn is_loss(&self) -> bool {
+        self.user.is_empty()
+    }
 }
 
 /// A request's bound, if it has one, or why it failed.
@@ -115,7 +122,7 @@ impl QueryLog {
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(ARCHIVE_INTERVAL).await;
-                if let Err(error) = timed.archive.take_from(&timed.spool).await {
+                if let Err(error) = timed.tend().await {
                     tracing::warn!(error = format!("{error:#}"), "could not archive the query log yet");
                 }
             }
@@ -123,13 +130,32 @@ impl QueryLog {
         Ok(log)
     }
 
+    async fn tend(&self) -> Result<()> {
+        self.archive.take_from(&self.spool).await?;
+        let is_first = keepers(&self.ledger.view()).next().is_some_and(|first| first.name == *self.name());
+        if is_first { self.note_losses().await } else { Ok(()) }
+    }
+
+    async fn note_losses(&self) -> Result<()> {
+        let lost = || Err("it has lost every copy, so entries from before this time may be missing".into());
+        self.archive.write_off_lost(|piece| self.entry("", format!("piece {piece} of the query log"), lost())).await
+    }
+
+    fn name(&self) -> &NodeName {
+        self.ledger.vitals().node()
+    }
+
     /// Notes a request and how it ended. An answer that cannot be noted must not be sent.
     pub async fn record(&self, user: &str, request: String, outcome: Outcome) -> Result<()> {
+        self.keep(line(&self.entry(user, request, outcome)).into()).await
+    }
+
+    fn entry(&self, user: &str, request: String, outcome: Outcome) -> Entry {
         let stamp = outcome.as_ref().ok().copied().flatten();
-        let entry = Entry {
+        Entry {
             time: jiff::Timestamp::now(),
             nonce: rand::random(),
-            node: self.ledger.vitals().node().to_string(),
+            node: self.name().to_string(),
             user: user.to_owned(),
             request: abridged(request),
             block: stamp.and_then(|stamp| stamp.block),
@@ -138,8 +164,7 @@ impl QueryLog {
             funds_version: stamp.map(|stamp| stamp.funds_version.0),
             decoder_version: stamp.map(|stamp| stamp.decoder_version.0),
             error: outcome.err().map(abridged),
-        };
-        self.keep(line(&entry).into()).await
+        }
     }
 
     /// Writes to this node's spool and the next node's, with others standing in. If only one can write, one must do.
@@ -168,7 +193,7 @@ impl QueryLog {
 
     /// The addresses of the keepers that follow this node by name, round the ring.
     fn neighbours(&self, count: usize) -> Vec<String> {
-        let (view, own) = (self.ledger.view(), self.ledger.vitals().node());
+        let (view, own) = (self.ledger.view(), self.name());
         let [after, before] = [true, false]
             .map(|after| keepers(&view).filter(move |node| node.name != *own && (node.name > *own) == after));
         after.chain(before).take(count).map(|node| node.address.clone()).collect()
@@ -182,6 +207,7 @@ impl QueryLog {
             flushed.map_err(|error| anyhow!("{} could not archive its query log: {error}", node.name))
         };
         try_join_all(keepers(&view).map(flush)).await?;
+        self.note_losses().await?;
         Ok(self.archive.read(self.ledger.confirmed_view().await?))
     }
 

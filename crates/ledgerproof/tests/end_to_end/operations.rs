@@ -147,6 +147,26 @@ async fn an_answered_question_is_in_the_log_though_its_node_loses_its_disk_at_on
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_lost_every_copy_says_so_and_leaves_no_file_short() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
+    cli(admin, &["sql", "SELECT 'soon lost'"]).await?;
+    assert_eq!(cli(admin, &["log"]).await?["losses"], json!([]));
+    cluster.kill()?;
+    cluster.nodes.iter().try_for_each(|node| std::fs::remove_dir_all(node.dir.join("store")))?;
+    cluster.start()?;
+
+    let log = until("the log", || async { cli(admin, &["log", "--user", "admin"]).await }).await?;
+    assert!(log["losses"][0]["error"].is_string(), "{log}");
+    let is_whole = || async { require(cluster.status().await?.under_replicated == 0, "some files are short") };
+    until("every file to have its copies", is_whole).await?;
+    let backup = world.turn.site.dir.join("backup.json");
+    cli(admin, &["backup", "--out", text(&backup)]).await?;
+    assert!(std::fs::read_to_string(backup)?.contains("lost every copy"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_outlives_the_whole_cluster() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (old, site) = (&world.cluster.manifest, &world.turn.site);
