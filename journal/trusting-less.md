@@ -35,7 +35,7 @@ no scan would skip anything.
 
 ## What the generator cannot see
 
-It tries only syntax that someone thought of. So about 250 more one-line probes were written for the corners of the grammar, and run
+It tries only syntax that someone thought of. So about 280 more one-line probes were written for the corners of the grammar, and run
 against both. They found that `percentile_cont` cut its weights to six digits (8.499985 for 8.5), that `ROW(a, b) = ROW(..)`
 ignored NULLs, that `ORDER BY (1)` and `x ISNULL` were misread, and that `array_agg` ignored a sorted subquery's order. The
 standard allows the last, but PostgreSQL's users rely on it, so it is refused. Pairs of expressions that DataFusion gives one
