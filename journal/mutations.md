@@ -46,3 +46,6 @@ Both were shown by a failing test and then fixed.
   signed two histories could so be certified with no conflict raised.
 - The handover to backfill dropped all of the tip's segments, even whole signed windows above a gap. The harness could not see it,
   as it counts only the records of blocks that were settled when it began.
+
+All 22 patches were later run in one pass, at `4d23a83`. Every named test passed unchanged and failed under its patch. It took 40
+minutes on a shared machine, with the dependencies already built.
