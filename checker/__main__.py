@@ -37,8 +37,8 @@ def run(options: argparse.Namespace) -> bool:
     with demo(options.binary, folder, profile, options.nodes) as (cluster, nodes):
         corvid = json.loads(cluster.read_text())["corvid"]
         load = Load(cluster, folder / "record.jsonl", options.seed)
-        load.wait_for_watermark()
         with Faults(nodes, load.client, corvid).injected(options.seed):
+            load.wait_for_watermark()
             load.run(options.seconds, options.clients)
         load.finish()
         recorded = history.load(folder / "record.jsonl")

@@ -40,6 +40,7 @@ class Admin(Visitor):
         body = "fund,wallet,from_block,to_block\n" + "".join(f"{f},{row}\n" for f in funds for row in self._holds())
         if self.call("import", {"body": body}).answered:
             self.shared.funds += [fund for fund in funds[: FUNDS + 1] if fund not in self.shared.funds] * 3
+            self.drill(funds[0])
 
     def _holds(self) -> list[str]:
         # A wallet that is never repeated makes each import a change, and so a version of its own.

@@ -38,6 +38,16 @@ class Visitor:
         time.sleep(PAUSE_S)
         return entry
 
+    def drill(self, fund: str) -> None:
+        """Asks one node about one span in every way, so that what it keeps from one answer meets the next question."""
+        node, at = self.random.choice(self.client.uncrowded_nodes()), self.block()
+        questions: list[tuple[str, Ask]] = [("holdings", {}), ("statement", {}), ("movements", {"limit": 7})]
+        if at:
+            after = self.random.randrange(at)
+            questions += [("holdings", {"at": after}), ("statement", {"after": after})]
+        for kind, ask in self.random.sample(questions, len(questions)):
+            self.client.call(node, kind, {"fund": fund, "at": at} | ask)
+
     def block(self) -> int:
         """A certified block, often a recent one or one at a checkpoint's edge."""
         top = self.shared.watermark
@@ -94,6 +104,8 @@ class Analyst(Visitor):
 
     def holdings(self) -> None:
         self.ask("holdings", self.subject() | self.bound())
+        if self.random.random() < 0.3:
+            self.drill(self.random.choice(self.shared.funds))
 
     def statement(self) -> None:
         self.ask("statement", self.subject() | self.period())

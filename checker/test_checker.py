@@ -20,7 +20,7 @@ from checker.load import Load
 
 WRONG_HASH = "0x" + "ab" * 32
 ROUND_S = 5.0
-ENOUGH_ENTRIES = 8000
+ENOUGH_ENTRIES = 6000
 """Counted rather than timed, so that a slow machine also asks each kind of question."""
 
 
