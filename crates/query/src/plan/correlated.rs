@@ -4,11 +4,15 @@
 //! to any grouping on the way. That is right only through certain steps, so all others are refused.
 
 use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
+use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{Distinct, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, ident};
+use datafusion::logical_expr::{
+    Distinct, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, ident, when,
+};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+use std::sync::Arc;
 
 /// What stands between the top of a subquery and one of its steps.
 #[derive(Clone, Copy)]
@@ -24,6 +28,22 @@ struct Above {
 
 pub(super) fn check(subquery: &Subquery, is_test: bool) -> Result<()> {
     check_step(&subquery.subquery, Above { is_test, has_steps: false, has_constant: false, has_grouping: false })
+}
+
+/// A subquery that stands for one value. With no row that is NULL, so a total's `HAVING` can become a `CASE`.
+pub(super) fn scalar(mut subquery: Subquery) -> Result<Expr> {
+    if let LogicalPlan::Projection(results) = &*subquery.subquery
+        && let (LogicalPlan::Filter(having), [result]) = (&*results.input, &results.expr[..])
+        && matches!(&*having.input, LogicalPlan::Aggregate(total) if total.group_expr.is_empty())
+        && is_correlated(&having.input)
+    {
+        let value = when(having.predicate.clone(), result.clone().unalias()).end()?;
+        let named = value.alias(results.schema.field(0).name());
+        subquery.subquery = Arc::new(LogicalPlanBuilder::from(having.input.clone()).project([named])?.build()?);
+    }
+    check(&subquery, false)?;
+    // DataFusion forgets that there may be no row.
+    Ok(Exact::Nullable.call(vec![Expr::ScalarSubquery(subquery)]))
 }
 
 fn is_correlated(plan: &LogicalPlan) -> bool {

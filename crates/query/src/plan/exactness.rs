@@ -206,10 +206,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => exact_subquery(expr, subquery, schema)?,
-        // DataFusion forgets that a subquery with no row gives NULL.
-        Expr::ScalarSubquery(subquery) => {
-            return correlated::check(subquery, false).map(|()| Exact::Nullable.call(vec![expr]));
-        }
+        Expr::ScalarSubquery(subquery) => return correlated::scalar(subquery.clone()),
         Expr::Exists(test) => correlated::check(&test.subquery, true)?,
         Expr::AggregateFunction(call) => exact_aggregate(&mut call.func, &mut call.params.args, schema)?,
         Expr::WindowFunction(call) => exact_window(call, schema)?,

@@ -94,7 +94,7 @@ async fn keys_subqueries_and_orders_are_not_trusted_too_far() {
                 .into(),
             "512 true",
         ),
-        (format!("select (select count(*) from {v} where k = b.block having count(*) = 2) from blocks b"), "!HAVING"),
+        (format!("select (select count(*) from {v} where k = b.block having count(*) < 2) from blocks b where block = 1"), "null"),
         (format!("select * from blocks b, lateral (select distinct k from {v} where n < b.block) t"), "!a grouping"),
         (format!("select count(*) from blocks b where exists (select 1 from {v} where n < b.block limit 1)"), "506"),
     ];
