@@ -60,10 +60,10 @@ cached right answer. Ten seconds after the source returned, the answers were byt
 
 ## Not covered
 
-It cuts no network and no power, and its faults begin only once a first block is certified. It checks that undecoded
-counts repeat, and not that they are right. Its oracle is plain Python: judging a run on 1.7M events took minutes.
+It cuts no network and no power. It has no ABIs, so it knows which events should be undecoded only among ERC-20 transfers.
+Its oracle is plain Python: judging a run on 1.7M events took minutes.
 
-## The repeat on the final code
+## The repeat on 0.1.0
 
 Every run is of b44f902, on seeds not used before (the long scenarios keep their own), and was made once. None broke a
 promise, and no node panicked.
@@ -77,3 +77,64 @@ promise, and no node panicked.
 The separate machines lost power singly and all at once, and had partitions, a paused leader, three 30-block forks and a
 withheld event. Their chain had 653,000 events, and the faults came after its backfill. The harness could not judge the gaps
 of that run, so its 38 replies that listed one were read separately: each named only the withheld event.
+
+## After 0.1.0: large clusters
+
+**Problem.** Placement, the holdings index, the wire codec, the query log and much of SQL changed. Keepers exist only from
+13 nodes, and no scenario had more than 8. Reading the checker beside the manual, again without the product's source,
+showed that it could not have reached much of the new code.
+
+| Blind spot | Now |
+|---|---|
+| Its 150,000 events never made a wide scan, and 3,200 blocks never gave a fund two keepers | `long-history.toml`: 600,000 events in 1.1M blocks, with two gaps that hold W while the rest is folded |
+| Clients wait for each reply, so a paused node soon holds them all | They avoid a node with two requests open |
+| Faults began at the first answer. In one run that came with 45% of history certified. | They begin with the cluster, and half aim at the leader or the tip's owner |
+| Holdings on an orphaned branch were never judged, since the branch is gone by then | One provisional query subtracts the transfers from `holdings()`, and must return nothing |
+| No import was large enough to have the index written anew | Some change 70 funds |
+| Nothing judged undecoded counts, CSV exports, limits past W in SQL, a repeated ABI, or the admin's part of the log | Each has a check and a doctored record |
+
+The check of limits failed 53 of 162 times on 681d5ce, which is from before limits in text were refused, and never after.
+
+### Runs
+
+Each was made once, on a shared 32-core machine whose load average was from 16 to 92. The checker grew between them: the
+first has none of the additions above, and those from seed 9308 have all.
+
+| Commit | Run | Nodes | Seed | Faults | Requests |
+|---|---|---|---|---|---|
+| 681d5ce | `checker run` | 14 | 9301 | 54 | 13,676 |
+| 681d5ce | `sixteen-nodes.toml` | 16 | 9101 | 40 | 11,241 |
+| 5368773 | `checker run` | 16 | 9302 | 57 | 16,850 |
+| 5368773 | The same on 1.1M blocks; the first without the gaps | 18, 15, 20 | 9303, 9304, 9307 | 60, 50, 49 | 11,423, 4,065, 10,478 |
+| 5368773 | Harness: churn, lost disks and total restarts, during a slow backfill | 24 | 9102 | 79 | 18,894 |
+| 5368773 | Harness: separate roles, lying sources, clocks and full disks | 20 | 9103 | 52 | 8,463 |
+| 5368773 | Harness, timed: one fault at a time, just before a checkpoint | 14 | 9104 | 14 | 14,963 |
+| 5368773 | Checker: one record across an upgrade from 0.1.0, then faults while two nodes drain | 14 | 9306 | 41 | 12,805 |
+| 5368773 | Checker: six stores wiped at once. **Failed.** | 14 | 9305 | 47 | 23,509 |
+| 38ce5f5 | The 13 long scenarios, with 20,000 added to each seed | 3 to 16 | | 339 | 171,420 |
+| 38ce5f5 | `checker run` on 1.1M and on 500,000 blocks | 16, 8 | 9308, 9310 | 46, 38 | 4,382, 7,933 |
+| 8505fe1 | `checker run`, and on 500,000 blocks | 24, 8 | 9309, 9310 | 50, 39 | 17,212, 7,532 |
+| 2d06311 | Six stores wiped at once, after the fix | 14 | 9305 | 48 | 25,535 |
+
+No answer was wrong, no node panicked, and no limit on lag was passed. The worst lag was 0.76 s when healthy, and 2.19 s
+with one node failing.
+
+### What it found
+
+**The query log was silently short.** With six of 14 disks wiped at once, segments and the index came back, but 75 of the
+admin's 3,093 judged entries were gone. That loss is beyond the fault model. Hiding it was not: `log` answered 200 with no
+sign of it, and `under_replicated` stayed at 2 with no cause given. The log now keeps a note of each lost piece. The repeat
+lost 63 entries, listed four such notes, and healed. The checker excuses no lost entry, so this fault is not among its own.
+
+**The certificate page is enough.** A script written from it and from the chain's page accepted seven real files, of every
+kind, at the first try. It refused all 641 changes of one field, as `verify` did. The page had six small omissions, such as
+what `books_sha256` is a hash of, and now has them.
+
+### What it missed
+
+A review of the code found a wrong answer that every run above had passed: after a long scan for a balance, a statement
+over the same span on the same node showed the net change as the inflow (fixed in 27ecfc9). My guess was that random
+questions seldom meet on one node and span, so clients now also ask one node about one span in every way, and do so right
+after an import. Two more runs on the faulty commit, seeds 9308 and 9310, still passed. The bug also needs an index that
+covers only part of the span, which on these chains probably lasts moments. So a clean record says little about a half-built index
+or a node's caches, and those rest on the index's own model tests.
