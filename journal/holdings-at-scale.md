@@ -89,9 +89,11 @@ fold of that span would have recalled the same sum, and stored it.
 It needed more than 16 segments to scan, files on other nodes for the rest, and the same span twice. A long scan now asks
 its holders for full sums. Adding the detail to the key would have been as safe, but would scan again for the statement.
 
-The model test had drawn each period's start at random, so it almost never had the span of a balance. It now starts a quarter
-of them at block 0. Its files had also all been on the same three nodes, and its nodes had shared one view. A second layout
-scatters the files, and has most nodes see the ledger up to 600 ms late.
+The model test had drawn each period's start at random, so it almost never had the span of a balance. Its files had also all
+been on the same three nodes, and its nodes had shared one view. We first added a layout that scatters the files and has most
+nodes see the ledger up to 600 ms late, and started a quarter of the periods at block 0. With the bug put back, 40 seeds of that
+passed, probably because the node that remembers was seldom the one asked. The test now asks each node for a replaced
+definition's statement from block 0, and in the first layout that found the bug in 3 of 15 seeds. Both layouts were kept.
 
 ## On the full chain
 

@@ -130,15 +130,22 @@ impl Trial {
             let decoder =
                 DecoderVersion(self.rng.random_range(0..=view.decoders.active.0 * 3).min(view.decoders.active.0));
             let as_of = AsOf { decoder, ..self.world.as_of(block, version) };
-            self.check_subject(&as_of, &subject, &Naive::new(&stakes, &transfers)).await;
+            let naive = Naive::new(&stakes, &transfers);
+            self.check_subject(&as_of, &subject, &naive).await;
             self.check_reconciliation(&as_of, &transfers).await;
+            let is_replaced = view.funds.get(name, version) != view.funds.get(name, view.funds.version);
+            // Some node has just scanned a replaced definition from block 0, and may recall that for a statement.
+            if is_replaced && matches!(subject, Subject::Fund(_)) {
+                for node in self.world.nodes.clone() {
+                    self.check_period(&node, &as_of, &subject, &naive, 0).await;
+                }
+            }
         }
     }
 
     async fn check_subject(&mut self, as_of: &AsOf, subject: &Subject, naive: &Naive<'_>) {
         let node = self.world.nodes.choose(&mut self.rng).unwrap().clone();
-        // A period from block 0 has the same span as a balance, and so meets what was remembered for that.
-        let first = if self.rng.random_bool(0.25) { 0 } else { self.block_below(as_of.block + 1) };
+        let first = self.block_below(as_of.block + 1);
         self.check_period(&node, as_of, subject, naive, first).await;
     }
 
