@@ -6,7 +6,7 @@
 use crate::definition::Name;
 use crate::gather::{Gatherer, PATIENCE};
 use crate::plan::Detail;
-use crate::remote::{BRIEF_SILENCE, LONG_SILENCE};
+use crate::remote::Patience;
 use crate::{AsOf, HoldingsError, keepers, section};
 use corvid::{Address, Height, Span};
 use foldhash::HashMap;
@@ -195,7 +195,7 @@ async fn news(
     asker: Asker,
 ) -> Result<Firsts, HoldingsError> {
     let keeper = keepers::choose(keepers::of_index(&view), 0, 0).filter(|_| asker == Asker::Question);
-    let patience = if decoder == view.decoders.active { BRIEF_SILENCE } else { LONG_SILENCE };
+    let patience = if decoder == view.decoders.active { Patience::LookUp } else { Patience::Scan };
     let here = read(&gatherer, &view, decoder, span).boxed();
     gatherer.remote.call_or(keeper, || News { decoder, span }, patience, here).await
 }

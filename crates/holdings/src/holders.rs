@@ -4,7 +4,7 @@ use crate::HoldingsError;
 use crate::cache::Sections;
 use crate::definition::Key;
 use crate::plan::Detail;
-use crate::remote::{BRIEF_SILENCE, Remote};
+use crate::remote::{Patience, Remote};
 use crate::section::{self, Piece};
 use bytes::Bytes;
 use corvid::Span;
@@ -81,7 +81,7 @@ impl Holders {
         let read = move |holder, share: Read| async move {
             let Some(holder) = holder else { return self.read_here(&share).await };
             let next = async { share.sum(self.read_by_rank(view, share.clone(), rank + 1).await?).await };
-            let sums = self.remote.call_or(view.nodes.get(holder), || share.clone(), BRIEF_SILENCE, next).await?;
+            let sums = self.remote.call_or(view.nodes.get(holder), || share.clone(), Patience::LookUp, next).await?;
             Ok((0..).map(|nth| (nth, share.span)).zip(sums).collect())
         };
         let reads: Vec<_> =

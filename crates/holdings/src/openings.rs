@@ -4,7 +4,7 @@ use crate::cache::weight;
 use crate::definition::{Definition, Key, Name};
 use crate::gather::{Gatherer, Order};
 use crate::plan::Detail;
-use crate::remote::{BRIEF_SILENCE, LONG_SILENCE};
+use crate::remote::Patience;
 use crate::section::{self, Piece};
 use crate::{AsOf, HoldingsError, keepers};
 use bytes::Bytes;
@@ -107,8 +107,8 @@ impl Openings {
             let key = definitions.first().map_or(0, |definition| definition.key);
             let is_indexed = cut.decoder == view.decoders.active && names().all(|name| name.is_current(&view.funds));
             let (keeper, patience) = match is_indexed {
-                true => (keepers::choose(keepers::of_index(view), key, cut.end / ERA_BLOCKS), BRIEF_SILENCE),
-                false => (keepers::choose(keepers::of_scans(view), key, 0), LONG_SILENCE),
+                true => (keepers::choose(keepers::of_index(view), key, cut.end / ERA_BLOCKS), Patience::LookUp),
+                false => (keepers::choose(keepers::of_scans(view), key, 0), Patience::Scan),
             };
             let call = || Net { names: names().cloned().collect(), cut };
             self.gatherer.remote.call_or(keeper, call, patience, self.work_out(view, definitions, cut).boxed()).await

@@ -2,7 +2,7 @@
 
 use crate::HoldingsError;
 use crate::definition::{Definition, Key, Name};
-use crate::remote::{LONG_SILENCE, Remote};
+use crate::remote::{Patience, Remote};
 use crate::roster::Roster;
 use crate::section::{self, Piece};
 use bytes::Bytes;
@@ -122,7 +122,7 @@ impl Scanner {
                     let names = || definitions.iter().map(|definition| definition.name.clone()).collect();
                     let scan = || Scan { names: names(), targets: targets.clone(), revision: view.revision };
                     let local = self.scan_here(view, definitions.to_vec(), &targets);
-                    let sections = self.remote.call_or(holder, scan, LONG_SILENCE, local).await?;
+                    let sections = self.remote.call_or(holder, scan, Patience::Scan, local).await?;
                     Ok(targets.into_iter().zip(sections).collect())
                 };
                 calls.push((round, call.boxed()));

@@ -49,7 +49,7 @@ impl Holdings {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let remote = Remote { ledger: ledger.clone(), peers };
+        let remote = Remote::new(ledger.clone(), peers);
         let gatherer = Arc::new(Gatherer::new(remote, store.clone(), config.cache_bytes / 8 * 5));
         let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {
