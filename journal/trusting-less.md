@@ -41,7 +41,7 @@ ignored NULLs, that `ORDER BY (1)` and `x ISNULL` were misread, and that `array_
 standard allows the last, but PostgreSQL's users rely on it, so it is refused. Pairs of expressions that DataFusion gives one
 name were all refused, and none confused.
 
-Some differences stay, and the manual names them: the last digits and the spelling of floats, `char(n)`, and DataFusion's own
+Some differences stay, and the manual names them: the last digits of floats, how some values are spelt, `char(n)`, and DataFusion's own
 functions on arrays and regular expressions.
 
 ## Wrong guesses

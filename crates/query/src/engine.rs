@@ -42,7 +42,7 @@ pub struct Config {
     pub queue_limit: Duration,
     /// The rows to be read from which a query counts as wide.
     pub wide_rows: u64,
-    /// The segments that a wide query reads in one turn on a thread. More merge more groups; fewer make others wait less.
+    /// The segments that a wide query reads in one turn on a thread. More merge more groups, but others wait longer.
     pub task_pieces: usize,
     /// How long any other query may run before it counts as wide after all.
     pub quick_time: Duration,

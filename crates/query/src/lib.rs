@@ -2,7 +2,7 @@
 //!
 //! A [`Bound`] is the block that an answer ends at. An [`Engine`] pins one as a [`Snapshot`], and a [`Session`] over
 //! that plans statements (`plan`), reads `tables`, runs wide scans where their data is (`scatter`), and gives an
-//! [`Answer`] to `render`. `exact` has the number type.
+//! [`Answer`] to `render`. `exact` has the number type, and `memory` the limit that all queries share.
 
 mod at;
 mod bound;

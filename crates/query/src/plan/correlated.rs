@@ -1,7 +1,7 @@
 //! Subqueries that name the outer row.
 //!
-//! DataFusion makes a join of one by lifting the conditions that name the outer row to its top, and adding their columns
-//! to any grouping on the way. That is right only through certain steps, so all others are refused.
+//! DataFusion makes a join of one by lifting the conditions that name the outer row to its top, and adding their
+//! columns to any grouping on the way. That is right only through certain steps, so all others are refused.
 
 use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
 use crate::exact::function::Exact;
@@ -52,7 +52,10 @@ fn is_correlated(plan: &LogicalPlan) -> bool {
 
 fn check_step(plan: &LogicalPlan, above: Above) -> Result<()> {
     let outer = plan.all_out_ref_exprs();
-    let is_shadowed = |outer: &Expr| matches!(outer, Expr::OuterReferenceColumn(_, column) if plan.schema().columns().contains(column));
+    let is_shadowed = |outer: &Expr| match outer {
+        Expr::OuterReferenceColumn(_, column) => plan.schema().columns().contains(column),
+        _ => false,
+    };
     let passed = match plan {
         _ if outer.is_empty() => return Ok(()),
         _ if outer.iter().any(is_shadowed) => Err("the outer table's name"),
@@ -136,8 +139,34 @@ pub(super) fn on_columns(filter: Filter) -> Result<LogicalPlan> {
     }
 }
 
-/// Follows the rules that turn subqueries into joins. What they leave, a later pass would try again after its conditions
-/// have moved inside, where a table may have the same name as the outer one.
+/// Comes before the rules that turn subqueries into joins, since simplifying can make a constant of a result.
+#[derive(Debug)]
+pub(crate) struct CheckSimplified;
+
+impl OptimizerRule for CheckSimplified {
+    fn name(&self) -> &str {
+        "check_simplified"
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let check_value = |expr: &Expr| match expr {
+            Expr::ScalarSubquery(value) => check(value, false).map(|()| TreeNodeRecursion::Continue),
+            _ => Ok(TreeNodeRecursion::Continue),
+        };
+        plan.apply_with_subqueries(|step| {
+            for input in step.inputs() {
+                if let LogicalPlan::Subquery(lateral) = input {
+                    check(lateral, false)?;
+                }
+            }
+            step.apply_expressions(|expr| expr.apply(check_value))
+        })?;
+        Ok(Transformed::no(plan))
+    }
+}
+
+/// Follows the rules that turn subqueries into joins. What they leave, a later pass would try again after its
+/// conditions have moved inside, where a table may have the same name as the outer one.
 #[derive(Debug)]
 pub(crate) struct NoCorrelationLeft;
 

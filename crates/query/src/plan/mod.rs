@@ -1,9 +1,10 @@
 //! From SQL text to a logical plan that is read-only, exact and within its bound.
 //!
 //! `syntax` prepares the parsed statement, `functions` lets DataFusion's planner accept our types, `exactness` gives
-//! every operation on them its exact form, and `limits` refuses constants past the watermark. `narrowing`
-//! finds filters for the scans of a wide query. `size` and `budget` bound a statement, and `rules` lists the optimisations, which `finish` follows. The other modules each mend, or
-//! refuse, one kind of thing that DataFusion would answer differently from PostgreSQL.
+//! every operation on them its exact form, and `limits` refuses constants past the watermark. `size` and `budget` bound
+//! a statement. `rules` lists the optimisations, `narrowing` finds filters for the scans of a wide query, and `finish`
+//! comes last. The other modules each mend, or refuse, one kind of thing that DataFusion would answer differently from
+//! PostgreSQL.
 
 mod budget;
 mod conditions;

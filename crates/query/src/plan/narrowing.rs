@@ -1,6 +1,7 @@
 //! Runs the small parts of a wide query first, and turns their results into filters that its scans can skip by.
 //!
 //! A fund's wallets, or the blocks of a day, are usually named by a join or a subquery and not by constants.
+//! The blocks of a top-N are found the same way.
 
 use crate::exact::{ADDRESS, HASH, is_hex};
 use crate::scatter::Scattering;

@@ -31,7 +31,10 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
 
 /// The parser takes `ISNULL` after a result for its name.
 pub(super) fn check_results(results: &[SelectItem]) -> Result<(), QueryError> {
-    let is_misread = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { alias, .. } if alias.quote_style.is_none() && normalized(alias) == "isnull");
+    let is_misread = |item: &SelectItem| match item {
+        SelectItem::ExprWithAlias { alias, .. } => alias.quote_style.is_none() && normalized(alias) == "isnull",
+        _ => false,
+    };
     if results.iter().any(is_misread) { invalid!("ISNULL is not supported: write IS NULL") } else { Ok(()) }
 }
 

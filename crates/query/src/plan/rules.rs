@@ -2,7 +2,7 @@
 //!
 //! Each is here because a query cannot run without it, or an ordinary one would read or hold far more.
 
-use super::correlated::NoCorrelationLeft;
+use super::correlated::{CheckSimplified, NoCorrelationLeft};
 use super::keys::ForgetKeys;
 use super::logic::{PushFiltersToTotals, SimplifyWithUnknowns};
 use crate::restraint::{ForgetOrders, Restrain};
@@ -17,6 +17,7 @@ pub(crate) fn logical() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(SimplifyWithUnknowns),
         Arc::new(ForgetKeys),
         Arc::new(logical::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()),
+        Arc::new(CheckSimplified),
         Arc::new(logical::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()),
         Arc::new(logical::scalar_subquery_to_join::ScalarSubqueryToJoin::new()),
         Arc::new(logical::decorrelate_lateral_join::DecorrelateLateralJoin::new()),

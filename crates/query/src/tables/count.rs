@@ -7,7 +7,7 @@ use datafusion::physical_optimizer::{PhysicalOptimizerRule, aggregate_statistics
 use datafusion::physical_plan::{ExecutionPlan, aggregates::AggregateExec};
 use std::sync::Arc;
 
-/// DataFusion's rule for answering from statistics, kept to scans. Through other steps, what it takes to be exact is not.
+/// DataFusion's rule for answering from statistics, kept to scans. Above other steps its figures are not exact.
 #[derive(Debug)]
 pub(crate) struct CountFromLedger;
 

@@ -85,6 +85,7 @@ async fn keys_subqueries_and_orders_are_not_trusted_too_far() {
             "1",
         ),
         ("select count(distinct s) from (select 'a' s from blocks) t where s like 'A%' and 1 < (select count(*) from funds)".into(), "0"),
+        (format!("select (select count(*) is not null from {v} where k = b.block) from blocks b"), "!a constant"),
         ("select (select block from blocks where block < 0) is null".into(), "true"),
         (format!("select sum(k) from (select k from {v} order by n desc offset 2) t"), "1"),
         (format!("select n from (select * from {v} order by n desc) t limit 1"), "30"),
