@@ -1,4 +1,5 @@
-//! Keeps `AND`, `OR` and `CASE` true to SQL: unknown where an operand makes them so, and guarding what may fail.
+//! Keeps conditions true to SQL while they are optimised: none lost, unknown where an operand makes them so, and
+//! guarding what may fail.
 
 use crate::exact::{ADDRESS, arithmetic::Operation, function::Exact};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -6,6 +7,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{merge_schema, split_binary_owned};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
+use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -80,7 +82,49 @@ impl OptimizerRule for PushFiltersToTotals {
             LogicalPlan::Aggregate(rows) if matches!(rows.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
                 Ok(Transformed::no(plan))
             }
-            _ => PushDownFilter::new().rewrite(plan, config),
+            _ => constants_last(plan)?.transform_data(|plan| PushDownFilter::new().rewrite(plan, config)),
+        }
+    }
+}
+
+/// Turns `1 = x` round in a run of filters. The pushdown merges them, and would take `1 = x and x = 1` for false.
+fn constants_last(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if !matches!(plan, LogicalPlan::Filter(_)) {
+        return Ok(Transformed::no(plan));
+    }
+    let turn = |expr| match expr {
+        Expr::BinaryExpr(test)
+            if test.left.as_literal().is_some()
+                && test.right.as_literal().is_none()
+                && let Some(swapped) = test.op.swap() =>
+        {
+            Ok(Transformed::yes(binary_expr(*test.right, swapped, *test.left)))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    plan.map_expressions(|expr| expr.transform_up(turn))?.transform_data(|plan| plan.map_children(constants_last))
+}
+
+/// DataFusion's reordering of inner joins, kept from plans with a key made of several columns. If those came from two
+/// tables, the new order might have no join for the key, which would then be dropped.
+#[derive(Debug)]
+pub(crate) struct ReorderPlainJoins;
+
+impl OptimizerRule for ReorderPlainJoins {
+    fn name(&self) -> &str {
+        "eliminate_cross_join"
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let is_plain = |(left, right): &(Expr, Expr)| [left, right].iter().all(|key| key.column_refs().len() == 1);
+        let walk = plan.apply_with_subqueries(|step| match step {
+            LogicalPlan::Join(join) if !join.on.iter().all(is_plain) => Ok(TreeNodeRecursion::Stop),
+            _ => Ok(TreeNodeRecursion::Continue),
+        })?;
+        if walk == TreeNodeRecursion::Stop {
+            Ok(Transformed::no(plan))
+        } else {
+            EliminateCrossJoin::new().rewrite(plan, config)
         }
     }
 }

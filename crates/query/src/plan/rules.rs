@@ -4,7 +4,7 @@
 
 use super::correlated::{CheckSimplified, NoCorrelationLeft};
 use super::keys::ForgetKeys;
-use super::logic::{PushFiltersToTotals, SimplifyWithUnknowns};
+use super::logic::{PushFiltersToTotals, ReorderPlainJoins, SimplifyWithUnknowns};
 use crate::restraint::{ForgetOrders, Restrain};
 use crate::tables::{count::CountFromLedger, order::ReadInOrder};
 use datafusion::optimizer::{self as logical, OptimizerRule};
@@ -26,7 +26,7 @@ pub(crate) fn logical() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(ForgetKeys),
         Arc::new(logical::eliminate_duplicated_expr::EliminateDuplicatedExpr::new()),
         Arc::new(logical::eliminate_filter::EliminateFilter::new()),
-        Arc::new(logical::eliminate_cross_join::EliminateCrossJoin::new()),
+        Arc::new(ReorderPlainJoins),
         Arc::new(logical::eliminate_limit::EliminateLimit::new()),
         Arc::new(logical::eliminate_outer_join::EliminateOuterJoin::new()),
         Arc::new(logical::push_down_limit::PushDownLimit::new()),

@@ -86,6 +86,19 @@ async fn keys_subqueries_and_orders_are_not_trusted_too_far() {
         ),
         ("select count(distinct s) from (select 'a' s from blocks) t where s like 'A%' and 1 < (select count(*) from funds)".into(), "0"),
         (format!("select (select count(*) is not null from {v} where k = b.block) from blocks b"), "!a constant"),
+        (
+            "select count(*) from (values (0), (1)) x(j) join (select j, (j is null)::int::bigint k from (select * from \
+             (values (0), (null)) x(j) where false union all select * from (values (0), (1)) x(j)) x) y \
+             on x.j = y.j where y.k in (x.j, 2)"
+                .into(),
+            "1",
+        ),
+        (
+            "select count(*) from (values (1, 7), (5, 7)) z(j, i) join ((values (0, 7), (null, 7)) x(j, i) join (values (0), \
+             (1)) y(j) on x.j = y.j / 2) on z.j = coalesce(x.j, y.j) where z.i = 7 or x.i = 8"
+                .into(),
+            "0",
+        ),
         ("select (select block from blocks where block < 0) is null".into(), "true"),
         (format!("select sum(k) from (select k from {v} order by n desc offset 2) t"), "1"),
         (format!("select n from (select * from {v} order by n desc) t limit 1"), "30"),
