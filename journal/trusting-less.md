@@ -53,8 +53,22 @@ The first fences left out partial aggregates, which have to stay beside their sc
 final aggregate an order that it did not have.
 
 Several differences were PostgreSQL's, or the test's. It rounds a quotient to about 20 digits, so `round(x / 8, 2)` of a number
-just under 193 is 24.13 there, and 24.12 here and in truth.
+just under 193 is 24.13 there, and 24.12 here and in truth. And version 15.18 loses rows when a correlated subquery compares
+`count(*) over (...)` with the outer row, so the grammar adds zero to that count.
 
 ## Where it stands
 
-The search goes on with `LEDGERPROOF_TEST_SEEDS`.
+| Run | Queries | Wrong answers |
+|---|---|---|
+| The wider grammar, before these cures | 3,000 | 4 |
+| After them, with more grammar | 250,000 | 45, of one cause |
+| The next | 240,000 | 2 |
+| The last, on new seeds | 400,000 | 0 |
+
+In the last run 364,000 queries were compared, each once on one node and once scattered. One side or the other refused the rest.
+
+The 45 were correlated totals whose result had been simplified to a constant after the check of allowed steps, which now runs
+again at that point. The two came from rules that are on the list because ordinary queries need them. Reordering joins dropped a key
+made of two tables' columns, and is now skipped for such plans. The filter pushdown took `0 = x and x = 0` for false, which had been
+mended for written constants, but not for folded ones. So the list makes faults rarer, and does not end them: those two were each one
+in 240,000, and others as rare are likely. New syntax has found faults much faster than new seeds.
