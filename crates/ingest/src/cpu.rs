@@ -3,6 +3,7 @@
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use std::io;
+use store::lower_priority;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -85,12 +86,4 @@ impl Drop for Threads {
 
 fn finished(job: JoinHandle<()>) -> BoxFuture<'static, ()> {
     job.map(|result| result.expect("ingest's jobs do not panic")).boxed()
-}
-
-/// Only Linux gives each thread a niceness of its own.
-fn lower_priority(niceness: i32) {
-    if cfg!(target_os = "linux") {
-        // It is refused only if the process is nicer already.
-        rustix::process::setpriority_process(None, niceness).ok();
-    }
 }

@@ -28,12 +28,7 @@ impl Threads {
             .worker_threads(threads)
             .max_blocking_threads(2 * threads)
             .thread_stack_size(STACK_BYTES)
-            .on_thread_start(move || {
-                // Elsewhere the call would slow the whole process.
-                if cfg!(target_os = "linux") {
-                    rustix::process::setpriority_process(None, niceness).ok();
-                }
-            })
+            .on_thread_start(move || store::lower_priority(niceness))
             .enable_time()
             .build()?;
         Ok(Self { handle: runtime.handle().clone(), count: threads, runtime: Some(runtime) })

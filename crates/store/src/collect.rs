@@ -4,8 +4,9 @@
 //! reader floor has passed every unlisting up to that state. All three stay true once true, so a node whose view is
 //! behind only collects later. No clock takes part.
 
+use crate::blocking;
 use crate::changes::Seen;
-use crate::disk::{Disk, Stored, blocking};
+use crate::disk::{Disk, Stored};
 use crate::node::Local;
 use ledger::{Command, CopyName, FileId, Incarnation, NodeName, Revision, State};
 use std::collections::{BTreeMap, BTreeSet};

@@ -19,12 +19,13 @@ mod read;
 mod repair;
 mod scrub;
 mod survey;
+mod threads;
 
 pub use chunks::{CHUNK_BYTES, file_hash};
-pub use disk::blocking;
 pub use interface::{Priority, Store, StoreError};
 pub use memory::MemoryStore;
 pub use net::durable;
 pub use node::{Config, start};
 pub use placement::holders;
 pub use scrub::{CheckReport, NodeCheck, check};
+pub use threads::{blocking, lower_priority};

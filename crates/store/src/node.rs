@@ -1,6 +1,7 @@
 //! A node's store: what its parts share, and how they start.
 
-use crate::disk::{Disk, blocking};
+use crate::blocking;
+use crate::disk::Disk;
 use crate::load::Meter;
 use crate::survey::Capacities;
 use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};

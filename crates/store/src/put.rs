@@ -1,8 +1,9 @@
 //! Writing new files to enough stores. One that stalls is not waited for: another is tried beside it.
 
+use crate::blocking;
 use crate::calls::Write;
 use crate::chunks::Sums;
-use crate::disk::{Stored, blocking};
+use crate::disk::Stored;
 use crate::node::Local;
 use crate::placement::{Ring, zone_mates};
 use crate::{Priority, StoreError};

@@ -1,6 +1,7 @@
 //! How full a disk is, and whether it should be written to: it may be full, slow or failing.
 
-use super::{Disk, blocking};
+use super::Disk;
+use crate::blocking;
 use ledger::Vitals;
 use parking_lot::Mutex;
 use std::io::{self, Write};

@@ -12,6 +12,7 @@ mod writing;
 pub(crate) use reading::ReadError;
 pub(crate) use writing::Batch;
 
+use crate::blocking;
 use crate::{chunks::Sums, durable};
 use corvid::B256;
 use health::Health;
@@ -165,16 +166,6 @@ fn refuse_others(dir: &Path, is_own: impl Fn(&str) -> bool, what: &str) -> io::R
 fn parse_name(text: &str) -> Option<CopyName> {
     let (epoch, seq) = text.split_once('-')?;
     Some(CopyName { epoch: Epoch(epoch.parse().ok()?), seq: seq.parse().ok()? })
-}
-
-/// Runs work that waits for the disk, or takes long, away from the async threads.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and will drop this task too.
-        Err(_) => std::future::pending().await,
-    }
 }
 
 /// Like [`blocking`], under a permit that is held until the work ends, even if its caller has given up.

@@ -1,8 +1,9 @@
 //! Writing a batch of copies, from bytes that may arrive in pieces.
 
 use super::direct::{self, BLOCK_BYTES};
-use super::{Disk, Stored, admitted, blocking};
+use super::{Disk, Stored, admitted};
 use crate::Priority;
+use crate::blocking;
 use crate::chunks::{Summer, Sums};
 use crate::load::Intake;
 use bytes::Bytes;

@@ -8,8 +8,9 @@ mod plan;
 mod tests;
 
 use crate::Priority;
+use crate::blocking;
 use crate::calls::{Confirm, Write};
-use crate::disk::{Disk, Stored, blocking};
+use crate::disk::{Disk, Stored};
 use crate::node::Local;
 use crate::put::Parcel;
 use futures::{StreamExt, future::join_all, stream};
