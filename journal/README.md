@@ -59,6 +59,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [independent-check](independent-check.md): a second checker, written without reading the source
 - [mutations](mutations.md): removing each safeguard to see a test fail
 - [baseline](baseline.md): against the first version that ran end to end
+- [against-0.1.0](against-0.1.0.md): against the first release, on shapes that were not tuned on
 - [many-machines](many-machines.md): faults on separate machines, scaling, and the full chain
 - [full-chain](full-chain.md): 11 billion events on 400 cores, and the curve from 8 nodes to 100
 - [peers](peers.md): against cryo and Envio

@@ -56,3 +56,19 @@ client that discarded them, about three times cryo's best.
   source's ceiling, right beside cryo's speed. With a pool of processes it reads over 3M.
 - cryo once aborted the interpreter while that was shutting down, so its job now exits without the shutdown.
 - `NODE_ENV=production` crashes Envio at start unless a GraphQL endpoint is configured, even with Hasura off.
+- The harness later gained a first line, and our script had stopped its clock on the first. A trial run gave 66M events a second.
+  It now waits for the line that it means, and fails without it.
+
+## Again, on an idle machine
+
+46c53e9 on the machine of [against-0.1.0.md](against-0.1.0.md), with
+`--cores 0-5 --source-cores 6-11 --events 30000000 --seed 60602`, in three alternating rounds. Envio was not run again.
+
+| Thousands of rows | A second, each run | Per CPU-second, each run | Bytes a row |
+|---|---|---|---|
+| LedgerProof | 4,834, 5,052, 4,974 | 930, 963, 957 | 45.9 |
+| cryo, all logs | 877, 856, 868 | 164, 158, 161 | 67.5 |
+| cryo, transfers | 666, 718, 704 | 124, 134, 132 | 98.2 |
+
+By medians that is 5.7 times cryo per second and 5.9 times per CPU-second. The source was at most 15% busy under cryo. On six cores
+an event costs a quarter less CPU than on all 32 of the same machine, though the chains differ too.

@@ -64,7 +64,7 @@ The files are the same byte for byte. Sealing alone, median ns an event, before 
 | Two events a block | 1,576 | 1,367 |
 
 In three nodes the backfill threads went from 640 to 537 ns an event, one profile each. Other work on the machine moves that figure
-by more: a later profile gave 672. [baseline.md](baseline.md) has the runs on an idle machine.
+by more: a later profile gave 672. [against-0.1.0.md](against-0.1.0.md) has the runs on an idle machine.
 
 ## Compiler settings
 
