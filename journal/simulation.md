@@ -30,3 +30,12 @@ another road: a tip stuck on an orphan falls two checkpoints behind, and backfil
 time to heal at a minute, so it says nothing about lag.
 
 It does not cover Raft, the store's own logic, HTTP or conflicting checkpoints.
+
+## A checkpoint that was passed over
+
+Splitting ranges shifted every seed's timing, and seed 1299 of 2,000 then ended without the signature of one checkpoint. The watcher
+had been cut off for two checkpoints, and reported the newer alone. It does ask for those that it skipped, but took a failure of that
+request for an empty reply. The tip's blocks settled under the newer one, and nothing fetches a signature later. W was right.
+
+It now tries again, and 6,000 seeds pass. An endpoint that answers and leaves a checkpoint out, or a watcher that is over eight behind, can
+still cause this. Waiting for the signature would let one bad checkpoint stop W for good, which is worse.

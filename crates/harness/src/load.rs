@@ -89,6 +89,8 @@ pub struct Target {
 #[derive(Debug, Default)]
 struct Seen {
     watermark: AtomicU64,
+    /// The highest block of a certified answer, which is what ends a lag.
+    answered: AtomicU64,
     settled: AtomicU64,
     first_settled: AtomicU64,
 }
@@ -141,7 +143,10 @@ impl Asker {
         tasks.spawn(async move {
             let certified = match recorder.ask_due(&client, question, due).await {
                 Outcome::Watermark(Some(watermark)) => watermark.block,
-                Outcome::Answer(answer) if answer.certified => answer.block,
+                Outcome::Answer(answer) if answer.certified => {
+                    seen.answered.fetch_max(answer.block, Relaxed);
+                    answer.block
+                }
                 _ => 0,
             };
             seen.watermark.fetch_max(certified, Relaxed);
@@ -189,9 +194,9 @@ impl Asker {
     /// While W is behind, asks the nodes in turn for the next checkpoint, without waiting for a silent one.
     async fn probe(&self, tasks: &mut JoinSet<()>) {
         for turn in 0.. {
-            let (watermark, settled) = (self.seen.watermark.load(Relaxed), self.seen.settled.load(Relaxed));
-            if watermark < settled {
-                let next = (watermark + 2).next_multiple_of(corvid::CHECKPOINT_INTERVAL) - 1;
+            let (answered, settled) = (self.seen.answered.load(Relaxed), self.seen.settled.load(Relaxed));
+            if answered < settled {
+                let next = (answered + 2).next_multiple_of(corvid::CHECKPOINT_INTERVAL) - 1;
                 let block = next.max(self.seen.first_settled.load(Relaxed));
                 self.send(tasks, turn, Question::at(Subject::EventCount { from: block }, block), now());
             }

@@ -6,7 +6,7 @@ use crate::{Class, Ingest};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span};
 use futures::StreamExt;
 use futures::future::join_all;
-use ledger::{Command, LedgerError};
+use ledger::Command;
 use std::sync::Arc;
 use tokio::sync::Mutex;
 
@@ -31,7 +31,7 @@ impl Watcher {
         while let Some(notice) = notices.next().await {
             let Some(newest) = notice.and_then(|notice| notice.signed) else { continue };
             let log = self.ingest.ledger.view().log.clone();
-            if checked == Some((newest, log.conflict)) || self.report(endpoint, newest).await.is_err() {
+            if checked == Some((newest, log.conflict)) || self.report(endpoint, newest).await.is_none() {
                 continue;
             }
             // A checkpoint vouches for all below it, so the highest that both sides have is the one to compare.
@@ -43,22 +43,24 @@ impl Watcher {
         }
     }
 
-    async fn report(&self, endpoint: usize, newest: Checkpoint) -> Result<(), LedgerError> {
+    /// Gives `None` if that is to be tried again.
+    async fn report(&self, endpoint: usize, newest: Checkpoint) -> Option<()> {
         let ingest = &self.ingest;
         let settled_end = || ingest.ledger.view().log.settled_tip().map_or(0, Checkpoint::end);
         let skipped = Span::new(settled_end(), newest.end() - CHECKPOINT_INTERVAL);
         let mut checkpoints = Vec::new();
         if (1..SHORT_STEP).contains(&skipped.len()) {
-            checkpoints = ingest.source.checkpoints(endpoint, skipped).await.unwrap_or_default();
+            // The tip's blocks would settle without these, and nothing would fetch them later.
+            checkpoints = ingest.source.checkpoints(endpoint, skipped).await.ok()?;
         }
         checkpoints.push(newest);
         let _reporting = self.reporting.lock().await;
         let step = Span::new(settled_end(), newest.end());
         if step.is_empty() {
-            return Ok(());
+            return Some(());
         }
         let cuts = if step.len() > SHORT_STEP { ingest.cuts(step).await } else { Vec::new() };
-        ingest.ledger.submit(Command::Settle { checkpoints, cuts }).await.map(drop)
+        ingest.ledger.submit(Command::Settle { checkpoints, cuts }).await.ok().map(drop)
     }
 
     /// Holds the endpoint's checkpoint at `height` against the ledger's, and reports the lowest pair that conflicts.

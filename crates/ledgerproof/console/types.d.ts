@@ -49,7 +49,7 @@ interface ClusterNode {
   up: boolean;
   writable: boolean;
   draining: boolean;
-  voter: boolean;
+  voter: boolean | null;
   files: number;
   bytes: number;
   problems: string[];

@@ -101,8 +101,8 @@ pub struct NodeStatus {
     pub up: bool,
     pub writable: bool,
     pub draining: bool,
-    /// Whether it has a vote in the ledger.
-    pub voter: bool,
+    /// Whether it has a vote in the ledger. Only a member knows that of a node with the ledger role: others give null.
+    pub voter: Option<bool>,
     pub files: u64,
     pub bytes: u64,
     pub problems: Vec<String>,
@@ -208,7 +208,8 @@ fn survey_nodes(this: &Node, view: &ledger::State) -> (Vec<NodeStatus>, usize) {
             up: node.health.up,
             writable: node.health.writable,
             draining: node.draining,
-            voter: members.iter().any(|member| member.voter && member.name == info.name),
+            voter: (!members.is_empty() || !info.roles.ledger)
+                .then(|| members.iter().any(|member| member.voter && member.name == info.name)),
             files: 0,
             bytes: 0,
             problems: node.health.problems.clone(),
