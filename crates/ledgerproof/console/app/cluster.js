@@ -97,7 +97,7 @@ function describe(node, { leader, tip_owner: tipOwner, watermark }) {
   return {
     ...node,
     health: watermark ? health : `${health} when last known`,
-    duties: duties.filter((duty) => duty !== false),
+    duties: duties.filter((duty) => typeof duty === "string"),
   };
 }
 
