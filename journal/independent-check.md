@@ -138,3 +138,58 @@ questions seldom meet on one node and span, so clients now also ask one node abo
 after an import. Two more runs on the faulty commit, seeds 9308 and 9310, still passed. The bug also needs an index that
 covers only part of the span, which on these chains probably lasts moments. So a clean record says little about a half-built index
 or a node's caches, and those rest on the index's own model tests.
+
+## The repeat on 0.2.0
+
+Each run was made once, on a new seed. The first candidate was a96dec9, and 4989d42 followed from the first two findings below
+and a fix to the checkpoint watcher.
+
+The separate machines were 15 of four cores, with TLS and three zones, set up from the deployment page. Two more joined under
+load, and one voter was removed. Both `harness load` and `checker record` asked throughout, and the chain had a checkpoint every
+3.84 s. Each such run had real power loss on single nodes, on the leader and on all at once, also during backfill. Each had
+partitions (one-way too), pauses of 20 s, a wiped disk, 30-block forks and withheld events. In the second, the leader's machine was
+destroyed and replaced, and power failed again 1 s into a total restart.
+
+| Commit | Run | Nodes | Seed | Faults | Requests |
+|---|---|---|---|---|---|
+| a96dec9 | Separate machines, 128,000 blocks | 15 to 17 | 41001 | 19 | 28,256 and 18,844 |
+| a96dec9 | Separate machines, 520,000 blocks | 15 to 17 | 41002 | 18 | 30,771 and 16,499 |
+| a96dec9 | `checker run` | 5, 14 | 41005, 41014 | 49, 50 | 16,187, 18,680 |
+| a96dec9 | The 13 long scenarios, with 40,000 added to each seed | 3 to 16 | | 339 | 167,835 |
+| 4989d42 | Separate machines, 256,000 blocks | 15 to 17 | 42003 | 18 | 29,426 and 17,294 |
+| 4989d42 | `checker run` | 5, 14 | 42005, 42014 | 49, 49 | 16,244, 17,262 |
+| 4989d42 | The 13 long scenarios, with 50,000 added. **One failed.** | 3 to 16 | | 339 | 172,105 |
+
+No answer was wrong, and no node panicked. The query log lost none of the judged entries to a power loss. These are the worst
+waits, each with its number of cases. The separate machines were about 13% busy, and the scenarios ran at load averages of 1 to 24 on 32 cores.
+
+| Run | Lag, healthy | Lag, one node failing | Serving after a total restart |
+|---|---|---|---|
+| Separate machines, 41001 | **1.26 s** of 32, over the limit of 1 s | 0.68 s of 30 | 1.49 s of 3 |
+| Separate machines, 41002 | 0.62 s of 30 | 0.52 s of 31 | 3.33 s of 4 |
+| Separate machines, 42003 | 0.10 s of 39 | 0.90 s of 23 | 1.21 s of 4 |
+| Long scenarios, a96dec9 | 0.35 s of 29 | 1.59 s of 283 | 0.71 s of 10 |
+| Long scenarios, 4989d42 | 0.04 s of 34 | 1.40 s of 304 | 0.64 s of 10 |
+
+### What it found
+
+**The harness overstated lag.** The 1.26 s fell just after a wiped voter had returned and among several forks, and I suspected
+both. The record showed W at that checkpoint within 0.01 s. That reply had stopped the harness's probe, so no query for the block was
+sent for 1.24 s. The probe now goes on until a query is answered. The judge and its limits are unchanged.
+
+**`status` said that no node votes**, when asked of a node outside the ledger. It now leaves a member's vote blank there.
+
+**A removed node still answers until it is stopped.** Its answers were right, and its 555 entries stayed in the query log after
+it lost power. The deployment page now says so.
+
+**Four running voters were not enough.** `sixteen-nodes.toml`, on seeds 59101 and 59201, broke `ExactGaps`: a withheld event was
+never listed. Three lanes had struck voters at once: one was killed, one wiped, and one cut off for 38 s. The killed one came back
+and waited, since an emptied member's word counts only when no other is missing. None of 3,344 requests was answered, and the event
+was withheld and released within that time. Answers resumed 0.1 s after the partition ended. The consensus page had that rule,
+but the guarantees promised a restart with four of five voters, and now name the exception. The scenario is at fault as well: it releases
+the event even if no node could be asked for its gaps.
+
+### Not covered
+
+These chains had under 700,000 events, so power never failed under heavy writing. Backups, upgrades, key rotation and wrong clocks were
+not tried on separate machines.
