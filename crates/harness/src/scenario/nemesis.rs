@@ -5,7 +5,7 @@ use super::network::{Cut, Flow};
 use super::{clock_file, machine};
 use crate::chain::Chain;
 use crate::cluster::{Cluster, Node};
-use crate::question::Question;
+use crate::question::{Outcome, Question};
 use crate::record::{Entry, Fault, Reach, Recorder, now};
 use crate::rpc::Position;
 use crate::wait::{require, until, within};
@@ -250,14 +250,24 @@ impl<'a> Nemesis<'a> {
         let settled = || async { require(rpc.settled().await? >= block, "it is not settled") };
         until("the incomplete block to settle", settled).await?;
         sleep(lasts).await;
+        while self.ask_for_gaps().await.is_err() {
+            // Other faults have left no quorum, and so nobody who could list anything. The wait begins again after them.
+            until("a node to list gaps", || self.ask_for_gaps()).await?;
+            sleep(lasts).await;
+        }
         let real: Vec<_> = rpc.logs(block..=block).await?.iter().map(|log| log.position()).collect();
-        let recorded = self.cluster.clients.iter().map(|client| {
-            let client = client.with_timeout(AIM_LIMIT);
-            async move { self.recorder.ask(&client, Question::Gaps).await }
-        });
-        futures::future::join_all(recorded).await;
         let absent = events.extract_if(.., |event| !real.contains(event)).collect();
         self.recorder.push(Entry::Withheld { events, absent, released: now() });
         self.chain.control("release", &json!({})).await
+    }
+
+    /// Records every node's list of gaps, and fails if none gives one.
+    async fn ask_for_gaps(&self) -> Result<()> {
+        let asking = self.cluster.clients.iter().map(|client| {
+            let client = client.with_timeout(AIM_LIMIT);
+            async move { self.recorder.ask(&client, Question::Gaps).await }
+        });
+        let outcomes = futures::future::join_all(asking).await;
+        require(outcomes.iter().any(|outcome| matches!(outcome, Outcome::Gaps(_))), "no node answers")
     }
 }
