@@ -50,6 +50,25 @@ during five of the six**, as the first row shows, so only large differences coun
 The wide scan takes half the time, and a cold start has a shorter tail. **The largest fund under load was slower in every run**, by 2 to
 4 ms at the median; we did not find out why. Scans beside the holdings come at random, and none came in two of 8363a8a's warm phases.
 
+### Queries again, at a96dec9
+
+A third machine, with seed 81811 and 6 to 55 s of waiting for the host in each run.
+
+| | 0.1.0 | a96dec9 |
+|---|---|---|
+| Holdings at 300 a second, p99: first questions | 21.3, 16.9, 32.7 | 43.0, 13.1, 18.8 |
+| Warm | 6.1, 9.3, 10.2 | 20.2, 8.4, 11.7 |
+| Cold | 10.1, 22.8, 28.9 | 12.3, **161.7**, 34.0 |
+| The largest fund, 18,597 tokens: p50 | 14.4, 13.5, 13.8 | 15.3, 15.5, 12.9 |
+| All funds reconciled | 300, 250, 250 | 380, 250, 220 |
+| Over HTTP: holdings of a typical fund | 1.5, 1.6, 1.5 | 2.2, 1.7, 2.7 |
+| Statement of a typical fund | 2.6, 2.5, 2.6 | 3.0, 2.7, 3.5 |
+| One block's events | 12.2, 9.8, 9.0 | 6.6, 6.7, 7.6 |
+| The ten busiest tokens, with sums | 1,204, 1,263, 1,276 | 559, 484, 449 |
+
+Neither the shorter cold tail nor the slower largest fund repeated, so both were probably noise. A small answer takes about half a
+millisecond longer. We put that down to the query log's second copy, and did not measure it apart.
+
 ## 46c53e9 against the baseline (27c70d9)
 
 `harness backfill --profile uneven.toml --seed 60601`:
