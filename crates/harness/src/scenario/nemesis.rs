@@ -250,10 +250,13 @@ impl<'a> Nemesis<'a> {
         let settled = || async { require(rpc.settled().await? >= block, "it is not settled") };
         until("the incomplete block to settle", settled).await?;
         sleep(lasts).await;
-        while self.ask_for_gaps().await.is_err() {
-            // Other faults have left no quorum, and so nobody who could list anything. The wait begins again after them.
-            until("a node to list gaps", || self.ask_for_gaps()).await?;
+        let several_are_struck = || self.nodes.iter().filter(|node| node.try_lock().is_err()).count() > 1;
+        if !self.ask_for_gaps().await && several_are_struck() {
+            // There may be no quorum, and so nobody who could list anything. The wait begins again, once, after that.
+            let is_over = || async { require(self.ask_for_gaps().await || !several_are_struck(), "no node answers") };
+            until("the outage to end", is_over).await?;
             sleep(lasts).await;
+            self.ask_for_gaps().await;
         }
         let real: Vec<_> = rpc.logs(block..=block).await?.iter().map(|log| log.position()).collect();
         let absent = events.extract_if(.., |event| !real.contains(event)).collect();
@@ -261,13 +264,13 @@ impl<'a> Nemesis<'a> {
         self.chain.control("release", &json!({})).await
     }
 
-    /// Records every node's list of gaps, and fails if none gives one.
-    async fn ask_for_gaps(&self) -> Result<()> {
+    /// Records every node's list of gaps, and tells whether any gave one.
+    async fn ask_for_gaps(&self) -> bool {
         let asking = self.cluster.clients.iter().map(|client| {
             let client = client.with_timeout(AIM_LIMIT);
             async move { self.recorder.ask(&client, Question::Gaps).await }
         });
         let outcomes = futures::future::join_all(asking).await;
-        require(outcomes.iter().any(|outcome| matches!(outcome, Outcome::Gaps(_))), "no node answers")
+        outcomes.iter().any(|outcome| matches!(outcome, Outcome::Gaps(_)))
     }
 }
