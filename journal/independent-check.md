@@ -189,6 +189,11 @@ was withheld and released within that time. Answers resumed 0.1 s after the part
 but the guarantees promised a restart with four of five voters, and now name the exception. The scenario is at fault as well: it releases
 the event even if no node could be asked for its gaps.
 
+Its first replacement (f5c945b) held the event through any silence. That passed on the same seeds, in the same kind of outage, but a review
+showed that it excused a cluster with no node down. Now the hold is extended once, and only if several nodes are struck (95c9581). That
+passed too, in a run without the outage. A second review found one leniency left: the struck nodes need not be voters. Only this scenario
+can meet it.
+
 ### Not covered
 
 These chains had under 700,000 events, so power never failed under heavy writing. Backups, upgrades, key rotation and wrong clocks were

@@ -273,6 +273,19 @@ async fn the_catalogue_and_the_limits_hold_before_any_block_is_certified() -> Re
     let columns = "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'transfers'";
     assert!(session.rows(columns).await?.contains(&"amount|numeric".into()));
     assert_eq!(session.rows("SELECT count(*), current_user FROM pg_catalog.pg_index").await?, ["0|admin"]);
+    for is_true in [
+        "SELECT 'a/b' LIKE 'a//b' ESCAPE '/' AND 'ab' NOT LIKE 'a/_' ESCAPE '/' FROM pg_database",
+        "SELECT to_regclass('transfers') IS NOT NULL AND to_regclass('absent') IS NULL",
+    ] {
+        assert_eq!(session.rows(is_true).await?, ["t"], "{is_true}");
+    }
+    for unsupported in [
+        "SELECT bool_and(current_setting(name) = setting) FROM pg_settings",
+        "SELECT count(DISTINCT to_regclass(table_name)) FROM information_schema.tables",
+        "SELECT 95 >= ALL('{9,100}'::int[])",
+    ] {
+        assert!(session.rows(unsupported).await.is_err(), "{unsupported}");
+    }
     assert_starts(&session.refusal("SELECT * FROM transfers").await, "57P03 unavailable: ");
 
     let config: Config = url(&world).parse()?;

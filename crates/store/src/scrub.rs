@@ -79,9 +79,11 @@ pub async fn check(ledger: &dyn Ledger, peers: &Peers) -> Result<CheckReport, Le
         nodes: Vec::new(),
     };
     let nodes = view.nodes.clone();
+    // A node that has given up the store role keeps its copies until they are moved.
+    let holds_copies = |node: &Node| view.files.all().values().any(|file| file.copy_on(&node.info.name).is_some());
+    let stores: Vec<&Node> = nodes.iter().filter(|node| node.info.roles.store || holds_copies(node)).collect();
     drop(view);
-    let stores = nodes.iter().filter(|node| node.info.roles.store);
-    Ok(CheckReport { nodes: join_all(stores.map(|store| check_node(peers, store))).await, ..report })
+    Ok(CheckReport { nodes: join_all(stores.into_iter().map(|store| check_node(peers, store))).await, ..report })
 }
 
 async fn check_node(peers: &Peers, store: &Node) -> NodeCheck {

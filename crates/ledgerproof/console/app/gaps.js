@@ -48,9 +48,11 @@ export function gapsPage(main, params, page) {
     /** @type {{ gaps: Gap[], next: string | null }} */
     const { gaps, next } = await get("gaps", { params: { limit: LISTED_GAPS }, signal });
     const isNamed = params.has("block");
-    const gap = gaps.find((gap) =>
-      isNamed ? gapLink(gap) === location.hash : gap.last_block >= Number(params.get("from")),
-    );
+    const block = Number(params.get(isNamed ? "block" : "from"));
+    // A block's reports get replaced, so it may be missing still under another link.
+    const gap =
+      gaps.find((gap) => isNamed && gapLink(gap) === location.hash) ??
+      gaps.find((gap) => gap.last_block >= block && (!isNamed || gap.block <= block));
     refresh(detail, ...(gap ? describe(gap) : [isNamed && !next && closed(params)]));
     refresh(more, next && `These are the first ${count(LISTED_GAPS)}. The SQL table “gaps” has all of them.`);
     list.update(gaps);

@@ -25,7 +25,11 @@ pub fn definition(name: &str) -> Option<String> {
         // The caller supplies these.
         "current_schemas" | "pg_backend_pid" => "$1",
         _ if USER.contains(&name) => "$1",
-        "current_setting" => "(SELECT max(setting) FROM pg_catalog.base_settings WHERE lower(name) = lower($1))",
+        // Columns are renamed so that they cannot capture a name in the argument.
+        "current_setting" => {
+            "(SELECT max(_setting) FROM (SELECT name AS _name, setting AS _setting FROM pg_catalog.base_settings) _all
+              WHERE lower(_name) = lower($1))"
+        }
         "current_database" | "current_catalog" | "pg_get_userbyid" => "'ledgerproof'",
         "current_schema" => "'public'",
         "pg_encoding_to_char" | "pg_client_encoding" | "getdatabaseencoding" => "'UTF8'",
@@ -52,8 +56,8 @@ pub fn definition(name: &str) -> Option<String> {
         "quote_ident" => r#"regexp_replace(replace($1, '"', '""'), '^([^a-z_].*|.*[^a-z0-9_].*)$', '"\1"')"#,
         "to_regtype" => "(SELECT max(type_oid) FROM pg_catalog.base_types WHERE $1 IN (type_name, sql_name))",
         "to_regclass" => {
-            r#"(SELECT max(table_oid) FROM pg_catalog.base_columns
-                WHERE replace($1, '"', '') IN (table_name, 'public.' || table_name, CAST(table_oid AS text)))"#
+            r#"(SELECT max(_oid) FROM (SELECT table_name AS _name, table_oid AS _oid FROM pg_catalog.base_columns) _all
+                WHERE replace($1, '"', '') IN (_name, 'public.' || _name, CAST(_oid AS text)))"#
         }
         _ => return None,
     };

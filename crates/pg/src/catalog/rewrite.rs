@@ -288,7 +288,9 @@ fn simplify_syntax(expr: &mut Expr) {
                 }
             }
         }
-        Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
+        // The items become text, which compares with other types rightly only for equality.
+        Expr::AnyOp { right, compare_op: BinaryOperator::Eq | BinaryOperator::NotEq, .. }
+        | Expr::AllOp { right, compare_op: BinaryOperator::Eq | BinaryOperator::NotEq, .. } => {
             let list = if let Expr::Cast { expr, .. } = &**right { expr } else { &*right };
             if let Expr::Value(value) = &**list
                 && let Value::SingleQuotedString(text) = &value.value
@@ -320,13 +322,6 @@ fn simplify_lookup(expr: &mut Expr) {
             if let Some(Expr::Array(array)) = first_argument(expr) {
                 *expr = Expr::value(Value::Number(array.elem.len().to_string(), false));
             }
-        }
-        // SQLAlchemy escapes with a slash, and DataFusion only with a backslash.
-        Expr::Like { pattern, escape_char, .. }
-            if escape_char.as_ref().is_some_and(|mark| mark.to_string() == "'/'") =>
-        {
-            **pattern = functions::expand(r"replace(replace($1, '/_', '\_'), '/%', '\%')", Some((**pattern).clone()));
-            *escape_char = None;
         }
         _ => {}
     }
