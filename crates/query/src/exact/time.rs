@@ -9,7 +9,7 @@ use datafusion::arrow::datatypes::{
 };
 use jiff::{Timestamp, fmt::temporal::Pieces, tz::Offset, tz::TimeZone};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{fmt::Display, sync::Arc};
 
 const DAY_MICROS: i128 = 86_400_000_000;
 /// What a year has beyond twelve months of 30 days.
@@ -74,13 +74,17 @@ impl Clock {
             }
             Self::Text => {
                 let is_zoned = matches!(values.data_type(), DataType::Timestamp(_, Some(_)));
-                let format = if is_zoned { "%F %T%.f+00" } else { "%F %T%.f" };
-                let texts: StringArray = each_time(values, |time| Ok(time.strftime(format).to_string()))?;
+                let texts: StringArray = each_time(values, |time| Ok(postgres_time(time, is_zoned).to_string()))?;
                 return Ok(Arc::new(texts));
             }
         };
         strict_cast(&micros, &self.result_type())
     }
+}
+
+/// A time as PostgreSQL writes it in UTC, such as `2025-03-31 17:00:00.5+00`.
+pub fn postgres_time(time: Timestamp, is_zoned: bool) -> impl Display {
+    time.strftime(if is_zoned { "%F %T%.f+00" } else { "%F %T%.f" })
 }
 
 /// PostgreSQL reads `+09:00` as west of Greenwich, and `CET` as having no summer time. Few users expect either.

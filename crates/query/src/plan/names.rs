@@ -17,7 +17,8 @@ pub(crate) fn shown(name: &str) -> &str {
     name.split(SEPARATOR).next().unwrap_or(name)
 }
 
-pub(super) fn normalized(ident: &Ident) -> String {
+/// The name that an identifier stands for: in lower case, unless it is quoted.
+pub fn normalized(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
 }
 
