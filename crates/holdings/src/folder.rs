@@ -152,10 +152,10 @@ impl Folder {
     }
 
     async fn index_again(&self, grant: &Grant, view: &View, span: Span) -> Result<(Vec<File>, IndexWork), JobError> {
-        let segment = &view.log.segments[&span.start];
-        let transfers = scan::transfers(&*self.store, view, segment, view.decoders.active, span, None).await?;
+        let (segment, decoder) = (&view.log.segments[&span.start], view.decoders.active);
+        let transfers = scan::transfers(&*self.store, view, segment, decoder, span, None).await?;
         let view = view.clone();
-        let indexed = blocking(move || index_segment(&view, span, &transfers)).await?;
+        let indexed = blocking(move || index_segment(&view, span, decoder, &transfers)).await?;
         let name = grant.next_name();
         let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await?;
         Ok((files, IndexWork::Segment(indexed.entry(name))))

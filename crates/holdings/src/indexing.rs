@@ -33,14 +33,19 @@ pub struct IndexMismatch(pub Span);
 
 /// Indexes all of a segment's transfers for every fund that `view` has. Pure CPU.
 ///
-/// `transfers` must come from the view's active decoder.
-pub fn index_segment(view: &State, span: Span, transfers: &Transfers) -> Result<Indexed, IndexMismatch> {
+/// `decoder` is the version that `transfers` come from. Another may have taken over in `view` since.
+pub fn index_segment(
+    view: &State,
+    span: Span,
+    decoder: DecoderVersion,
+    transfers: &Transfers,
+) -> Result<Indexed, IndexMismatch> {
     let roster = roster_of(&view.funds, view.funds.version);
     let touches = roster.touches(transfers);
     let keys = roster.definitions.iter().map(|definition| definition.key);
     let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches)).collect::<Vec<_>>());
     check(&roster, span, &bytes, transfers, &touches)?;
-    Ok(Indexed { bytes, funds: view.funds.version, decoder: view.decoders.active })
+    Ok(Indexed { bytes, funds: view.funds.version, decoder })
 }
 
 /// Checks the stored bytes of `segment.index` against all of the segment's transfers. Pure CPU.

@@ -51,7 +51,7 @@ impl Packed {
     /// Indexes a sealed segment. Pure CPU.
     pub fn new(view: &View, sealed: Sealed) -> Self {
         let Sealed { summary, records, events, outcomes, transfers } = sealed;
-        let index = holdings::index_segment(view, summary.span(), &transfers);
+        let index = holdings::index_segment(view, summary.span(), outcomes[0].version, &transfers);
         // The index is derived data, and a segment without one gets it later.
         let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
         Self { summary, records, events, outcomes, index }

@@ -181,7 +181,7 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
     let (segment, span) = (&view.log.segments[&0], Span::new(0, 64));
     let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
     let transfers = segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
-    let bytes = holdings::index_segment(&view, span, &transfers).unwrap().bytes;
+    let bytes = holdings::index_segment(&view, span, decoder.version(), &transfers).unwrap().bytes;
     assert_eq!(holdings::audit_segment(&view, segment, &bytes, &transfers), Ok(()));
 
     let nth = transfers.rows.iter().position(|row| transfers.accounts[row.recipient as usize] == ONE).unwrap();

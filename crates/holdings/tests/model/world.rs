@@ -167,7 +167,7 @@ impl World {
         let blocks: Vec<VerifiedBlock> = blocks.iter().map(|block| block.clone().verify().unwrap()).collect();
         let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
         let sealed = segment::seal(&blocks, &[], &[decoder]).unwrap();
-        let indexed = holdings::index_segment(&view, span, &sealed.transfers).unwrap();
+        let indexed = holdings::index_segment(&view, span, view.decoders.active, &sealed.transfers).unwrap();
         let [records, events, outcomes, index] = [(); 4].map(|()| grant.next_name());
         let segment = Segment {
             summary: sealed.summary,

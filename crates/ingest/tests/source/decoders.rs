@@ -1,13 +1,14 @@
-//! Decoders that drop, repeat or invent a row.
+//! Decoders that drop, repeat or invent a row, and one that is replaced while it works.
 
 use crate::rig::{HISTORY, Rig, holes, reported};
 use corvid::body::Event;
 use corvid::{Height, Span};
 use ingest::DecoderFactory;
-use ledger::{Abi, Command, DecoderVersion, GapKind};
-use segment::{Decode, Decoder, Row};
+use ledger::{Abi, Command, DecoderVersion, GapKind, LocalLedger};
+use segment::{Decode, Decoder, Reader, Row};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use store::Store;
 
 /// What a decoder does to a block's rows, given the index of the last.
 type Fault = fn(&mut Vec<Row>, usize);
@@ -89,4 +90,44 @@ async fn a_faulty_new_version_never_takes_over_and_holds_up_nothing_else() {
     rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
     rig.until("showed the problem", |_| rig.problems().iter().any(|it| it.starts_with("decoder version 1"))).await;
     assert_eq!(rig.certifies(HISTORY + 192).await.decoders.active, DecoderVersion(0));
+}
+
+/// Registers ABIs on reaching the first block. Nothing is certified yet, so their version takes over at once.
+struct Overtaken {
+    rules: Arc<Decoder>,
+    ledger: Arc<LocalLedger>,
+    abis: Vec<Abi>,
+}
+
+impl Decode for Overtaken {
+    fn rules(&self) -> &Decoder {
+        &self.rules
+    }
+
+    fn decode(&self, block: Height, events: &[Event<'_>], rows: &mut Vec<Row>) {
+        for abi in self.abis.iter().filter(|_| block == 0) {
+            self.ledger.apply(Command::AddAbi(abi.clone())).unwrap();
+        }
+        self.rules.decode(block, events, rows);
+    }
+}
+
+#[tokio::test]
+async fn an_index_names_the_version_that_counted_its_undecoded_events_though_another_has_taken_over() {
+    let mut rig = Rig::history(1).await;
+    let abis: Vec<_> = rig.sim.abis().into_iter().map(|(name, json)| Abi { name, json: json.into() }).collect();
+    let ledger = rig.ledger.clone();
+    rig.decoders = Some(Arc::new(move |decoders, asked| {
+        Ok(Arc::new(Overtaken { rules: Decoder::of(decoders, asked)?, ledger: ledger.clone(), abis: abis.clone() }))
+    }));
+    rig.start();
+    let view = rig.until("stored block 0", |view| view.log.segment_at(0).is_some()).await;
+    assert!(view.decoders.active > DecoderVersion(0));
+
+    let segment = &view.log.segments[&0];
+    let (index, span) = (segment.index.as_ref().unwrap(), segment.span());
+    let decoder = Decoder::of(&view.decoders, index.decoder).unwrap();
+    let transfers = Reader::new(&*rig.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
+    let stored = rig.store.read_all(view.files.get(index.file).unwrap()).await.unwrap();
+    assert!(stored == holdings::index_segment(&view, span, index.decoder, &transfers).unwrap().bytes);
 }
