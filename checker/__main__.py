@@ -63,7 +63,7 @@ def parser() -> argparse.ArgumentParser:
     commands = top.add_subparsers(required=True)
 
     command = commands.add_parser(
-        "record", parents=[load], help="drive a running cluster, adding funds, ABIs and users"
+        "record", parents=[load], help="drive a running cluster, adding funds, ABIs, users and keys"
     )
     command.add_argument("cluster", type=Path, help="its cluster.json")
     command.add_argument("--out", type=Path, required=True)

@@ -1,4 +1,4 @@
-"""An admin who changes funds, ABIs and users, and tries each user's token on other people's funds."""
+"""An admin who changes funds, ABIs, users and the signing key, and tries each user's token on other people's funds."""
 
 import json
 
@@ -27,7 +27,7 @@ class Admin(Visitor):
 
     def step(self) -> None:
         steps = [self.import_fund, self.import_many, self.add_abi, self.add_user, self.revoke, self.list_registry]
-        self.random.choices([*steps, self.impersonate], [3, 0.1, 0.3, 1, 0.4, 2, 12])[0]()
+        self.random.choices([*steps, self.rotate_key, self.impersonate], [3, 0.1, 0.3, 1, 0.4, 2, 0.5, 12])[0]()
 
     def import_fund(self) -> None:
         self._import([self.random.randrange(FUNDS)])
@@ -85,7 +85,10 @@ class Admin(Visitor):
             self.call("holdings", {"fund": fund}, user)
 
     def list_registry(self) -> None:
-        self.call(self.random.choice(["funds", "abis"]), {})
+        self.call(self.random.choice(["funds", "abis", "keys"]), {})
+
+    def rotate_key(self) -> None:
+        self.call("rotate_key", {})
 
     def impersonate(self) -> None:
         if not self.users:

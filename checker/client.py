@@ -26,6 +26,7 @@ ROUTES = {
     "import": ("POST", "/v1/funds"),
     "add_abi": ("POST", "/v1/abis"),
     "add_abi_again": ("POST", "/v1/abis"),
+    "rotate_key": ("POST", "/v1/keys"),
     "add_user": ("PUT", "/v1/users/{subject}"),
     "revoke": ("DELETE", "/v1/users/{subject}"),
 }

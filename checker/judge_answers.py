@@ -242,12 +242,14 @@ def _proof_fault(case: Case, entry: Entry) -> str | None:
     settled = struct.pack("<QQ", int(file["chain_id"]), checkpoint["height"]) + _bytes(
         chain.hashes[checkpoint["height"]]
     )
+    digest = hashlib.sha256(content.encode()).digest()
+    # `signing_keys` judges whether the file's own cluster key was the right one.
     for key, message, signature in (
-        ("chain_key", b"corvid-checkpoint-v1" + settled, checkpoint["signature"]),
-        ("cluster_key", b"ledgerproof-evidence-v1" + hashlib.sha256(content.encode()).digest(), file["signature"]),
+        (case.history.setting["chain_key"], b"corvid-checkpoint-v1" + settled, checkpoint["signature"]),
+        (file["cluster_key"], b"ledgerproof-evidence-v1" + digest, file["signature"]),
     ):
-        if not is_signed(_bytes(case.history.setting[key]), message, _bytes(signature)):
-            return f"it is not signed by the {key}"
+        if not is_signed(_bytes(key), message, _bytes(signature)):
+            return f"it is not signed by {key}"
     return None
 
 

@@ -83,7 +83,7 @@ class Load:
 
     def _sweep(self, node: str) -> None:
         deadline = time.monotonic() + PATIENCE_S
-        questions: list[tuple[str, Ask]] = [("watermark", {}), ("funds", {}), ("abis", {})]
+        questions: list[tuple[str, Ask]] = [("watermark", {}), ("funds", {}), ("abis", {}), ("keys", {})]
         questions += [("holdings", {"fund": fund}) for fund in set(self._shared.funds)]
         earlier = random.sample(self._shared.answers, min(len(self._shared.answers), REPEATS_PER_NODE))
         for kind, ask in questions + [(answer.kind, pinned(answer)) for answer in earlier]:

@@ -150,6 +150,11 @@ class DoctoredRecords(unittest.TestCase):
     def test_a_repeated_abi_that_makes_a_version(self) -> None:
         self.caught(judge_history.repeats_are_harmless, "add_abi_again", lambda e: add_one(e.reply, "decoder_version"))
 
+    def test_a_lost_key_or_a_retired_one_in_use(self) -> None:
+        self.caught(judge_history.signing_keys, "keys", lambda e: e.reply["cluster_keys"].pop())
+        first = self.honest.setting["cluster_key"]
+        self.caught(judge_history.signing_keys, "certificate", lambda e: e.reply.update(cluster_key=first))
+
     def test_tokens(self) -> None:
         self.caught(judge_history.tokens, "me", lambda e: setattr(e, "status", 200), lambda e: e.status == 401)
         self.caught(judge_history.tokens, "me", lambda e: setattr(e, "status", 401))
