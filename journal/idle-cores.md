@@ -40,6 +40,13 @@ Leaving remembers nothing about any endpoint. A reply is slow if it has taken 1.
 So a slow endpoint keeps a range only briefly, and each serves what it can. Little is wasted, as a slow reply has nothing
 buffered. 1,133 replies were left in 3,326 ranges.
 
+The median alone had a trap, which showed as a test that failed 5 times in 361. With one of two endpoints crawling, half of the
+replies crawl. If the first two did, so did the median, no reply was ever left, and so it stayed: 28 s for a history that
+takes 11. It looked like a flaky test until we printed the paces. A reply is now also slow at eight times the best of the sixteen.
+The unchanged test then passed 600 times in 600. A lower quantile would have done too, but would leave more replies
+in a healthy cluster, where a third already are; eight times the best should seldom come before 1.5 times the median there.
+That is reasoned, and was not measured at 100 nodes.
+
 In the steady part each of the 83 nodes then took in 147 MB of raw blocks a second, and each of 8 nodes about 150.
 
 ## The end of the run

@@ -10,6 +10,10 @@ use std::time::Duration;
 /// A reply is slow if it takes this many times as long as is usual. Less than that is noise.
 const MARGIN: f64 = 1.5;
 
+/// It is also slow if it takes this many times as long as the quickest. Half of the endpoints may be slow, and then so
+/// is what is usual.
+const MARGIN_TO_BEST: f64 = 8.0;
+
 /// No reply is slow before this time, which is worth several new connections.
 const GRACE: Duration = Duration::from_millis(400);
 
@@ -32,11 +36,12 @@ impl Paces {
         }
     }
 
-    /// Whether a reply that has brought `bytes` so far is much slower than the median.
+    /// Whether a reply that has brought `bytes` so far is slower than the median, or far slower than the best.
     pub fn is_slow(&self, bytes: usize, took: Duration) -> bool {
         let paces = self.0.lock();
-        let is_far_ahead = |&&pace: &&f64| pace * MARGIN * (bytes as f64) < took.as_secs_f64();
-        took > GRACE && 2 * paces.iter().filter(is_far_ahead).count() > paces.len()
+        let ahead_by =
+            |margin: f64| paces.iter().filter(|&pace| pace * margin * (bytes as f64) < took.as_secs_f64()).count();
+        took > GRACE && (2 * ahead_by(MARGIN) > paces.len() || ahead_by(MARGIN_TO_BEST) > 0)
     }
 }
 
@@ -45,7 +50,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reply_is_slow_only_beside_most_of_the_latest() {
+    fn a_reply_is_slow_beside_most_of_the_latest() {
         let (paces, seconds) = (Paces::default(), Duration::from_secs);
         assert!(!paces.is_slow(LEAST_BYTES, seconds(9)));
         [2, 12, 2].into_iter().for_each(|took| paces.note(LEAST_BYTES, seconds(took)));
@@ -53,5 +58,12 @@ mod tests {
         assert!(!paces.is_slow(0, GRACE));
         (0..REMEMBERED).for_each(|_| paces.note(LEAST_BYTES, seconds(12)));
         assert!(!paces.is_slow(LEAST_BYTES, seconds(12)));
+    }
+
+    #[test]
+    fn a_crawling_reply_is_slow_even_if_most_have_crawled() {
+        let (paces, seconds) = (Paces::default(), Duration::from_secs);
+        [9, 9, 1, 9].into_iter().for_each(|took| paces.note(LEAST_BYTES, seconds(took)));
+        assert_eq!([7, 9].map(|took| paces.is_slow(LEAST_BYTES, seconds(took))), [false, true]);
     }
 }
