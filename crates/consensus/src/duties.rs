@@ -1,7 +1,7 @@
 //! What a member does while it leads: take requests, confirm reads, hear heartbeats and act on them.
 
 use crate::finder::Lead;
-use crate::member::{Incumbent, Post};
+use crate::post::{Incumbent, Post};
 use crate::seating::{self, Claims};
 use crate::types::{Applied, Ballot, Encoded, Metrics, Raft, SeatId, Types};
 use ledger::{Command, HEARTBEAT_INTERVAL, Heartbeat, NodeName, Overseer, Request, Revision};

@@ -6,11 +6,12 @@
 //! matter which a mirror hears it from.
 
 use crate::relays::{Relays, SHARED_FOR};
-use crate::{member::Post, types::Encoded};
+use crate::{post::Post, types::Encoded};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledger::{Revision, State};
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -89,6 +90,7 @@ struct Outlet {
     free_at: Mutex<Instant>,
     snapshot: Mutex<Option<Update>>,
     relays: Relays,
+    subscribers: AtomicU32,
 }
 
 struct Subscriber {
@@ -101,17 +103,27 @@ struct Subscriber {
 }
 
 pub fn serve(post: Arc<Post>, routes: &mut net::Routes) {
-    let (snapshot, relays) = Default::default();
-    let outlet = Arc::new(Outlet { post, free_at: Mutex::new(Instant::now()), snapshot, relays });
+    let (snapshot, relays, subscribers) = Default::default();
+    let outlet = Arc::new(Outlet { post, free_at: Mutex::new(Instant::now()), snapshot, relays, subscribers });
     routes.handle_stream(move |follow: Follow| {
-        let (outlet, large) = (outlet.clone(), JoinSet::new());
-        let subscriber = Subscriber { outlet, follow, not_before: Instant::now(), large, is_over: false };
+        let subscriber = Subscriber::new(outlet.clone(), follow);
         stream::unfold(subscriber, |mut subscriber| async { Some((subscriber.next().await?, subscriber)) })
             .flat_map(|(bytes, ending)| in_pieces(bytes, ending))
     });
 }
 
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        self.outlet.subscribers.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Subscriber {
+    fn new(outlet: Arc<Outlet>, follow: Follow) -> Self {
+        outlet.subscribers.fetch_add(1, Relaxed);
+        Self { outlet, follow, not_before: Instant::now(), large: JoinSet::new(), is_over: false }
+    }
+
     /// `None` sends the mirror elsewhere.
     async fn next(&mut self) -> Option<(Bytes, Ending)> {
         let (replica, seen) = (&self.outlet.post.replica, self.follow.seen);
@@ -129,8 +141,7 @@ impl Subscriber {
         if Instant::now() < self.not_before {
             sleep_until(self.not_before).await;
         }
-        // Every subscriber holds the outlet.
-        self.not_before = Instant::now() + BATCH_SPACING * Arc::strong_count(&self.outlet) as u32;
+        self.not_before = Instant::now() + BATCH_SPACING * self.outlet.subscribers.load(Relaxed);
         match replica.requests_after(seen) {
             Some(requests) if requests.iter().map(|request| request.0.len()).sum::<usize>() <= PIECE_BYTES => {
                 return Some(self.send(Update::of_requests(seen, &requests)?));

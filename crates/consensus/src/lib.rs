@@ -1,8 +1,9 @@
 //! Replicates the ledger with Raft, and mirrors it to every other node.
 //!
-//! A node with the ledger role runs a Raft member (`member`), which must first pass the restart rule (`restart`). Any
-//! other node applies a member's feed of committed requests (`feed`, `mirror`). Either way the state lands in `replica`,
-//! and the node reaches the leader through `client`. The leader's side is in `duties` and `seating`.
+//! A node with the ledger role runs a Raft member (`member`), which must first read its disk (`recovery`) and pass the
+//! restart rule (`restart`). Any other node applies a member's feed of committed requests (`feed`, `mirror`). Either way
+//! the state lands in `replica`, and the node reaches the leader through `client`. The leader's side is in `duties` and
+//! `seating`.
 
 mod client;
 mod disk;
@@ -14,6 +15,8 @@ mod log;
 mod machine;
 mod member;
 mod mirror;
+mod post;
+mod recovery;
 mod relays;
 mod replica;
 mod restart;
@@ -25,7 +28,7 @@ pub use client::MAX_COMMAND_BYTES;
 pub use folder::{StartError, mark_founder, trust_disk};
 
 use ledger::{NodeInfo, NodeName, Vitals};
-use member::{Phase, Post};
+use post::{Phase, Post};
 use std::collections::BTreeSet;
 use std::{path::PathBuf, sync::Arc};
 

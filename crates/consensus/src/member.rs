@@ -1,19 +1,14 @@
 //! The life of a member: open the disk, pass the restart rule, run Raft, and start over if the disk allows.
 
-use crate::disk::{Disk, Header, Write};
-use crate::finder::Finder;
 use crate::folder::{Folder, damage};
-use crate::machine::{Machine, SnapshotFile};
+use crate::machine::Machine;
+use crate::post::{Incumbent, Phase, Post};
 use crate::restart::{Announce, Hearing};
-use crate::types::{Entry, LogId, Membership, NOBODY, Raft, Seat, SeatId, Vote};
-use crate::{duties::Office, log::Log, replica::Replica, seating, transport};
-use ledger::{NodeInfo, NodeName, Vitals};
-use openraft::{EntryPayload, SnapshotPolicy};
-use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use crate::types::{Raft, Vote};
+use crate::{recovery, seating, transport};
+use openraft::SnapshotPolicy;
 use std::io::{self, ErrorKind};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// Raft's timers, in milliseconds. A follower campaigns after the longer timeout plus a random time between the two,
@@ -28,9 +23,6 @@ const SNAPSHOT_INTERVAL: u64 = 10_000;
 /// Entries kept behind a snapshot, so that a member that was away briefly needs none.
 const ENTRIES_KEPT: u64 = 10_000;
 
-/// Silence of the leader after which a member may be behind, and stops feeding mirrors.
-const CONTACT_TIMEOUT: Duration = Duration::from_millis(600);
-
 /// How long a start waits for answers before it says whom it is waiting for, or takes the operator's word instead.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 
@@ -39,70 +31,7 @@ const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
 const PROBLEM_KEY: &str = "ledger";
 
-/// What all the parts of this crate share on one node.
-pub struct Post {
-    pub node: NodeInfo,
-    pub founders: Vec<(NodeName, String)>,
-    pub peers: net::Peers,
-    pub vitals: Vitals,
-    pub replica: Arc<Replica>,
-    pub leader: Finder,
-    pub phase: Mutex<Phase>,
-}
-
-pub enum Phase {
-    /// The disk is being read, or the node lacks the ledger role.
-    Closed,
-    Open(Arc<Incumbent>),
-    Failed,
-}
-
-/// One start of this node's member.
-pub struct Incumbent {
-    pub id: SeatId,
-    pub log: Log,
-    pub snapshot: Arc<SnapshotFile>,
-    /// Set once enough members have answered.
-    pub raft: OnceLock<Raft>,
-    pub floor: Mutex<Option<LogId>>,
-    pub learning: tokio::sync::Mutex<()>,
-    pub office: Office,
-    contact: Mutex<Instant>,
-}
-
-impl Incumbent {
-    pub fn note_contact(&self) {
-        *self.contact.lock() = Instant::now();
-    }
-
-    pub fn is_in_touch(&self) -> bool {
-        self.raft.get().is_some() && self.contact.lock().elapsed() < CONTACT_TIMEOUT
-    }
-}
-
 impl Post {
-    pub fn incumbent(&self) -> Option<Arc<Incumbent>> {
-        if let Phase::Open(incumbent) = &*self.phase.lock() { Some(incumbent.clone()) } else { None }
-    }
-
-    pub fn founder_addresses(&self) -> Vec<String> {
-        self.founders.iter().map(|(_, address)| address.clone()).collect()
-    }
-
-    /// Whether Raft is keeping this node's view fresh.
-    pub fn is_in_touch(&self) -> bool {
-        self.incumbent().is_some_and(|incumbent| incumbent.is_in_touch())
-    }
-
-    /// Whether Raft should be keeping this node's view fresh by now, and is not.
-    pub fn is_left_out(&self) -> bool {
-        match &*self.phase.lock() {
-            Phase::Closed => false,
-            Phase::Open(incumbent) => incumbent.contact.lock().elapsed() >= CONTACT_TIMEOUT,
-            Phase::Failed => true,
-        }
-    }
-
     pub fn start_member(self: &Arc<Self>, folder: Folder, routes: &mut net::Routes) {
         transport::serve(self, routes);
         let post = self.clone();
@@ -209,8 +138,9 @@ impl Post {
 
     async fn open(self: &Arc<Self>, folder: &Folder) -> io::Result<(Arc<Incumbent>, Machine)> {
         let (post, folder_) = (self.clone(), folder.clone());
+        let read = move || recovery::read(&folder_, &post.node.name, &post.founders, post.replica.clone());
         // redb may panic on a damaged page.
-        let read = tokio::task::spawn_blocking(move || post.read(&folder_)).await;
+        let read = tokio::task::spawn_blocking(read).await;
         let (log, machine) =
             match read.unwrap_or_else(|error| Err(if error.is_panic() { damage(error) } else { error.into() })) {
                 Err(error) if error.kind() == ErrorKind::InvalidData => {
@@ -221,55 +151,8 @@ impl Post {
             };
         log.amend(|header| header.starts.insert(rand::random())).await?;
         folder.unmark_founder()?;
-        let incumbent = Incumbent {
-            id: log.header().id,
-            log,
-            snapshot: machine.snapshot.clone(),
-            raft: OnceLock::new(),
-            floor: Mutex::default(),
-            learning: Default::default(),
-            office: Office::default(),
-            contact: Mutex::new(Instant::now()),
-        };
-        Ok((Arc::new(incumbent), machine))
+        Ok((Arc::new(Incumbent::new(log, machine.snapshot.clone())), machine))
     }
-
-    fn read(&self, folder: &Folder) -> io::Result<(Log, Machine)> {
-        let (disk, header, mut entries) = Disk::open(&folder.data())?;
-        let machine = Machine::open(&folder.data(), self.replica.clone())?;
-        let name = self.node.name.clone();
-        let header = header.unwrap_or_else(|| {
-            let is_founder = folder.is_founder() && self.founders.iter().any(|(founder, _)| *founder == name);
-            let id = if is_founder { founder_id(&name) } else { rand::random_range(1..NOBODY) };
-            let header = Header { id, name, vote: Vote::new(0, 0), purged: None, starts: Default::default() };
-            entries.extend(is_founder.then(|| (0, self.first_entry())));
-            disk.write(vec![Write::Header(header.clone()), Write::Append(entries.values().cloned().collect())], drop);
-            header
-        });
-        if header.name != self.node.name {
-            return Err(io::Error::other(format!("the ledger folder belongs to {}", header.name)));
-        }
-        if header.purged > machine.snapshot.meta().last_log_id {
-            return Err(damage("the snapshot is older than the log's first entry"));
-        }
-        Ok((Log::new(disk, header, entries), machine))
-    }
-
-    /// Every founder writes the same first entry, so they may start in any order.
-    fn first_entry(&self) -> Entry {
-        let seat = |(name, address): &(NodeName, String)| {
-            (founder_id(name), Seat { name: name.clone(), address: address.clone() })
-        };
-        let seats: BTreeMap<SeatId, Seat> = self.founders.iter().map(seat).collect();
-        let voters = seats.keys().copied().take(seating::MAX_VOTERS).collect();
-        let membership = Membership::new(vec![voters], seats).expect("every voter has a seat");
-        Entry { log_id: LogId::new(Vote::new(0, 0).leader_id, 0), payload: EntryPayload::Membership(membership) }
-    }
-}
-
-fn founder_id(name: &NodeName) -> SeatId {
-    let hash = blake3::hash(name.as_str().as_bytes());
-    SeatId::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")).clamp(1, NOBODY - 1)
 }
 
 fn raft_config() -> Arc<openraft::Config> {

@@ -12,7 +12,7 @@
 //!
 //! `tests/model` checks the rule, and that each part is needed. `transport::tests` checks each part of this code.
 
-use crate::member::{Incumbent, Post};
+use crate::post::{Incumbent, Post};
 use crate::types::{Ballot, LogId, Membership, NOBODY, SeatId, Vote};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledger::NodeName;

@@ -1,7 +1,7 @@
 //! Raft's messages between members, and the checks that the restart rule puts in their way.
 
 use crate::machine::{Contents, Snapshot, check_snapshot};
-use crate::member::{Incumbent, Post};
+use crate::post::{Incumbent, Post};
 use crate::types::{LogId, Raft, Seat, SeatId, Types, Vote};
 use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};

@@ -1,0 +1,89 @@
+//! What the parts of this crate share: one [`Post`] for the node, and an [`Incumbent`] for each start of its member.
+
+use crate::types::{LogId, Raft, SeatId};
+use crate::{duties::Office, finder::Finder, log::Log, machine::SnapshotFile, replica::Replica};
+use ledger::{NodeInfo, NodeName, Vitals};
+use parking_lot::Mutex;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Silence of the leader after which a member may be behind, and stops feeding mirrors.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(600);
+
+pub struct Post {
+    pub node: NodeInfo,
+    pub founders: Vec<(NodeName, String)>,
+    pub peers: net::Peers,
+    pub vitals: Vitals,
+    pub replica: Arc<Replica>,
+    pub leader: Finder,
+    pub phase: Mutex<Phase>,
+}
+
+pub enum Phase {
+    /// The disk is being read, or the node lacks the ledger role.
+    Closed,
+    Open(Arc<Incumbent>),
+    Failed,
+}
+
+/// One start of this node's member.
+pub struct Incumbent {
+    pub id: SeatId,
+    pub log: Log,
+    pub snapshot: Arc<SnapshotFile>,
+    /// Set once enough members have answered.
+    pub raft: OnceLock<Raft>,
+    pub floor: Mutex<Option<LogId>>,
+    pub learning: tokio::sync::Mutex<()>,
+    pub office: Office,
+    contact: Mutex<Instant>,
+}
+
+impl Incumbent {
+    pub fn new(log: Log, snapshot: Arc<SnapshotFile>) -> Self {
+        Self {
+            id: log.header().id,
+            log,
+            snapshot,
+            raft: OnceLock::new(),
+            floor: Mutex::default(),
+            learning: Default::default(),
+            office: Office::default(),
+            contact: Mutex::new(Instant::now()),
+        }
+    }
+
+    pub fn note_contact(&self) {
+        *self.contact.lock() = Instant::now();
+    }
+
+    pub fn is_in_touch(&self) -> bool {
+        self.raft.get().is_some() && self.contact.lock().elapsed() < CONTACT_TIMEOUT
+    }
+}
+
+impl Post {
+    pub fn incumbent(&self) -> Option<Arc<Incumbent>> {
+        if let Phase::Open(incumbent) = &*self.phase.lock() { Some(incumbent.clone()) } else { None }
+    }
+
+    pub fn founder_addresses(&self) -> Vec<String> {
+        self.founders.iter().map(|(_, address)| address.clone()).collect()
+    }
+
+    /// Whether Raft is keeping this node's view fresh.
+    pub fn is_in_touch(&self) -> bool {
+        self.incumbent().is_some_and(|incumbent| incumbent.is_in_touch())
+    }
+
+    /// Whether Raft should be keeping this node's view fresh by now, and is not.
+    pub fn is_left_out(&self) -> bool {
+        match &*self.phase.lock() {
+            Phase::Closed => false,
+            Phase::Open(incumbent) => incumbent.contact.lock().elapsed() >= CONTACT_TIMEOUT,
+            Phase::Failed => true,
+        }
+    }
+}
