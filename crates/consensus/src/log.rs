@@ -132,7 +132,8 @@ impl RaftLogStorage<Types> for Log {
         Ok(())
     }
 
-    // Nothing waits for a removal: whatever relies on one is written after it, and fails if it did.
+    // Nothing waits for a removal. Entries that rely on one are written after it, and fail if it did. A snapshot may
+    // overtake it, which `recovery` mends.
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         let from = last.map_or(0, |last| last.index + 1);
         let mut memory = self.memory.lock();

@@ -17,7 +17,7 @@ pub fn read(
 ) -> io::Result<(Log, Machine)> {
     let (disk, header, mut entries) = Disk::open(&folder.data())?;
     let machine = Machine::open(&folder.data(), replica)?;
-    let header = header.unwrap_or_else(|| {
+    let mut header = header.unwrap_or_else(|| {
         let is_founder = folder.is_founder() && founders.iter().any(|(founder, _)| founder == name);
         let id = if is_founder { founder_id(name) } else { rand::random_range(1..NOBODY) };
         let header = Header { id, name: name.clone(), vote: Vote::new(0, 0), purged: None, starts: Default::default() };
@@ -28,8 +28,16 @@ pub fn read(
     if header.name != *name {
         return Err(io::Error::other(format!("the ledger folder belongs to {}", header.name)));
     }
-    if header.purged > machine.snapshot.meta().last_log_id {
+    let saved = machine.snapshot.meta().last_log_id;
+    if header.purged > saved {
         return Err(damage("the snapshot is older than the log's first entry"));
+    }
+    // A snapshot can reach the disk before the removal of the entries that it overrules. Raft would refuse to start
+    // from those, or take them for committed ones and pass them on.
+    let leads_to_snapshot = saved.and_then(|last| entries.get(&last.index)).map(|entry| entry.log_id) == saved;
+    if header.purged != saved && !leads_to_snapshot {
+        (header.purged, entries) = (saved, BTreeMap::new());
+        disk.write(vec![Write::Header(header.clone()), Write::Remove(0..u64::MAX)], drop);
     }
     Ok((Log::new(disk, header, entries), machine))
 }
@@ -49,3 +57,6 @@ fn founder_id(name: &NodeName) -> SeatId {
     let hash = blake3::hash(name.as_str().as_bytes());
     SeatId::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")).clamp(1, NOBODY - 1)
 }
+
+#[cfg(test)]
+mod tests;
