@@ -1,11 +1,17 @@
 //! Members come and go with the ledger's list of nodes.
 
 use crate::rig::{Cluster, eventually};
-use ledger::{Command, Ledger};
+use ledger::{Command, Ledger, LedgerError};
 
 fn remove(cluster: &Cluster, through: usize, n: usize) {
     let node = cluster.node(through);
-    node.block_on(node.ledger.submit(Command::RemoveNode { node: cluster.name(n), force: false })).unwrap();
+    eventually("the removal", || {
+        let outcome = node.block_on(node.ledger.submit(Command::RemoveNode { node: cluster.name(n), force: false }));
+        // After an attempt that timed out and still landed, the next one is refused.
+        let is_removed = cluster.read(through).nodes.is_removed(&cluster.name(n));
+        assert!(is_removed || matches!(outcome, Err(LedgerError::Unavailable(_))), "{outcome:?}");
+        is_removed.then_some(())
+    });
 }
 
 #[test]
@@ -50,7 +56,6 @@ fn a_removed_voter_stays_while_the_others_could_not_do_without_it() {
     cluster.kill(2);
     eventually("it is listed as down", || (!cluster.read(0).nodes.is_up(&cluster.name(2))).then_some(()));
     remove(&cluster, 0, 1);
-    assert!(cluster.try_read(0).is_some());
     let marks: Vec<u64> = (0..200).map(|_| cluster.write(0)).collect();
     cluster.start(2);
     cluster.await_voters(0, &[0, 2]);

@@ -2,6 +2,7 @@
 
 use consensus::{Config, Consensus};
 use ledger::{Command, Ledger, NodeInfo, NodeName, Revision, Roles, View};
+use redb::{DatabaseError, ReadOnlyDatabase};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, RwLock};
@@ -119,9 +120,9 @@ impl Cluster {
     pub fn kill(&mut self, n: usize) {
         self.nodes[n].running = None;
         // The log's writer is a thread of its own, and lets go of the file a moment later.
-        if let Ok(log) = std::fs::File::open(self.dir(n).join("raft/log.redb")) {
-            log.lock().unwrap();
-        }
+        let log = self.dir(n).join("raft/log.redb");
+        let is_held = || matches!(ReadOnlyDatabase::open(&log), Err(DatabaseError::DatabaseAlreadyOpen));
+        eventually("the log is closed", || (!is_held()).then_some(()));
     }
 
     pub fn wipe(&mut self, n: usize) {
