@@ -111,6 +111,16 @@ fn a_chunk_is_not_opened_before_its_frames_are_wanted() {
     assert_eq!(reply.len(), 2 * one.len());
 }
 
+#[test]
+fn a_false_event_count_reserves_no_memory() {
+    let block = Block { header: Header { event_count: u32::MAX, ..block().header }, ..block() };
+    let frames = [Frame::Block(block), Frame::Density(vec![0; 100_000])];
+    let Frame::Block(block) = wire::decode(&wire::encode(&frames, Compression::Packed)).unwrap().remove(0) else {
+        panic!()
+    };
+    assert!(block.body.try_into_mut().unwrap().capacity() < 1000);
+}
+
 /// A well-formed chunk head, so that `stored` reaches the decompressor and the frame parser.
 fn chunk(codec: Compression, stored: &[u8], plain_len: usize) -> Vec<u8> {
     [&[codec as u8][..], &(stored.len() as u32).to_le_bytes(), &(plain_len as u32).to_le_bytes(), stored].concat()

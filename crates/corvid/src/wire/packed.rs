@@ -188,7 +188,9 @@ impl Unpacker {
         let counts: Vec<u32> = (0..transactions).map(|_| varint::take(&mut rest)).collect::<Option<_>>()?;
         let mut body = std::mem::take(&mut self.last_body).try_into_mut().map_or(Vec::new(), Vec::from);
         body.clear();
-        body.reserve(room.min(header.event_count as usize * TYPICAL_EVENT_BYTES));
+        // Not the header's count: a block that opens has these events, so it cannot hold memory that it never fills.
+        let events: usize = counts.iter().map(|&count| count as usize).sum();
+        body.reserve(room.min(events.saturating_mul(TYPICAL_EVENT_BYTES)));
         let mut reader = Reader { memory: &mut self.memory, rest, body, room };
         for (tx_index, &count) in (0..).zip(&counts).filter(|&(_, &count)| count > 0) {
             body::put_transaction(&mut reader.body, tx_index, count, reader.rest.split_off(..WORD)?.first_chunk()?);
