@@ -118,32 +118,52 @@ async fn the_native_endpoint_serves_the_generators_chain() {
 
 #[tokio::test]
 async fn a_deep_fork_is_served_and_then_replaced() {
+    for kind in ["fresh", "same_counts", "returning", "comeback"] {
+        // It starts on a checkpoint's block, which must not be published while it is doomed.
+        let (simulator, _dir) = open(&format!("{STILL}forks = [{{block = 319, depth = 30, kind = '{kind}'}}]"));
+        let early = Replica::start_at(&simulator, 333).await.doomed_blocks(&simulator).await;
+        assert_eq!(early.len(), if kind == "comeback" { 0 } else { 15 });
+        let replica = Replica::start_at(&simulator, 348).await;
+        assert_eq!(replica.tip(None).await.checkpoint, simulator.checkpoint(255));
+        let doomed = replica.doomed_blocks(&simulator).await;
+        assert_eq!(doomed.len(), 30);
+        for (block, winner) in doomed.iter().zip(simulator.blocks(Span::new(319, 349))) {
+            assert!(block.body != winner.body && (kind != "same_counts" || block.counts == winner.counts));
+            let returns = canonical(&simulator, block.header.height + 1);
+            let first = *block.events().next().unwrap().unwrap().tx_hash;
+            assert_eq!(kind == "returning", returns.events().any(|event| *event.unwrap().tx_hash == first));
+        }
+        let replica = Replica::start_at(&simulator, 349).await;
+        assert_eq!(replica.tip(None).await.checkpoint, simulator.checkpoint(319));
+        assert!(replica.doomed_blocks(&simulator).await.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_requested_fork_grows_on_a_live_tip_and_is_replaced() {
     let (simulator, _dir) = open("block_time_ms = 100");
-    let simulator = &simulator;
-    let follow = async |kind: &str| {
-        let replica = Replica::start(simulator).await;
-        let start = replica.post("/control/fork", json!({"depth": 30, "kind": kind})).await["block"].as_u64().unwrap();
-        let (mut tip, mut deepest) = (replica.tip(None).await, Vec::new());
+    let replica = Replica::start(&simulator).await;
+    let follow_a_fork = async || {
+        let fork = replica.post("/control/fork", json!({"depth": 30, "kind": "same_counts"})).await;
+        let start = fork["block"].as_u64().unwrap();
+        let winners: Vec<_> = simulator.blocks(Span::new(start, start + 30)).collect();
+        let (mut tip, mut deepest) = (replica.tip(None).await, 0);
         while tip.head.height < start + 30 {
             assert!(tip.checkpoint.height < start && tip.checkpoint == simulator.checkpoint(tip.checkpoint.height));
-            let blocks = replica.blocks(start, start + 31).await;
-            deepest = if blocks.len() <= 30 { blocks } else { deepest };
+            let blocks = replica.blocks(start - 1, start + 31).await;
+            assert!(blocks.is_sorted_by(|a, b| a.header.hash() == b.header.parent));
+            if blocks.len() <= 31 {
+                let mut pairs = blocks.iter().skip(1).zip(&winners);
+                assert!(pairs.all(|(block, winner)| block.body != winner.body && block.counts == winner.counts));
+                deepest = blocks.len().saturating_sub(1);
+            }
             tip = replica.tip(Some(tip)).await;
         }
-        let winners: Vec<_> = simulator.blocks(Span::new(start, start + 30)).collect();
         assert!(replica.blocks(start, start + 30).await == winners);
-        let mut parent = winners[0].header.parent;
-        assert!(!deepest.is_empty());
-        for (block, winner) in deepest.iter().zip(&winners) {
-            assert!(block.header.parent == parent && block.body != winner.body);
-            assert!(kind != "same_counts" || block.counts == winner.counts);
-            let returns = canonical(simulator, block.header.height + 1);
-            let first = |block: &Block| *block.events().next().unwrap().unwrap().tx_hash;
-            assert_eq!(kind == "returning", returns.events().any(|event| *event.unwrap().tx_hash == first(block)));
-            parent = block.clone().verify().unwrap().hash();
-        }
+        deepest
     };
-    tokio::join!(follow("fresh"), follow("same_counts"), follow("returning"), follow("comeback"));
+    // A busy machine can sleep through a whole fork.
+    tokio::time::timeout(PATIENCE, async { while follow_a_fork().await < 2 {} }).await.unwrap();
 }
 
 #[tokio::test]
