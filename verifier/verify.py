@@ -5,6 +5,7 @@ It shares no code with LedgerProof. Exits 0 if every file is accepted, 1 if one 
 
 import argparse
 import hashlib
+import io
 import json
 import re
 import struct
@@ -20,6 +21,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 FORMAT = "ledgerproof-evidence-v1"
 MAX_FILE_BYTES = 256 << 20
+
+# The field of Ed25519, and the y coordinates of its eight points of small order.
+PRIME = 2**255 - 19
+ORDER_8 = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+SMALL_ORDER = {0, 1, PRIME - 1, ORDER_8, PRIME - ORDER_8}
 
 Json = dict[str, Any]
 Form = Callable[[Any], bool]
@@ -158,6 +164,9 @@ def digest(value: object) -> bytes:
 
 
 def check_signature(key: str, signature: str, message: bytes, signer: str) -> None:
+    for point in raw(key), raw(signature)[:32]:
+        y = int.from_bytes(point, "little") % 2**255 % PRIME
+        require(y not in SMALL_ORDER, f"the {signer}'s key or signature has small order")
     try:
         Ed25519PublicKey.from_public_bytes(raw(key)).verify(raw(signature), message)
     except InvalidSignature as error:
@@ -224,22 +233,28 @@ def check_bound(bound: Json, document: Json) -> Header:
 
 
 def events(body: bytes) -> Iterator[tuple[int, int, bytes, bytes, bytes, bytes]]:
-    at = 0
-    while at < len(body):
-        tx_index, count, tx_hash = struct.unpack_from("<II32s", body, at)
-        at += 40
+    rest = io.BytesIO(body)
+
+    def take(size: int) -> bytes:
+        require(size <= len(body) - rest.tell(), "the body is cut short")
+        return rest.read(size)
+
+    while rest.tell() < len(body):
+        tx_index, count, tx_hash = struct.unpack("<II32s", take(40))
+        require(count > 0, "the body has a transaction without events")
         for _ in range(count):
-            event_index, contract, topics, size = struct.unpack_from("<I20sBI", body, at)
-            data = at + 29 + 32 * topics
-            yield tx_index, event_index, tx_hash, contract, body[at + 29 : data], body[data : data + size]
-            at = data + size
+            event_index, contract, topics, size = struct.unpack("<I20sBI", take(29))
+            require(topics <= 4, "the body has an event with too many topics")
+            yield tx_index, event_index, tx_hash, contract, take(32 * topics), take(size)
 
 
 def check_event(event: Json, header: Header) -> None:
     body, topics = raw(event["block_body"]), b"".join(map(raw, event["topics"]))
     require(blake3(body).digest() == header.content_hash, "the body is not the block's")
     fields = raw(event["tx_hash"]), raw(event["contract"]), topics, raw(event["data"])
-    require((event["tx_index"], event["event_index"], *fields) in events(body), "the block has no such event")
+    position = event["tx_index"], event["event_index"]
+    found = next((other[2:] for other in events(body) if other[:2] == position), None)
+    require(found == fields, "the block has no such event")
 
 
 def rises(entries: list[Json], *names: str) -> bool:

@@ -1,12 +1,15 @@
 //! The Python verifier accepts and rejects the same files.
 
 use crate::forgeries::{changed, reformatted, signed_again};
-use crate::world::{BLOCKS, WORLD, file};
-use evidence::{check_one_log, verify};
+use crate::log::{Log, headers};
+use crate::world::{BLOCKS, SECRET, WORLD, file};
+use corvid::{B256, B512, Chain, Checkpoint, Header, body};
+use ed25519_dalek::SigningKey;
+use evidence::{Bound, Document, Draft, Event, Keys, check_one_log, verify};
 use std::process::{Command, Output};
 
-fn python(files: &[&[u8]], options: &[&str]) -> Output {
-    let (dir, keys) = (tempfile::tempdir().unwrap(), WORLD.keys());
+fn python(files: &[&[u8]], keys: &Keys, options: &[&str]) -> Output {
+    let dir = tempfile::tempdir().unwrap();
     let interpreter = std::env::var("VERIFIER_PYTHON").expect("VERIFIER_PYTHON names an interpreter");
     let mut command = Command::new(interpreter);
     command.current_dir(&dir).arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../verifier/verify.py")).args(options);
@@ -32,7 +35,7 @@ fn both_verifiers_accept_and_reject_the_same_files() {
     for size in 1..=24 {
         cases.extend((1..=size).map(|old| (format!("link from {old} to {size}"), file(WORLD.link(old, size)))));
     }
-    let output = python(&cases.iter().map(|(_, file)| &file[..]).collect::<Vec<_>>(), &[]);
+    let output = python(&cases.iter().map(|(_, file)| &file[..]).collect::<Vec<_>>(), &WORLD.keys(), &[]);
     let lines: Vec<_> = std::str::from_utf8(&output.stdout).unwrap().lines().collect();
     assert_eq!(lines.len(), cases.len());
     for ((what, file), line) in cases.iter().zip(&lines) {
@@ -51,6 +54,56 @@ fn both_verifiers_join_the_same_files_into_one_log() {
     for chosen in 1..16 {
         let files: Vec<&[u8]> = (0..4).filter(|nth| chosen >> nth & 1 == 1).map(|nth| &all[nth][..]).collect();
         let signed: Vec<_> = files.iter().map(|file| verify(file, &WORLD.keys()).unwrap()).collect();
-        assert_eq!(python(&files, &["--one-log"]).status.success(), check_one_log(&signed).is_ok(), "{chosen:04b}");
+        assert_eq!(
+            python(&files, &WORLD.keys(), &["--one-log"]).status.success(),
+            check_one_log(&signed).is_ok(),
+            "{chosen:04b}"
+        );
     }
+}
+
+/// Whether each verifier accepts the file under its own keys.
+fn verdicts(file: &[u8]) -> [bool; 2] {
+    let keys = Document::parse(file).unwrap().own_keys();
+    [verify(file, &keys).is_ok(), python(&[file], &keys, &[]).status.success()]
+}
+
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn both_verifiers_read_a_malformed_body_that_the_chain_signed_alike() {
+    let event =
+        |data| body::Event { tx_index: 0, event_index: 0, tx_hash: &[1; 32], contract: &[2; 20], topics: &[], data };
+    let (claimed, key) = (body::encode(&[event(b"claimed")]), SigningKey::from_bytes(&SECRET.0));
+    let proof_in = |body: Vec<u8>| {
+        let mut headers: Vec<Header> = headers().take(64).collect();
+        headers[63].content_hash = Header::hash_content(&body);
+        let (log, inclusion, _) = Log::new(headers.clone(), &[64]).prove(63, 64);
+        let bound = Some(Bound::new(&headers[63..], Checkpoint::sign(&key, 0, 63, headers[63].hash()), inclusion));
+        let event = Some(Event { block_body: body.into(), ..Event::find(claimed.clone().into(), 0, 0).unwrap() });
+        let chain = Chain { id: 0, key: key.verifying_key().to_bytes().into() };
+        file(Draft { chain, log, since: None, bound, report: None, event })
+    };
+    let longer = body::encode(&[event(b"claimed, and more")]);
+    let mut five_topics = body::encode(&[body::Event { tx_index: 1, ..event(b"") }]);
+    five_topics[body::TX_HEAD_BYTES + 24] = 5;
+    for (what, body, is_proved) in [
+        ("sound", claimed.clone(), true),
+        ("broken after the event", [&claimed[..], &[0]].concat(), true),
+        ("cut in a head", claimed[..50].to_vec(), false),
+        ("cut in the data", longer[..claimed.len()].to_vec(), false),
+        ("after a transaction of no events", [&[0; body::TX_HEAD_BYTES][..], &claimed].concat(), false),
+        ("after five topics", [&five_topics[..], &[0; 160], &claimed].concat(), false),
+        ("after another in its position", [&longer[..], &claimed].concat(), false),
+    ] {
+        assert_eq!(verdicts(&proof_in(body)), [is_proved; 2], "{what}");
+    }
+}
+
+/// Under the key that is the curve's neutral point, one signature fits every message.
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn neither_verifier_takes_a_key_of_small_order() {
+    let mut link = WORLD.link(64, 128).sign(&SECRET).unwrap();
+    (link.cluster_key, link.signature) = (B256::right_padding_from(&[1]), B512::right_padding_from(&[1]));
+    assert_eq!(verdicts(&serde_json::to_vec(&link).unwrap()), [false; 2]);
 }
