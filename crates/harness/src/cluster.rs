@@ -29,9 +29,16 @@ pub struct ManifestNode {
     pub name: String,
     pub pid: Option<u32>,
     pub dir: PathBuf,
+    pub roles: Vec<String>,
     pub http: String,
     pub pg: String,
     pub command: Vec<String>,
+}
+
+impl ManifestNode {
+    pub fn has_role(&self, role: &str) -> bool {
+        self.roles.iter().any(|own| own == role)
+    }
 }
 
 impl Manifest {
@@ -56,13 +63,6 @@ pub struct NodeSpec {
 impl NodeSpec {
     pub fn on_loopback(options: &str) -> Self {
         Self { host: "127.0.0.1".into(), options: options.into() }
-    }
-
-    fn serves_queries(&self) -> bool {
-        self.options
-            .split(',')
-            .find_map(|option| option.strip_prefix("roles="))
-            .is_none_or(|roles| roles.contains("query"))
     }
 }
 
@@ -102,14 +102,14 @@ impl Cluster {
         }
         run(&mut init)?;
         let manifest = Manifest::read(&dir)?;
-        let listed = manifest.nodes.iter().zip(manifest.clients()?).zip(specs.iter().zip(ports));
+        let listed = manifest.nodes.iter().zip(manifest.clients()?).zip(ports);
         let nodes: Vec<_> = listed
-            .map(|((node, client), (spec, port))| Node {
+            .map(|((node, client), port)| Node {
                 name: node.name.clone(),
                 dir: node.dir.clone(),
                 peer_port: port + 2,
                 process: Process::new(&site.family, node.command.clone(), site.log(&node.name)),
-                client: spec.serves_queries().then_some(client),
+                client: node.has_role("query").then_some(client),
             })
             .collect();
         let clients = nodes.iter().filter_map(|node| node.client.clone()).collect();

@@ -29,6 +29,9 @@ pub const RECORD_FILE: &str = "record.jsonl";
 /// How many funds each node is asked about at the end.
 const FUNDS_AUDITED: usize = 20;
 
+/// Further members of the ledger have no vote.
+const MAX_VOTERS: usize = 5;
+
 /// Runs a command in namespaces of its own, where it may build networks and mount disks, root or not.
 pub fn run_apart(program: &Path) -> tokio::process::Command {
     let mut command = tokio::process::Command::new("unshare");
@@ -68,6 +71,8 @@ fn clock_file(node_dir: &Path) -> PathBuf {
 fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain) -> Result<Cluster> {
     let spec = |(node, options): (usize, &String)| NodeSpec { host: network::address(node), options: options.clone() };
     let mut cluster = Cluster::init(site, chain, &scenario.nodes.iter().enumerate().map(spec).collect::<Vec<_>>())?;
+    let members = cluster.manifest.nodes.iter().filter(|node| node.has_role("ledger")).count();
+    ensure!(members <= MAX_VOTERS, "only {MAX_VOTERS} nodes may have the ledger role, so that all of them vote");
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
         if scenario.uses(|action| matches!(action, Action::Clock(_))) {
             node.process.wrap(machine::with_fake_clock(&clock_file(&node.dir))?);

@@ -4,7 +4,7 @@ use super::file::{Action, Aim, Lane};
 use super::network::{Cut, Flow};
 use super::{clock_file, machine};
 use crate::chain::Chain;
-use crate::cluster::{Cluster, Node};
+use crate::cluster::{Cluster, ManifestNode, Node};
 use crate::question::{Outcome, Question};
 use crate::record::{Entry, Fault, Reach, Recorder, now};
 use crate::rpc::Position;
@@ -250,7 +250,7 @@ impl<'a> Nemesis<'a> {
         let settled = || async { require(rpc.settled().await? >= block, "it is not settled") };
         until("the incomplete block to settle", settled).await?;
         sleep(lasts).await;
-        let several_are_struck = || self.nodes.iter().filter(|node| node.try_lock().is_err()).count() > 1;
+        let several_are_struck = || struck_voters(&self.cluster.manifest.nodes, &self.nodes) > 1;
         if !self.ask_for_gaps().await && several_are_struck() {
             // There may be no quorum, and so nobody who could list anything. The wait begins again, once, after that.
             let is_over = || async { require(self.ask_for_gaps().await || !several_are_struck(), "no node answers") };
@@ -272,5 +272,27 @@ impl<'a> Nemesis<'a> {
         });
         let outcomes = futures::future::join_all(asking).await;
         outcomes.iter().any(|outcome| matches!(outcome, Outcome::Gaps(_)))
+    }
+}
+
+/// Every node with the ledger role votes, since a scenario may not have more of them than there are seats.
+fn struck_voters(nodes: &[ManifestNode], locks: &[Mutex<()>]) -> usize {
+    nodes.iter().zip(locks).filter(|(node, lock)| node.has_role("ledger") && lock.try_lock().is_err()).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_struck_nodes_that_vote_are_counted() -> Result<()> {
+        let node = |role| json!({"name": "", "dir": "", "roles": [role], "http": "", "pg": "", "command": []});
+        let nodes: Vec<ManifestNode> = serde_json::from_value(json!(["ledger", "ledger", "store", "query"].map(node)))?;
+        let locks: Vec<_> = nodes.iter().map(|_| Mutex::new(())).collect();
+        let _held = [locks[1].lock().await, locks[2].lock().await, locks[3].lock().await];
+        assert_eq!(struck_voters(&nodes, &locks), 1);
+        let _second_voter = locks[0].lock().await;
+        assert_eq!(struck_voters(&nodes, &locks), 2);
+        Ok(())
     }
 }
