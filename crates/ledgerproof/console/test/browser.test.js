@@ -83,6 +83,27 @@ test("a withheld event stalls W, a click names it, and it clears by itself", asy
   await user.sees("Following the chain");
 });
 
+test("a gap whose report was replaced is still shown as open", async () => {
+  const gap = { block: 8990, last_block: 9010, tx_index: null, event_index: null, kind: "missing" };
+  const json = { gaps: [gap], next: null };
+  await page.route("**/v1/gaps?*", (route) => route.fulfill({ json }));
+  await user.visit("/gaps?block=9000&tx=1&event=5");
+  await page.getByRole("link", { name: "8,990 – 9,010" }).waitFor();
+  assert.deepEqual(await page.locator(".figures strong").allTextContents(), [
+    "8,990 – 9,010",
+    "Not known",
+    "Not known",
+  ]);
+  assert.equal(await page.getByText("is not open now").count(), 0);
+  for (const block of [8999, 9001]) {
+    json.gaps = [{ ...gap, block, last_block: block }];
+    await page.getByRole("link", { name: block.toLocaleString("en-GB"), exact: true }).waitFor();
+    assert.equal(await page.getByText("That gap in block 9,000 is not open now").count(), 1);
+  }
+  await page.unrouteAll();
+  await user.follow("Overview");
+});
+
 test("a fork is listed with the blocks that it orphaned", async () => {
   await user.sees("No stored block has been orphaned.");
   const { block } = await demo.control("fork", { depth: 30 });
