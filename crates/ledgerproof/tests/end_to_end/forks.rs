@@ -27,6 +27,8 @@ async fn an_orphan_is_replaced_before_its_height_settles() -> Result<()> {
         }
     };
     let (height, hash) = until("an orphan to be replaced", attempt).await?;
+    // The cluster may have had the new branch from the other source first.
+    until("the block to settle", || async { require(rpc.settled().await? >= height, "it has not") }).await?;
     assert_eq!(hash, rpc.blocks(height..=height).await?.pop().context("the source lacks the block")?.hash);
     world.judge(load).await.map(drop)
 }

@@ -138,8 +138,14 @@ async fn killing_every_node_loses_no_record() -> Result<()> {
     let world = World::new(&format!("{SMALL_CHAIN}fork_rate = 0"), THREE_NODES).await?;
     let load = world.start_under_load()?;
     let watermark = world.cluster.certified(world.chain.history_end() + 64).await?;
-    let log = until("the ingest log", || world.log_from(0)).await?;
-    assert!(log.len() as u64 > watermark + 1, "some records should be past W");
+    // A hole could be filled between this reading and the kill.
+    let unbroken = || async {
+        let (log, watermark) = (world.log_from(0).await?, world.client().watermark().await?);
+        let last = log.last().map(|record| record.0);
+        require(last == (log.len() as u64).checked_sub(1) && last > watermark, "it has a hole, or ends at W")
+            .map(|()| log)
+    };
+    let log = until("the ingest log to reach past W", unbroken).await?;
     world.cluster.kill()?;
     // With no source, whatever the cluster shows afterwards came from its own disks.
     world.chain.replicas.iter().for_each(|replica| replica.process.kill());

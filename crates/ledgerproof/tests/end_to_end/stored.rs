@@ -51,6 +51,9 @@ fn layout(dir: &Path, source: &str) -> Vec<String> {
 async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result<()> {
     let archives: Vec<PathBuf> = fs::read_dir(ARCHIVES)?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
     ensure!(!archives.is_empty(), "there are no archives");
+    // The addresses are fixed, so runs from other checkouts take turns.
+    let addresses = fs::File::create(std::env::temp_dir().join("ledgerproof-stored-test.lock"))?;
+    addresses.lock()?;
     for archive in archives {
         let turn = Turn::take().await?;
         let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
