@@ -20,9 +20,9 @@ pub struct Cursor {
     pub block_hash: B256,
     pub funds: FundsVersion,
     pub decoder: DecoderVersion,
-    pub(crate) token: Option<Address>,
+    pub token: Option<Address>,
     /// The block that the page starts in.
-    pub(crate) from_block: Height,
+    pub from_block: Height,
     /// The rows of that block that earlier pages gave.
     pub(crate) skip: u64,
 }

@@ -19,6 +19,9 @@ pub const TETHER_VARIABLE: &str = "LEDGERPROOF_TETHERED";
 /// What the demo was first run with. It is written last, so a folder that has it can be resumed.
 const SETTINGS: &str = "demo.json";
 
+/// What a new demo writes under names that a user's own files may have.
+const OWN_FILES: [&str; 4] = ["funds.csv", "tokens.csv", "abis", "ca.pem"];
+
 const DEFAULT_PORT: u16 = 7400;
 
 #[derive(clap::Args)]
@@ -106,6 +109,9 @@ impl Demo {
     }
 
     fn create(&self, dir: &Directory) -> Result<Settings> {
+        if let Some(name) = OWN_FILES.into_iter().find(|name| dir.join(name).exists()) {
+            bail!("a new demo would overwrite {}: use another --dir", self.dir.join(name).display());
+        }
         let (profile, nodes) = (self.profile()?.unwrap_or_else(|| "demo".into()), self.nodes.unwrap_or(5));
         let port = match self.port.unwrap_or(DEFAULT_PORT) {
             // Below the range that the system hands to outgoing connections.

@@ -1,9 +1,9 @@
 //! Admins' commands.
 
 use super::Options;
-use super::client::Call;
+use super::client::{Call, read_upload};
 use super::print::Rows;
-use crate::setup::{Backup, read};
+use crate::setup::Backup;
 use anyhow::{Context, Result};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -86,12 +86,12 @@ pub enum Abi {
 pub enum Users {
     /// Lists the users
     List,
-    /// Adds or replaces a user, and shows the new token once
+    /// Adds a user or replaces one, role and funds too, and shows the new token once
     Add {
         name: String,
         #[arg(long, default_value = "analyst", value_parser = ["analyst", "admin"])]
         role: String,
-        /// Limits an analyst to this fund. Give any number
+        /// Limits an analyst to this fund. Give any number [default: every fund]
         #[arg(long = "fund", value_name = "FUND")]
         funds: Option<Vec<String>>,
     },
@@ -135,10 +135,16 @@ enum Shown {
 impl Administer {
     pub async fn run(self, options: Options) -> Result<ExitCode> {
         let (call, shown) = self.call()?;
+        if let Shown::Fields(_) | Shown::List(..) = shown {
+            // A change must not be made if its result, such as a new token, cannot be shown.
+            options.format.check_printable()?;
+        }
         let body = options.connect()?.send(&call).await?.bytes().await?;
         if let Administer::Backup { out } = &self {
-            let saved = net::durable::write(out, &serde_json::to_vec(&Backup::parse(&body)?)?);
+            let backup = Backup::parse(&body)?;
+            let saved = net::durable::write(out, &serde_json::to_vec(&backup)?);
             saved.with_context(|| format!("cannot write {}", out.display()))?;
+            backup.check_fits().context("the backup is saved, but this version cannot restore it")?;
         }
         let (list, columns) = match shown {
             Shown::Nothing => return Ok(ExitCode::SUCCESS),
@@ -164,13 +170,13 @@ impl Administer {
         Ok(match self {
             A::Funds(Funds::List) => (Call::get("funds"), List("funds", "fund wallets")),
             A::Funds(Funds::Import { file }) => {
-                (Call::post("funds", read(file)?), Fields("funds_version funds wallets"))
+                (Call::post("funds", read_upload(file)?), Fields("funds_version funds wallets"))
             }
-            A::Tokens(Tokens::Import { file }) => (Call::post("tokens", read(file)?), Fields("tokens")),
+            A::Tokens(Tokens::Import { file }) => (Call::post("tokens", read_upload(file)?), Fields("tokens")),
             A::Abi(Abi::List) => (Call::get("abis"), List("abis", "name decoder_version active")),
             A::Abi(Abi::Add { file, name }) => {
                 let name = name.clone().or_else(|| Some(file.file_stem()?.to_string_lossy().into_owned()));
-                (Call::post("abis", read(file)?).with("name", name), Fields("decoder_version tables"))
+                (Call::post("abis", read_upload(file)?).with("name", name), Fields("decoder_version tables"))
             }
             A::Users(Users::List) => (Call::get("users"), List("users", "name role funds")),
             A::Users(Users::Add { name, role, funds }) => {

@@ -1,11 +1,10 @@
 //! Analysts' commands.
 
-use super::client::{Call, Client};
+use super::client::{Call, Client, read_upload};
 use super::print::{Format, Rows};
 use super::{Options, pages};
-use crate::setup::read;
 use anyhow::{Context, Result};
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::RawValue};
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -124,7 +123,7 @@ impl Ask {
                 pages::movements(client, format, question).await?;
             }
             Ask::Reconcile { books, fund, bound } => {
-                let call = bound.add_to(Call::post("reconcile", read(&books)?)).with("fund", fund);
+                let call = bound.add_to(Call::post("reconcile", read_upload(&books)?)).with("fund", fund);
                 return reconcile(format, &client.json(&call).await?);
             }
         }
@@ -142,7 +141,7 @@ async fn sql(
     let mut request = json!(bound);
     request["sql"] = query.into();
     if let Some(books) = books {
-        request["books"] = String::from_utf8(read(&books)?).context("save the books as UTF-8")?.into();
+        request["books"] = String::from_utf8(read_upload(&books)?).context("save the books as UTF-8")?.into();
     }
     request["format"] = match format {
         Format::Table | Format::Json => "json".into(),
@@ -151,10 +150,7 @@ async fn sql(
     };
     let call = Call::post("sql", request.to_string());
     if format == Format::Table {
-        let mut reply: Value = client.json(&call).await?;
-        let (columns, rows) = (reply["columns"].take(), reply["rows"].take());
-        return format
-            .print(&reply, &Rows { columns: serde_json::from_value(columns)?, rows: serde_json::from_value(rows)? });
+        return print_table(&client.send(&call).await?.bytes().await?);
     }
     let (mut response, mut out) = (client.send(&call).await?, std::io::stdout().lock());
     while let Some(chunk) = response.chunk().await.context("the query failed part-way, so discard this output")? {
@@ -162,6 +158,23 @@ async fn sql(
     }
     out.write_all(if format == Format::Json { b"\n" } else { b"" })?;
     Ok(out.flush()?)
+}
+
+fn print_table(answer: &[u8]) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    struct Written<'a> {
+        columns: Vec<String>,
+        #[serde(borrow)]
+        rows: Vec<Vec<&'a RawValue>>,
+    }
+    // Numbers stay as they were written, since parsing can change a float's last digit.
+    let cell = |cell: &RawValue| match cell.get() {
+        numbers if numbers != "null" && !numbers.contains('"') => Ok(numbers.into()),
+        other => serde_json::from_str(other),
+    };
+    let Written { columns, rows } = serde_json::from_slice(answer)?;
+    let rows = rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect::<Result<_, _>>()?;
+    Format::Table.print(&serde_json::from_slice(answer)?, &Rows { columns, rows })
 }
 
 fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Calls whichever of several nodes can answer.
 
+use crate::http::MAX_BODY_BYTES;
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
@@ -59,6 +60,17 @@ impl Call {
         self.query.extend(value.map(|value| (name, value.to_string())));
         self
     }
+}
+
+/// Reads a file to send, and no more of an oversized one than shows that it is.
+pub fn read_upload(path: &Path) -> Result<Vec<u8>> {
+    let (file, mib) = (crate::setup::read_start(path, MAX_BODY_BYTES + 1)?, MAX_BODY_BYTES >> 20);
+    ensure!(
+        file.len() <= MAX_BODY_BYTES,
+        "{} is too large: a request may have up to {mib} MiB [limit]",
+        path.display()
+    );
+    Ok(file)
 }
 
 enum Failure {
@@ -140,7 +152,10 @@ impl Client {
             response = request.bearer_auth(&self.token).body(call.body.clone()).send() => response,
             error = self.watch(url) => Err(error),
         };
-        let response = response.map_err(unreachable)?;
+        let response = response.map_err(|error| match error.is_builder() {
+            true => Failure::Final(anyhow!("the arguments have over 64 KiB, or the token has a control character")),
+            false => unreachable(error),
+        })?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);

@@ -1,15 +1,15 @@
 //! Makes certificates and proofs, and checks them with no cluster.
 
 use super::Options;
-use super::client::Call;
+use super::client::{Call, read_upload};
 use super::print::Format;
-use crate::setup::read;
+use crate::setup::read_start;
 use anyhow::{Context, Result, bail, ensure};
 use corvid::{B256, Height};
 use evidence::{Claim, Document, Head, Keys, MAX_FILE_BYTES, Rejection, ReplayError, Replayed, Signed, Verdict};
 use reqwest::{Method, Url};
 use serde_json::json;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -123,7 +123,7 @@ impl Certify {
     async fn run(self, options: &Options) -> Result<()> {
         let since = self.since.as_deref().map(head_of).transpose()?;
         let call = match &self.books {
-            Some(books) => Call::post("certificate", read(books)?),
+            Some(books) => Call::post("certificate", read_upload(books)?),
             None => Call::get("certificate").with("kind", self.statement.then_some("statement")),
         };
         let call =
@@ -261,9 +261,7 @@ impl Verify {
 
 /// Reads just enough of an oversized file to have it refused.
 fn read_limited(path: &Path) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    let done = std::fs::File::open(path).and_then(|file| file.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
-    done.map(|_| bytes).with_context(|| format!("cannot read {}", path.display()))
+    read_start(path, MAX_FILE_BYTES + 1)
 }
 
 fn head_of(path: &Path) -> Result<Head> {

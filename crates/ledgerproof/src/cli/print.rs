@@ -1,6 +1,6 @@
 //! Shows a reply as a table, as JSON or as CSV.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use comfy_table::{CellAlignment, Table, presets};
 use holdings::Undecoded;
 use serde::Deserialize;
@@ -62,8 +62,13 @@ impl Format {
             Format::Table => Ok(writeln!(stdout(), "{}{}", rows.table(), bound_note(reply))?),
             Format::Json => Ok(writeln!(stdout(), "{reply}")?),
             Format::Csv => Ok(stdout().write_all(&rows.add_to(&mut rows.csv_heading(reply)?))?),
-            Format::Parquet => bail!("only `sql` writes Parquet"),
+            Format::Parquet => self.check_printable(),
         }
+    }
+
+    pub fn check_printable(self) -> Result<()> {
+        ensure!(self != Format::Parquet, "only `sql` writes Parquet");
+        Ok(())
     }
 
     /// Warns of undecoded events, if there are any. JSON has the counts already.

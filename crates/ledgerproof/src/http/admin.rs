@@ -2,14 +2,14 @@
 
 use super::App;
 use super::error::{ApiError, Result};
-use super::request::{Admin, Body, Caller, Params};
+use super::request::{Admin, Caller, Params, Upload, parse_json};
 use crate::node::Node;
 use crate::setup::new_token;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use corvid::B256;
-use ledger::{Command, Ledger, NodeName, Outcome, Role, User};
+use ledger::{Command, Ledger, LedgerError, NodeName, Outcome, Role, User};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,10 +29,15 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(check))
 }
 
-/// Notes an admin's request in the query log, and then makes the change.
+/// Notes an admin's request in the query log, and then makes the change. A refusal gets a second entry.
 pub async fn change(node: &Node, admin: &Admin, request: String, command: Command) -> Result<Outcome> {
-    note(node, &admin.0.user, request).await?;
-    Ok(node.ledger.submit(command).await?)
+    note(node, &admin.0.user, request.clone()).await?;
+    let result = node.ledger.submit(command).await;
+    if let Err(LedgerError::Refused(refusal)) = &result {
+        let refused = Err(format!("refused: {refusal}"));
+        node.query_log.record(&admin.0.user.name, request, refused).await.map_err(ApiError::unavailable)?;
+    }
+    Ok(result?)
 }
 
 pub async fn note(node: &Node, admin: &User, request: String) -> Result<()> {
@@ -84,8 +89,12 @@ async fn list_users(Admin(caller): Admin) -> Json<UserList> {
 
 /// Adds or replaces a user, with a new token. An earlier token stops working.
 #[utoipa::path(put, path = "/v1/users/{name}", request_body = Rights, responses((status = OK, body = UserEntry), ApiError))]
-async fn put_user(State(node): App, admin: Admin, Path(name): Path<String>, body: Body) -> Result<Json<UserEntry>> {
-    let rights: Rights = body.json()?;
+async fn put_user(
+    State(node): App,
+    Path(name): Path<String>,
+    Upload(admin, body): Upload<Admin>,
+) -> Result<Json<UserEntry>> {
+    let rights: Rights = parse_json(&body)?;
     if name.len() > MAX_NAME_BYTES || !name.chars().all(|c| c.is_alphanumeric() || "._-@".contains(c)) {
         return Err(ApiError::invalid(format!("a name has up to {MAX_NAME_BYTES} bytes of letters, digits and ._-@")));
     }

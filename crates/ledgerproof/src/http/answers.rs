@@ -3,7 +3,7 @@
 use super::App;
 use super::error::{ApiError, Result};
 use super::question::Question;
-use super::request::{Body, Caller, Params};
+use super::request::{Caller, Params, Upload, parse_json};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use axum::Json;
@@ -95,8 +95,8 @@ enum Format {
         whose transfer is broken off if the query fails."),
     ApiError,
 ))]
-async fn sql(State(node): App, caller: Caller, body: Body) -> Result<Response> {
-    let SqlRequest { sql, at, provisional, funds_version, decoder_version, books, format } = body.json()?;
+async fn sql(State(node): App, Upload(caller, body): Upload<Caller>) -> Result<Response> {
+    let SqlRequest { sql, at, provisional, funds_version, decoder_version, books, format } = parse_json(&body)?;
     let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(&sql, books.as_bytes()));
     logged(&node, &caller, request, async {
         let (funds_version, decoder_version) = (funds_version.map(FundsVersion), decoder_version.map(DecoderVersion));
@@ -190,10 +190,9 @@ async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question):
 )]
 async fn reconcile(
     State(node): App,
-    caller: Caller,
     uri: Uri,
     Params(question): Params<Question>,
-    Body(file): Body,
+    Upload(caller, file): Upload<Caller>,
 ) -> Result<Response> {
     question.check_takes(&[])?;
     logged(&node, &caller, with_file(uri, &file), async {

@@ -85,6 +85,7 @@ async fn tables(State(node): App, caller: Caller) -> Result<Json<Vec<Table>>> {
     ApiError,
 ))]
 async fn balances(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+    question.check_takes(&["wallet", "after", "token"])?;
     logged(&node, &caller, uri.to_string(), async {
         let token = question.token.ok_or_else(|| ApiError::invalid("name a token"))?;
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);

@@ -12,6 +12,9 @@ use std::fmt::Display;
 use utoipa::ToSchema;
 use utoipa::openapi::{Content, RefOr, ResponseBuilder};
 
+/// A message may quote the input, and loses its middle if that makes it longer than this.
+const MAX_MESSAGE_BYTES: usize = 16 << 10;
+
 pub type Result<T> = std::result::Result<T, ApiError>;
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -31,7 +34,13 @@ struct ErrorBody {
 
 impl ApiError {
     fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
-        Self { status, code, message: format!("{message:#}") }
+        let mut message = format!("{message:#}");
+        if message.len() > MAX_MESSAGE_BYTES {
+            let [start, end] = [MAX_MESSAGE_BYTES / 2, message.len() - MAX_MESSAGE_BYTES / 2]
+                .map(|at| message.floor_char_boundary(at));
+            message = format!("{} [...] {}", &message[..start], &message[end..]);
+        }
+        Self { status, code, message }
     }
 
     pub fn invalid(message: impl Display) -> Self {
@@ -52,6 +61,10 @@ impl ApiError {
 
     pub fn wrong_method() -> Self {
         Self::new(StatusCode::METHOD_NOT_ALLOWED, "invalid", "this path takes another method: see /openapi.json")
+    }
+
+    pub fn too_large(what: &str, max_bytes: usize) -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, "limit", format!("{what} may have up to {} MiB", max_bytes >> 20))
     }
 
     pub fn limit(message: impl Display) -> Self {
@@ -120,10 +133,7 @@ impl From<QueryRejection> for ApiError {
 impl From<BytesRejection> for ApiError {
     fn from(rejection: BytesRejection) -> Self {
         match rejection.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => {
-                let message = format!("a request may have up to {} MiB", super::MAX_BODY_BYTES >> 20);
-                Self::new(StatusCode::PAYLOAD_TOO_LARGE, "limit", message)
-            }
+            StatusCode::PAYLOAD_TOO_LARGE => Self::too_large("a request", super::MAX_BODY_BYTES),
             _ => Self::invalid(rejection.body_text()),
         }
     }

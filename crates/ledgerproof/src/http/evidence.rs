@@ -7,7 +7,7 @@ use super::App;
 use super::answers::{logged, with_file};
 use super::error::{ApiError, Result};
 use super::question::Question;
-use super::request::{Body, Caller, Params};
+use super::request::{Caller, Params, Upload};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use axum::Extension;
@@ -118,10 +118,9 @@ async fn certify(
 async fn certify_books(
     State(node): App,
     Extension(notary): Office,
-    caller: Caller,
     uri: Uri,
     Params(order): Params<Order>,
-    Body(file): Body,
+    Upload(caller, file): Upload<Caller>,
 ) -> Result<Response> {
     logged(&node, &caller, with_file(uri, &file), async {
         let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {

@@ -27,7 +27,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 /// The largest request body: room for books or funds of a million rows.
-const MAX_BODY_BYTES: usize = 128 << 20;
+pub const MAX_BODY_BYTES: usize = 128 << 20;
 
 type App = State<Arc<Node>>;
 
@@ -85,6 +85,9 @@ async fn health() -> &'static str {
 #[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = String), ApiError))]
 async fn readiness(State(node): App) -> Result<&'static str> {
     let (view, vitals) = (request::founded(node.ledger.confirmed_view().await?)?, node.ledger.vitals());
+    if view.nodes.is_removed(vitals.node()) {
+        return Err(ApiError::unavailable("this node has been removed from the cluster: stop it"));
+    }
     let has_joined = view.nodes.get(vitals.node()).is_some_and(|listed| listed.incarnation == vitals.incarnation());
     if !has_joined {
         return Err(ApiError::unavailable("this node has not joined the cluster yet"));

@@ -103,10 +103,12 @@ impl Question {
         let names_subject = self.fund.is_some() || self.wallet.is_some();
         let contradicts = (names_subject && self.subject(caller)? != cursor.subject)
             || (self.at.is_some() && self.bound(node, caller).await?.block != cursor.block)
+            || (self.after.is_some() && self.first_block(node, caller).await? > cursor.from_block)
+            || self.token.is_some_and(|token| Some(token) != cursor.token)
             || self.funds_version.is_some_and(|version| version != cursor.funds.0)
             || self.decoder_version.is_some_and(|version| version != cursor.decoder.0);
         if contradicts {
-            return Err(ApiError::invalid("the cursor belongs to another fund, wallet, block or version"));
+            return Err(ApiError::invalid("the cursor belongs to another fund, wallet, token, period or version"));
         }
         if let Subject::Fund(fund) = &cursor.subject {
             caller.check_fund(fund)?;

@@ -4,7 +4,7 @@ use super::App;
 use super::admin::change;
 use super::answers::with_file;
 use super::error::{ApiError, Result};
-use super::request::{Admin, Body, Caller, Params};
+use super::request::{Admin, Caller, Params, Upload};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
@@ -59,7 +59,7 @@ struct FundsImported {
         `from_block` and `to_block`."),
     responses((status = OK, body = FundsImported), ApiError),
 )]
-async fn import_funds(State(node): App, admin: Admin, Body(file): Body) -> Result<Json<FundsImported>> {
+async fn import_funds(State(node): App, Upload(admin, file): Upload<Admin>) -> Result<Json<FundsImported>> {
     let import = block_in_place(|| holdings::import::funds_beside(&file, &admin.0.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
     let outcome = change(&node, &admin, with_file("import funds", &file), Command::ImportFunds(import)).await?;
@@ -77,7 +77,7 @@ struct TokensImported {
     request_body(content = String, content_type = "text/csv", description = "`token`, `symbol` and `decimals`."),
     responses((status = OK, body = TokensImported), ApiError),
 )]
-async fn import_tokens(State(node): App, admin: Admin, Body(file): Body) -> Result<Json<TokensImported>> {
+async fn import_tokens(State(node): App, Upload(admin, file): Upload<Admin>) -> Result<Json<TokensImported>> {
     let import = block_in_place(|| holdings::import::tokens(&file))?;
     let tokens = import.len();
     change(&node, &admin, with_file("import tokens", &file), Command::ImportTokens(import)).await?;
@@ -131,12 +131,11 @@ struct AbiAdded {
 )]
 async fn add_abi(
     State(node): App,
-    admin: Admin,
     Params(abi): Params<AbiName>,
-    Body(file): Body,
+    Upload(admin, file): Upload<Admin>,
 ) -> Result<Json<AbiAdded>> {
     if file.len() > MAX_ABI_BYTES {
-        return Err(ApiError::invalid(format!("an ABI may have up to {} MiB", MAX_ABI_BYTES >> 20)));
+        return Err(ApiError::too_large("an ABI", MAX_ABI_BYTES));
     }
     let request = with_file(format!("add the ABI {}", abi.name), &file);
     let abi = Abi { name: abi.name, json: std::str::from_utf8(&file).map_err(ApiError::invalid)?.into() };

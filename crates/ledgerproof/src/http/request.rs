@@ -1,13 +1,20 @@
-//! Who is asking, and what they sent. A body is read only after its sender is known.
+//! Who is asking, and what they sent. A body is kept only after its sender is known.
 
+use super::MAX_BODY_BYTES;
 use super::error::{ApiError, Result};
 use crate::node::Node;
+use axum::body::HttpBody;
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
 use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use ledger::{Ledger, Role, User, View};
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// How long the sender of a refused body may go on sending it.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A known user, and a view that was confirmed after the request arrived: a revoked token stops working at once.
 pub struct Caller {
@@ -74,19 +81,40 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     }
 }
 
-/// The body, whatever its content type.
-pub struct Body(pub Bytes);
+/// A body of any content type, and its sender: a [`Caller`] or an [`Admin`].
+///
+/// The sender is confirmed once the body is here. A view taken before would outlive a revocation, and keep replaced
+/// files from being collected, for as long as the upload lasted.
+pub struct Upload<Sender>(pub Sender, pub Bytes);
 
-impl Body {
-    pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
-        serde_json::from_slice(&self.0).map_err(|error| ApiError::invalid(format!("the JSON body is wrong: {error}")))
+impl<Sender: FromRequestParts<Arc<Node>, Rejection = ApiError>> FromRequest<Arc<Node>> for Upload<Sender> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self> {
+        let (mut parts, body) = request.into_parts();
+        if let Err(refusal) = admit(&mut parts, body.size_hint().lower(), node).await {
+            // Many clients read no reply until they have sent everything, and would see only a broken connection.
+            let discarded = body.into_data_stream().try_for_each(async |_| Ok(()));
+            tokio::spawn(tokio::time::timeout(DISCARD_TIMEOUT, discarded));
+            return Err(refusal);
+        }
+        let body = Bytes::from_request(Request::from_parts(parts.clone(), body), node).await?;
+        Ok(Self(Sender::from_request_parts(&mut parts, node).await?, body))
     }
 }
 
-impl<S: Send + Sync> FromRequest<S> for Body {
-    type Rejection = ApiError;
-
-    async fn from_request(request: Request, state: &S) -> Result<Self> {
-        Ok(Self(Bytes::from_request(request, state).await?))
+/// Refuses a stranger's body, and one that is declared too large.
+async fn admit(parts: &mut Parts, declared_bytes: u64, node: &Arc<Node>) -> Result<()> {
+    // Only a confirmed view can tell that a token is unknown: this node's may be older than the token.
+    if Caller::identify(node.ledger.view(), &parts.headers).is_err() {
+        Caller::from_request_parts(parts, node).await?;
     }
+    if declared_bytes > MAX_BODY_BYTES as u64 {
+        return Err(ApiError::too_large("a request", MAX_BODY_BYTES));
+    }
+    Ok(())
+}
+
+pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body).map_err(|error| ApiError::invalid(format!("the JSON body is wrong: {error}")))
 }

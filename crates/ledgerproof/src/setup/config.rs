@@ -76,6 +76,7 @@ impl Config {
             !self.name.is_empty() && self.name.chars().all(is_plain),
             "a node's name has only letters, digits, - and _"
         );
+        ensure!(!self.host.is_empty(), "{} has no host", self.name);
         ensure!(self.port > 0 && self.port.checked_add(PORTS - 1).is_some(), "a node needs {PORTS} ports in a row");
         ensure!(self.workers != Some(0), "for no workers, leave out the worker role");
         ensure!(!self.ledger.is_empty(), "no node has the ledger role");

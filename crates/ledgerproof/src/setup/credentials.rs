@@ -11,6 +11,8 @@ const NEXT: &str = "next-authority.pem";
 
 /// Takes the step that is due, and says what the operator does next.
 pub fn rotate(dir: &Directory) -> Result<String> {
+    // A step that was taken and gave the nodes nothing would be passed over by the next run.
+    let configs = dir.configs(&dir.read_cluster("cluster.json")?)?;
     let (step, effect) = if dir.join(NEXT).exists() {
         fs::rename(dir.join(NEXT), dir.join(CURRENT))?;
         (2, "nodes show certificates from the new authority")
@@ -24,7 +26,7 @@ pub fn rotate(dir: &Directory) -> Result<String> {
         (1, "a new authority is trusted beside the old one")
     };
     let authority = dir.authority(CURRENT)?;
-    for config in dir.configs(&dir.read_cluster("cluster.json")?)? {
+    for config in configs {
         dir.issue(&authority, &config)?;
     }
     let again = if step < 3 { " Then run this again." } else { "" };

@@ -61,7 +61,9 @@ impl Registries {
 /// Writes every file of a cluster that starts from `backup`, with a new admin named `admin`.
 pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<ClusterFile> {
     let dir = Directory::new(&layout.dir)?;
-    ensure!(!dir.join("cluster.json").exists(), "{} holds a cluster already", layout.dir.display());
+    let is_used = ["cluster.json", "authority.pem"].iter().any(|name| dir.join(name).exists());
+    ensure!(!is_used, "{} holds a cluster already", layout.dir.display());
+    backup.check_fits()?;
     let configs = plan(layout, backup.genesis.chain)?;
     for config in &configs {
         ensure!(!dir.join(&config.data).exists(), "{} exists already", dir.join(&config.data).display());
@@ -75,7 +77,7 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     let genesis = serde_json::to_vec(&backup)?;
 
     let authority = Authority::generate()?;
-    durable::create_dir(&layout.dir)?;
+    durable::create_dir(&layout.dir).with_context(|| format!("cannot create {}", layout.dir.display()))?;
     dir.write("authority.pem", authority.to_pem())?;
     dir.write("ca.pem", authority.certificate())?;
     for config in &configs {

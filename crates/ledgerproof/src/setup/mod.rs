@@ -15,6 +15,7 @@ pub use pointer::{announce_demo, last_demo};
 
 use anyhow::{Context, Result};
 use corvid::{B256, Chain};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Subcommand)]
@@ -98,7 +99,14 @@ fn initialise(layout: &Layout, backup: Backup, admin: &str) -> Result<()> {
 
 /// Reads a file that the user named.
 pub fn read(path: &Path) -> Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    read_start(path, usize::MAX)
+}
+
+/// The first `bytes` of a file that the user named, or all of a shorter one.
+pub fn read_start(path: &Path, bytes: usize) -> Result<Vec<u8>> {
+    let mut start = Vec::new();
+    let done = std::fs::File::open(path).and_then(|file| file.take(bytes as u64).read_to_end(&mut start));
+    done.map(|_| start).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// A new secret for a user to present.

@@ -3,10 +3,12 @@
 mod benchmarks;
 mod decoding;
 mod demo;
+mod files;
 mod forks;
 mod interface;
 mod operations;
 mod promises;
 mod sources;
 mod stored;
+mod uploads;
 mod world;

@@ -28,9 +28,23 @@ pub fn text(path: &Path) -> &str {
     path.to_str().expect("scratch paths are UTF-8")
 }
 
-fn assert_refused(result: Result<Value>, code: &str) {
+pub fn assert_refused(result: Result<Value>, code: &str) {
     let error = result.expect_err("it should be refused").to_string();
     assert!(error.contains(code), "{error}");
+}
+
+/// A user's entries in the query log, less the tries that were told to ask again, which a slow machine adds.
+async fn answered(manifest: &Manifest, user: &str) -> Result<Vec<Value>> {
+    let entries: Vec<Value> = serde_json::from_value(cli(manifest, &["log", "--user", user]).await?["entries"].take())?;
+    let was_early = |entry: &Value| entry["error"].as_str().is_some_and(|error| error.contains("is not ready yet"));
+    Ok(entries.into_iter().filter(|entry| !was_early(entry)).collect())
+}
+
+/// Runs the product with its output in `format`.
+fn printed(world: &World, format: &str, arguments: &[&str]) -> Result<String> {
+    let mut command = std::process::Command::new(&world.turn.site.binary);
+    let options = ["--format", format, "--url", world.client().url(), "--token", &world.cluster.manifest.token];
+    run(command.args(arguments).args(options))
 }
 
 pub fn start_nodes(site: &harness::chain::Site, manifest: &Manifest, from: usize) -> Result<Vec<Process>> {
@@ -76,8 +90,10 @@ async fn an_analyst_sees_only_their_funds_until_revoked_and_is_logged() -> Resul
     cli(admin, &["users", "remove", "auditor"]).await?;
     assert_refused(auditor(&own).await, "[unauthorized]");
     assert_refused(cli(admin, &["users", "remove", "admin"]).await, "must keep an admin");
-    let log = cli(admin, &["log", "--user", "auditor"]).await?;
-    let first = &log["entries"][0];
+    let last = &cli(admin, &["log", "--limit", "1"]).await?["entries"][0];
+    assert_eq!(last["request"], "remove the user admin");
+    assert!(last["error"].as_str().is_some_and(|error| error.contains("must keep an admin")), "{last}");
+    let first = &answered(admin, "auditor").await?[0];
     assert_eq!(first["request"], format!("/v1/holdings?fund={}&at=1000", funds[0]));
     assert_eq!((&first["block"], &first["certified"]), (&json!(1000), &json!(true)));
     Ok(())
@@ -191,7 +207,7 @@ async fn a_backup_outlives_the_whole_cluster() -> Result<()> {
     assert!(until("the first W shown", || client.watermark()).await? >= issued);
     assert_eq!(cli_as(&new, &token, &question).await?, answer);
     assert_eq!(cli(&new, &["keys", "list"]).await?, keys);
-    assert_eq!(cli(&new, &["log", "--user", "auditor"]).await?["entries"].as_array().map(Vec::len), Some(2));
+    assert_eq!(answered(&new, "auditor").await?.len(), 2);
     Ok(())
 }
 
@@ -226,6 +242,11 @@ async fn a_member_is_replaced_and_credentials_are_rotated_under_load() -> Result
     until("n3 to be empty", || async { require(node("n3").await?["files"] == 0, "it has files") }).await?;
     cli(admin, &["nodes", "remove", "n3"]).await?;
     until("n4 to vote", || async { require(node("n4").await?["voter"] == true, "it has no vote") }).await?;
+    let says_so = || async {
+        let readiness = world.cluster.clients[2].get("/readyz", &[]).await?;
+        require(readiness.status == 503 && readiness.body.to_string().contains("removed"), format!("{readiness:?}"))
+    };
+    until("n3 to say that it is removed", says_so).await?;
     world.cluster.nodes[2].process.kill();
     assert!(node("n3").await.is_err());
     assert_eq!(cli(admin, &["check"]).await?["clean"], true);
@@ -239,10 +260,14 @@ async fn later_pages_are_certified_and_no_parameter_is_ignored() -> Result<()> {
     let first = client.get("/v1/movements", &[("fund", funds[0].clone()), ("limit", "1".into())]).await?.ok()?;
     let cursor = ("cursor", first["next"].as_str().context("a cursor")?.to_owned());
     let second = client.get("/v1/movements", &[cursor.clone(), ("fund", funds[0].clone())]).await?.ok()?;
+    let repeated = [cursor.clone(), ("after", "1999-12-31Z".into())];
+    assert_eq!(client.get("/v1/movements", &repeated).await?.ok()?["movements"][0], second["movements"][0]);
     assert_eq!((&second["certified"], &second["block"]), (&json!(true), &first["block"]));
     for (path, query) in [
         ("/v1/movements", [cursor.clone(), ("fund", funds[1].clone())]),
         ("/v1/movements", [cursor.clone(), ("at", "5".into())]),
+        ("/v1/movements", [cursor.clone(), ("token", format!("0x{:040x}", 1))]),
+        ("/v1/movements", [cursor.clone(), ("after", "1278".into())]),
         ("/v1/holdings", [("fund", funds[0].clone()), ("after", "5".into())]),
         ("/v1/holdings", [("fund", funds[0].clone()), ("block", "5".into())]),
         ("/v1/log", [("limit", "1".into()), ("usr", "admin".into())]),
@@ -275,11 +300,20 @@ async fn the_command_line_joins_pages_of_movements() -> Result<()> {
     assert_eq!(whole["undecoded"]["tokens"], marked.collect::<std::collections::BTreeSet<_>>().len());
     assert_eq!(whole["undecoded"]["wallet_events"], statement["undecoded"]["wallet_events"]);
 
-    let mut command = std::process::Command::new(&world.turn.site.binary);
-    let csv = run(command.args(question).args(["--format=csv", "--url", client.url(), "--token", &admin.token]))?;
+    let csv = printed(&world, "csv", &question)?;
     let balances = csv.lines().skip(1).map(|line| line.split(',').nth(6));
     assert!(balances.eq(movements.iter().map(|row| row["balance"].as_str())), "the CSV file has other rows");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_format_loses_neither_a_digit_nor_a_new_token() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let table = printed(&world, "table", &["sql", "SELECT 1.0715660391465826e-75::double precision, 'a', NULL"])?;
+    let cells: Vec<_> = table.lines().nth(2).context("a row")?.split('|').map(str::trim).collect();
+    assert_eq!(cells, ["", "1.0715660391465826e-75", "a", "", ""]);
+    assert!(printed(&world, "parquet", &["users", "add", "admin", "--role", "admin"]).is_err());
+    world.client().watermark().await.context("the admin's token was replaced unseen").map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,65 @@
+//! The commands that write a cluster's files destroy nothing, and write nothing that cannot run.
+
+use crate::world::Turn;
+use anyhow::Result;
+use harness::chain::Site;
+use harness::process::{free_ports, run};
+use std::fs;
+use std::process::Command;
+
+const INIT: &str = "init --dir cluster --source http://127.0.0.1:7400 --chain-id 1 \
+    --chain-key 0x1111111111111111111111111111111111111111111111111111111111111111 \
+    --node n1=127.0.0.1:7401 --node n2=127.0.0.2:7401 --node n3=127.0.0.3:7401";
+
+fn command(site: &Site, line: &str) -> Result<String> {
+    run(Command::new(&site.binary).current_dir(&site.dir).env("HOME", &site.dir).args(line.split(' ')))
+}
+
+fn assert_refused(site: &Site, line: &str, reason: &str) {
+    let error = format!("{:#}", command(site, line).expect_err("it should be refused"));
+    assert!(error.contains(reason), "{error}");
+}
+
+#[tokio::test]
+async fn a_new_demo_leaves_a_users_funds_file_alone() -> Result<()> {
+    let turn = Turn::take().await?;
+    let funds = turn.site.write("funds.csv", "my own")?;
+    // With a node's folder in the way too, no demo can be left running.
+    fs::create_dir(turn.site.dir.join("n1"))?;
+    turn.site.write("profile.toml", "history_blocks = 64\nhistory_events = 100")?;
+    let demo = format!("demo --dir . --profile profile.toml --nodes 3 --port {}", free_ports(10));
+    assert_refused(&turn.site, &demo, "would overwrite ./funds.csv");
+    assert_eq!(fs::read_to_string(funds)?, "my own");
+    Ok(())
+}
+
+#[tokio::test]
+async fn init_refuses_what_cannot_start_and_keeps_an_earlier_authority() -> Result<()> {
+    let turn = Turn::take().await?;
+    let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
+    let abi = r#"[{"type": "event", "name": "Ping", "inputs": []}]"#;
+    site.write("huge.json", &format!("{abi}{}", " ".repeat(64 << 20)))?;
+    assert_refused(site, &format!("{INIT} --abi huge.json"), "can start with 64 MiB at most");
+    assert_refused(site, &format!("{INIT} --node n4=:7401"), "n4 has no host");
+    assert!(!dir.exists());
+
+    command(site, INIT)?;
+    for handed_out in ["cluster.json", "n1", "n2", "n3"] {
+        fs::rename(dir.join(handed_out), site.dir.join(handed_out))?;
+    }
+    assert_refused(site, INIT, "holds a cluster already");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_step_of_rotation_that_fails_is_taken_again() -> Result<()> {
+    let turn = Turn::take().await?;
+    let (site, rotate) = (&turn.site, "rotate-credentials --dir cluster");
+    command(site, INIT)?;
+    let (config, elsewhere) = (site.dir.join("cluster/n3.toml"), site.dir.join("n3.toml"));
+    fs::rename(&config, &elsewhere)?;
+    assert_refused(site, rotate, "n3.toml");
+    fs::rename(elsewhere, config)?;
+    assert!(command(site, rotate)?.starts_with("Step 1 of 3"));
+    Ok(())
+}

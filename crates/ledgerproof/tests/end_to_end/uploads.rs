@@ -1,0 +1,78 @@
+//! Requests that are slow to arrive, or too large.
+
+use crate::operations::{assert_refused, cli, text};
+use crate::world::{SMALL_CHAIN, World};
+use anyhow::{Context, Result};
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+const MIB: usize = 1 << 20;
+
+/// A request to the first node, of which only the head has been sent.
+struct Begun(BufReader<TcpStream>);
+
+impl Begun {
+    async fn new(world: &World, call: &str, token: &str, headers: &str) -> Result<Self> {
+        let host = world.client().url().trim_start_matches("http://");
+        let mut stream = BufReader::new(TcpStream::connect(host).await?);
+        let head = format!("{call} HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {token}\r\n{headers}\r\n\r\n");
+        stream.write_all(head.as_bytes()).await?;
+        Ok(Self(stream))
+    }
+
+    /// Reads the next reply.
+    async fn status(&mut self) -> Result<u16> {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") && self.0.read_line(&mut head).await? > 0 {}
+        Ok(head.split(' ').nth(1).context("no reply came")?.parse()?)
+    }
+
+    /// Sends a whole body before it reads anything, as simple clients do.
+    async fn finish(mut self, body: impl AsyncReadExt + Unpin) -> Result<u16> {
+        tokio::io::copy_buf(&mut BufReader::with_capacity(MIB, body), &mut self.0).await?;
+        self.status().await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_is_revoked_during_an_upload_changes_nothing() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, rights) = (&world.cluster.manifest, r#"{"role": "admin"}"#);
+    let added = cli(admin, &["users", "add", "leaver", "--role", "admin"]).await?;
+    let headers = format!("Content-Length: {}\r\nExpect: 100-continue", rights.len());
+    let token = added["token"].as_str().context("a token")?;
+    let mut request = Begun::new(&world, "PUT /v1/users/heir", token, &headers).await?;
+    assert_eq!(request.status().await?, 100);
+    cli(admin, &["users", "remove", "leaver"]).await?;
+    assert_eq!(request.finish(rights.as_bytes()).await?, 401);
+    assert_eq!(cli(admin, &["users", "list"]).await?["users"].as_array().map(Vec::len), Some(1));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn oversized_input_gets_a_short_refusal_that_names_the_limit() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, client, bytes) = (&world.cluster.manifest, world.client(), 200 * MIB as u64);
+    let declared = format!("Content-Length: {bytes}");
+    for (token, status) in [(admin.token.as_str(), 413), ("unknown", 401)] {
+        let request = Begun::new(&world, "POST /v1/reconcile", token, &declared).await?;
+        assert_eq!(request.finish(tokio::io::repeat(b'a').take(bytes)).await?, status);
+    }
+    assert_eq!(Begun::new(&world, "POST /v1/sql", &admin.token, &declared).await?.status().await?, 413);
+
+    let reply = client.post("/v1/sql", &json!({"sql": "SELECT 1", "at": "é".repeat(MIB)})).await?;
+    assert_eq!(reply.error_code(), "invalid");
+    assert!(reply.body.to_string().len() < 20_000, "the refusal repeats the input");
+
+    let abi = world.turn.site.write("abi.json", &format!("[{}]", " ".repeat(MIB)))?;
+    assert_refused(cli(admin, &["abi", "add", text(&abi)]).await, "1 MiB [limit]");
+    let books = world.turn.site.dir.join("books.csv");
+    std::fs::File::create(&books)?.set_len(bytes)?;
+    for command in [&["reconcile"][..], &["funds", "import"], &["sql", "SELECT 1", "--books"]] {
+        assert_refused(cli(admin, &[command, &[text(&books)]].concat()).await, "books.csv is too large");
+    }
+    let error = cli(admin, &["holdings", &"a".repeat(70_000)]).await.expect_err("it fits in no URL").to_string();
+    assert!(error.ends_with("over 64 KiB, or the token has a control character\n"));
+    Ok(())
+}
