@@ -103,8 +103,6 @@ pub struct Table {
     pub name: String,
     pub columns: Vec<Column>,
     pub schema: SchemaRef,
-    /// The declaration of the event that it decodes, if it is a decoded table.
-    pub event: Option<String>,
     pub(crate) rows: Rows,
 }
 
@@ -113,7 +111,7 @@ impl Table {
         self.columns.iter().position(|column| column.name == name)
     }
 
-    fn new(name: String, rows: Rows, fields: Vec<Field>) -> Self {
+    pub(crate) fn new(name: String, rows: Rows, fields: Vec<Field>) -> Self {
         let column = |Field { name, kind, source }| {
             let is_raw = matches!(rows, Rows::Events | Rows::Undecoded);
             let nullable = source == Source::Record(Fact::Signature) || (is_raw && matches!(source, Source::Topic(..)));
@@ -123,11 +121,7 @@ impl Table {
         let arrow =
             |column: &Column| arrow::datatypes::Field::new(&column.name, column.kind.data_type(), column.nullable);
         let schema = Schema::new(columns.iter().map(arrow).collect::<Vec<_>>()).into();
-        Self { name, columns, schema, event: None, rows }
-    }
-
-    pub(crate) fn decoded(name: String, number: u32, declaration: &str, fields: Vec<Field>) -> Self {
-        Self { event: Some(declaration.into()), ..Self::new(name, Rows::Decoded(number), fields) }
+        Self { name, columns, schema, rows }
     }
 
     /// The columns that every table of events starts with. `emitter` names the contract's.

@@ -10,6 +10,7 @@ pub(crate) use outcome::Code;
 pub use outcome::{Failure, Outcome, Row};
 pub(crate) use rule::{Field, Rule};
 
+use crate::table::Rows;
 use crate::{AbiError, Table};
 use corvid::{Height, Position, body::Event};
 use foldhash::HashMap;
@@ -110,7 +111,7 @@ impl Decoder {
         let mut fields = Table::provenance(emitter);
         fields.extend(rule.fields.iter().cloned());
         fields.iter_mut().for_each(|field| field.name = names.take(&[&field.name]));
-        self.tables.push(Arc::new(Table::decoded(name, number, &rule.declaration, fields)));
+        self.tables.push(Arc::new(Table::new(name, Rows::Decoded(number), fields)));
         self.by_prefix.entry(prefix(&rule.topic0)).or_default().push(number);
         self.rules.push(rule);
     }

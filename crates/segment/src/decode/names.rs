@@ -1,5 +1,6 @@
 //! SQL names for events and their fields.
 
+use convert_case::Boundary::{Acronym, DigitUpper, LowerUpper, Space};
 use std::collections::BTreeSet;
 
 /// Characters before any suffix. PostgreSQL's clients expect at most 63 in all.
@@ -20,16 +21,10 @@ impl Names {
 
 /// `amount0In` becomes `amount0_in`, `_tokenID` `token_id`, and `NFTSold` `nft_sold`.
 fn snake_case(name: &str) -> String {
-    let chars: Vec<char> = name.chars().collect();
-    let mut spaced = String::new();
-    for (at, &char) in chars.iter().enumerate() {
-        let ends_capitals = chars.get(at + 1).is_some_and(char::is_ascii_lowercase);
-        if char.is_ascii_uppercase() && at > 0 && (!chars[at - 1].is_ascii_uppercase() || ends_capitals) {
-            spaced.push(' ');
-        }
-        spaced.push(if char.is_ascii_alphanumeric() { char.to_ascii_lowercase() } else { ' ' });
-    }
-    let mut name = spaced.split_whitespace().collect::<Vec<_>>().join("_");
+    let spaced = name.replace(|char: char| !char.is_ascii_alphanumeric(), " ");
+    let mut words = convert_case::split(&spaced, &[Space, LowerUpper, DigitUpper, Acronym]);
+    words.retain(|word| !word.is_empty());
+    let mut name = words.join("_").to_ascii_lowercase();
     if !name.starts_with(|char: char| char.is_ascii_lowercase()) {
         name.insert(0, '_');
     }

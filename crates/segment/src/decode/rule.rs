@@ -12,8 +12,6 @@ const MAX_FIELDS: usize = 1000;
 #[derive(Debug)]
 pub(crate) struct Rule {
     pub topic0: Word,
-    /// As in Solidity, such as `Transfer(address indexed sender, address indexed recipient, uint256 amount)`.
-    pub declaration: String,
     pub fields: Vec<Field>,
     /// Whether an earlier rule has the same signature and as many topics, and so may take its events first.
     pub is_shadowed: bool,
@@ -40,12 +38,11 @@ pub(crate) struct Field {
 impl Rule {
     pub fn new(event: &alloy_json_abi::Event) -> Result<Self, String> {
         let (mut topics, mut data, mut fields, mut head_bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
-        let (mut types, mut declared) = (Vec::new(), Vec::new());
+        let mut types = Vec::new();
         for (nth, input) in event.inputs.iter().enumerate() {
             let kind = Type::parse(&input.ty, &input.components, 0)?;
             let name = if input.name.is_empty() { format!("arg{nth}") } else { input.name.clone() };
             types.push(kind.to_string());
-            declared.push(format!("{kind} {}{name}", if input.indexed { "indexed " } else { "" }));
             if input.indexed {
                 // Whatever does not fit a topic stands there as its hash.
                 let scalar = if let Type::Scalar(scalar) = kind { scalar } else { Scalar::FixedBytes(32) };
@@ -69,7 +66,6 @@ impl Rule {
         };
         Ok(Self {
             topic0: keccak256(format!("{}({})", event.name, types.join(","))).0,
-            declaration: format!("{}({})", event.name, declared.join(", ")),
             indexed: event.inputs.iter().map(|input| input.indexed).collect(),
             is_shadowed: false,
             address_topics: (1..).zip(&topics).map(|(nth, scalar)| u8::from(*scalar == Scalar::Address) << nth).sum(),

@@ -7,7 +7,7 @@ mod interner;
 mod read;
 mod write;
 
-pub use read::{Cells, Index, Needs, Part, Shapes, Unpacked, Unpacker};
+pub use read::{Cells, Index, Needs, Part, Shapes, Unpacked, Unpacker, UsedPieces};
 pub use write::EventsWriter;
 
 use crate::decode::types::{WORD, Word};

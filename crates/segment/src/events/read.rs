@@ -2,15 +2,17 @@
 
 mod columns;
 mod rows;
+mod used;
 
 pub use columns::{Cells, Part};
 pub use rows::Unpacked;
+pub use used::UsedPieces;
 
 use super::{ADDRESS, ADDRESS_SLOTS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_EVENTS, TX_HASH, TX_INDEX};
 use crate::Damage;
 use crate::decode::types::{WORD, Word};
 use crate::error::bad;
-use crate::pages::{Cut, Entries, File, List, PIECE_ENTRIES};
+use crate::pages::{Cut, Entries, File, List};
 use corvid::{Height, Position, Span, word};
 use std::ops::Range;
 
@@ -70,6 +72,10 @@ impl Needs {
             .filter(|it| it.1)
             .map(|it| it.0)
             .collect()
+    }
+
+    pub fn columns(self) -> Vec<usize> {
+        [self.index_columns(), self.value_columns()].concat()
     }
 }
 
@@ -223,23 +229,6 @@ impl Index {
         });
         let before: Vec<_> = std::iter::once(0).chain(counted).collect();
         self.starts.array_windows().map(move |[start, end]| before[start.0 as usize] != before[end.0 as usize])
-    }
-
-    /// Marks the pieces of the two large dictionaries that unpacking `events` reads.
-    pub fn mark_pieces(&self, shapes: &Shapes, events: &[u32], contracts: &mut [bool], addresses: &mut [bool]) {
-        let mark =
-            |pieces: &mut [bool], id: u32| pieces.get_mut(id as usize / PIECE_ENTRIES).map(|piece| *piece = true);
-        if self.needs.contract && contracts.contains(&false) {
-            events.iter().for_each(|&event| _ = mark(contracts, self.contracts[event as usize]));
-        }
-        if self.needs.has_addresses() && addresses.contains(&false) {
-            for &event in events {
-                let in_topics = shapes.0[self.shapes[event as usize] as usize].topic_addresses as usize;
-                let (topics, data) = self.addresses(event).split_at(in_topics);
-                let wanted = [(topics, self.needs.topic_addresses), (data, self.needs.data_addresses)];
-                wanted.iter().filter(|it| it.1).flat_map(|it| it.0).for_each(|&id| _ = mark(addresses, id));
-            }
-        }
     }
 }
 

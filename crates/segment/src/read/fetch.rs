@@ -1,6 +1,7 @@
 //! Fetches just the parts of a stored file that a read needs.
 
 use crate::error::bad;
+use crate::events::{SHAPE, Shapes, UsedPieces};
 use crate::pages::{Content, Directory, File, Tail};
 use crate::{ReadError, Reader};
 use corvid::B256;
@@ -10,7 +11,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
-use store::Store;
+use store::{Store, blocking};
 
 /// The bytes first read of a file's end: all of a small file, and the directory of almost any.
 const TAIL_BYTES: u64 = 64 << 10;
@@ -90,6 +91,21 @@ impl<'a> Remote<'a> {
         self.fill(file, pieces.map(|piece| dictionary.piece_range(piece)).collect()).await
     }
 
+    /// The shapes of an events file, and the file with just that dictionary at hand.
+    pub async fn shapes(&self) -> Result<(Shapes, File), ReadError> {
+        let mut file = self.head.clone();
+        self.pieces(&mut file, SHAPE, 0..self.head.dictionary(SHAPE)?.pieces()).await?;
+        blocking(move || Ok((Shapes::read(&file)?, file))).await
+    }
+
+    /// Adds pieces of an events file's other dictionaries to `file`.
+    pub async fn used_pieces(&self, file: &mut File, used: UsedPieces) -> Result<(), ReadError> {
+        for (column, pieces) in used.by_column() {
+            self.pieces(file, column, pieces.into_iter()).await?;
+        }
+        Ok(())
+    }
+
     async fn fill(&self, file: &mut File, mut ranges: Vec<Range<u64>>) -> Result<(), ReadError> {
         ranges.retain(|range| file.get(range).is_none());
         ranges.sort_unstable_by_key(|range| range.start);
@@ -109,12 +125,4 @@ impl<'a> Remote<'a> {
         }
         Ok(())
     }
-}
-
-/// Runs heavy work off the async threads.
-pub async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, crate::Damage> + Send + 'static,
-) -> Result<T, ReadError> {
-    let stopped = |error| ReadError::Invalid(format!("the read was stopped: {error}"));
-    Ok(tokio::task::spawn_blocking(work).await.map_err(stopped)??)
 }

@@ -17,14 +17,14 @@ use crate::pages::Content;
 use crate::table::Source;
 use crate::transfers::Collector;
 use crate::{Damage, Decoder, ReadError, Record, Transfers, records, unseal};
-use corvid::{Address, B256, Checkpoint, Height, Millis, Span, VerifiedBlock, body::Event};
-use fetch::{BySize, Remote, blocking};
+use corvid::{Address, B256, Checkpoint, Height, Millis, Span, VerifiedBlock};
+use fetch::{BySize, Remote};
 use foldhash::HashSet;
 use ledger::{FileId, Segment, State};
 use quick_cache::sync::Cache;
-use search::{Keep, Query, Search};
+use search::{Found, Keep, Query, Search};
 use std::sync::{Arc, LazyLock};
-use store::Store;
+use store::{Store, blocking};
 
 /// The memory for pages of records, which every answer needs one of: about 100,000 blocks.
 const RECORD_CACHE_BYTES: u64 = 64 << 20;
@@ -99,7 +99,7 @@ impl<'a> Reader<'a> {
         let records = self.store.read_all(self.listed(self.segment.records)?).await?;
         let events = self.store.read_all(self.listed(self.segment.events)?).await?;
         let summary = self.segment.summary.clone();
-        blocking(move || unseal(&summary, &records, &events).map_err(|error| Damage(error.to_string()))).await
+        Ok(blocking(move || unseal(&summary, &records, &events)).await.map_err(|error| Damage(error.to_string()))?)
     }
 
     /// The transfers and undecoded events in `span`: all of them, or those with one of `wallets` as a party.
@@ -118,27 +118,24 @@ impl<'a> Reader<'a> {
         let (mut search, mut collector) = (Search::start(self, query).await?, Collector::new(0));
         while let Some(found) = search.next().await? {
             let wallets = wallets.clone();
-            let is_wanted = move |event: &Event<'_>| {
-                let mut parties = event.topics.iter().skip(1);
-                wallets.as_ref().is_none_or(|wallets| parties.any(|party| wallets.contains(party)))
-            };
-            collector = blocking(move || {
-                found.each(|piece| {
-                    let mut rows = piece
-                        .numbers
-                        .iter()
-                        .zip(&piece.events)
-                        .zip(piece.outcomes)
-                        .filter(|((_, event), _)| is_wanted(event));
-                    rows.try_for_each(|((&number, event), outcome)| collector.push(piece.index, number, event, outcome))
-                })?;
-                Ok(collector)
-            })
-            .await?;
+            collector = blocking(move || collect(collector, &found, wallets.as_deref())).await?;
         }
         let dictionaries = search.dictionaries;
-        blocking(move || collector.finish(&dictionaries)).await
+        Ok(blocking(move || collector.finish(&dictionaries)).await?)
     }
+}
+
+/// Adds the events that have one of `wallets` as a party, or else all.
+fn collect(mut collector: Collector, found: &Found, wallets: Option<&HashSet<Word>>) -> Result<Collector, Damage> {
+    found.each(|piece| {
+        for ((&number, event), outcome) in piece.numbers.iter().zip(&piece.events).zip(piece.outcomes) {
+            if wallets.is_none_or(|wallets| event.topics.iter().skip(1).any(|party| wallets.contains(party))) {
+                collector.push(piece.index, number, event, outcome)?;
+            }
+        }
+        Ok(())
+    })?;
+    Ok(collector)
 }
 
 /// A page is small enough to decode where it is asked for.

@@ -3,14 +3,15 @@
 //! A search by wallet reads much of the address dictionary, and the addresses of every page. This reads only the pages
 //! of those blocks, and only the dictionary pieces that the matching transfers use.
 
-use super::fetch::{Remote, blocking};
+use super::fetch::Remote;
 use super::search::STEP_PAGES;
-use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, Unpacked, Unpacker, is_address};
+use crate::events::{Index, Needs, Shapes, Unpacked, Unpacker, UsedPieces, is_address};
 use crate::pages::{Content, File};
 use crate::{Damage, Decoder, Outcome, ReadError, Reader, decode::types::address};
 use corvid::{Address, B256, Height, Position, Span, U256, body::Event};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use store::blocking;
 
 /// An ERC-20 transfer with all its fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,18 +41,14 @@ impl Reader<'_> {
         let page_of = |&(block, _): &_| events.directory().page_of(block).ok_or_else(|| self.no_block(block));
         let mut pages: Vec<_> = wanted.iter().map(page_of).collect::<Result<_, _>>()?;
         pages.dedup();
-        let mut dictionaries = events.head.clone();
-        events.pieces(&mut dictionaries, SHAPE, 0..events.head.dictionary(SHAPE)?.pieces()).await?;
-        let (file, decoder) = (dictionaries.clone(), decoder.clone());
-        let picker = Arc::new(blocking(move || Ok(Picker { decoder, shapes: Shapes::read(&file)?, wanted })).await?);
-        let (mut transfers, columns) = (Vec::new(), [Needs::ALL.index_columns(), Needs::ALL.value_columns()].concat());
+        let (shapes, mut dictionaries) = events.shapes().await?;
+        let picker = Arc::new(Picker { decoder: decoder.clone(), shapes, wanted });
+        let (mut transfers, columns) = (Vec::new(), Needs::ALL.columns());
         for step in pages.chunks(STEP_PAGES).map(<[usize]>::to_vec) {
             let file = events.pages(step.iter().copied(), &columns).await?;
             let (this, values) = (picker.clone(), file.clone());
-            let (picked, pieces) = blocking(move || this.pick(&values, &step)).await?;
-            for (column, marks) in [CONTRACT, ADDRESS].into_iter().zip(pieces) {
-                events.pieces(&mut dictionaries, column, (0..marks.len()).filter(|&piece| marks[piece])).await?;
-            }
+            let (picked, used) = blocking(move || this.pick(&values, &step)).await?;
+            events.used_pieces(&mut dictionaries, used).await?;
             let (this, dictionaries) = (picker.clone(), dictionaries.clone());
             transfers.extend(blocking(move || this.unpack(&file, &dictionaries, &picked)).await?);
         }
@@ -63,11 +60,9 @@ impl Reader<'_> {
 type Picked = (Index, Vec<u32>);
 
 impl Picker {
-    /// The events whose data is a wanted amount, and the pieces of the contract and address dictionaries that they use.
-    fn pick(&self, file: &File, pages: &[usize]) -> Result<(Vec<Picked>, [Vec<bool>; 2]), Damage> {
-        let marks = |column| file.dictionary(column).map(|dictionary| vec![false; dictionary.pieces()]);
-        let (mut picked, mut contracts, mut addresses) = (Vec::new(), marks(CONTRACT)?, marks(ADDRESS)?);
-        let mut room = Unpacked::default();
+    /// The events whose data is a wanted amount.
+    fn pick(&self, file: &File, pages: &[usize]) -> Result<(Vec<Picked>, UsedPieces), Damage> {
+        let (mut picked, mut used, mut room) = (Vec::new(), UsedPieces::none(file)?, Unpacked::default());
         for &page in pages {
             let (span, mut numbers) = (file.directory.pages[page].cut.span, Vec::new());
             let index =
@@ -85,10 +80,10 @@ impl Picker {
                 );
             }
             let index = Index::read(file, &self.shapes, page, Needs::ALL)?;
-            index.mark_pieces(&self.shapes, &numbers, &mut contracts, &mut addresses);
+            used.add(&index, &self.shapes, &numbers);
             picked.push((index, numbers));
         }
-        Ok((picked, [contracts, addresses]))
+        Ok((picked, used))
     }
 
     fn unpack(&self, file: &File, dictionaries: &File, picked: &[Picked]) -> Result<Vec<WholeTransfer>, Damage> {

@@ -1,7 +1,6 @@
 //! A segment's part of any table, as Arrow batches.
 
 use super::Reader;
-use super::fetch::blocking;
 use super::search::{Found, Keep, Packed, Paging, Query, Search};
 use super::sieve::Wanted;
 use crate::batch;
@@ -15,7 +14,7 @@ use corvid::{B256, Span};
 use futures::stream::BoxStream;
 use ledger::{Segment, View};
 use std::sync::Arc;
-use store::Store;
+use store::{Store, blocking};
 
 /// Blocks in one batch of `blocks` or `tx_counts`.
 const BATCH_BLOCKS: u64 = 2048;
@@ -23,6 +22,8 @@ const BATCH_BLOCKS: u64 = 2048;
 const BATCH_EVENTS: usize = 16_384;
 /// Batches are joined until they have this many rows, since each one costs as much as hundreds of rows.
 const FEW_ROWS: usize = 1024;
+/// Or this many bytes, since a thousand huge events would not fit one batch.
+const FEW_BYTES: usize = 4 << 20;
 
 /// Which rows and columns of a table to read. Its filters are exact.
 #[derive(Clone, Debug)]
@@ -119,7 +120,7 @@ pub fn scan(
         while let Some(found) = pages.next().await? {
             for batch in batches(&scan, &wanted, &found)? {
                 few.push(batch);
-                if scan.is_limited || few.iter().map(RecordBatch::num_rows).sum::<usize>() >= FEW_ROWS {
+                if scan.is_limited || is_enough(&few) {
                     yield joined(std::mem::take(&mut few))?;
                 }
             }
@@ -144,6 +145,11 @@ fn batches(scan: &Scan, wanted: &[Wanted], found: &Found) -> Result<Vec<RecordBa
     })?;
     batches.retain(|batch| batch.num_rows() > 0);
     Ok(batches)
+}
+
+fn is_enough(batches: &[RecordBatch]) -> bool {
+    let total = |measure: fn(&RecordBatch) -> usize| batches.iter().map(measure).sum::<usize>();
+    total(RecordBatch::num_rows) >= FEW_ROWS || total(RecordBatch::get_array_memory_size) >= FEW_BYTES
 }
 
 fn joined(mut batches: Vec<RecordBatch>) -> Result<RecordBatch, Damage> {

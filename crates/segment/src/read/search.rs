@@ -7,15 +7,16 @@ mod paging;
 
 pub use paging::Paging;
 
-use super::fetch::{Remote, blocking};
+use super::fetch::Remote;
 use super::sieve::{Sieve, Wanted};
 use crate::decode::Code;
-use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, TX_HASH, Unpacked, Unpacker};
+use crate::events::{Index, Needs, Shapes, TX_HASH, Unpacked, Unpacker, UsedPieces};
 use crate::pages::{Content, File};
 use crate::{Damage, Decoder, Outcome, ReadError, Reader, outcomes};
 use corvid::{Span, body::Event};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use store::blocking;
 
 /// Pages read in one step: about 3 MB, which bounds a search's memory and is worth a round trip.
 pub const STEP_PAGES: usize = 8;
@@ -99,10 +100,7 @@ impl<'a> Search<'a> {
     pub async fn start(reader: Reader<'a>, mut query: Query) -> Result<Self, ReadError> {
         let events = Remote::open(reader, reader.segment.events, Content::Events).await?;
         let mut pages: Vec<_> = events.directory().pages_in(query.span).collect();
-        let mut dictionaries = events.head.clone();
-        events.pieces(&mut dictionaries, SHAPE, 0..events.head.dictionary(SHAPE)?.pieces()).await?;
-        let file = dictionaries.clone();
-        let shapes = blocking(move || Shapes::read(&file)).await?;
+        let (shapes, mut dictionaries) = events.shapes().await?;
         let mut sieves = Vec::new();
         for wanted in std::mem::take(&mut query.wanted) {
             if wanted.is_by_tx_hash() {
@@ -144,14 +142,8 @@ impl<'a> Search<'a> {
         };
         let columns = needs.index_columns();
         let (ids, outcomes) = futures::try_join!(self.events.pages(step.iter().copied(), &columns), outcomes)?;
-        let (pages, pieces) = blocking(move || plan.pick_all(&ids, outcomes.as_ref(), step)).await?;
-        let dictionaries = async {
-            for (column, marks) in [CONTRACT, ADDRESS].into_iter().zip(pieces) {
-                let marked = (0..marks.len()).filter(|&piece| marks[piece]);
-                self.events.pieces(&mut self.dictionaries, column, marked).await?;
-            }
-            Ok(())
-        };
+        let (pages, used) = blocking(move || plan.pick_all(&ids, outcomes.as_ref(), step)).await?;
+        let dictionaries = self.events.used_pieces(&mut self.dictionaries, used);
         let (numbers, columns): (Vec<_>, _) = (pages.iter().map(|it| it.index.page).collect(), needs.value_columns());
         let (values, ()) = futures::try_join!(self.events.pages(numbers.into_iter(), &columns), dictionaries)?;
         Ok(Some(Found { plan: self.plan.clone(), values, dictionaries: self.dictionaries.clone(), pages }))
@@ -170,25 +162,24 @@ async fn narrow(
     }
     let file = events.pages(pages.iter().copied(), columns).await?;
     let keep = move |page| passes(&file, page).map(|passes| passes.then_some(page)).transpose();
-    blocking(move || pages.into_iter().filter_map(keep).collect()).await
+    Ok(blocking(move || pages.into_iter().filter_map(keep).collect::<Result<_, _>>()).await?)
 }
 
 impl Plan {
-    /// The pages in which any event is picked, and the pieces of the contract and address dictionaries that they use.
+    /// The pages in which any event is picked.
     fn pick_all(
         &self,
         ids: &File,
         outcomes: Option<&File>,
         step: Vec<usize>,
-    ) -> Result<(Vec<Picked>, [Vec<bool>; 2]), Damage> {
-        let marks = |column| ids.dictionary(column).map(|dictionary| vec![false; dictionary.pieces()]);
-        let (mut pages, mut contracts, mut addresses) = (Vec::new(), marks(CONTRACT)?, marks(ADDRESS)?);
+    ) -> Result<(Vec<Picked>, UsedPieces), Damage> {
+        let (mut pages, mut used) = (Vec::new(), UsedPieces::none(ids)?);
         for page in step {
             let picked = self.pick(ids, outcomes, page)?;
-            picked.index.mark_pieces(&self.shapes, &picked.numbers, &mut contracts, &mut addresses);
+            used.add(&picked.index, &self.shapes, &picked.numbers);
             pages.extend((!picked.numbers.is_empty()).then_some(picked));
         }
-        Ok((pages, [contracts, addresses]))
+        Ok((pages, used))
     }
 
     fn pick(&self, ids: &File, outcomes: Option<&File>, page: usize) -> Result<Picked, Damage> {

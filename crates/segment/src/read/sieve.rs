@@ -1,6 +1,6 @@
 //! Filters as sets of dictionary IDs, which rule out a segment, a page or an event before any value is read.
 
-use super::fetch::{Remote, blocking};
+use super::fetch::Remote;
 use crate::decode::types::{WORD, Word, address};
 use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, TX_HASH, is_address};
 use crate::pages::File;
@@ -10,6 +10,7 @@ use corvid::body::MAX_TOPICS;
 use foldhash::HashSet;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use store::blocking;
 
 /// One binary search of a dictionary costs about as much as testing this many entries in turn.
 const SEARCH_COST: usize = 128;

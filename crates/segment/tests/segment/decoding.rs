@@ -124,6 +124,26 @@ async fn a_later_abi_takes_only_what_is_left() {
     assert_eq!(table(&decoder, "transfer", &logs).await, [["01".repeat(20), "02".repeat(20), "ff".repeat(32)]]);
 }
 
+/// Users' queries hold these names, so no version may spell them otherwise.
+#[test]
+fn odd_names_keep_their_spelling() {
+    let long = "aB".repeat(30);
+    let spellings = [
+        ("_tokenID", "token_id"),
+        ("NFTSold", "nft_sold"),
+        ("ERC20ID", "erc20_id"),
+        ("A1B2c", "a1_b2c"),
+        ("__a$$B_", "a_b"),
+        ("_0x", "_0x"),
+        ("$", "_"),
+        (&long, &format!("a{}_", "_ba".repeat(18))),
+    ];
+    for (written, name) in spellings {
+        let decoder = decoder(&[&abi(&[&format!("{written}(bool {written})")])]).unwrap();
+        assert_eq!(decoder.table(name).and_then(|table| table.column(name)), Some(5), "{written}");
+    }
+}
+
 #[test]
 fn unusable_abis_are_refused_with_the_cause() {
     let with_type =

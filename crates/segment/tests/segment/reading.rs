@@ -4,6 +4,7 @@ use crate::chain::{self, SIMULATED, TRANSFER, decoder, event_rows, rows};
 use crate::stored::{Stored, columns, whole};
 use alloy_primitives::{hex, keccak256};
 use corvid::{Address, B256, Span, U256, VerifiedBlock};
+use futures::TryStreamExt;
 use segment::{AnyOf, Kind, ReadError, Scan, Sealed, Transfers, seal};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -75,7 +76,8 @@ async fn every_event_is_in_exactly_one_table_in_any_version() {
     // The segment has no outcomes of version 0.
     for decoder in [&SIMULATED.decoder, &decoder(&[]).unwrap()] {
         let mut seen = Vec::new();
-        for table in decoder.tables().iter().filter(|table| table.event.is_some() || table.name == "undecoded") {
+        for table in decoder.tables().iter().filter(|table| !["blocks", "tx_counts", "events"].contains(&&*table.name))
+        {
             seen.extend(rows(&stored, whole(decoder, &table.name)).await.into_iter().map(|row| row[..5].join(" ")));
         }
         let mut expected: Vec<_> = events.iter().map(|row| row[..5].join(" ")).collect();
@@ -132,6 +134,15 @@ async fn pushdown_changes_no_answer() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn huge_events_are_not_joined_into_one_batch() {
+    let huge = chain::Log { data: vec![7; 5 << 20], ..chain::Log::default() };
+    let decoder = decoder(&[]).unwrap();
+    let sealed = seal(&chain::blocks(&vec![vec![vec![huge]]; 3]), &[], std::slice::from_ref(&decoder)).unwrap();
+    let batches = Stored::new(&sealed).await.stream(whole(&decoder, "events"));
+    assert_eq!(batches.map_ok(|batch| batch.num_rows()).try_collect::<Vec<_>>().await.unwrap(), [1, 1, 1]);
 }
 
 #[tokio::test]

@@ -1,7 +1,6 @@
 //! Follows a search a page at a time, on the caller's thread, so that a page is used while it is still in the cache.
 
 use super::{Found, Search};
-use crate::events::{ADDRESS, CONTRACT};
 use crate::pages::File;
 use crate::{ReadError, outcomes};
 use futures::future::{OptionFuture, try_join};
@@ -35,16 +34,14 @@ impl<'a> Paging<'a> {
         }
         let Some(page) = self.step.pop_front() else { return Ok(None) };
         let Search { events, dictionaries, plan, .. } = &mut self.search;
-        let (pages, pieces) = plan.pick_all(&self.columns, self.outcomes.as_ref(), vec![page])?;
-        for (column, marks) in [CONTRACT, ADDRESS].into_iter().zip(pieces) {
-            events.pieces(dictionaries, column, (0..marks.len()).filter(|&piece| marks[piece])).await?;
-        }
+        let (pages, used) = plan.pick_all(&self.columns, self.outcomes.as_ref(), vec![page])?;
+        events.used_pieces(dictionaries, used).await?;
         Ok(Some(Found { plan: plan.clone(), values: self.columns.clone(), dictionaries: dictionaries.clone(), pages }))
     }
 
     async fn fetch(&mut self) -> Result<(), ReadError> {
         let Search { events, outcomes, plan, pages, .. } = &mut self.search;
-        let (columns, mut bytes) = ([plan.query.needs.index_columns(), plan.query.needs.value_columns()].concat(), 0);
+        let (columns, mut bytes) = (plan.query.needs.columns(), 0);
         while let Some(page) = pages.pop_front_if(|_| bytes < STEP_BYTES && self.step.len() < self.most_pages) {
             bytes += events.directory().ranges(page, &columns).map(|range| range.end - range.start).sum::<u64>();
             self.step.push_back(page);
