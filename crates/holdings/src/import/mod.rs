@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use ledger::{Funds, Ownership, Token};
 use sheet::{Column, read_rows};
 use std::collections::BTreeMap;
+use unicode_normalization::UnicodeNormalization;
 
 /// Why a file was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,9 +32,8 @@ pub fn funds(bytes: &[u8]) -> Result<BTreeMap<String, Vec<Ownership>>, ImportErr
     funds_beside(bytes, &Funds::default())
 }
 
-/// Like [`funds`], and also refuses a new name that differs from a registered one only in case or spacing.
+/// Like [`funds`], and also refuses a new name that is another spelling of a registered one.
 pub fn funds_beside(bytes: &[u8], registry: &Funds) -> Result<BTreeMap<String, Vec<Ownership>>, ImportError> {
-    let plain = |name: &str| name.split_whitespace().collect::<String>().to_lowercase();
     let registered: HashMap<_, _> = registry.iter(registry.version).map(|(name, _)| (plain(name), name)).collect();
     let columns = [
         Column::Required("fund"),
@@ -103,6 +103,13 @@ pub fn tokens(bytes: &[u8]) -> Result<Vec<(Address, Token)>, ImportError> {
         }
     })?;
     Ok(tokens.into_iter().collect())
+}
+
+/// What all spellings of a name share, whatever their case, their spacing and the way that accents are encoded.
+fn plain(name: &str) -> String {
+    let is_unseen =
+        |c: &char| c.is_whitespace() || matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}');
+    name.nfkc().filter(|c| !is_unseen(c)).collect::<String>().to_lowercase()
 }
 
 /// Like `entry`, without copying the name for every row.

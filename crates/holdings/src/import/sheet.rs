@@ -1,6 +1,6 @@
 //! Finds the table in a saved spreadsheet.
 
-use super::ImportError;
+use super::{ImportError, cell};
 use csv::{ReaderBuilder, StringRecord};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -80,6 +80,10 @@ pub fn read_rows<const N: usize>(
             let cause = "there are more values than headings: write numbers without separators".into();
             return Err(ImportError { line, cause });
         }
+        if b"\n\r".iter().any(|end| row.as_slice().as_bytes().contains(end)) && row.iter().any(holds_a_row) {
+            let cause = "a quotation mark is not closed, so later rows would be lost: close it or remove it".into();
+            return Err(ImportError { line, cause });
+        }
         each(line, std::array::from_fn(cell)).map_err(|cause| ImportError { line, cause })?;
         rows += 1;
     }
@@ -87,6 +91,15 @@ pub fn read_rows<const N: usize>(
         0 => Err(ImportError { line: header_line, cause: "there are no rows below the header".into() }),
         _ => Ok(()),
     }
+}
+
+/// Whether a quoted value runs on into a line with several cells, one of them an address, as every row has.
+fn holds_a_row(value: &str) -> bool {
+    let is_delimiter = |c| u8::try_from(c).is_ok_and(|byte| DELIMITERS.contains(&byte));
+    let is_row = |line: &str| {
+        line.contains(is_delimiter) && line.split(is_delimiter).any(|cell| cell::address(cell.trim()).is_ok())
+    };
+    value.split(['\n', '\r']).skip(1).any(is_row)
 }
 
 /// The header is the first row that names every required column, under any of the delimiters.
@@ -117,8 +130,10 @@ fn place_columns<const N: usize>(header: &StringRecord, columns: [Column; N]) ->
     // Other columns are ignored, but ignoring `start_block` would silently give a fund a wallet for all time.
     let is_like_a_block = |heading: &&str| {
         let word: String = letters(heading).collect();
+        let core =
+            ["valid", "effective", "owned", "date", "height"].iter().fold(word, |word, part| word.replace(part, ""));
         let is_known = columns.iter().any(|column| column.is_named_by(heading));
-        !is_known && (word.contains("block") || ["from", "to", "start", "end", "since", "until"].contains(&&*word))
+        !is_known && (core.contains("block") || ["from", "to", "start", "end", "since", "until"].contains(&&*core))
     };
     match (places.iter().position(Option::is_none), header.iter().find(is_like_a_block)) {
         (Some(nth), Some(heading)) => {
