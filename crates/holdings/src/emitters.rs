@@ -69,14 +69,15 @@ enum Asker {
 /// The contracts that had emitted undecoded events by one block.
 #[derive(Clone)]
 pub struct Emitted {
+    /// It may reach further than `certified_end`, and there be of another branch than the question's.
     certified: Arc<Firsts>,
+    certified_end: Height,
     above_watermark: Arc<Firsts>,
-    block: Height,
 }
 
 impl Emitted {
     pub fn by(&self, contract: &Address) -> bool {
-        self.certified.get(contract).is_some_and(|&first| first <= self.block)
+        self.certified.get(contract).is_some_and(|&first| first < self.certified_end)
             || self.above_watermark.contains_key(contract)
     }
 }
@@ -93,7 +94,7 @@ impl Emitters {
             self.known_through(as_of.decoder, certified_end, Asker::Question),
             read(&self.gatherer, &as_of.view, as_of.decoder, Span::new(certified_end, as_of.block + 1)),
         )?;
-        Ok(Emitted { certified, above_watermark: Arc::new(above_watermark), block: as_of.block })
+        Ok(Emitted { certified, certified_end, above_watermark: Arc::new(above_watermark) })
     }
 
     pub async fn serve(&self, News { decoder, span }: News) -> Result<Firsts, HoldingsError> {
@@ -125,7 +126,29 @@ impl Emitters {
     ) -> Result<Arc<Firsts>, HoldingsError> {
         let view = keepers::view_for(&self.gatherer.remote, end, decoder).await?;
         let not_ready = |_| HoldingsError::NotReady(Name::Emitters.to_string());
-        tokio::time::timeout(PATIENCE, self.reach(view, decoder, end, asker)).await.map_err(not_ready)?
+        let firsts = async {
+            match self.reach(view.clone(), decoder, end, asker).await {
+                // What could not be read may lie above `end`.
+                Err(HoldingsError::Unavailable(_)) => self.reach_alone(&view, decoder, end).await,
+                result => result,
+            }
+        };
+        tokio::time::timeout(PATIENCE, firsts).await.map_err(not_ready)?
+    }
+
+    /// Reads the blocks below `end` that are not known, and no others, whoever else is reading them.
+    async fn reach_alone(
+        &self,
+        view: &View,
+        decoder: DecoderVersion,
+        end: Height,
+    ) -> Result<Arc<Firsts>, HoldingsError> {
+        let version = self.versions.get_with(decoder, Arc::default);
+        let known = version.lock().known.clone();
+        let news = read(&self.gatherer, view, decoder, Span::new(known.end.min(end), end)).await?;
+        let firsts = Ok(blocking(move || with_news(known.firsts, news)).await);
+        version.lock().finish(end, &firsts);
+        firsts
     }
 
     /// Starts to read the blocks below `end` that nobody is reading yet. It does not wait for earlier reads to end,

@@ -35,9 +35,6 @@ const MAX_REST: Duration = Duration::from_millis(500);
 /// How long a node waits before it looks again regardless, which is how lost files and failed jobs are taken up.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// About how much a job holds in memory at once, and the size at which a fold's file is cut.
-const BATCH_BYTES: u64 = 32 << 20;
-
 #[derive(Debug, thiserror::Error)]
 enum JobError {
     #[error(transparent)]
@@ -55,6 +52,8 @@ pub struct Folder {
     pub store: Arc<dyn Store>,
     pub gatherer: Arc<Gatherer>,
     pub agenda: Arc<Agenda>,
+    /// About how much a job holds in memory at once, and the size at which a fold's file is cut.
+    pub batch_bytes: u64,
 }
 
 impl Folder {
@@ -171,12 +170,12 @@ impl Folder {
     ) -> Result<(Vec<File>, Part), JobError> {
         let mut definitions = self.gatherer.define(view, Name::members(&cohort, &view.funds).collect()).await?;
         definitions.sort_unstable_by_key(|definition| definition.key);
-        let batch_size = batch_size(view, definitions.len(), span, detail);
+        let batch_size = definitions.len().div_ceil(1 + (input_bytes(view, span, detail) / self.batch_bytes) as usize);
         let (mut files, mut part) = (Vec::new(), Part { cohort, decoder: view.decoders.active, files: Vec::new() });
         let (mut sections, mut rest) = (Vec::<(Key, Bytes)>::new(), &definitions[..]);
         while part.files.is_empty() || !rest.is_empty() {
             while !rest.is_empty()
-                && sections.iter().map(|(_, section)| section.len() as u64).sum::<u64>() < BATCH_BYTES
+                && sections.iter().map(|(_, section)| section.len() as u64).sum::<u64>() < self.batch_bytes
             {
                 let batch = rest.split_off(..batch_size.min(rest.len())).expect("that many are left");
                 sections.extend(self.sections(view, batch, span, detail).await?);
@@ -205,13 +204,12 @@ impl Folder {
     }
 }
 
-/// How many definitions to fold at once, going by the size of the files that a fold of `span` is made from.
-fn batch_size(view: &View, definitions: usize, span: Span, detail: Detail) -> usize {
-    let Detail::SumsBelow(level @ 1..) = detail else { return definitions };
+/// The size of the folds that a fold of `span` is made from. Segments' files are small enough to read all at once.
+fn input_bytes(view: &View, span: Span, detail: Detail) -> u64 {
+    let Detail::SumsBelow(level @ 1..) = detail else { return 0 };
     let parts =
         view.index.levels[level - 1].range(span.heights()).flat_map(|(_, fold)| fold.patch.iter().chain([&fold.base]));
-    let bytes: u64 = parts.flat_map(Part::file_ids).filter_map(|id| view.files.get(id)).map(|file| file.bytes).sum();
-    definitions.div_ceil(1 + (bytes / BATCH_BYTES) as usize)
+    parts.flat_map(Part::file_ids).filter_map(|id| view.files.get(id)).map(|file| file.bytes).sum()
 }
 
 /// When a node last looked for work.

@@ -69,11 +69,14 @@ impl Order {
         Some(Target { span: self.span, events: last.events, decoder: self.decoder, summed: true })
     }
 
-    /// Moves to a newer view, if that has the same blocks.
+    /// Moves to a newer view, if that has the same blocks. The last one's hash vouches only for those that link to it.
     fn move_to(&mut self, newer: View) {
-        let last = self.view.log.segments_in(self.span).next_back();
-        let is_same = last.is_some_and(|last| newer.log.hash_before(last.span().end) == Some(last.summary.last_hash));
-        if is_same || self.span.end <= self.view.log.frontier {
+        let is_linked = |last: &Arc<Segment>| {
+            let end = last.span().end;
+            end <= newer.log.linked_end() && newer.log.hash_before(end) == Some(last.summary.last_hash)
+        };
+        let log = &self.view.log;
+        if self.span.end <= log.frontier || log.segments_in(self.span).next_back().is_some_and(is_linked) {
             self.view = newer;
         }
     }

@@ -1,60 +1,67 @@
 //! Has another node do a piece of work, and finds another way if that node fails or is slow.
 
-use crate::HoldingsError;
+use crate::{Config, HoldingsError};
 use futures::future::{Either, select};
 use ledger::{Ledger, Node, NodeName, State, View};
 use net::Pulse;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{pin::pin, sync::Arc, time::Duration};
 
 /// How long a node may take over one call, even if it shows that it is working.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// How long a node may be silent before its work is begun another way as well. One that works on a call says so every
-/// 40 ms. Going by elapsed time instead would double the traffic just when a link is full.
+/// Which of [`Config`]'s silences a call allows.
 #[derive(Clone, Copy)]
 pub enum Patience {
     LookUp,
-    /// It costs far more when it is made away from the segments.
     Scan,
 }
 
-impl Patience {
-    fn least(self) -> Duration {
-        Duration::from_millis(match self {
-            Patience::LookUp => 120,
-            Patience::Scan => 1500,
-        })
+/// Work of one kind that is being done twice.
+struct Hedges {
+    least_silence: Duration,
+    under_way: AtomicU32,
+}
+
+/// Counts as under way until it is dropped.
+struct Hedge<'a>(&'a Hedges);
+
+impl Hedges {
+    fn after(least_silence: Duration) -> Self {
+        Self { least_silence, under_way: AtomicU32::new(0) }
+    }
+
+    /// Waits out the silence.
+    ///
+    /// Each hedge under way lengthens the wait. Around one stalled node they end at once, so it stays short. In an
+    /// overloaded cluster all nodes seem silent, and hedging every call would multiply the load.
+    async fn begin(&self, silence: impl Fn() -> Duration) -> Hedge<'_> {
+        let least = self.least_silence;
+        while let Some(left) = (least * (1 + self.under_way.load(Relaxed))).checked_sub(silence()) {
+            tokio::time::sleep(left.min(least).max(Duration::from_millis(1))).await;
+        }
+        self.under_way.fetch_add(1, Relaxed);
+        Hedge(self)
     }
 }
 
-/// Work that is being done twice.
-#[derive(Clone, Default)]
-struct Hedges(Arc<()>);
-
-impl Hedges {
-    /// Waits out the silence, and counts a hedge until the result is dropped.
-    ///
-    /// Each one under way lengthens the wait. Around one stalled node they end at once, so it stays short. In an
-    /// overloaded cluster all nodes seem silent, and hedging every call would multiply the load.
-    async fn begin(&self, least: Duration, silence: impl Fn() -> Duration) -> Self {
-        while let Some(left) = (least * Arc::strong_count(&self.0) as u32).checked_sub(silence()) {
-            tokio::time::sleep(left.min(least).max(Duration::from_millis(1))).await;
-        }
-        self.clone()
+impl Drop for Hedge<'_> {
+    fn drop(&mut self) {
+        self.0.under_way.fetch_sub(1, Relaxed);
     }
 }
 
 #[derive(Clone)]
 pub struct Remote {
     pub ledger: Arc<dyn Ledger>,
-    pub peers: net::Peers,
+    peers: net::Peers,
     /// For each [`Patience`].
     hedges: Arc<[Hedges; 2]>,
 }
 
 impl Remote {
-    pub fn new(ledger: Arc<dyn Ledger>, peers: net::Peers) -> Self {
-        Self { ledger, peers, hedges: Arc::default() }
+    pub fn new(ledger: Arc<dyn Ledger>, peers: net::Peers, config: &Config) -> Self {
+        Self { ledger, peers, hedges: Arc::new([config.look_up_silence, config.scan_silence].map(Hedges::after)) }
     }
 
     pub fn here(&self) -> &NodeName {
@@ -76,7 +83,7 @@ impl Remote {
     {
         let Some(node) = node.filter(|node| node.info.name != *self.here()) else { return otherwise.await };
         let pulse = Pulse::default();
-        let falls_silent = pin!(self.hedges[patience as usize].begin(patience.least(), || pulse.silence()));
+        let falls_silent = pin!(self.hedges[patience as usize].begin(|| pulse.silence()));
         match select(pin!(self.call(node, call(), &pulse)), falls_silent).await {
             Either::Left((Some(answer), _)) => answer,
             Either::Left((None, _)) => otherwise.await,
@@ -122,10 +129,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn each_hedge_under_way_makes_the_next_wait_longer() {
-        let hedges = Hedges::default();
+        let hedges = Hedges::after(Duration::from_secs(1));
         let begin = async || {
             let asked = Instant::now();
-            (hedges.begin(Duration::from_secs(1), || asked.elapsed()).await, asked.elapsed().as_secs())
+            (hedges.begin(|| asked.elapsed()).await, asked.elapsed().as_secs())
         };
         let (first, second) = (begin().await, begin().await);
         assert_eq!([first.1, second.1, begin().await.1], [1, 2, 3]);

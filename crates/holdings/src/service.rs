@@ -15,20 +15,30 @@ use crate::totals::{self, Totals};
 use crate::{AsOf, Balances, Holding, HoldingsError, Label, Statement, Subject, Undecoded};
 use corvid::{Address, Height, Span};
 use ledger::{Ledger, State};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use store::{Store, blocking};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Whether this node folds the index. The work is shared out among the workers, so each of those must.
     pub folds: bool,
-    /// Memory for pieces of the index.
+    /// Memory for pieces of the index. What a scan or a fold holds at once follows from it.
     pub cache_bytes: u64,
+    /// How long a node may be silent before its work is begun another way as well. One that works on a call says so
+    /// every 40 ms. Going by elapsed time instead would double the traffic just when a link is full.
+    pub look_up_silence: Duration,
+    /// The same for a scan, which costs far more when it is made away from the segments.
+    pub scan_silence: Duration,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { folds: true, cache_bytes: 512 << 20 }
+        Self {
+            folds: true,
+            cache_bytes: 512 << 20,
+            look_up_silence: Duration::from_millis(120),
+            scan_silence: Duration::from_millis(1500),
+        }
     }
 }
 
@@ -49,12 +59,14 @@ impl Holdings {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let remote = Remote::new(ledger.clone(), peers);
+        let remote = Remote::new(ledger.clone(), peers, &config);
         let gatherer = Arc::new(Gatherer::new(remote, store.clone(), config.cache_bytes / 8 * 5));
         let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {
-            let store = store.clone();
-            tokio::spawn(Folder { ledger, store, gatherer: gatherer.clone(), agenda: agenda.clone() }.run());
+            let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(16));
+            tokio::spawn(
+                Folder { ledger, store, gatherer: gatherer.clone(), agenda: agenda.clone(), batch_bytes }.run(),
+            );
         }
         let holdings = Arc::new(Self {
             store,

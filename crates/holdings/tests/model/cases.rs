@@ -1,7 +1,7 @@
 //! Particular cases, with answers worked out by hand.
 
-use crate::holdings_of;
 use crate::world::World;
+use crate::{holdings_of, ready};
 use alloy_primitives::{Address, U256, keccak256};
 use corvid::{Height, Span};
 use holdings::{AsOf, BreakKind, Cursor, HoldingsError, Subject, import};
@@ -59,7 +59,7 @@ fn fund(name: &str) -> Subject {
 #[tokio::test]
 async fn a_statement_shows_joining_leaving_and_internal_moves_apart() {
     let world = oak().await;
-    let statement = world.nodes[0].statement(&at(&world, 45), &fund("oak"), 8).await.unwrap();
+    let statement = ready(async || world.nodes[0].statement(&at(&world, 45), &fund("oak"), 8).await).await;
     let line = json!({
         "token": TOKEN, "symbol": "OAK", "decimals": 2,
         "opening": "100", "in": "0", "out": "32", "joined": "30", "left": "65", "closing": "33", "internal": "6",
@@ -88,7 +88,7 @@ async fn an_answer_is_qualified_from_the_block_of_an_undecoded_event() {
         (fund("yew"), 600, 0, 1),
         (Subject::Wallet(STRANGER), 600, 1, 0),
     ] {
-        let answer = world.nodes[0].holdings(&at(&world, block), &subject).await.unwrap();
+        let answer = ready(async || world.nodes[0].holdings(&at(&world, block), &subject).await).await;
         assert_eq!(answer.undecoded, holdings::Undecoded { wallet_events, tokens }, "{subject:?} at {block}");
         assert!(answer.holdings.iter().all(|row| row.undecoded == (row.token == TOKEN && block >= 50)));
     }
@@ -100,7 +100,7 @@ async fn reconciliation_lists_every_break() {
     let (node, as_of) = (&world.nodes[1], at(&world, 600));
     let books = |rows: String| import::books(format!("fund,token,amount\n{rows}").as_bytes()).unwrap();
     let rows = format!("oak,{TOKEN},34\noak,{ONE},7\noak,{TWO},0\n");
-    let report = node.reconcile(&as_of, books(rows)).await.unwrap();
+    let report = ready(async || node.reconcile(&as_of, books(rows.clone())).await).await;
     let breaks: Vec<_> = report.breaks.iter().map(|row| (row.token, row.kind, row.difference.to_string())).collect();
     let expected = [
         (ONE, BreakKind::OnlyInBooks, "7".into()),
@@ -109,7 +109,9 @@ async fn reconciliation_lists_every_break() {
     ];
     assert_eq!((&breaks[..], report.matched, report.not_in_books), (&expected[..], 1, vec!["yew".to_owned()]));
 
-    let only_yew = node.reconcile(&as_of, import::Books { funds: [("yew".into(), Vec::new())].into() }).await.unwrap();
+    let only_yew =
+        ready(async || node.reconcile(&as_of, import::Books { funds: [("yew".into(), Vec::new())].into() }).await)
+            .await;
     assert_eq!(only_yew.breaks.iter().map(|row| row.chain.to_string()).collect::<Vec<_>>(), ["65"]);
     let unknown = node.reconcile(&as_of, books(format!("ash,{TOKEN},1"))).await;
     assert_eq!(unknown, Err(HoldingsError::UnknownFund { name: "ash".into(), version: FundsVersion(1) }));
@@ -121,7 +123,7 @@ async fn pages_of_one_row_join_up_within_a_block() {
     let (node, as_of) = (&world.nodes[0], at(&world, 45));
     let (mut next, mut balances) = (Some(Cursor::first(&as_of, fund("oak"), 0, None)), Vec::new());
     while let Some(cursor) = next {
-        let page = node.movements(&as_of, &cursor, 1).await.unwrap();
+        let page = ready(async || node.movements(&as_of, &cursor, 1).await).await;
         balances.extend(page.movements.iter().map(|row| row.balance.to_string()));
         next = page.next.map(|text| text.parse().unwrap());
     }
@@ -144,7 +146,7 @@ async fn movements_are_told_from_other_events_with_the_same_amount() {
     world.backfill(2).await;
     let as_of = world.as_of(100, FundsVersion(0));
     let cursor = Cursor::first(&as_of, Subject::Wallet(ONE), 0, Some(TOKEN));
-    let page = world.nodes[0].movements(&as_of, &cursor, 100).await.unwrap();
+    let page = ready(async || world.nodes[0].movements(&as_of, &cursor, 100).await).await;
     let expected = amounts.iter().flat_map(|&amount| [(TOKEN, Some(ONE), amount.into()); 2]);
     assert!(page.movements.iter().map(|row| (row.token, row.recipient, row.amount)).eq(expected), "{page:?}");
 }
@@ -172,6 +174,45 @@ async fn lost_events_fail_an_answer_that_needs_them_and_never_shorten_it() {
     world.lose(world.view().log.segments[&0].events);
     let answer = world.nodes[0].holdings(&at(&world, 600), &Subject::Wallet(ONE)).await;
     assert_eq!(answer.unwrap_err().code(), "unavailable");
+}
+
+#[tokio::test]
+async fn blocks_that_cannot_be_read_fail_only_the_questions_that_reach_them() {
+    let events = [transfer(5, TOKEN, STRANGER, ONE, U256::from(9)), event(70, TOKEN, STRANGER, TWO, "0x01".into())];
+    let mut world = World::new(1, &events.concat(), false).await;
+    world
+        .ledger
+        .apply(Command::ImportFunds(import::funds(format!("fund,wallet\noak,{ONE}").as_bytes()).unwrap()))
+        .unwrap();
+    // Reads are held back, so that no node learns of the undecoded events there before they are lost.
+    let store = world.store.clone();
+    let stalled = store.gate.write().await;
+    world.backfill(4).await;
+    world.view().log.segments[&128].files().for_each(|file| world.lose(file));
+    drop(stalled);
+    for node in &world.nodes {
+        for (block, undecoded) in [(69, false), (127, true)] {
+            let answer = ready(async || node.holdings(&at(&world, block), &fund("oak")).await).await;
+            assert_eq!((answer.holdings[0].amount, answer.holdings[0].undecoded), (U256::from(9).into(), undecoded));
+        }
+        assert_eq!(node.holdings(&at(&world, 128), &fund("oak")).await.unwrap_err().code(), "unavailable");
+    }
+}
+
+/// The node has learnt of the event since the question began, but it is on another branch than the question's block.
+#[tokio::test]
+async fn a_provisional_answer_has_no_mark_from_the_branch_that_replaced_its_own() {
+    let events = [transfer(5, TOKEN, STRANGER, ONE, U256::from(9)), event(130, TOKEN, STRANGER, TWO, "0x01".into())];
+    let mut world = World::new(1, &events.concat(), false).await;
+    world.backfill(2).await;
+    world.follow(world.doomed(Span::new(128, 132))).await;
+    let orphaned = world.as_of(131, FundsVersion(0));
+    world.follow(world.sim.blocks(Span::new(128, 192)).collect()).await;
+    world.settle();
+    for (as_of, undecoded) in [(world.as_of(131, FundsVersion(0)), true), (orphaned, false)] {
+        let answer = ready(async || world.nodes[0].holdings(&as_of, &Subject::Wallet(ONE)).await).await;
+        assert_eq!(answer.holdings[0].undecoded, undecoded);
+    }
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! What only a backfill in progress or a large cluster brings: holes, keepers, and nodes that fall silent.
 
 use crate::naive::{self, Naive};
-use crate::world::{HISTORY, World};
-use crate::{FUNDS, Trial, check_undecoded, holdings_of};
+use crate::world::{HISTORY, Layout, World};
+use crate::{FUNDS, Trial, check_undecoded, holdings_of, ready};
 use corvid::Span;
 use holdings::{HoldingsError, Subject};
 use ledger::index::{Cohort, IndexTask, IndexWork, Part};
@@ -56,7 +56,7 @@ async fn keepers_and_holders_that_fall_silent_cost_no_answer() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_unregistered_wallet_is_scanned_once_whichever_nodes_are_asked() {
-    let mut trial = Trial::new(109, true).await;
+    let mut trial = Trial::of_layout(109, true, Layout::Patient).await;
     trial.world.backfill(40).await;
     trial.world.until_folded().await;
     let (as_of, wallet) = (trial.world.as_of(40 * 64 - 1, FundsVersion(0)), trial.wallets[0]);
@@ -139,4 +139,38 @@ async fn a_scan_remembered_for_a_balance_leaves_a_statement_its_flows() {
     for node in trial.world.nodes.clone() {
         trial.check_period(&node, &as_of, &subject, &naive, 0).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fold_that_is_cut_into_several_files_answers_for_every_fund() {
+    let mut trial = Trial::new(115, true).await;
+    // That leaves the folding to the node with next to no memory.
+    ["a", "b"].iter().for_each(|name| trial.world.set_up(name, false));
+    trial.import(&FUNDS);
+    trial.world.backfill(70).await;
+    trial.world.until_folded().await;
+    assert!(trial.world.view().index.levels[1][&0].base.files.len() > 2);
+    let (as_of, transfers) = (trial.world.as_of(70 * 64 - 1, FundsVersion(1)), naive::transfers(&trial.world.blocks));
+    for (name, stakes) in as_of.view.funds.iter(as_of.funds) {
+        trial.check_subject(&as_of, &Subject::Fund(name.into()), &Naive::new(stakes, &transfers)).await;
+    }
+    trial.check_reconciliation(&as_of, &transfers).await;
+}
+
+/// The question waits for a new fund's patches, and looks for them in a view that has its last block and a hole.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_provisional_question_keeps_its_view_while_backfill_stores_the_tip_again() {
+    let mut trial = Trial::new(116, false).await;
+    trial.world.backfill(20).await;
+    trial.world.follow(trial.world.sim.blocks(Span::new(20 * 64, 22 * 64)).collect()).await;
+    trial.import(&FUNDS[..1]);
+    let (as_of, subject) = (trial.world.as_of(22 * 64 - 1, FundsVersion(1)), Subject::Fund(FUNDS[0].into()));
+    let ranges = trial.world.open_ranges(3);
+    trial.world.store_range(ranges[1]).await;
+
+    let statement = ready(async || trial.world.nodes[0].statement(&as_of, &subject, 0).await).await;
+    let closing = statement.lines.iter().map(|line| (line.token, line.closing)).filter(|(_, sum)| !sum.is_zero());
+    let transfers = naive::transfers(&trial.world.blocks);
+    let naive = Naive::new(as_of.view.funds.get(FUNDS[0], as_of.funds).unwrap().1, &transfers);
+    assert!(closing.eq(naive.holdings(as_of.block)));
 }

@@ -7,15 +7,15 @@ mod naive;
 mod world;
 
 use alloy_primitives::Address;
-use corvid::{Height, Span};
+use corvid::{Block, Height, Span};
 use holdings::{Amount, AsOf, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded, import::Books};
-use ledger::{Abi, Command, DecoderVersion, FileId, FundsVersion, Ownership};
+use ledger::{Abi, Command, DecoderVersion, FileId, FundsVersion, Ownership, View};
 use naive::{Naive, Row, Skipped, Transfer};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering;
-use world::{HISTORY, Layout, World};
+use world::{FURTHER_STORES, HISTORY, Layout, World};
 
 const FUNDS: [&str; 6] = ["alder", "birch", "cedar", "elm", "fir", "hazel"];
 
@@ -54,10 +54,11 @@ struct Trial {
 
 impl Trial {
     async fn new(seed: u64, folds: bool) -> Self {
-        Self::of(World::new(seed, "", folds).await, seed)
+        Self::of_layout(seed, folds, Layout::Even).await
     }
 
-    fn of(world: World, seed: u64) -> Self {
+    async fn of_layout(seed: u64, folds: bool, layout: Layout) -> Self {
+        let world = World::of_layout(seed, "", folds, layout).await;
         let sample: Vec<_> = world.sim.blocks(Span::new(HISTORY - 128, HISTORY)).collect();
         let wallets =
             naive::transfers(&sample).iter().flat_map(|transfer| [transfer.sender, transfer.recipient]).collect();
@@ -89,6 +90,14 @@ impl Trial {
         self.world.ledger.apply(Command::ImportFunds(funds)).unwrap();
     }
 
+    /// Gives a fund one of its earlier definitions again, whose sections have the same key in files old and new.
+    fn revert(&mut self) {
+        let funds = &self.world.view().funds;
+        let earlier: Vec<_> = funds.iter(FundsVersion(self.rng.random_range(1..=funds.version.0))).collect();
+        let (name, stakes) = earlier.choose(&mut self.rng).unwrap();
+        self.world.ledger.apply(Command::ImportFunds([(name.to_string(), stakes.to_vec())].into())).unwrap();
+    }
+
     /// Adds another of the chain's ABIs, if one is left. The last come first, since the first are built in.
     async fn add_abi(&self) {
         let added = self.world.view().decoders.newest().0 as usize;
@@ -99,7 +108,7 @@ impl Trial {
 
     fn skipped(&self, as_of: &AsOf) -> Skipped {
         let decoder = segment::Decoder::of(&as_of.view.decoders, as_of.decoder).unwrap();
-        Skipped::new(&self.world.blocks[..=as_of.block as usize], &decoder)
+        Skipped::new(self.world.blocks_of(as_of), &decoder)
     }
 
     fn lose_an_index_file(&mut self) {
@@ -109,36 +118,47 @@ impl Trial {
         let of_folds = folds.flat_map(|fold| fold.patch.iter().chain([&fold.base])).flat_map(|part| part.file_ids());
         let files: Vec<FileId> = if self.rng.random() { of_segments.collect() } else { of_folds.collect() };
         files.choose(&mut self.rng).into_iter().for_each(|&file| self.world.lose(file));
+        // A view that still counts on the file may rightly fail.
+        self.world.pinned.clear();
     }
 
     /// Asks some random questions, of any version, on any node.
     async fn check(&mut self) {
-        let transfers = naive::transfers(&self.world.blocks);
         for _ in 0..4 {
-            let view = self.world.view();
-            let version = FundsVersion(self.rng.random_range(1..=view.funds.version.0 + 2).min(view.funds.version.0));
-            let end = self.world.end();
-            let block =
-                if self.rng.random_bool(0.3) { end - self.rng.random_range(1..10) } else { self.block_below(end) };
-            let funds: Vec<_> = view.funds.iter(version).collect();
-            let (name, stakes) = funds.choose(&mut self.rng).unwrap();
-            let wallet = *self.wallets.choose(&mut self.rng).unwrap();
-            let (subject, stakes) = match self.rng.random_bool(0.8) {
-                true => (Subject::Fund(name.to_string()), stakes.to_vec()),
-                false => (Subject::Wallet(wallet), vec![Ownership { wallet, from_block: 0, to_block: None }]),
-            };
-            let decoder =
-                DecoderVersion(self.rng.random_range(0..=view.decoders.active.0 * 3).min(view.decoders.active.0));
-            let as_of = AsOf { decoder, ..self.world.as_of(block, version) };
-            let naive = Naive::new(&stakes, &transfers);
-            self.check_subject(&as_of, &subject, &naive).await;
-            self.check_reconciliation(&as_of, &transfers).await;
-            let is_replaced = view.funds.get(name, version) != view.funds.get(name, view.funds.version);
-            // Some node has just scanned a replaced definition from block 0, and may recall that for a statement.
-            if is_replaced && matches!(subject, Subject::Fund(_)) {
-                for node in self.world.nodes.clone() {
-                    self.check_period(&node, &as_of, &subject, &naive, 0).await;
-                }
+            self.check_view(self.world.view(), &self.world.blocks.clone()).await;
+        }
+    }
+
+    /// Asks as questions would that began in an earlier view, of nodes whose own views and memories are newer.
+    async fn check_pinned(&mut self) {
+        let pinned = self.world.pinned.choose(&mut self.rng).into_iter().chain(self.world.pinned.last());
+        for (view, blocks) in pinned.cloned().collect::<Vec<_>>() {
+            self.check_view(view, &blocks).await;
+        }
+    }
+
+    async fn check_view(&mut self, view: View, blocks: &[Block]) {
+        let transfers = naive::transfers(blocks);
+        let version = FundsVersion(self.rng.random_range(1..=view.funds.version.0 + 2).min(view.funds.version.0));
+        let end = blocks.len() as Height;
+        let block = if self.rng.random_bool(0.3) { end - self.rng.random_range(1..10) } else { self.block_below(end) };
+        let funds: Vec<_> = view.funds.iter(version).collect();
+        let (name, stakes) = funds.choose(&mut self.rng).unwrap();
+        let wallet = *self.wallets.choose(&mut self.rng).unwrap();
+        let (subject, stakes) = match self.rng.random_bool(0.8) {
+            true => (Subject::Fund(name.to_string()), stakes.to_vec()),
+            false => (Subject::Wallet(wallet), vec![Ownership { wallet, from_block: 0, to_block: None }]),
+        };
+        let decoder = DecoderVersion(self.rng.random_range(0..=view.decoders.active.0 * 3).min(view.decoders.active.0));
+        let as_of = AsOf { decoder, ..world::as_of(view.clone(), blocks, block, version) };
+        let naive = Naive::new(&stakes, &transfers);
+        self.check_subject(&as_of, &subject, &naive).await;
+        self.check_reconciliation(&as_of, &transfers).await;
+        let is_replaced = view.funds.get(name, version) != view.funds.get(name, view.funds.version);
+        // Some node has just scanned a replaced definition from block 0, and may recall that for a statement.
+        if is_replaced && matches!(subject, Subject::Fund(_)) {
+            for node in self.world.nodes.clone() {
+                self.check_period(&node, &as_of, &subject, &naive, 0).await;
             }
         }
     }
@@ -235,25 +255,28 @@ impl Trial {
         assert_eq!(report.matched, books.funds.values().map(|rows| rows.len() as u64).sum::<u64>());
     }
 
-    /// One checkpoint's worth of tip, with a doomed branch on the way.
+    /// Follows the tip onto a doomed branch, and off it again by a fork or by a backfill that overtakes it.
     async fn follow_the_tip(&mut self) {
         let start = self.world.end();
         let fork = start + self.rng.random_range(0..30);
         self.world.follow(self.world.sim.blocks(Span::new(start, fork)).collect()).await;
-        let mut doomed: Vec<_> = self.world.sim.blocks(Span::new(fork + 1000, fork + 1012)).collect();
-        doomed.iter_mut().zip(self.world.sim.blocks(Span::new(fork, fork + 12))).for_each(|(block, true_block)| {
-            (block.header.height, block.header.time) = (true_block.header.height, true_block.header.time);
-        });
-        self.world.follow(doomed).await;
+        self.world.follow(self.world.doomed(Span::new(fork, fork + 12))).await;
         self.check().await;
-        self.world.follow(self.world.sim.blocks(Span::new(fork, fork + 12)).collect()).await;
-        self.check().await;
-        self.world.follow(self.world.sim.blocks(Span::new(fork + 12, start + 64)).collect()).await;
-        self.world.settle();
+        self.world.pin();
+        if self.rng.random_bool(0.3) {
+            self.world.backfill(2).await;
+        } else {
+            self.world.follow(self.world.sim.blocks(Span::new(fork, fork + 12)).collect()).await;
+            self.check().await;
+            self.world.follow(self.world.sim.blocks(Span::new(fork + 12, start + 64)).collect()).await;
+            self.world.settle();
+        }
+        self.check_view(self.world.view(), &self.world.blocks.clone()).await;
+        self.check_pinned().await;
     }
 
     async fn disturb(&mut self) {
-        match self.rng.random_range(0..6) {
+        match self.rng.random_range(0..8) {
             0 | 1 => {
                 let name = *FUNDS.choose(&mut self.rng).unwrap();
                 self.import(&[name]);
@@ -264,6 +287,11 @@ impl Trial {
             }
             3 => self.lose_an_index_file(),
             4 => self.add_abi().await,
+            5 => self.revert(),
+            6 => {
+                let share_up = *[0.3, 1.0].choose(&mut self.rng).unwrap();
+                FURTHER_STORES.iter().for_each(|name| self.world.set_up(name, self.rng.random_bool(share_up)));
+            }
             _ => self.world.until_folded().await,
         }
         self.world.backlog().await;
@@ -279,12 +307,14 @@ fn seeds(usual: Range<u64>) -> Range<u64> {
 
 async fn run_trial(seed: u64, layout: Layout) {
     println!("seed {seed}");
-    let mut trial = Trial::of(World::of_layout(seed, "", true, layout).await, seed);
+    let mut trial = Trial::of_layout(seed, true, layout).await;
     trial.import(&FUNDS[..3]);
     for _ in 0..HISTORY / 64 / 25 {
         trial.world.backfill(25).await;
         trial.disturb().await;
         trial.check().await;
+        trial.check_pinned().await;
+        trial.world.pin();
         trial.disturb().await;
     }
     for _ in 0..3 {
@@ -341,7 +371,7 @@ async fn a_long_scan_is_not_ready_until_it_is_whole() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_added_abi_lowers_the_new_versions_counts_and_leaves_the_old_ones() {
-    let mut trial = Trial::new(105, true).await;
+    let mut trial = Trial::of_layout(105, true, Layout::Patient).await;
     let stakes: Vec<_> =
         trial.wallets.iter().map(|&wallet| Ownership { wallet, from_block: 0, to_block: None }).collect();
     trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
@@ -387,7 +417,7 @@ async fn a_whole_registry_imported_late_reconciles_whether_or_not_folding_runs()
     }
 }
 
-/// Only a large fund's balances are remembered from one question to the next.
+/// Each question starts from the balances that the ones before it left.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_giant_fund_equals_the_model_when_asked_again_and_again() {
     let mut trial = Trial::new(103, true).await;
@@ -410,7 +440,7 @@ async fn a_giant_fund_equals_the_model_when_asked_again_and_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late() {
-    let mut trial = Trial::new(101, true).await;
+    let mut trial = Trial::of_layout(101, true, Layout::Patient).await;
     trial.import(&FUNDS[..2]);
     trial.world.backfill(HISTORY / 64).await;
     trial.world.until_folded().await;

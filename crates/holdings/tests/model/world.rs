@@ -7,11 +7,11 @@ use corvid::{Block, Height, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
 use holdings::{AsOf, Config, Holdings};
 use ledger::{
-    Abi, COPIES, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Ledger, LocalLedger, Node, NodeInfo,
-    Replica, Roles, Segment, Task, View, Work,
+    Abi, COPIES, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger, Node,
+    NodeInfo, Replica, Roles, Segment, Task, View, Work,
 };
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use segment::Decoder;
+use segment::{Decoder, Sealed};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -19,6 +19,8 @@ use std::time::Duration;
 use store::{MemoryStore, Priority, Store, StoreError};
 
 pub const HISTORY: Height = 64 * 150;
+
+pub const FURTHER_STORES: [&str; 8] = ["d", "e", "f", "g", "h", "i", "j", "k"];
 
 const STORE: Roles = Roles { ledger: false, worker: false, store: true, query: false };
 
@@ -59,8 +61,29 @@ impl Store for CountingStore {
 pub enum Layout {
     /// The first three nodes hold every file, and all nodes have the same view.
     Even,
-    /// Files are scattered over all nodes. Most see the ledger late: they do their share, but take no questions.
+    /// The same, and no work is begun twice however slow the machine, so that reads can be counted.
+    Patient,
+    /// Files are scattered over all nodes. Most see the ledger late: they do their share, but take no questions. One
+    /// begins every call's work twice. Some segments come with no file of the index, or with one of earlier versions.
     Uneven,
+}
+
+impl Layout {
+    fn config(self, node: &str, folds: bool) -> Config {
+        let usual = Config { folds, ..Config::default() };
+        // One node has next to no memory, so it forgets everything, sums its scans as they come and cuts its folds small.
+        let usual = if node == "c" { Config { cache_bytes: 4096, ..usual } } else { usual };
+        let silence = match (self, node) {
+            (Layout::Patient, _) => Duration::from_secs(3600),
+            (Layout::Uneven, "e") => Duration::from_micros(1),
+            _ => return usual,
+        };
+        Config { look_up_silence: silence, scan_silence: silence, ..usual }
+    }
+}
+
+pub fn as_of(view: View, blocks: &[Block], block: Height, funds: FundsVersion) -> AsOf {
+    AsOf { block, block_hash: blocks[block as usize].header.hash(), funds, decoder: view.decoders.active, view }
 }
 
 pub struct World {
@@ -71,6 +94,9 @@ pub struct World {
     pub nodes: Vec<Arc<Holdings>>,
     /// The stored blocks, the tip's present branch included.
     pub blocks: Vec<Block>,
+    /// Views that slow questions and workers may still hold, oldest first, each with its branch.
+    pub pinned: Vec<(View, Vec<Block>)>,
+    layout: Layout,
     tip: Option<Grant>,
     silent: Vec<tokio::net::TcpListener>,
     _servers: Vec<net::Server>,
@@ -98,7 +124,7 @@ impl World {
 
         let (mut ledgers, mut listeners) = (Vec::<Arc<LocalLedger>>::new(), Vec::new());
         let stores = if seed.is_multiple_of(2) { 0 } else { 8 };
-        let further = ["d", "e", "f", "g", "h", "i", "j", "k"].map(|name| (name, STORE)).into_iter().take(stores);
+        let further = FURTHER_STORES.map(|name| (name, STORE)).into_iter().take(stores);
         for (name, roles) in ["a", "b", "c"].map(|name| (name, Roles::ALL)).into_iter().chain(further) {
             let (listener, address) = net::testing::listener().await;
             let node = NodeInfo { name: name.into(), address, zone: None, roles };
@@ -119,15 +145,15 @@ impl World {
         for ((nth, ledger), listener) in (0..).zip(ledgers).zip(listeners) {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
             let name = ledger.vitals().node().as_str();
-            // One node has next to no memory, so it forgets everything and sums its scans as they come.
-            let cache_bytes = if name == "c" { 4096 } else { Config::default().cache_bytes };
+            let config = layout.config(name, folds);
             let lags = layout == Layout::Uneven && !["a", "d", "e"].contains(&name);
             let ledger: Arc<dyn Ledger> = if lags { Lagging::start(ledger, seed << 8 | nth) } else { ledger };
-            let node = Holdings::start(Config { folds, cache_bytes }, ledger, store.clone(), peers, &mut routes);
+            let node = Holdings::start(config, ledger, store.clone(), peers, &mut routes);
             nodes.extend((!lags).then_some(node));
             _servers.push(routes.serve(listener, &credentials).unwrap());
         }
-        Self { sim, ledger, store, nodes, blocks: Vec::new(), tip: None, silent: Vec::new(), _servers, _dir: dir }
+        let (blocks, pinned) = Default::default();
+        Self { sim, ledger, store, nodes, blocks, pinned, layout, tip: None, silent: Vec::new(), _servers, _dir: dir }
     }
 
     /// Registers a store that never answers, or moves a node to such an address. It stays listed as up.
@@ -147,13 +173,26 @@ impl World {
     }
 
     pub fn as_of(&self, block: Height, funds: FundsVersion) -> AsOf {
-        let view = self.view();
-        AsOf {
-            block,
-            block_hash: self.blocks[block as usize].header.hash(),
-            funds,
-            decoder: view.decoders.active,
-            view,
+        as_of(self.view(), &self.blocks, block, funds)
+    }
+
+    /// Keeps the present view for later questions.
+    pub fn pin(&mut self) {
+        self.pinned.push((self.view(), self.blocks.clone()));
+    }
+
+    /// The blocks through a question's bound, which a fork may have replaced since.
+    pub fn blocks_of(&self, as_of: &AsOf) -> &[Block] {
+        let branches = [&self.blocks].into_iter().chain(self.pinned.iter().map(|(_, blocks)| blocks));
+        let mut branches = branches.filter_map(|blocks| blocks.get(..=as_of.block as usize));
+        branches.find(|blocks| blocks[as_of.block as usize].header.hash() == as_of.block_hash).unwrap()
+    }
+
+    /// Lists a node as up or down. It goes on answering calls, as one does that only the ledger cannot reach.
+    pub fn set_up(&self, name: &str, up: bool) {
+        if let Some(node) = self.view().nodes.get(&name.into()) {
+            let health = Health { up, ..node.health.clone() };
+            self.ledger.apply(Command::SetHealth { node: name.into(), incarnation: node.incarnation, health }).unwrap();
         }
     }
 
@@ -165,18 +204,28 @@ impl World {
         let view = self.view();
         let blocks = &self.blocks[span.start as usize..span.end as usize];
         let blocks: Vec<VerifiedBlock> = blocks.iter().map(|block| block.clone().verify().unwrap()).collect();
-        let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
-        let sealed = segment::seal(&blocks, &[], &[decoder]).unwrap();
-        let indexed = holdings::index_segment(&view, span, view.decoders.active, &sealed.transfers).unwrap();
+        let seal = |view: &View| {
+            segment::seal(&blocks, &[], &[Decoder::of(&view.decoders, view.decoders.active).unwrap()]).unwrap()
+        };
+        let index = |view: &View, sealed: &Sealed| {
+            holdings::index_segment(view, span, view.decoders.active, &sealed.transfers).unwrap()
+        };
+        let sealed = seal(&view);
+        let indexed = match (self.layout, span.start % 7, self.pinned.first()) {
+            (Layout::Uneven, 0, _) => None,
+            (Layout::Uneven, 1, Some((earlier, _))) => Some(index(earlier, &seal(earlier))),
+            _ => Some(index(&view, &sealed)),
+        };
         let [records, events, outcomes, index] = [(); 4].map(|()| grant.next_name());
         let segment = Segment {
             summary: sealed.summary,
             records,
             events,
             decodings: [(view.decoders.active, sealed.outcomes[0].decoding(outcomes))].into(),
-            index: Some(indexed.entry(index)),
+            index: indexed.as_ref().map(|indexed| indexed.entry(index)),
         };
-        let bytes = [sealed.records, sealed.events, sealed.outcomes[0].file.clone(), indexed.bytes];
+        let bytes = [sealed.records, sealed.events, sealed.outcomes[0].file.clone()];
+        let bytes = bytes.into_iter().chain(indexed.map(|indexed| indexed.bytes));
         let files = [records, events, outcomes, index].into_iter().zip(bytes).collect();
         (self.store.put(files, Priority::Bulk).await.unwrap(), segment)
     }
@@ -188,9 +237,11 @@ impl World {
         }
     }
 
-    /// Settles the next `checkpoints` stretches of 64 blocks, and leaves them pending.
+    /// Settles the next `checkpoints` stretches of 64 blocks, and leaves them pending. That fences any tip, and drops it.
     pub fn open_ranges(&mut self, checkpoints: u64) -> Vec<Span> {
-        let start = self.end();
+        let start = self.view().log.frontier;
+        self.blocks.truncate(start as usize);
+        self.tip = None;
         let cuts: Vec<Height> = (1..=checkpoints).map(|nth| start + 64 * nth).collect();
         self.blocks.extend(self.sim.blocks(Span::new(start, start + 64 * checkpoints)));
         let checkpoints = vec![self.sim.checkpoint(self.end() - 1)];
@@ -222,6 +273,16 @@ impl World {
                 .await
                 .unwrap();
         }
+    }
+
+    /// A branch that takes the place of `span`, with the events of later blocks.
+    pub fn doomed(&self, span: Span) -> Vec<Block> {
+        let later = self.sim.blocks(Span::new(span.start + 1000, span.end + 1000));
+        let moved = |(mut block, true_block): (Block, Block)| {
+            (block.header.height, block.header.time) = (true_block.header.height, true_block.header.time);
+            block
+        };
+        later.zip(self.sim.blocks(span)).map(moved).collect()
     }
 
     /// Publishes the checkpoint of the last block.
