@@ -82,6 +82,31 @@ ledger twice a second, and a tip file can be listed and rolled back between two 
 the reader floor passes the last unlisting known when it was found. Garbage stays a few seconds longer, and no history
 has to be kept, even across a restart.
 
+## A failed read is not a lost copy
+
+One `EIO` once had a copy reported, unlisted and deleted, even a file's last. So did a start on a bare mount point, once the disk
+was back. A segment could be fetched again if a source still had it; a piece of the query log was replaced by a note within 5 s. The opposite
+mistake stood beside it: `EACCES` or `ESTALE` counted for nothing, so such a copy was never repaired, and one file that could not
+be `stat`ed stopped all collection on its node.
+
+Reading again only makes that rarer, since a fault can outlast any number of tries and strike all three holders. We weighed three cures:
+
+| Cure | Outcome |
+|---|---|
+| Never unlist a last copy | Rejected. Ingest, the index and `gaps` learn of a loss from an empty list, so a segment that is really gone would never be fetched again |
+| List suspect copies apart in the ledger | Rejected. It changes the snapshot format, and cannot help a disk that was absent when it was reported |
+| Unlist at once, keep the bytes, and let the holder take the report back (`Regain`) | Kept. Nothing is written to the failing disk, and a hash settles every doubt |
+
+After a restart a node no longer knows which file an unlisted name was a copy of. A first copy bears the file's ID. For a repaired one the
+candidates are the older files of that size that are short of copies, and the hash decides. One loop both deletes and regains, so neither
+can overtake the other. Since a report can be taken back, a refused folder's copies are now reported too, after the usual grace.
+
+The price is in the query log. A lost piece has to stay listed, so its note is made at each reading and bears that time:
+`--since` can no longer leave an old loss out.
+
+The first draft reported every copy when the folder could not be listed. Where the files could still be opened, it would have lost and regained
+them for ever, so each is now looked for by name.
+
 ## Repair with no coordinator
 
 Every node has the whole catalogue, so each works out its own share: a lot, hashed from the file's lease and the node's
@@ -102,8 +127,8 @@ Mistakes on the way:
   of a file all chose it at once, only one move counted, and once the new nodes were no longer light, nothing moved for
   the sake of a heavy one. Each holder now starts with the files that its lot gives it, and being heavy is a reason too.
 - **A refused folder reported its copies as lost.** That looked honest. But with the wrong disks mounted on several nodes
-  it would unlist every copy, and putting the right disks back would then have them collected. A refused folder now
-  reports only the problem. The same reasoning put the node's name in the folder's identity.
+  it would unlist every copy, and putting the right disks back would then have them collected. It reported only
+  the problem until reports could be taken back. The same reasoning put the node's name in the folder's identity.
 - **A cluster was first known by its signing key.** A restored cluster has the same key and counts its epochs from 1 again,
   so it would have adopted its predecessor's files under the same names. It is now known by the request that founded it.
   The identity is the folder's name and not a file, so that a flipped bit cannot lock a node out.

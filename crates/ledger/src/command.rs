@@ -39,7 +39,7 @@ pub enum Command {
         node: NodeName,
         force: bool,
     },
-    /// A store's word that it no longer has these copies whole.
+    /// A store's word that it cannot read these copies whole. It may take that back with [`Command::Regain`].
     Lose {
         node: NodeName,
         incarnation: Incarnation,
@@ -76,6 +76,12 @@ pub enum Command {
 
     /// Divides pending ranges at those of these heights that are checkpoint borders inside one.
     Split(Vec<Height>),
+    /// A store's word that it has read these unlisted copies whole. Those of files that are still listed count again.
+    Regain {
+        node: NodeName,
+        incarnation: Incarnation,
+        copies: Vec<(FileId, CopyName)>,
+    },
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

@@ -1,4 +1,4 @@
-//! The catalogue of files and where their copies are. A copy that is not listed here does not exist.
+//! The catalogue of files and where their copies are. A copy that is not listed here is not read.
 
 use crate::{CopyName, FileId, Incarnation, NodeName, Nodes, Refusal, Revision};
 use corvid::B256;
@@ -21,7 +21,7 @@ pub struct File {
     pub id: FileId,
     pub hash: B256,
     pub bytes: u64,
-    /// On distinct nodes, the writer's own first. Empty once every copy is known to be lost.
+    /// On distinct nodes, the writer's own first. Empty while every copy is reported lost.
     pub copies: Vec<Replica>,
 }
 

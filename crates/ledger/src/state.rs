@@ -4,8 +4,8 @@ use crate::command::require;
 use crate::index::Index;
 use crate::segment::files_of;
 use crate::{
-    Access, Command, Decoders, Epoch, FileId, Files, Forks, Funds, Genesis, IngestLog, Lease, Leases, NodeName, Nodes,
-    Outcome, Refusal, Request, Revision, Task, Token,
+    Access, Command, Decoders, Epoch, File, FileId, Files, Forks, Funds, Genesis, IngestLog, Lease, Leases, NodeName,
+    Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Token,
 };
 use corvid::{Address, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, OrdSet, Vector};
@@ -76,6 +76,12 @@ impl State {
         self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())
     }
 
+    /// Whether `file` is a piece of the query log that has lost every copy. Nothing can make it again, so the log reports
+    /// it and repair owes it nothing. It stays listed in case a copy turns up.
+    pub fn is_beyond_repair(&self, file: &File) -> bool {
+        file.copies.is_empty() && self.query_log.contains(&file.id)
+    }
+
     /// What a backup keeps.
     pub fn genesis(&self) -> Option<Genesis> {
         let issued = self.log.watermark.as_ref().map(|watermark| watermark.checkpoint);
@@ -116,6 +122,13 @@ impl State {
                 self.nodes.check_current(&node, incarnation)?;
                 for (id, name) in copies {
                     self.files.drop_copies(id, |copy| copy.node == node && copy.name == name, self.revision);
+                }
+            }
+            Command::Regain { node, incarnation, copies } => {
+                self.nodes.check_current(&node, incarnation)?;
+                for (id, name) in copies {
+                    require!(!self.leases.can_publish(name), "{name} may yet be published as another file");
+                    self.files.add_copy(id, Replica { node: node.clone(), incarnation, name });
                 }
             }
             Command::RaiseReaderFloor(floor) => self.files.reader_floor = self.files.reader_floor.max(floor),

@@ -1,14 +1,16 @@
 //! Keeping a disk and the ledger in step: what is listed and absent is reported, and what can never be read is removed.
 //!
-//! A copy goes only when one state shows that it is not listed here and that no commit can list it any more, and the
-//! reader floor has passed every unlisting up to that state. All three stay true once true, so a node whose view is
-//! behind only collects later. No clock takes part.
+//! A copy goes only when one state shows that it is not listed here, that its file does not need it as a spare and that
+//! no commit can list it any more, and the reader floor has passed every unlisting up to that state. Only this loop can
+//! then have it listed again, so a node whose view is behind only collects later. No clock takes part.
 
 use crate::blocking;
 use crate::changes::Seen;
 use crate::disk::{Disk, Stored};
 use crate::node::Local;
-use ledger::{Command, CopyName, FileId, Incarnation, NodeName, Revision, State};
+use crate::repair::GRACE;
+use crate::spares::Spares;
+use ledger::{COPIES, Command, CopyName, File, FileId, Incarnation, NodeName, Revision, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -18,8 +20,11 @@ const TICK: Duration = Duration::from_millis(500);
 /// How often the folder is listed again, for what has come or gone behind the store's back.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 
-/// Losses in one ledger entry, which keeps it under 100 KB.
-const LOSSES_PER_COMMAND: usize = 4096;
+/// How soon it is listed after a failed read, since a disk seldom loses one copy alone.
+const SWEEP_AFTER_DAMAGE: Duration = Duration::from_secs(5);
+
+/// Copies in one ledger entry, which keeps it under 100 KB.
+const COPIES_PER_COMMAND: usize = 4096;
 
 type Losses = BTreeSet<(FileId, CopyName)>;
 
@@ -30,14 +35,16 @@ struct Collector {
     listed: BTreeMap<CopyName, Stored>,
     /// What may be on disk and is not listed. Once it never can be, with the reader floor that lets it go.
     unlisted: BTreeMap<CopyName, Option<Revision>>,
+    /// Those of the unlisted that are not to go yet.
+    spares: Spares,
     lost: Losses,
-    last_sweep: Option<(Incarnation, Instant)>,
+    /// The incarnation that the last sweep was for, and when the next is due.
+    swept: Option<(Incarnation, Instant)>,
+    unreadable_since: Option<Instant>,
 }
 
 pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
-    let (seen, listed, unlisted, lost, last_sweep) = Default::default();
-    let mut collector =
-        Collector { node: node.name().clone(), disk: disk.clone(), seen, listed, unlisted, lost, last_sweep };
+    let mut collector = Collector::new(node.name().clone(), disk.clone());
     loop {
         let view = node.ledger.view();
         collector = blocking(move || {
@@ -47,35 +54,66 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
             collector
         })
         .await;
-        report_lost(node, collector.lost.iter().copied().collect()).await;
+        report_lost(node, &Vec::from_iter(collector.lost.iter().copied())).await;
+        // A clone, because a view would keep every node from collecting while this disk is slow to answer.
+        let state = State::clone(&node.ledger.view());
+        let whole = collector.spares.read_again(disk, &state).await;
+        report(node, "regained", &whole, |node, incarnation, copies| Command::Regain { node, incarnation, copies })
+            .await;
         sleep(TICK).await;
     }
 }
 
-/// A report that fails is made again, since the copies are then still listed.
-async fn report_lost(node: &Local, copies: Vec<(FileId, CopyName)>) {
-    for copies in copies.chunks(LOSSES_PER_COMMAND) {
-        tracing::warn!(copies = copies.len(), "reporting lost copies");
-        let incarnation = node.ledger.vitals().incarnation();
-        let lose = Command::Lose { node: node.name().clone(), incarnation, copies: copies.to_vec() };
-        if let Err(error) = node.ledger.submit(lose).await {
-            return tracing::warn!(%error, "cannot report lost copies");
+pub(crate) async fn report_lost(node: &Local, copies: &[(FileId, CopyName)]) {
+    report(node, "lost", copies, |node, incarnation, copies| Command::Lose { node, incarnation, copies }).await;
+}
+
+/// A report that fails is made again, since the ledger's list then still differs from the disk.
+async fn report(
+    node: &Local,
+    what: &str,
+    copies: &[(FileId, CopyName)],
+    command: fn(NodeName, Incarnation, Vec<(FileId, CopyName)>) -> Command,
+) {
+    for copies in copies.chunks(COPIES_PER_COMMAND) {
+        tracing::warn!(copies = copies.len(), "reporting {what} copies");
+        let command = command(node.name().clone(), node.ledger.vitals().incarnation(), copies.to_vec());
+        if let Err(error) = node.ledger.submit(command).await {
+            return tracing::warn!(%error, "cannot report {what} copies");
         }
     }
 }
 
+/// Whether `file` has use for a spare on `node`. A copy there that is about to be reported lost does not count.
+fn is_short(file: &File, node: &NodeName, lost: &Losses, state: &State) -> bool {
+    match file.copy_on(node) {
+        Some(own) => lost.contains(&(file.id, own.name)),
+        None => file.copies_up(&state.nodes) < COPIES,
+    }
+}
+
 impl Collector {
+    fn new(node: NodeName, disk: Arc<Disk>) -> Self {
+        let (seen, listed, unlisted, spares, lost, swept, unreadable_since) = Default::default();
+        Self { node, disk, seen, listed, unlisted, spares, lost, swept, unreadable_since }
+    }
+
     fn step(&mut self, state: &State) -> io::Result<()> {
         self.follow(state);
         self.note_on_disk(self.disk.take_created());
-        self.lost.extend(self.disk.take_damaged());
+        let damaged = self.disk.take_damaged();
+        if let Some((_, due)) = self.swept.as_mut().filter(|_| !damaged.is_empty()) {
+            *due = (Instant::now() + SWEEP_AFTER_DAMAGE).min(*due);
+        }
+        self.lost.extend(damaged);
         self.lost.retain(|(_, name)| self.listed.contains_key(name));
+        self.spares.keep_needed(state, |file| is_short(file, &self.node, &self.lost, state));
         // A node that has been removed may be about to register again, and keeps its files meanwhile.
         let Some(node) = state.nodes.get(&self.node) else { return Ok(()) };
         // The state that shows a registration lists every copy that earlier incarnations will ever have listed.
-        if self.last_sweep.is_none_or(|(swept, at)| swept != node.incarnation || at.elapsed() > SWEEP_INTERVAL) {
-            self.sweep()?;
-            self.last_sweep = Some((node.incarnation, Instant::now()));
+        if self.swept.is_none_or(|(incarnation, due)| incarnation != node.incarnation || due <= Instant::now()) {
+            self.sweep(state)?;
+            self.swept = Some((node.incarnation, Instant::now() + SWEEP_INTERVAL));
         }
         self.collect(state)
     }
@@ -85,9 +123,11 @@ impl Collector {
             if let Some(copy) = old.and_then(|file| Stored::on(&self.node, file)) {
                 self.listed.remove(&copy.name);
                 self.unlisted.insert(copy.name, None);
+                self.spares.add(copy.name, vec![copy.file]);
             }
             if let Some(copy) = new.and_then(|file| Stored::on(&self.node, file)) {
                 self.unlisted.remove(&copy.name);
+                self.spares.remove(copy.name);
                 self.listed.insert(copy.name, copy);
             }
         });
@@ -100,10 +140,22 @@ impl Collector {
     }
 
     /// Whatever is listed was synced before the folder is read here, so its absence is a loss.
-    fn sweep(&mut self) -> io::Result<()> {
-        let inventory = self.disk.inventory()?;
+    ///
+    /// A folder that cannot be listed has the grace of a node that is down, and then each copy is looked for by name.
+    fn sweep(&mut self, state: &State) -> io::Result<()> {
+        let inventory = self.disk.inventory().inspect_err(|_| {
+            if self.unreadable_since.get_or_insert_with(Instant::now).elapsed() > GRACE {
+                let absent = self.listed.values().filter(|copy| self.disk.size(copy.name) != Some(copy.bytes));
+                self.lost.extend(absent.map(|copy| (copy.file, copy.name)));
+            }
+        })?;
+        self.unreadable_since = None;
         let absent = self.listed.values().filter(|copy| inventory.get(&copy.name) != Some(&Some(copy.bytes)));
         self.lost.extend(absent.map(|copy| (copy.file, copy.name)));
+        let is_known = |name| self.listed.contains_key(&name) || self.unlisted.contains_key(&name);
+        let copies = inventory.iter().filter_map(|(&name, &bytes)| Some((name, bytes?)));
+        let strangers = Vec::from_iter(copies.filter(|&(name, _)| !is_known(name) && !state.leases.can_publish(name)));
+        self.spares.add_strangers(&strangers, state, |file| is_short(file, &self.node, &self.lost, state));
         self.note_on_disk(inventory.into_keys());
         Ok(())
     }
@@ -111,7 +163,7 @@ impl Collector {
     fn collect(&mut self, state: &State) -> io::Result<()> {
         let mut result = Ok(());
         self.unlisted.retain(|&name, floor| {
-            if state.leases.can_publish(name) {
+            if state.leases.can_publish(name) || self.spares.contains(name) {
                 return true;
             }
             // It may have been listed and unlisted between two of our looks, so even a stranger waits for readers.
@@ -119,5 +171,29 @@ impl Collector {
             is_held || self.disk.remove(name).map_err(|error| result = Err(error)).is_err()
         });
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[tokio::test(start_paused = true)]
+    async fn copies_are_lost_with_their_folder_after_the_grace_and_never_with_their_chunk_hashes() {
+        let (dir, node, state) = (tempfile::tempdir().unwrap(), NodeName::from("n1"), State::default());
+        let mut collector = Collector::new(node.clone(), Arc::new(Disk::open(dir.path(), &node, &state).unwrap()));
+        let home = fs::read_dir(dir.path()).unwrap().next().unwrap().unwrap().path();
+        let name = CopyName { epoch: ledger::Epoch(1), seq: 0 };
+        fs::write(home.join("files/1-0"), "x").unwrap();
+        collector.listed.insert(name, Stored { file: name, name, hash: Default::default(), bytes: 1 });
+
+        fs::remove_dir(home.join("sums")).unwrap();
+        collector.sweep(&state).unwrap();
+        fs::rename(home.join("files"), home.join("away")).unwrap();
+        assert!(collector.sweep(&state).is_err() && collector.lost.is_empty());
+        sleep(GRACE + TICK).await;
+        assert!(collector.sweep(&state).is_err());
+        assert_eq!(collector.lost, Losses::from([(name, name)]));
     }
 }

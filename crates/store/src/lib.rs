@@ -2,7 +2,7 @@
 //!
 //! `put` and `read` are the callers' side, and `calls` is what a node answers from its `disk`. A write goes where
 //! `placement` allows and a `survey` finds the least `load`. In the background each node looks after the copies that it
-//! holds, as the ledger directs: `collect`, `repair` and `scrub`.
+//! holds, as the ledger directs: `collect` with its `spares`, `repair` and `scrub`.
 
 mod calls;
 mod changes;
@@ -18,6 +18,7 @@ mod put;
 mod read;
 mod repair;
 mod scrub;
+mod spares;
 mod survey;
 mod threads;
 

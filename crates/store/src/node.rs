@@ -1,7 +1,7 @@
 //! A node's store: what its parts share, and how they start.
 
 use crate::blocking;
-use crate::disk::Disk;
+use crate::disk::{Disk, blames_the_disk};
 use crate::load::Meter;
 use crate::survey::Capacities;
 use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
@@ -109,9 +109,9 @@ impl Local {
         tokio::join!(watch, collect::run(&self, &disk), repair::run(&self, &disk), scrub::run(&self, &disk));
     }
 
-    /// A refused folder's copies are not reported as lost, so that putting the right one back loses nothing.
+    /// A refused folder has the grace of a node that is down. Then its copies are reported lost, and so made elsewhere.
     async fn open_disk(&self) -> Arc<Disk> {
-        let mut has_failed = false;
+        let (started, mut has_failed) = (Instant::now(), false);
         loop {
             let (dir, name, view) = (self.config.dir.clone(), self.name().clone(), self.ledger.view());
             match blocking(move || Disk::open(&dir, &name, &view)).await {
@@ -126,6 +126,11 @@ impl Local {
                         tracing::error!(%error, "the store's folder is refused");
                     }
                     report_disk(self.ledger.vitals(), Some(format!("the store's folder is refused: {error}")));
+                    if blames_the_disk(&error) && started.elapsed() > repair::GRACE {
+                        let files = self.ledger.view().files.all().clone();
+                        let own = files.values().filter_map(|file| Some((file.id, file.copy_on(self.name())?.name)));
+                        collect::report_lost(self, &Vec::from_iter(own)).await;
+                    }
                 }
             }
             sleep(REOPEN_INTERVAL).await;

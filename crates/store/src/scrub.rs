@@ -37,13 +37,16 @@ pub struct CheckReport {
     pub short_of_copies: u64,
     /// Files that were listed with no copy.
     pub lost: Vec<FileId>,
+    /// How many of those are pieces of the query log, which itself says that they are missing.
+    pub beyond_repair: usize,
     pub nodes: Vec<NodeCheck>,
 }
 
 impl CheckReport {
-    /// Whether every file has a copy, and every copy was read and found whole.
+    /// Whether every file has a copy or is beyond repair, and every copy was read and found whole.
     pub fn is_clean(&self) -> bool {
-        self.lost.is_empty() && self.nodes.iter().all(|node| node.damaged.is_empty() && node.error.is_none())
+        self.lost.len() == self.beyond_repair
+            && self.nodes.iter().all(|node| node.damaged.is_empty() && node.error.is_none())
     }
 }
 
@@ -71,16 +74,18 @@ impl Call for Check {
 /// Has every store read all of its copies from its device, and check them against their hashes.
 pub async fn check(ledger: &dyn Ledger, peers: &Peers) -> Result<CheckReport, LedgerError> {
     let view = ledger.confirmed_view().await?;
-    let files = view.files.all().values();
+    let files = || view.files.all().values();
+    let repairable = files().filter(|file| !view.is_beyond_repair(file));
     let report = CheckReport {
-        files: files.len() as u64,
-        short_of_copies: files.filter(|file| file.copies_up(&view.nodes) < COPIES).count() as u64,
-        lost: view.files.all().values().filter(|file| file.copies.is_empty()).map(|file| file.id).collect(),
+        files: files().len() as u64,
+        short_of_copies: repairable.filter(|file| file.copies_up(&view.nodes) < COPIES).count() as u64,
+        lost: files().filter(|file| file.copies.is_empty()).map(|file| file.id).collect(),
+        beyond_repair: files().filter(|file| view.is_beyond_repair(file)).count(),
         nodes: Vec::new(),
     };
     let nodes = view.nodes.clone();
     // A node that has given up the store role keeps its copies until they are moved.
-    let holds_copies = |node: &Node| view.files.all().values().any(|file| file.copy_on(&node.info.name).is_some());
+    let holds_copies = |node: &Node| files().any(|file| file.copy_on(&node.info.name).is_some());
     let stores: Vec<&Node> = nodes.iter().filter(|node| node.info.roles.store || holds_copies(node)).collect();
     drop(view);
     Ok(CheckReport { nodes: join_all(stores.into_iter().map(|store| check_node(peers, store))).await, ..report })

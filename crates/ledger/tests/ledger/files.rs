@@ -88,6 +88,27 @@ fn only_a_stores_present_process_can_report_a_loss_and_only_of_the_copy_that_it_
 }
 
 #[test]
+fn a_stores_present_process_can_take_back_a_loss_even_of_the_last_copy() {
+    let (mut ledger, file) = stored();
+    let old = ledger.receipt("c", file).incarnation;
+    ledger.run(Command::Register(node("c"))).unwrap();
+    for name in ["a", "b", "c"] {
+        let incarnation = ledger.receipt(name, file).incarnation;
+        ledger.run(Command::Lose { node: name.into(), incarnation, copies: vec![(file, file)] }).unwrap();
+    }
+    let new = ledger.receipt("c", file).incarnation;
+    let regain = |incarnation, name| Command::Regain { node: "c".into(), incarnation, copies: vec![(file, name)] };
+    assert_eq!(ledger.run(regain(old, file)), Err(Refusal::StaleIncarnation("c".into())));
+    let unpublished = ledger.acquire(Task::Archive).name();
+    assert_invalid(ledger.run(regain(new, unpublished)), "may yet be published");
+    assert!(holders(&ledger, file).is_empty());
+    for _ in 0..2 {
+        ledger.run(regain(new, file)).unwrap();
+        assert_eq!(holders(&ledger, file), ["c"]);
+    }
+}
+
+#[test]
 fn a_copy_is_dropped_only_if_three_others_are_up() {
     let (mut ledger, file) = stored();
     ledger.run(Command::Register(node("d"))).unwrap();

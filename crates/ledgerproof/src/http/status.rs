@@ -226,7 +226,7 @@ fn survey_nodes(this: &Node, view: &ledger::State) -> (Vec<NodeStatus>, usize) {
                 copies_up += usize::from(nodes[nth].up);
             }
         }
-        under_replicated += usize::from(copies_up < COPIES);
+        under_replicated += usize::from(copies_up < COPIES && !view.is_beyond_repair(file));
     }
     (nodes, under_replicated)
 }

@@ -1,7 +1,7 @@
 //! The entries that have left the spools: compressed pieces in the store, with the same copies as everything else.
 
+use super::Entry;
 use super::spool::Spool;
-use super::{Entry, line};
 use anyhow::{Error, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -48,17 +48,6 @@ impl Archive {
         Ok(())
     }
 
-    /// Puts a note in the place of each piece that has lost every copy. Nothing can make such a piece again.
-    pub async fn write_off_lost(&self, note: impl Fn(FileId) -> Entry) -> Result<()> {
-        let view = self.ledger.view();
-        let is_lost = |piece: &FileId| view.files.get(*piece).is_some_and(|file| file.copies.is_empty());
-        for piece in view.query_log.iter().copied().filter(is_lost) {
-            self.commit(zstd::encode_all(&line(&note(piece))[..], ZSTD_LEVEL)?.into(), Some(piece)).await?;
-            tracing::error!(%piece, "a piece of the query log has lost every copy");
-        }
-        Ok(())
-    }
-
     async fn commit(&self, bytes: Bytes, replaces: Option<FileId>) -> Result<FileId> {
         let grant = Grant::acquire(&self.ledger, Some(Task::Archive)).await?;
         let piece = grant.next_name();
@@ -67,14 +56,16 @@ impl Archive {
         Ok(piece)
     }
 
-    /// The entries that `view` lists, in no order and with repeats.
-    pub fn read(&self, view: View) -> impl Stream<Item = Result<Vec<Entry>>> + use<> {
-        let (store, pieces) = (self.store.clone(), view.query_log.clone());
+    /// The entries that `view` lists, in no order and with repeats. A `note` stands for each piece that has no copy.
+    pub fn read(&self, view: View, note: &dyn Fn(FileId) -> Entry) -> impl Stream<Item = Result<Vec<Entry>>> + use<> {
+        let is_lost = |piece: &FileId| view.files.get(*piece).is_some_and(|file| view.is_beyond_repair(file));
+        let (lost, pieces): (Vec<_>, Vec<_>) = view.query_log.iter().copied().partition(is_lost);
+        let (store, notes) = (self.store.clone(), lost.into_iter().map(note).collect());
         let read = move |piece| {
             let (store, view) = (store.clone(), view.clone());
             async move { batches(store.read_all(view.files.get(piece).expect("a view lists its pieces")).await?) }
         };
-        stream::iter(pieces).then(read).map_ok(stream::iter).try_flatten()
+        stream::iter([Ok(notes)]).chain(stream::iter(pieces).then(read).map_ok(stream::iter).try_flatten())
     }
 }
 

@@ -122,23 +122,12 @@ impl QueryLog {
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(ARCHIVE_INTERVAL).await;
-                if let Err(error) = timed.tend().await {
+                if let Err(error) = timed.archive.take_from(&timed.spool).await {
                     tracing::warn!(error = format!("{error:#}"), "could not archive the query log yet");
                 }
             }
         });
         Ok(log)
-    }
-
-    async fn tend(&self) -> Result<()> {
-        self.archive.take_from(&self.spool).await?;
-        let is_first = keepers(&self.ledger.view()).next().is_some_and(|first| first.name == *self.name());
-        if is_first { self.note_losses().await } else { Ok(()) }
-    }
-
-    async fn note_losses(&self) -> Result<()> {
-        let lost = || Err("it has lost every copy, so entries from before this time may be missing".into());
-        self.archive.write_off_lost(|piece| self.entry("", format!("piece {piece} of the query log"), lost())).await
     }
 
     fn name(&self) -> &NodeName {
@@ -207,8 +196,9 @@ impl QueryLog {
             flushed.map_err(|error| anyhow!("{} could not archive its query log: {error}", node.name))
         };
         try_join_all(keepers(&view).map(flush)).await?;
-        self.note_losses().await?;
-        Ok(self.archive.read(self.ledger.confirmed_view().await?))
+        let view = self.ledger.confirmed_view().await?;
+        let lost = || Err("it has lost every copy, so entries from before this time may be missing".into());
+        Ok(self.archive.read(view, &|piece| self.entry("", format!("piece {piece} of the query log"), lost())))
     }
 
     async fn call<C>(&self, address: &str, call: &C, timeout: Duration) -> Result<(), String>

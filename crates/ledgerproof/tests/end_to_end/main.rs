@@ -3,6 +3,7 @@
 mod benchmarks;
 mod decoding;
 mod demo;
+mod disks;
 mod files;
 mod forks;
 mod interface;

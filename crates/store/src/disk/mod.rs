@@ -9,7 +9,7 @@ mod health;
 mod reading;
 mod writing;
 
-pub(crate) use reading::ReadError;
+pub(crate) use reading::{ReadError, blames_the_disk};
 pub(crate) use writing::Batch;
 
 use crate::blocking;
@@ -108,22 +108,27 @@ impl Disk {
     }
 
     /// Every name on disk, with the size of its copy, if there is more to it than a list of chunk hashes.
+    ///
+    /// A copy whose size cannot be read is left out, so that it neither stops the others nor is taken for rubbish.
     pub fn inventory(&self) -> io::Result<BTreeMap<CopyName, Option<u64>>> {
-        let mut inventory = BTreeMap::new();
-        for folder in [&self.sums, &self.files] {
-            for entry in fs::read_dir(folder)? {
-                let entry = entry?;
-                if let Some(name) = entry.file_name().to_str().and_then(parse_name) {
-                    inventory.insert(name, if *folder == self.files { Some(entry.metadata()?.len()) } else { None });
-                }
-            }
+        let sums = names_in(&self.sums).unwrap_or_default();
+        let mut inventory: BTreeMap<_, _> = sums.into_iter().map(|name| (name, None)).collect();
+        for name in names_in(&self.files)? {
+            match self.size(name) {
+                Some(bytes) => inventory.insert(name, Some(bytes)),
+                None => inventory.remove(&name),
+            };
         }
         self.health.hold(|_| inventory.values().flatten().sum());
         Ok(inventory)
     }
 
+    pub fn size(&self, name: CopyName) -> Option<u64> {
+        fs::metadata(self.path(name)).ok().map(|file| file.len())
+    }
+
     pub fn remove(&self, name: CopyName) -> io::Result<()> {
-        let bytes = fs::metadata(self.path(name)).map_or(0, |file| file.len());
+        let bytes = self.size(name).unwrap_or(0);
         [self.sums_path(name), self.path(name)].into_iter().try_for_each(|path| match fs::remove_file(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result,
@@ -161,6 +166,11 @@ fn refuse_others(dir: &Path, is_own: impl Fn(&str) -> bool, what: &str) -> io::R
         }
     }
     Ok(())
+}
+
+fn names_in(folder: &Path) -> io::Result<Vec<CopyName>> {
+    let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_str().and_then(parse_name)));
+    names.filter_map(Result::transpose).collect()
 }
 
 fn parse_name(text: &str) -> Option<CopyName> {

@@ -1,8 +1,10 @@
-//! Reading local copies. No byte leaves unchecked, and a copy that fails is noted for the ledger.
+//! Reading local copies. No byte leaves unchecked, and a copy that fails twice running is noted for the ledger.
 
 use super::{Disk, Stored, admitted, cached, direct};
 use crate::chunks::{self, Summer, Sums};
 use bytes::Bytes;
+use corvid::B256;
+use ledger::CopyName;
 use rustix::{buffer::spare_capacity, io::Errno};
 use std::{fs, io, ops::Range, sync::Arc};
 
@@ -14,21 +16,24 @@ const SHORT_READ_BYTES: u64 = 2 * chunks::CHUNK_BYTES as u64;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ReadError {
-    /// The copy is of no more use.
+    /// The copy is of no use now, and should be replaced. It may yet read well again.
     #[error("the copy is lost: {0}")]
     Damaged(String),
-    /// It says nothing about the copy: the process may be out of descriptors, for one.
+    /// It says nothing about the copy.
     #[error(transparent)]
     Other(io::Error),
 }
 
 impl From<io::Error> for ReadError {
     fn from(error: io::Error) -> Self {
-        match Errno::from_io_error(&error) {
-            Some(Errno::NOENT | Errno::IO | Errno::BADMSG) => Self::Damaged(error.to_string()),
-            _ => Self::Other(error),
-        }
+        if blames_the_disk(&error) { Self::Damaged(error.to_string()) } else { Self::Other(error) }
     }
+}
+
+/// Every error does, unless the process is short of something, or the device refuses a direct read.
+pub(crate) fn blames_the_disk(error: &io::Error) -> bool {
+    let others = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::INTR, Errno::INVAL];
+    Errno::from_io_error(error).is_none_or(|errno| !others.contains(&errno))
 }
 
 impl Disk {
@@ -75,10 +80,15 @@ impl Disk {
     pub async fn verify(self: &Arc<Self>, copy: Stored) -> Result<(), ReadError> {
         self.with_file(copy, move |_, file| {
             check_size(&copy, file)?;
-            direct::set_direct(file, true).ok();
-            scan(&copy, file).map(drop)
+            check_whole(&copy, scan_device(file)?).map(drop)
         })
         .await
+    }
+
+    /// The hash of whatever is under `name`, read as [`Disk::verify`] reads.
+    pub async fn hash(&self, name: CopyName) -> io::Result<B256> {
+        let path = self.path(name);
+        admitted(Some(&self.readers), move || Ok(scan_device(&fs::File::open(path)?)?.file_hash())).await
     }
 
     /// Checks only that the copy is there, with its size.
@@ -89,15 +99,16 @@ impl Disk {
     async fn with_file<T: Send + 'static>(
         self: &Arc<Self>,
         copy: Stored,
-        work: impl FnOnce(&Disk, &fs::File) -> Result<T, ReadError> + Send + 'static,
+        work: impl Fn(&Disk, &fs::File) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
         let disk = self.clone();
         admitted(Some(&self.readers), move || {
-            let result = fs::File::open(disk.path(copy.name)).map_err(Into::into).and_then(|file| work(&disk, &file));
+            let attempt = || work(&disk, &fs::File::open(disk.path(copy.name))?);
+            let result = attempt().or_else(|_| attempt());
             if let Err(ReadError::Damaged(cause)) = &result
                 && disk.damaged.lock().insert((copy.file, copy.name))
             {
-                tracing::warn!(copy = %copy.name, cause, "a copy is absent or damaged");
+                tracing::warn!(copy = %copy.name, cause, "a copy is absent, unreadable or damaged");
             }
             result
         })
@@ -110,7 +121,7 @@ impl Disk {
             let saved = fs::read(self.sums_path(copy.name)).ok();
             match saved.and_then(|saved| check_whole(copy, Sums(saved.into())).ok()) {
                 Some(sums) => Ok(sums),
-                None => scan(copy, file).inspect(|sums| self.save_sums(copy, sums)),
+                None => check_whole(copy, scan(file, copy.bytes)?).inspect(|sums| self.save_sums(copy, sums)),
             }
         })
     }
@@ -123,10 +134,15 @@ impl Disk {
     }
 }
 
-fn scan(copy: &Stored, file: &fs::File) -> Result<Sums, ReadError> {
+fn scan(file: &fs::File, bytes: u64) -> io::Result<Sums> {
     let mut summer = Summer::default();
-    direct::scan(file, copy.bytes, |piece| summer.update(piece))?;
-    check_whole(copy, summer.finish())
+    direct::scan(file, bytes, |piece| summer.update(piece))?;
+    Ok(summer.finish())
+}
+
+fn scan_device(file: &fs::File) -> io::Result<Sums> {
+    direct::set_direct(file, true).ok();
+    scan(file, file.metadata()?.len())
 }
 
 fn check_whole(copy: &Stored, sums: Sums) -> Result<Sums, ReadError> {
@@ -148,4 +164,35 @@ fn read_at(file: &fs::File, range: Range<u64>) -> Result<Vec<u8>, ReadError> {
     }
     bytes.truncate(length);
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    /// Whether a read succeeds, and whether its copy is noted as damaged, if its first `failures` attempts give `errno`.
+    async fn outcome(errno: Errno, failures: usize) -> (bool, bool) {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Arc::new(Disk::open(dir.path(), &"n1".into(), &Default::default()).unwrap());
+        let name = CopyName { epoch: ledger::Epoch(1), seq: 0 };
+        fs::write(disk.path(name), "").unwrap();
+        let (copy, attempts) = (Stored { file: name, name, hash: B256::ZERO, bytes: 0 }, AtomicUsize::new(0));
+        let read = disk.with_file(copy, move |_, _| match attempts.fetch_add(1, Relaxed) < failures {
+            true => Err(io::Error::from(errno).into()),
+            false => Ok(()),
+        });
+        (read.await.is_ok(), !disk.take_damaged().is_empty())
+    }
+
+    #[tokio::test]
+    async fn only_an_error_that_lasts_and_is_not_the_processs_own_counts_against_a_copy() {
+        assert_eq!(outcome(Errno::IO, 1).await, (true, false));
+        for errno in [Errno::IO, Errno::ACCESS, Errno::STALE] {
+            assert_eq!(outcome(errno, usize::MAX).await, (false, true), "{errno}");
+        }
+        for errno in [Errno::MFILE, Errno::NFILE, Errno::NOMEM] {
+            assert_eq!(outcome(errno, usize::MAX).await, (false, false), "{errno}");
+        }
+    }
 }

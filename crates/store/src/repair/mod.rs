@@ -7,6 +7,8 @@ mod plan;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use plan::GRACE;
+
 use crate::Priority;
 use crate::blocking;
 use crate::calls::{Confirm, Write};

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 /// How long a node may be down before its copies are made again elsewhere. It outlasts a restart or a 20 s pause.
-const GRACE: Duration = Duration::from_secs(22);
+pub(crate) const GRACE: Duration = Duration::from_secs(22);
 
 /// How long balancing waits after backfill, a repair or a node's grace period, since those go first.
 const QUIET: Duration = Duration::from_secs(30);

@@ -41,8 +41,12 @@ impl Cluster {
     }
 
     pub async fn start(&mut self, name: &str) {
+        self.start_with(name, info(name, String::new()).roles).await;
+    }
+
+    pub async fn start_with(&mut self, name: &str, roles: Roles) {
         let (listener, address) = net::testing::listener().await;
-        let info = info(name, address);
+        let info = NodeInfo { roles, ..info(name, address) };
         let config = Config { dir: self.dir(name), keeps_files: info.roles.store };
         let (ledger, mut routes) = (self.ledger.join(info), Routes::default());
         let store = store::start(config, ledger.clone(), self.peers(), &mut routes).unwrap();
@@ -106,6 +110,17 @@ impl Cluster {
 
     pub fn dir(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
+    }
+
+    /// Takes a node's folder away, with all that it holds.
+    pub fn unmount(&self, name: &str) {
+        fs::rename(self.dir(name), self.dir(&format!("{name}.away"))).unwrap();
+    }
+
+    /// Puts it back, in the place of whatever is there.
+    pub fn mount(&self, name: &str) {
+        fs::remove_dir_all(self.dir(name)).ok();
+        fs::rename(self.dir(&format!("{name}.away")), self.dir(name)).unwrap();
     }
 
     /// The folder that holds a node's `files` and `sums`.

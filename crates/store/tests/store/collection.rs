@@ -6,7 +6,7 @@ use std::fs;
 use store::Priority;
 
 /// Returns once `node` has collected a file that was written after this call, and so has judged all earlier ones.
-async fn let_collect(cluster: &Cluster, node: &str) {
+pub async fn let_collect(cluster: &Cluster, node: &str) {
     let grant = cluster.grant(node).await;
     let name = grant.next_name();
     cluster.store(node).put(vec![(name, noise(1))], Priority::Bulk).await.unwrap();

@@ -1,6 +1,7 @@
 //! Lost and damaged copies are made again with no operator.
 
 use crate::cluster::{Cluster, info, nodes_of, noise, until, zones_of};
+use ledger::Roles;
 use std::fs;
 
 #[tokio::test]
@@ -67,6 +68,24 @@ async fn a_full_check_names_the_damage_and_repair_follows() {
 
     until("it is repaired", || cluster.is_safe(file.id, &bytes)).await;
     assert!(store::check(&*cluster.ledger, &cluster.peers()).await.unwrap().is_clean());
+}
+
+#[tokio::test]
+async fn a_full_check_covers_the_copies_of_a_node_that_has_given_up_the_store_role() {
+    let mut cluster = Cluster::of(&["n1", "n2", "n3", "w1"]).await;
+    cluster.publish("n1", &noise(1000)).await;
+    // No other store can take its copy, so it keeps it.
+    cluster.kill("n3").await;
+    cluster.start_with("n3", Roles { store: false, ..Roles::ALL }).await;
+    let checked = async |cluster: &Cluster| {
+        let report = store::check(&*cluster.ledger, &cluster.peers()).await.unwrap();
+        let nodes = report.nodes.iter().map(|node| format!("{}: {}", node.node, node.copies));
+        (nodes.collect::<Vec<_>>().join(", "), report.is_clean())
+    };
+    assert_eq!(checked(&cluster).await, ("n1: 1, n2: 1, n3: 1".into(), true));
+
+    cluster.kill("n3").await;
+    assert_eq!(checked(&cluster).await, ("n1: 1, n2: 1, n3: 0".into(), false));
 }
 
 #[tokio::test]

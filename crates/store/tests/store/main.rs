@@ -6,3 +6,4 @@ mod contract;
 mod faults;
 mod healing;
 mod placement;
+mod regaining;

@@ -1,0 +1,49 @@
+//! Disks that fail on every node at once, and then come back.
+
+use crate::operations::cli;
+use crate::world::{SMALL_CHAIN, World};
+use anyhow::Result;
+use harness::cluster::Node;
+use harness::wait::{require, until};
+use serde_json::Value;
+use std::fs;
+
+const QUESTION: &str = "SELECT 'only the log has this'";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_and_the_chain_come_back_with_the_disks_though_no_source_answers() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
+    let events = || cli(admin, &["sql", "SELECT count(*), sum(block) FROM events", "--at=1279"]);
+    let before = events().await?["rows"].take();
+    cli(admin, &["sql", QUESTION]).await?;
+    let has_question = |log: &Value| log["entries"].to_string().contains(QUESTION);
+    assert!(has_question(&cli(admin, &["log"]).await?));
+    world.chain.replicas.iter().for_each(|replica| replica.process.kill());
+
+    // Each node starts on a bare mount point, and reports all that it had as lost.
+    let (mounted, aside) = (|node: &Node| node.dir.join("store"), |node: &Node| node.dir.join("unmounted"));
+    cluster.kill()?;
+    for node in &cluster.nodes {
+        fs::rename(mounted(node), aside(node))?;
+        // A late repeat of the question may still be in a spool.
+        fs::remove_dir_all(node.dir.join("query-log"))?;
+    }
+    cluster.start()?;
+    let log = until("the log", || cli(admin, &["log"])).await?;
+    assert!(log["losses"][0]["error"].is_string() && !has_question(&log), "{log}");
+    assert!(events().await.is_err());
+
+    cluster.kill()?;
+    for node in &cluster.nodes {
+        fs::remove_dir_all(mounted(node))?;
+        fs::rename(aside(node), mounted(node))?;
+    }
+    cluster.start()?;
+    until("the question", || async { require(has_question(&cli(admin, &["log"]).await?), "it is not in the log") })
+        .await?;
+    assert_eq!(until("the events", events).await?["rows"], before);
+    let is_whole = || async { require(cluster.status().await?.under_replicated == 0, "some files are short") };
+    until("every file to have its copies", is_whole).await?;
+    Ok(())
+}
