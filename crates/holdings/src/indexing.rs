@@ -2,7 +2,7 @@
 
 use crate::definition::{Definition, Name, whole_registry};
 use crate::file::{self, Head};
-use crate::roster::{Roster, Touch};
+use crate::roster::Roster;
 use crate::section::{Malformed, Piece};
 use bytes::Bytes;
 use corvid::Span;
@@ -44,36 +44,40 @@ pub fn index_segment(
     let touches = roster.touches(transfers);
     let keys = roster.definitions.iter().map(|definition| definition.key);
     let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches)).collect::<Vec<_>>());
-    check(&roster, span, &bytes, transfers, &touches)?;
+    check(&roster, span, &bytes, |sections| roster.agrees(sections, transfers, &touches))?;
     Ok(Indexed { bytes, funds: view.funds.version, decoder })
 }
 
 /// Checks the stored bytes of `segment.index` against all of the segment's transfers. Pure CPU.
+///
+/// Its counts of undecoded events are checked too if `decoder`, which `transfers` come from, is the file's own version.
 pub fn audit_segment(
     view: &State,
     segment: &Segment,
     bytes: &Bytes,
+    decoder: DecoderVersion,
     transfers: &Transfers,
 ) -> Result<(), IndexMismatch> {
     let Some(index) = &segment.index else { return Ok(()) };
     let roster = roster_of(&view.funds, index.funds);
-    check(&roster, segment.span(), bytes, transfers, &roster.touches(transfers))
+    check(&roster, segment.span(), bytes, |sections| {
+        Ok(roster.agrees(sections, transfers, &roster.touches(transfers))?
+            && (decoder != index.decoder || roster.counts_agree(sections, transfers)?))
+    })
 }
 
+/// Reads a file back, and gives `agrees` the section of each of the roster's definitions.
 fn check(
     roster: &Roster,
     span: Span,
     bytes: &Bytes,
-    transfers: &Transfers,
-    touches: &[Touch],
+    agrees: impl FnOnce(&[Piece]) -> Result<bool, Malformed>,
 ) -> Result<(), IndexMismatch> {
-    let agrees = || {
-        let head = Head::new(bytes.clone())?;
+    let verdict = Head::new(bytes.clone()).and_then(|head| {
         let piece = |key| Ok(Piece { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources: span });
-        let pieces: Result<Vec<Piece>, Malformed> = roster.definitions.iter().map(|each| piece(each.key)).collect();
-        roster.agrees(&pieces?, transfers, touches)
-    };
-    if agrees() == Ok(true) { Ok(()) } else { Err(IndexMismatch(span)) }
+        agrees(&roster.definitions.iter().map(|each| piece(each.key)).collect::<Result<Vec<_>, _>>()?)
+    });
+    if verdict == Ok(true) { Ok(()) } else { Err(IndexMismatch(span)) }
 }
 
 /// Every fund of a version, in the order of their keys.

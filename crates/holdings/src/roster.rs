@@ -149,6 +149,24 @@ impl Roster {
         }
         Ok(difference == 0)
     }
+
+    /// Whether written sections count just the undecoded events that `transfers` has.
+    pub fn counts_agree(&self, sections: &[Piece], transfers: &Transfers) -> Result<bool, Malformed> {
+        let emitters = self.emitters();
+        let count = |(token, (definition, posting)): (Address, Draft)| {
+            let contract = Some(token).filter(|_| Some(definition) == emitters);
+            (definition, contract, posting.source, posting.effective, posting.amount)
+        };
+        let mut written = Vec::new();
+        for (definition, piece) in (0..).zip(sections) {
+            section::merge(std::slice::from_ref(piece), |token, postings| {
+                let counts = postings.iter().filter(|posting| posting.kind == Kind::Undecoded);
+                written.extend(counts.map(|&posting| count((token, (definition, posting)))));
+            })?;
+        }
+        written.sort_unstable();
+        Ok(self.draft_undecoded(transfers).into_iter().map(count).sorted_unstable().eq(written))
+    }
 }
 
 impl Touch<'_> {

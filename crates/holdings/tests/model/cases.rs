@@ -223,7 +223,8 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
     let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
     let transfers = segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
     let bytes = holdings::index_segment(&view, span, decoder.version(), &transfers).unwrap().bytes;
-    assert_eq!(holdings::audit_segment(&view, segment, &bytes, &transfers), Ok(()));
+    let audit = |bytes: &_, transfers: &_| holdings::audit_segment(&view, segment, bytes, decoder.version(), transfers);
+    assert_eq!(audit(&bytes, &transfers), Ok(()));
 
     let nth = transfers.rows.iter().position(|row| transfers.accounts[row.recipient as usize] == ONE).unwrap();
     let changes: [fn(&mut Vec<segment::Transfer>, usize); 4] = [
@@ -235,9 +236,21 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
     for change in changes {
         let mut changed = transfers.clone();
         change(&mut changed.rows, nth);
-        assert!(holdings::audit_segment(&view, segment, &bytes, &changed).is_err());
+        assert!(audit(&bytes, &changed).is_err());
+    }
+    let nth = transfers.undecoded.iter().position(|event| event.contract == TOKEN).unwrap();
+    let changes: [fn(&mut Vec<segment::Undecoded>, usize); 3] = [
+        |events, nth| events[nth].contract = OTHER_TOKEN,
+        |events, nth| events[nth].parties = [None; 3],
+        |events, nth| events.insert(nth, events[nth].clone()),
+    ];
+    for change in changes {
+        let mut changed = transfers.clone();
+        change(&mut changed.undecoded, nth);
+        assert!(audit(&bytes, &changed).is_err());
+        assert_eq!(holdings::audit_segment(&view, segment, &bytes, decoder.version().next(), &changed), Ok(()));
     }
     for length in 0..bytes.len() {
-        assert!(holdings::audit_segment(&view, segment, &bytes.slice(..length), &transfers).is_err());
+        assert!(audit(&bytes.slice(..length), &transfers).is_err());
     }
 }

@@ -170,13 +170,17 @@ impl Ingest {
             let rules = Decoder::of(&view.decoders, version).expect("an ABI is validated before it is registered");
             outcomes.push((rules, self.read(&view, decoding.outcomes).await?));
         }
+        // The transfers come from the first version, and the index's counts can be checked only against its own.
+        outcomes.sort_by_key(|(rules, _)| segment.index.as_ref().is_none_or(|index| index.decoder != rules.version()));
+        let decoder = outcomes.first().map_or(view.decoders.active, |(rules, _)| rules.version());
         // A lost index is made again by whoever keeps the index.
         let index =
             segment.index.as_ref().and_then(|index| view.files.get(index.file)).filter(|it| !it.copies.is_empty());
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
         let checking = move || {
             let transfers = segment::verify(&segment, &records, &events, &outcomes)?;
-            let agrees = index.map_or(Ok(()), |index| holdings::audit_segment(&view, &segment, &index, &transfers));
+            let agrees =
+                index.map_or(Ok(()), |index| holdings::audit_segment(&view, &segment, &index, decoder, &transfers));
             agrees.map_err(|mismatch| SealError::from(Damage(mismatch.to_string())))
         };
         Ok(self.cpu.computed(Class::Upkeep, checking).await?)

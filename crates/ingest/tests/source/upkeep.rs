@@ -2,6 +2,7 @@
 
 use crate::rig::{HISTORY, Rig, node};
 use ingest::Ingest;
+use ledger::index::{IndexTask, IndexWork, SegmentIndex};
 use ledger::{Abi, Command, DecoderVersion, FileId, Grant, Ledger, State, Task, Work};
 use serde_json::json;
 use std::sync::Arc;
@@ -77,4 +78,19 @@ async fn another_node_audits_every_segment_and_rewrites_one_that_fails() {
     let [finding] = &report.findings[..] else { panic!("{report:?}") };
     assert_eq!((finding.blocks, finding.rewritten), (victim.span(), true));
     assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
+
+    // A file of the index is listed under a later decoder version than the one that counted its undecoded events.
+    for (name, json) in rig.sim.abis() {
+        rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
+    }
+    let view = rig.until("switched decoders", |view| view.decoders.active == view.decoders.newest()).await;
+    assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
+    let (span, index) = (view.log.segments[&0].span(), view.log.segments[&0].index.clone().unwrap());
+    let grant = Grant::acquire(&ledger, Some(Task::Index(IndexTask::Segment(span)))).await.unwrap();
+    let bytes = rig.store.read_all(view.files.get(index.file).unwrap()).await.unwrap();
+    let index = SegmentIndex { file: grant.next_name(), decoder: view.decoders.active, ..index };
+    let files = rig.store.put(vec![(index.file, bytes)], Priority::Bulk).await.unwrap();
+    grant.commit(files, Work::Index(IndexWork::Segment(index))).await.unwrap();
+    let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
+    assert!(report.findings.iter().map(|finding| finding.blocks).eq([span]), "{report:?}");
 }
