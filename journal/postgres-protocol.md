@@ -23,9 +23,28 @@ statement pays for two walks over its syntax tree, and a connection pays nothing
 What the real clients then found:
 
 - psql's `\d transfers` failed because the rule took an aggregate inside a subquery for one of the outer SELECT.
-- JDBC's `getTypeInfo` and psql's `\dT` have a correlated subquery on a table that does have rows. It is wrapped in `max`.
+- JDBC's `getTypeInfo` and psql's `\dT` have a correlated subquery on a table that does have rows. It is wrapped in `max`,
+  with a check that there is only one row.
 - SQLAlchemy 2.1 escapes LIKE with a slash, and passes a setting's name as a parameter. 1.4 does neither.
 - pandas 1.5's `read_sql_table` gave floats for NUMERIC even with `coerce_float=False`. The driver had exact decimals.
+
+## Against a real PostgreSQL
+
+We gave PostgreSQL 15 the same tables, and sent both servers 162 catalogue queries and statements with parameters, chosen
+by reading the rewrites for weak spots. 59 answers differed, and 10 do now. Six of those spell the same number or time
+otherwise, two show a `regclass` or `regtype` as its OID, one quotes fewer keywords, and `SELECT 1 FROM pg_inherits ORDER BY
+count(*)` still has no row. 24 are refused where PostgreSQL answers.
+
+- The parser gives `ANY (SELECT ..)` the same node as a subquery that yields one value. So it was wrapped in `max`, or folded
+  to NULL if it was empty, and `oid = ANY (SELECT ..)` matched one table at most.
+- A list's cast was dropped, and its items were compared as text: `95 >= ALL($1::int[])` held for `{9,100}`. This one
+  reached chain data too. Each item is now cast, and a list with no type is refused after `<` or `>`.
+- The folding of empty tables knew nine aggregates. With any other, or with `ROLLUP`, the row of totals was lost.
+
+Reading the protocol's specification found more. Whatever followed a NUL in a statement was dropped unseen, as were bytes
+after a binary array. A named Parse or Bind destroyed the unnamed statement or portal. Data sent ahead for a refused `COPY
+FROM` ended the connection. `SET statement_timeout` did not hold for the rest of its own message. A parameter was copied at
+each use without limit: a list of 20,000 items that was used 300 times ran past 20 s.
 
 ## A transaction's bound
 

@@ -8,6 +8,7 @@
 mod world;
 
 use anyhow::{Context, Result, ensure};
+use bytes::BytesMut;
 use futures::{StreamExt, TryStreamExt};
 use harness::wait::{require, until};
 use serde_json::{Value, json};
@@ -16,7 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::process::Command;
 use tokio::sync::mpsc;
-use tokio_postgres::types::{FromSql, Type};
+use tokio_postgres::types::{Format, FromSql, IsNull, ToSql, Type};
 use tokio_postgres::{AsyncMessage, Client, Config, NoTls, SimpleQueryMessage};
 use world::{SMALL_CHAIN, THREE_NODES, World};
 
@@ -115,6 +116,13 @@ async fn answers_are_exact_and_equal_those_over_http() -> Result<()> {
         session.rows(&format!("SELECT {LARGEST}, -{LARGEST} - 0.25; ; SELECT chr(0), NULL")).await?,
         [format!("{LARGEST}|-{LARGEST}.25"), "\u{fffd}|null".into()]
     );
+    let copied: Vec<_> = client
+        .copy_out("COPY (SELECT 0 AS a, NULL AS b) TO STDOUT (FORMAT csv, NULL '0')")
+        .await?
+        .try_collect()
+        .await?;
+    assert_eq!(copied.concat(), b"\"0\",0\n");
+    assert_eq!(session.rows("SELECT INTERVAL '-25 months 3 days'").await?, ["-2 years -1 mons +3 days"]);
     assert!(session.rows(" -- nothing").await?.is_empty() && client.query("", &[]).await?.is_empty());
     let row = client
         .query_one(&format!("SELECT {LARGEST}, -12345.678, CAST('2001-09-09 01:46:40Z' AS timestamptz)"), &[])
@@ -195,6 +203,8 @@ async fn mistakes_are_refused_and_the_connection_lives_on() -> Result<()> {
         ("SELECT * FROM information_schema.df_settings", "42P01"),
         ("SET TIME ZONE 'Asia/Tokyo'", "22023"),
         ("SET at = 'soon'", "22023"),
+        ("SET at = 0x10", "22023"),
+        ("COPY blocks TO STDOUT (FORMAT csv, NULL 'a,b')", "22023"),
         (&format!("SELECT 1{}", " + 1".repeat(19_000)), "54000 limit: "),
         (&format!("SELECT '{}'", "x".repeat(5 << 20)), "54000 limit: "),
     ];
@@ -204,6 +214,7 @@ async fn mistakes_are_refused_and_the_connection_lives_on() -> Result<()> {
     assert!(!file.exists());
     assert_starts(&state_and_message(session.client.query("SELECT 1; SELECT 2", &[]).await.unwrap_err()), "42601");
 
+    assert_starts(&session.refusal(&format!("SET statement_timeout = '200ms'; {ENDLESS}")).await, "57014");
     session.rows("SET statement_timeout = '200ms'").await?;
     assert_starts(&session.refusal(ENDLESS).await, "57014");
     let session = Session::of_admin(&world).await?;
@@ -252,15 +263,139 @@ async fn users_are_checked_limited_and_logged() -> Result<()> {
     Ok(())
 }
 
-/// Signs in without a driver, sends `bytes`, and returns all that comes back until the server hangs up.
-async fn send_raw(config: &Config, bytes: &[u8]) -> Result<String> {
-    let framed = |body: &[u8]| [&(body.len() as u32 + 4).to_be_bytes(), body].concat();
-    let password = [config.get_password().context("a password")?, b"\0"].concat();
-    let mut socket = TcpStream::connect(("127.0.0.1", config.get_ports()[0])).await?;
-    socket.write_all(&[&framed(b"\0\x03\0\0user\0admin\0\0")[..], b"p", &framed(&password), bytes].concat()).await?;
-    let mut reply = Vec::new();
+/// A parameter exactly as it is sent.
+#[derive(Debug)]
+enum Sent<'a> {
+    Text(&'a str),
+    Binary(&'a [u32]),
+}
+
+impl ToSql for Sent<'_> {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Result<IsNull, Box<dyn std::error::Error + Sync + Send>> {
+        match self {
+            Self::Text(text) => out.extend(text.bytes()),
+            Self::Binary(words) => out.extend(words.iter().flat_map(|word| word.to_be_bytes())),
+        }
+        Ok(IsNull::No)
+    }
+
+    fn encode_format(&self, _: &Type) -> Format {
+        if matches!(self, Self::Text(_)) { Format::Text } else { Format::Binary }
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    tokio_postgres::types::to_sql_checked!();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lists_keep_the_type_of_their_items() -> Result<()> {
+    use Sent::{Binary, Text};
+    let world = World::certified(SMALL_CHAIN).await?;
+    let session = Session::of_admin(&world).await?;
+    let written = "SELECT 95 >= ALL('{9,100}'::int[]), '1' = ANY('{01}'::int[]), 2 = ANY('{1.5}'::numeric(2, 0)[])";
+    assert_eq!(session.rows(written).await?, ["f|t|t"]);
+
+    let (often, long) = (["1 = ANY($1)"; 100].join(" OR "), format!("{{{}1}}", "1,".repeat(20_000)));
+    for (condition, kind, list, wanted) in [
+        ("95 >= ALL($1::int[])", Type::UNKNOWN, Text("{9,100}"), "false"),
+        ("95.5 < ANY($1::numeric[])", Type::UNKNOWN, Text("{9,100}"), "true"),
+        ("95.5::float8 < ANY($1)", Type::FLOAT8_ARRAY, Text("{9,100}"), "true"),
+        ("DATE '2020-01-01' = ANY($1)", Type::TIMESTAMPTZ_ARRAY, Text("{2020-01-01T10:00:00Z}"), "false"),
+        ("95 >= ALL($1)", Type::UNKNOWN, Text("{9,100}"), "42P18"),
+        ("'' = ANY($1)", Type::TEXT_ARRAY, Text("{a,,b}"), "22P02"),
+        ("1 = ANY($1::int[]::int[]::int[]::int[])", Type::UNKNOWN, Text("{1}"), "54000"),
+        (&often, Type::INT8_ARRAY, Text(&long), "54000"),
+        // The words are dimensions, flags, the items' type, their number, the first index, and each length and value.
+        ("7 = ANY($1)", Type::INT4_ARRAY, Binary(&[1, 0, 23, 1, 1, 4, 7]), "true"),
+        ("7 = ANY($1)", Type::INT4_ARRAY, Binary(&[1, 0, 23, 1, 1, 4, 6, 4, 7]), "22P03"),
+        ("7 = ANY($1)", Type::INT4_ARRAY, Binary(&[1, 0, 700, 1, 1, 4, 7]), "22P03"),
+        ("7 = ANY($1)", Type::INT4_ARRAY, Binary(&[1, 0, 23, 0x7fff_ffff, 1, 4, 7]), "22P03"),
+    ] {
+        let statement = format!("SELECT {condition}");
+        let rows = session.client.query_typed(&statement, &[(&list, kind)]).await;
+        assert_starts(&rows.map_or_else(state_and_message, |rows| rows[0].get::<_, bool>(0).to_string()), wanted);
+    }
+    Ok(())
+}
+
+fn framed(tag: &[u8], body: &[u8]) -> Vec<u8> {
+    [tag, &(body.len() as u32 + 4).to_be_bytes(), body].concat()
+}
+
+/// Sends `bytes` without a driver, and returns all that comes back until the server hangs up.
+async fn exchange(config: &Config, bytes: &[u8]) -> Result<String> {
+    let (mut socket, mut reply) = (TcpStream::connect(("127.0.0.1", config.get_ports()[0])).await?, Vec::new());
+    socket.write_all(bytes).await?;
     socket.read_to_end(&mut reply).await?;
     Ok(String::from_utf8_lossy(&reply).into())
+}
+
+/// The same, after signing in.
+async fn send_raw(config: &Config, bytes: &[u8]) -> Result<String> {
+    let password = [config.get_password().context("a password")?, b"\0"].concat();
+    exchange(config, &[&framed(b"", b"\0\x03\0\0user\0admin\0\0")[..], &framed(b"p", &password), bytes].concat()).await
+}
+
+/// The same, for whole messages that each start with their type.
+async fn send_messages(config: &Config, messages: &[&[u8]]) -> Result<String> {
+    let frames = messages.iter().copied().chain([&b"X"[..]]).flat_map(|message| framed(&message[..1], &message[1..]));
+    send_raw(config, &frames.collect::<Vec<_>>()).await
+}
+
+async fn messages_follow_the_protocol(config: &Config) -> Result<()> {
+    assert!(exchange(config, b"\x7f\0\0\0").await?.contains("C54000\0"));
+    assert!(send_raw(config, b"Q\x7f\0\0\0").await?.contains("C54000\0"));
+    let (parse, sync) = (b"P\0SHOW server_encoding\0\0\0", b"S");
+    let answers: [(&[&[u8]], &str); 5] = [
+        (&[b"B\0\0\0\0\0\x01\0\0\0\x09", sync], "C08P01\0"),
+        (&[b"B\0\0\0\0\0\x01\xff\xff\xff\xfe\0\0", sync], "C08P01\0"),
+        (&[b"QSHOW at\0 and more\0"], "C08P01\0"),
+        (&[b"QCOPY blocks FROM STDIN\0", b"d1\n", b"c", b"QSHOW server_encoding\0"], "SELECT 1\0"),
+        // A named statement or portal leaves the unnamed one be.
+        (&[parse, b"Pa\0\0\0\0", b"B\0\0\0\0\0\0\0\0", b"Ba\0a\0\0\0\0\0\0\0", b"E\0\0\0\0\0", sync], "SELECT 1\0"),
+    ];
+    for (messages, wanted) in answers {
+        let reply = send_messages(config, messages).await?;
+        assert!(reply.contains(wanted), "{messages:?} gave {reply:?}");
+    }
+    Ok(())
+}
+
+async fn catalogue_answers_as_postgres_does(session: &Session) -> Result<()> {
+    const TWO: &str = "SELECT relname FROM pg_class c WHERE relname IN ('funds', 'transfers') AND";
+    const AMOUNTS: &str = "(SELECT attrelid FROM pg_attribute WHERE attname IN ('amount', 'fund'))";
+    for (sql, wanted) in [
+        ("SELECT 'a/b' LIKE 'a//b' ESCAPE '/' AND 'ab' NOT LIKE 'a/_' ESCAPE '/' FROM pg_database", "t"),
+        ("SELECT to_regclass('Transfers') IS NOT NULL AND to_regclass('absent') IS NULL", "t"),
+        (
+            "SELECT to_regclass('\"Transfers\"') IS NULL, 'funds'::regclass::text, to_regtype('INT8')::text",
+            "t|funds|bigint",
+        ),
+        (&format!("{TWO} oid = ANY{AMOUNTS} ORDER BY 1"), "funds transfers"),
+        (&format!("{TWO} oid <> ALL{AMOUNTS}"), ""),
+        (&format!("{TWO} oid <> ALL(SELECT inhrelid FROM pg_inherits) ORDER BY 1"), "funds transfers"),
+        (&format!("{TWO} (SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = 1) = 'fund'"), "funds"),
+        ("SELECT stddev(inhseqno), regr_count(inhseqno, inhseqno) FROM pg_inherits", "null|0"),
+        ("SELECT count(*) FROM pg_inherits i GROUP BY ROLLUP(i.inhseqno)", "0"),
+        ("SELECT ARRAY(SELECT inhseqno FROM pg_inherits) IS NULL", "f"),
+        ("SELECT array_to_string(options, ',') FROM (SELECT ARRAY['a', 'b'] AS options) o, pg_database", "a,b"),
+        ("SELECT has_table_privilege('funds', 'SELECT'), has_table_privilege('admin', 'funds', 'INSERT')", "t|f"),
+        ("SELECT pg_size_pretty(1024), quote_ident('from'), 'abc'::\"char\"", "1024 bytes|\"from\"|a"),
+    ] {
+        assert_eq!(session.rows(sql).await?.join(" "), wanted, "{sql}");
+    }
+    assert!(session.refusal("SELECT (SELECT relname FROM pg_class)").await.contains("more than one row"));
+    for unsupported in [
+        "SELECT bool_and(current_setting(name) = setting) FROM pg_settings",
+        "SELECT count(DISTINCT to_regclass(table_name)) FROM information_schema.tables",
+        "SELECT array_upper(ARRAY[1, 2], 2) FROM pg_database",
+    ] {
+        assert!(session.rows(unsupported).await.is_err(), "{unsupported}");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -273,25 +408,11 @@ async fn the_catalogue_and_the_limits_hold_before_any_block_is_certified() -> Re
     let columns = "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'transfers'";
     assert!(session.rows(columns).await?.contains(&"amount|numeric".into()));
     assert_eq!(session.rows("SELECT count(*), current_user FROM pg_catalog.pg_index").await?, ["0|admin"]);
-    for is_true in [
-        "SELECT 'a/b' LIKE 'a//b' ESCAPE '/' AND 'ab' NOT LIKE 'a/_' ESCAPE '/' FROM pg_database",
-        "SELECT to_regclass('transfers') IS NOT NULL AND to_regclass('absent') IS NULL",
-    ] {
-        assert_eq!(session.rows(is_true).await?, ["t"], "{is_true}");
-    }
-    for unsupported in [
-        "SELECT bool_and(current_setting(name) = setting) FROM pg_settings",
-        "SELECT count(DISTINCT to_regclass(table_name)) FROM information_schema.tables",
-        "SELECT 95 >= ALL('{9,100}'::int[])",
-    ] {
-        assert!(session.rows(unsupported).await.is_err(), "{unsupported}");
-    }
+    catalogue_answers_as_postgres_does(&session).await?;
     assert_starts(&session.refusal("SELECT * FROM transfers").await, "57P03 unavailable: ");
 
     let config: Config = url(&world).parse()?;
-    assert!(send_raw(&config, b"Q\x7f\0\0\0").await?.contains("C54000\0"));
-    let short_bind = b"B\0\0\0\x0e\0\0\0\0\0\x01\0\0\0\x09S\0\0\0\x04X\0\0\0\x04";
-    assert!(send_raw(&config, short_bind).await?.contains("C08P01\0"));
+    messages_follow_the_protocol(&config).await?;
 
     let (_, most_files) = getrlimit(RLIMIT_NOFILE)?;
     setrlimit(RLIMIT_NOFILE, most_files, most_files)?;
@@ -353,6 +474,7 @@ async fn psql_works_and_needs_tls_off_loopback() -> Result<()> {
         (r"\d+ blocks", "time|timestamp with time zone|"),
         (r"\l", "ledgerproof|ledgerproof|UTF8|"),
         (r"\dn", "public|"),
+        (r"\db+", "pg_default|"),
         (r"\dT", "(0 rows)"),
         (r"\copy (SELECT 1 AS n, '=2,3' AS formula) TO STDOUT CSV HEADER", "n,formula\n1,\"'=2,3\"\n"),
         ("SET at = 500; SELECT max(block) FROM blocks", "NOTICE:  certified through block 500 "),

@@ -105,11 +105,16 @@ fn write_interval(
         out.put_i32(days);
         return out.put_i32(months);
     }
-    let counts = [(months, "mon"), (days, "day")].into_iter().filter(|(count, _)| *count != 0);
-    let mut parts: Vec<_> =
-        counts.map(|(count, unit)| format!("{count} {unit}{}", if count == 1 { "" } else { "s" })).collect();
+    let (mut parts, mut follows_minus) = (Vec::new(), false);
+    let mut plus =
+        |is_negative| if std::mem::replace(&mut follows_minus, is_negative) && !is_negative { "+" } else { "" };
+    for (count, unit) in [(months / 12, "year"), (months % 12, "mon"), (days, "day")] {
+        if count != 0 {
+            parts.push(format!("{}{count} {unit}{}", plus(count < 0), if count == 1 { "" } else { "s" }));
+        }
+    }
     if micros != 0 || parts.is_empty() {
-        let (sign, seconds) = (if micros < 0 { "-" } else { "" }, micros.abs() / 1_000_000);
+        let (sign, seconds) = (if micros < 0 { "-" } else { plus(false) }, micros.abs() / 1_000_000);
         let fraction = format!(".{:06}", micros.abs() % 1_000_000);
         let fraction = fraction.trim_end_matches('0').trim_end_matches('.');
         parts.push(format!("{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60));
@@ -129,7 +134,7 @@ fn timestamps(column: &ArrayRef, has_zone: bool, is_binary: bool) -> Result<Bina
         if let Some(micros) = micros.filter(|&micros| last.replace(micros) != Some(micros)) {
             let time = jiff::Timestamp::from_microsecond(micros).map_err(|error| Error::invalid("22008", error))?;
             text.clear();
-            write!(text, "{}{}", time.strftime("%Y-%m-%d %H:%M:%S%.f"), if has_zone { "+00" } else { "" })?;
+            write!(text, "{}", query::postgres_time(time, has_zone))?;
         }
         cells.append_option(micros.and(Some(&text)));
     }

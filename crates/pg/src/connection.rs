@@ -105,13 +105,13 @@ impl Connection {
     }
 
     async fn interruptibly(&mut self, request: Request, reader: &mut Reader) -> Result<()> {
-        let (cancel, timeout) = (self.seat.cancel.clone(), self.transaction.settings().timeout);
-        let cancelled = |why| Err(Error::new("57014", "cancelled", format_args!("canceling statement due to {why}")));
+        // Each of a simple query's statements has a time limit of its own.
+        let timeout = self.transaction.settings().timeout.filter(|_| !matches!(request, Request::Query(_)));
+        let cancel = self.seat.cancel.clone();
         tokio::select! {
             biased;
-            () = cancel.notified() => cancelled("user request"),
-            outcome = self.answer(request) => outcome,
-            () = tokio::time::sleep(timeout.unwrap_or(Duration::MAX)), if timeout.is_some() => cancelled("statement timeout"),
+            () = cancel.notified() => Err(cancelled("user request")),
+            outcome = within(timeout, self.answer(request)) => outcome,
             gone = reader.closed() => Err(gone),
         }
     }
@@ -170,6 +170,7 @@ impl Connection {
                 }
                 self.writer.send(CloseComplete::new())
             }
+            Request::Copied => Ok(()),
             Request::Flush => self.writer.flush().await,
             Request::Password(_) | Request::Sync | Request::Terminate => {
                 Err(Error::protocol("a stray message").fatal())
@@ -185,20 +186,26 @@ impl Connection {
         }
         for (text, statement) in statements {
             let request = self.request.insert(text.into()).clone();
-            let stage = Stage::Bound(statement?, Vec::new());
-            let portal = self.start(Portal { request, formats: Formats::default(), promised: None, stage }).await?;
-            if let Some(columns) = self.columns_of(&portal)? {
-                self.writer.send(rows::description(&columns, &portal.formats))?;
-            }
-            self.execute(portal, None).await?;
+            within(self.transaction.settings().timeout, self.simple_statement(request, statement?)).await?;
             self.writer.flush_if_full().await?;
         }
         Ok(())
     }
 
+    async fn simple_statement(&mut self, request: Arc<str>, statement: Statement) -> Result<()> {
+        let stage = Stage::Bound(statement, Vec::new());
+        let portal = self.start(Portal { request, formats: Formats::default(), promised: None, stage }).await?;
+        if let Some(columns) = self.columns_of(&portal)? {
+            self.writer.send(rows::description(&columns, &portal.formats))?;
+        }
+        self.execute(portal, None).await.map(drop)
+    }
+
     fn parse(&mut self, name: String, sql: Arc<str>, types: &[u32]) -> Result<()> {
         self.request = Some(sql.clone());
-        self.prepared.remove("");
+        if name.is_empty() {
+            self.prepared.remove("");
+        }
         let bytes = || self.prepared.iter().map(|(name, prepared)| name.len() + prepared.sql.len()).sum::<usize>();
         if self.prepared.contains_key(&name) {
             return Err(Error::invalid("42P05", format_args!("the statement {name:?} is prepared already")));
@@ -222,7 +229,9 @@ impl Connection {
     fn bind(&mut self, Bind { portal, statement, formats, values, result_formats }: Bind) -> Result<()> {
         let prepared = self.prepared.get(&statement).ok_or_else(|| not_prepared(&statement))?;
         self.request = Some(prepared.sql.clone());
-        self.portals.remove("");
+        if portal.is_empty() {
+            self.portals.remove("");
+        }
         if self.portals.contains_key(&portal) {
             return Err(Error::invalid("42P03", format_args!("the portal {portal:?} exists already")));
         } else if !portal.is_empty() && self.portals.len() >= MAX_OPEN {
@@ -281,6 +290,15 @@ impl Connection {
             None => self.writer.send(NoData::new()),
         }
     }
+}
+
+fn cancelled(why: &str) -> Error {
+    Error::new("57014", "cancelled", format_args!("canceling statement due to {why}"))
+}
+
+async fn within(timeout: Option<Duration>, work: impl Future<Output = Result<()>>) -> Result<()> {
+    let Some(timeout) = timeout else { return work.await };
+    tokio::time::timeout(timeout, work).await.unwrap_or_else(|_| Err(cancelled("statement timeout")))
 }
 
 pub fn not_prepared(name: &str) -> Error {

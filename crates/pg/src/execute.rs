@@ -3,6 +3,7 @@
 use crate::catalog::{self, Rewritten};
 use crate::connection::{Connection, MAX_OPEN, Portal, Stage, not_prepared};
 use crate::error::{Error, Result};
+use crate::lists;
 use crate::rows::{Columns, Rows};
 use crate::statement::Statement;
 use crate::transaction::describe;
@@ -98,10 +99,12 @@ impl Connection {
     }
 
     /// The session to run `query` in, and whether its answer has a bound. `query` is made fit for the engine.
-    async fn session(&mut self, query: &mut Ast, is_run: bool) -> Result<(Session, bool)> {
+    /// Without `params`, it is only to be described.
+    async fn session(&mut self, query: &mut Ast, params: Option<&[Param]>) -> Result<(Session, bool)> {
         self.check_not_failed()?;
+        lists::spell_out(query, params.unwrap_or_default())?;
         let Rewritten { reads_catalog, has_bound } = catalog::rewrite(query, &self.seat, self.transaction.settings())?;
-        let snapshot = match has_bound && is_run {
+        let snapshot = match has_bound && params.is_some() {
             true => self.transaction.snapshot(&self.seat).await?,
             false => self.transaction.schema_snapshot(&self.seat).await?,
         };
@@ -113,11 +116,11 @@ impl Connection {
     }
 
     pub async fn describe_query(&mut self, mut query: Ast) -> Result<Description> {
-        Ok(self.session(&mut query, false).await?.0.describe(query).await?)
+        Ok(self.session(&mut query, None).await?.0.describe(query).await?)
     }
 
     async fn run_query(&mut self, mut query: Ast, params: Vec<Param>, request: &str) -> Result<Started> {
-        let (session, has_bound) = self.session(&mut query, true).await?;
+        let (session, has_bound) = self.session(&mut query, Some(&params)).await?;
         let answer = session.run(query, params).await?;
         let (bound, rows) = (has_bound.then_some(answer.bound), Rows::new(answer)?);
         self.record(request, Ok(bound)).await?;

@@ -2,13 +2,15 @@
 //!
 //! `server` accepts clients and signs them in. A `connection` then answers the messages that `wire` reads: it keeps a
 //! `transaction` with its `settings`, and `execute`s each `statement`. `catalog` rewrites a query that reads
-//! PostgreSQL's system tables into one that the engine can run. `params` reads values, and `rows` writes them.
+//! PostgreSQL's system tables into one that the engine can run. `params` and `lists` read values, and `rows` writes
+//! them.
 
 mod catalog;
 mod cells;
 mod connection;
 mod error;
 mod execute;
+mod lists;
 mod numeric;
 mod params;
 mod rows;

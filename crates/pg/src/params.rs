@@ -3,21 +3,29 @@
 use crate::cells::{EPOCH_MICROS, type_of};
 use crate::error::{Error, Result};
 use crate::wire::{self, Formats};
-use crate::{numeric, settings};
+use crate::{lists, numeric, settings};
 use bytes::{Buf, Bytes};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{self, CastKind, ExactNumberInfo, Expr, Statement, TimezoneInfo, Value};
+use fallible_iterator::FallibleIterator;
 use pgwire::api::Type;
 use postgres_types::Kind;
 use query::Param;
 use std::ops::ControlFlow;
 
-/// Each type of array that a column's values can be listed in, by its elements.
-const ARRAYS: [(Type, Type); 4] = [
-    (Type::INT8, Type::INT8_ARRAY),
-    (Type::NUMERIC, Type::NUMERIC_ARRAY),
-    (Type::TIMESTAMPTZ, Type::TIMESTAMPTZ_ARRAY),
-    (Type::BOOL, Type::BOOL_ARRAY),
+/// Each type of array that a column's values can be listed in. Any other column's is `text[]`.
+const ARRAYS: [Type; 11] = [
+    Type::INT2_ARRAY,
+    Type::INT4_ARRAY,
+    Type::INT8_ARRAY,
+    Type::NUMERIC_ARRAY,
+    Type::FLOAT8_ARRAY,
+    Type::BOOL_ARRAY,
+    Type::DATE_ARRAY,
+    Type::TIME_ARRAY,
+    Type::TIMESTAMP_ARRAY,
+    Type::TIMESTAMPTZ_ARRAY,
+    Type::INTERVAL_ARRAY,
 ];
 
 #[derive(Clone, Default)]
@@ -29,7 +37,7 @@ pub struct Parameter {
 }
 
 /// Which parameter `expr` is, from 0.
-fn position(expr: &Expr) -> Option<usize> {
+pub fn position(expr: &Expr) -> Option<usize> {
     let Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. }) = expr else { return None };
     usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
 }
@@ -41,7 +49,11 @@ fn rewrite(query: &mut Statement, mut rule: impl FnMut(&mut Expr)) {
     });
 }
 
-fn cast(expr: &mut Expr, data_type: ast::DataType) {
+pub fn quoted(text: &str) -> Expr {
+    Expr::value(Value::SingleQuotedString(text.into()))
+}
+
+pub fn cast(expr: &mut Expr, data_type: ast::DataType) {
     *expr = Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr.clone()), data_type, array: false, format: None };
 }
 
@@ -57,6 +69,29 @@ fn written_type(data_type: &ast::DataType) -> Option<Type> {
         Bool | Boolean => Type::BOOL,
         Date => Type::DATE,
         Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TIMESTAMPTZ,
+        Interval { fields: None, .. } => Type::INTERVAL,
+        _ => return array_of(&written_type(lists::item_type(data_type)?)?),
+    })
+}
+
+fn array_of(item: &Type) -> Option<Type> {
+    ARRAYS.into_iter().find(|array| matches!(array.kind(), Kind::Array(own) if own == item))
+}
+
+/// The cast that gives a value its type, if it travels as a quoted literal.
+fn needed_cast(kind: &Type) -> Option<ast::DataType> {
+    use ast::DataType::*;
+    Some(match (kind, kind.kind()) {
+        (&Type::NUMERIC, _) => Numeric(ExactNumberInfo::None),
+        (&Type::FLOAT4 | &Type::FLOAT8, _) => DoublePrecision,
+        (&Type::TIMESTAMPTZ, _) => Timestamp(None, TimezoneInfo::Tz),
+        (&Type::TIMESTAMP, _) => Timestamp(None, TimezoneInfo::None),
+        (&Type::DATE, _) => Date,
+        (&Type::TIME, _) => Time(None, TimezoneInfo::None),
+        (&Type::INTERVAL, _) => Interval { fields: None, precision: None },
+        (_, Kind::Array(item)) if *item != Type::NUMERIC => {
+            Array(ast::ArrayElemTypeDef::SquareBracket(needed_cast(item)?.into(), None))
+        }
         _ => return None,
     })
 }
@@ -67,15 +102,10 @@ pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
     let mut parameters: Vec<_> = oids.iter().map(|oid| Parameter { kind: kind(oid), is_list: false }).collect();
     let Some(query) = query else { return parameters };
     rewrite(query, |expr| {
-        if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr {
-            if let Expr::Cast { expr: list, data_type: ast::DataType::Array(_), .. } = &**right
-                && position(list).is_some()
-            {
-                *right = list.clone();
-            }
-            if let Some(nth) = position(right) {
-                parameters[nth].is_list = true;
-            }
+        if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr
+            && let Some(nth) = position(lists::uncast(right).0)
+        {
+            parameters[nth].is_list = true;
         }
         if let Expr::Cast { expr: operand, data_type, .. } = expr
             && let Some(nth) = position(operand)
@@ -84,14 +114,8 @@ pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
         }
         let Some(nth) = position(expr) else { return };
         parameters.resize(parameters.len().max(nth + 1), Parameter::default());
-        match parameters[nth].kind {
-            Some(Type::NUMERIC) => cast(expr, ast::DataType::Numeric(ExactNumberInfo::None)),
-            Some(Type::FLOAT4 | Type::FLOAT8) => cast(expr, ast::DataType::DoublePrecision),
-            Some(Type::TIMESTAMPTZ) => cast(expr, ast::DataType::Timestamp(None, TimezoneInfo::Tz)),
-            Some(Type::TIMESTAMP) => cast(expr, ast::DataType::Timestamp(None, TimezoneInfo::None)),
-            Some(Type::DATE) => cast(expr, ast::DataType::Date),
-            Some(Type::INTERVAL) => cast(expr, ast::DataType::Interval { fields: None, precision: None }),
-            _ => {}
+        if let Some(data_type) = parameters[nth].kind.as_ref().and_then(needed_cast) {
+            cast(expr, data_type);
         }
     });
     // The planner infers no type for these.
@@ -109,9 +133,10 @@ pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
 pub fn stand_in(query: &mut Statement, parameters: &[Parameter]) {
     rewrite(query, |expr| match expr {
         Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right }
-            if position(right).is_some() =>
+            if position(lists::uncast(right).0).is_some() =>
         {
-            *expr = Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right: right.clone() };
+            let right = lists::uncast(right).0.clone().into();
+            *expr = Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right };
         }
         _ => match position(expr).and_then(|nth| parameters.get(nth)?.kind.as_ref()) {
             Some(&Type::INT2 | &Type::INT4 | &Type::INT8 | &Type::OID) => cast(expr, ast::DataType::BigInt(None)),
@@ -125,8 +150,7 @@ impl Parameter {
     /// Settles the type, given what the planner made of it.
     pub fn infer(&mut self, planned: Option<&DataType>) -> &Type {
         let element = planned.map_or(Type::TEXT, |planned| type_of(planned).0);
-        let array = ARRAYS.into_iter().find(|(of, _)| *of == element).map_or(Type::TEXT_ARRAY, |(_, array)| array);
-        self.kind.get_or_insert(if self.is_list { array } else { element })
+        self.kind.get_or_insert(if self.is_list { array_of(&element).unwrap_or(Type::TEXT_ARRAY) } else { element })
     }
 }
 
@@ -140,7 +164,7 @@ pub fn decode(parameters: &[Parameter], formats: &Formats, values: Vec<Option<By
         let kind = parameter.kind.clone().unwrap_or(if parameter.is_list { Type::TEXT_ARRAY } else { Type::TEXT });
         match value {
             None => Ok(Param::Null),
-            Some(bytes) if formats.is_binary(nth) => from_binary(bytes, &kind),
+            Some(bytes) if formats.is_binary(nth) => from_binary(&bytes, &kind),
             Some(bytes) => from_text(wire::utf8(&bytes)?, &kind),
         }
     };
@@ -152,7 +176,7 @@ fn from_text(text: &str, kind: &Type) -> Result<Param> {
     Ok(match (kind, kind.kind()) {
         (_, Kind::Array(element)) => {
             let item = |item: Option<String>| item.map_or(Ok(Param::Null), |item| from_text(&item, element));
-            Param::List(split_array(text).ok_or_else(wrong)?.into_iter().map(item).collect::<Result<_>>()?)
+            Param::List(lists::split(text)?.into_iter().map(item).collect::<Result<_>>()?)
         }
         (&Type::BOOL, _) => Param::Bool(settings::boolean(text).ok_or_else(wrong)?),
         (&Type::INT2 | &Type::INT4 | &Type::INT8 | &Type::OID, _) => {
@@ -166,47 +190,23 @@ fn from_text(text: &str, kind: &Type) -> Result<Param> {
 
 /// Drivers write part of an interval as `-1:02:03`, which the engine reads only in words.
 fn spell_clock(part: &str) -> String {
-    let (sign, clock) = part.strip_prefix('-').map_or(("", part), |clock| ("-", clock));
+    let (sign, clock) = part.strip_prefix('-').map_or(("", part.trim_start_matches('+')), |clock| ("-", clock));
     match clock.split(':').collect::<Vec<_>>()[..] {
         [hours, minutes, seconds] => format!("{sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds"),
         _ => part.into(),
     }
 }
 
-/// The items of `{a,"b c",NULL}`, unless it has more dimensions than one.
-pub fn split_array(text: &str) -> Option<Vec<Option<String>>> {
-    let mut rest = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
-    let mut items = Vec::new();
-    while !rest.is_empty() {
-        if let Some(quoted) = rest.strip_prefix('"') {
-            let (mut item, mut chars) = (String::new(), quoted.chars());
-            while let Some(char) = Some(chars.next()?).filter(|&char| char != '"') {
-                item.push(if char == '\\' { chars.next()? } else { char });
-            }
-            items.push(Some(item));
-            rest = chars.as_str().trim_start();
-        } else {
-            let (item, after) = rest.split_at(rest.find([',', '{', '"', '\\']).unwrap_or(rest.len()));
-            items.push(Some(item.trim().to_owned()).filter(|item| !item.eq_ignore_ascii_case("null")));
-            rest = after;
-        }
-        if !rest.is_empty() {
-            rest = rest.strip_prefix(',')?.trim_start();
-        }
-    }
-    Some(items)
-}
-
-fn from_binary(mut bytes: Bytes, kind: &Type) -> Result<Param> {
+fn from_binary(mut bytes: &[u8], kind: &Type) -> Result<Param> {
     let wrong = || Error::invalid("22P03", format_args!("a binary parameter is not a value of type {kind}"));
     let time =
         |micros: i64| jiff::Timestamp::from_microsecond(micros.saturating_add(EPOCH_MICROS)).map_err(|_| wrong());
     let text = match (kind, kind.kind()) {
-        (_, Kind::Array(element)) => return binary_array(bytes, element),
-        (&Type::NUMERIC, _) => numeric::decode(&std::mem::take(&mut bytes))?,
+        (_, Kind::Array(element)) => return binary_array(bytes, element).ok_or_else(wrong)?,
+        (&Type::NUMERIC, _) => numeric::decode(std::mem::take(&mut bytes))?,
         (&Type::BYTEA, _) => alloy_primitives::hex::encode_prefixed(std::mem::take(&mut bytes)),
         (&Type::TEXT | &Type::VARCHAR | &Type::BPCHAR | &Type::NAME | &Type::CHAR | &Type::JSON, _) => {
-            wire::utf8(&std::mem::take(&mut bytes))?.into()
+            wire::utf8(std::mem::take(&mut bytes))?.into()
         }
         (&Type::BOOL, _) => (bytes.try_get_u8()? != 0).to_string(),
         (&Type::INT2, _) => bytes.try_get_i16()?.to_string(),
@@ -228,13 +228,14 @@ fn from_binary(mut bytes: Bytes, kind: &Type) -> Result<Param> {
     if bytes.is_empty() { from_text(&text, kind) } else { Err(wrong()) }
 }
 
-fn binary_array(mut bytes: Bytes, element: &Type) -> Result<Param> {
-    let (dimensions, _flags_and_type) = (bytes.try_get_u32()?, bytes.try_get_u64()?);
-    let (count, _first_index) = match dimensions {
-        0 => (0, 0),
-        1 => (bytes.try_get_u32()?, bytes.try_get_u32()?),
-        _ => return Err(Error::unsupported("an array of several dimensions")),
-    };
-    let item = |_| wire::value(&mut bytes)?.map_or(Ok(Param::Null), |item| from_binary(item, element));
-    (0..count).map(item).collect::<Result<_>>().map(Param::List)
+/// Gives `None` unless it is an array of `element`s in one dimension.
+fn binary_array(bytes: &[u8], element: &Type) -> Option<Result<Param>> {
+    let array = postgres_protocol::types::array_from_sql(bytes).ok()?;
+    if array.element_type() != element.oid() || array.dimensions().count().ok()? > 1 {
+        return None;
+    }
+    // The library's own `collect` would make room for as many items as the array claims.
+    let items: Vec<_> = array.values().iterator().collect::<Result<_, _>>().ok()?;
+    let item = |item: Option<&[u8]>| item.map_or(Ok(Param::Null), |item| from_binary(item, element));
+    Some(items.into_iter().map(item).collect::<Result<_>>().map(Param::List))
 }

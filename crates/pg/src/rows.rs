@@ -179,6 +179,7 @@ impl Delimited {
             }
             match (cells.is_valid(row), is_free_text, self.is_csv) {
                 (false, ..) => out.extend_from_slice(self.null.as_bytes()),
+                (true, false, true) if cells.value(row) == self.null.as_bytes() => self.write_quoted(&self.null, out),
                 (true, false, _) => out.extend_from_slice(cells.value(row)),
                 (true, true, true) => {
                     self.write_quoted(&query::defused(&String::from_utf8_lossy(cells.value(row))), out)

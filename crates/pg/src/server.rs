@@ -149,7 +149,13 @@ impl Server {
         socket.set_nodelay(true)?;
         let (mut socket, mut is_encrypted): (Box<dyn Socket>, _) = (Box::new(socket), false);
         loop {
-            let mut body = vec![0; wire::body_size(socket.read_u32().await?, MAX_STARTUP_BYTES)?];
+            let mut body = match wire::body_size(socket.read_u32().await?, MAX_STARTUP_BYTES) {
+                Ok(size) => vec![0; size],
+                Err(error) => {
+                    Writer::new(socket).close(error.clone()).await;
+                    return Err(error);
+                }
+            };
             socket.read_exact(&mut body).await?;
             let mut body = Bytes::from(body);
             match (body.try_get_u32()?, &self.tls) {

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast::{
     CloseCursor, ContextModifier, CopyLegacyCsvOption, CopyLegacyOption, CopyOption, CopySource, CopyTarget, Declare,
     DiscardObject, Expr, FetchDirection, Ident, Reset, Set, Statement as Ast, Value,
 };
-use query::QueryError;
+use query::{QueryError, normalized};
 
 #[derive(Clone)]
 pub enum Statement {
@@ -58,10 +58,6 @@ pub fn parse(sql: &str) -> Result<Vec<(String, Result<Statement>)>> {
     Ok(parsed.into_iter().map(|ast| (if is_alone { sql.into() } else { ast.to_string() }, sort(ast))).collect())
 }
 
-pub fn name_of(ident: &Ident) -> String {
-    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
-}
-
 fn sort(ast: Ast) -> Result<Statement> {
     Ok(match ast {
         Ast::Query(_) | Ast::Explain { .. } => Statement::Query(Box::new(ast)),
@@ -70,11 +66,11 @@ fn sort(ast: Ast) -> Result<Statement> {
         }
         Ast::Declare { stmts } => declare(stmts)?,
         Ast::Fetch { name, direction, into: None, .. } => {
-            Statement::Fetch { cursor: name_of(&name), count: count(direction)? }
+            Statement::Fetch { cursor: normalized(&name), count: count(direction)? }
         }
         Ast::Close { cursor: CloseCursor::All } => Statement::Close(None),
-        Ast::Close { cursor: CloseCursor::Specific { name } } => Statement::Close(Some(name_of(&name))),
-        Ast::Deallocate { name, .. } => Statement::Deallocate(Some(name_of(&name)).filter(|name| name != "all")),
+        Ast::Close { cursor: CloseCursor::Specific { name } } => Statement::Close(Some(normalized(&name))),
+        Ast::Deallocate { name, .. } => Statement::Deallocate(Some(normalized(&name)).filter(|name| name != "all")),
         Ast::Discard { object_type: DiscardObject::ALL } => Statement::DiscardAll,
         Ast::Discard { .. } => Statement::Granted("DISCARD"),
         Ast::UNLISTEN { .. } => Statement::Granted("UNLISTEN"),
@@ -86,15 +82,15 @@ fn sort(ast: Ast) -> Result<Statement> {
             }
         },
         Ast::ShowVariable { variable } => {
-            let words: Vec<_> = variable.iter().map(name_of).collect();
+            let words: Vec<_> = variable.iter().map(normalized).collect();
             Statement::Show(words.join(if words.first().is_some_and(|word| word == "ledgerproof") { "." } else { " " }))
         }
         Ast::StartTransaction { statements, .. } if statements.is_empty() => Statement::Begin,
         Ast::Commit { chain, .. } => Statement::End { commit: true, chain },
         Ast::Rollback { chain, savepoint: None } => Statement::End { commit: false, chain },
-        Ast::Rollback { savepoint: Some(name), .. } => Statement::RollBackTo(name_of(&name)),
-        Ast::Savepoint { name } => Statement::Savepoint(name_of(&name)),
-        Ast::ReleaseSavepoint { name } => Statement::Release(name_of(&name)),
+        Ast::Rollback { savepoint: Some(name), .. } => Statement::RollBackTo(normalized(&name)),
+        Ast::Savepoint { name } => Statement::Savepoint(normalized(&name)),
+        Ast::ReleaseSavepoint { name } => Statement::Release(normalized(&name)),
         Ast::Prepare { .. } | Ast::Execute { .. } => return Err(Error::unsupported("PREPARE in SQL")),
         _ => return Err(Error::read_only()),
     })
@@ -115,11 +111,14 @@ fn set(assignment: Set) -> Result<Statement> {
         other => return Err(Error::unsupported(other)),
     };
     let word = |value: &Expr| match value {
-        Expr::Value(value) => value.clone().into_string().unwrap_or_else(|| value.to_string()),
+        // The parser takes `0x10` for a string of the digits 10.
+        Expr::Value(value) if !matches!(value.value, Value::HexStringLiteral(_)) => {
+            value.clone().into_string().unwrap_or_else(|| value.to_string())
+        }
         Expr::Identifier(word) => word.value.clone(),
         other => other.to_string(),
     };
-    let is_default = matches!(&values[..], [Expr::Identifier(word)] if name_of(word) == "default");
+    let is_default = matches!(&values[..], [Expr::Identifier(word)] if normalized(word) == "default");
     let value = (!is_default).then(|| values.iter().map(word).collect::<Vec<_>>().join(", "));
     Ok(Statement::Set { name, value, is_local, tag: "SET" })
 }
@@ -127,7 +126,7 @@ fn set(assignment: Set) -> Result<Statement> {
 fn declare(declared: Vec<Declare>) -> Result<Statement> {
     match <[Declare; 1]>::try_from(declared) {
         Ok([Declare { names, for_query: Some(query), binary: None | Some(false), hold, .. }]) if names.len() == 1 => {
-            let (cursor, query) = (name_of(&names[0]), Box::new(Ast::Query(query)));
+            let (cursor, query) = (normalized(&names[0]), Box::new(Ast::Query(query)));
             Ok(Statement::Declare { cursor, query, is_held: hold == Some(true) })
         }
         _ => Err(Error::unsupported("this kind of cursor")),
@@ -186,5 +185,8 @@ fn delimited(mut options: Vec<CopyOption>, legacy: Vec<CopyLegacyOption>) -> Res
     }
     let (usual_delimiter, usual_null) = if is_csv { (b',', "") } else { (b'\t', "\\N") };
     let (delimiter, null) = (delimiter.unwrap_or(usual_delimiter), null.unwrap_or_else(|| usual_null.into()));
+    if null.contains([char::from(delimiter), '\n', '\r']) || (is_csv && null.contains('"')) {
+        return Err(Error::invalid("22023", "COPY's NULL cannot hold the delimiter, a line break or a CSV quote"));
+    }
     Ok(Delimited { is_csv, has_header, delimiter, null })
 }

@@ -21,11 +21,20 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(600);
 pub enum Request {
     Password(String),
     Query(String),
-    Parse { name: String, sql: String, types: Vec<u32> },
+    Parse {
+        name: String,
+        sql: String,
+        types: Vec<u32>,
+    },
     Bind(Bind),
     Describe(Target),
-    Execute { portal: String, max_rows: Option<usize> },
+    Execute {
+        portal: String,
+        max_rows: Option<usize>,
+    },
     Close(Target),
+    /// Data for a `COPY FROM`, which some clients send before they hear that it is refused.
+    Copied,
     Flush,
     Sync,
     Terminate,
@@ -80,10 +89,11 @@ pub fn string(body: &mut Bytes) -> Result<String> {
 }
 
 /// A length and that many bytes, or -1 for NULL.
-pub fn value(body: &mut Bytes) -> Result<Option<Bytes>> {
-    match usize::try_from(body.try_get_i32()?) {
-        Ok(length) if length > body.len() => Err(cut_short()),
-        length => Ok(length.ok().map(|length| body.split_to(length))),
+fn value(body: &mut Bytes) -> Result<Option<Bytes>> {
+    match body.try_get_i32()? {
+        -1 => Ok(None),
+        length if length as usize <= body.len() => Ok(Some(body.split_to(length as usize))),
+        _ => Err(cut_short()),
     }
 }
 
@@ -116,7 +126,7 @@ pub struct Frame {
 impl Frame {
     pub fn decode(mut self) -> Result<Request> {
         let body = &mut self.body;
-        Ok(match self.tag {
+        let request = match self.tag {
             b'p' => Request::Password(string(body)?),
             b'Q' => Request::Query(string(body)?),
             b'P' => Request::Parse {
@@ -137,11 +147,14 @@ impl Frame {
                 max_rows: usize::try_from(body.try_get_i32()?).ok().filter(|&rows| rows > 0),
             },
             b'C' => Request::Close(target(body)?),
+            b'd' | b'c' | b'f' => return Ok(Request::Copied),
             b'H' => Request::Flush,
             b'S' => Request::Sync,
             b'X' => Request::Terminate,
             tag => return Err(Error::protocol(format_args!("there is no message of type {tag}")).fatal()),
-        })
+        };
+        // What follows a NUL in a statement must not be dropped unseen.
+        body.is_empty().then_some(request).ok_or_else(|| Error::protocol("a message is longer than its contents"))
     }
 }
 

@@ -3,11 +3,13 @@
 //! Clients ask about indexes, defaults, policies and the like in SQL that DataFusion cannot plan. We have none of those,
 //! so the answer is known without planning, whichever client or version asks.
 
-use crate::statement::name_of;
+use super::functions;
+use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
     Statement, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
 };
+use query::normalized;
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
@@ -21,7 +23,19 @@ const PG_CATALOG: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast 
 const INFORMATION_SCHEMA: &str = "check_constraints constraint_column_usage domains key_column_usage parameters \
     referential_constraints routines sequences table_constraints triggers views";
 
-const AGGREGATES: [&str; 9] = ["count", "min", "max", "sum", "avg", "array_agg", "string_agg", "bool_and", "bool_or"];
+/// The columns of privileges and options, which are always NULL here.
+const EMPTY_LISTS: &str = "attacl attfdwoptions attoptions datacl nspacl relacl reloptions spcacl spcoptions typacl";
+
+static AGGREGATES: LazyLock<HashSet<String>> = LazyLock::new(|| {
+    let only_in_postgres = "every json_agg json_object_agg jsonb_agg jsonb_object_agg mode percentile_disc range_agg";
+    let mut names: HashSet<_> = only_in_postgres.split(' ').map(String::from).collect();
+    for function in all_default_aggregate_functions() {
+        names.extend(function.aliases().iter().cloned().chain([function.name().into()]));
+    }
+    names
+});
+/// Those that give 0 over no rows. The others give NULL.
+const COUNTS: [&str; 3] = ["count", "regr_count", "approx_distinct"];
 
 static NO_ROWS: LazyLock<Query> = LazyLock::new(|| match query::parse("SELECT NULL WHERE false").as_deref() {
     Ok([Statement::Query(query)]) => (**query).clone(),
@@ -60,10 +74,7 @@ fn has_no_rows(body: &SetExpr) -> bool {
                     SelectItem::ExprWithAlias { expr: Expr::Value(_), .. } | SelectItem::UnnamedExpr(Expr::Value(_))
                 )
             };
-            is_false
-                && select.from.is_empty()
-                && select.group_by == no_groups()
-                && select.projection.iter().all(is_constant)
+            is_false && select.from.is_empty() && !has_grand_total(select) && select.projection.iter().all(is_constant)
         }
         SetExpr::Query(query) => has_no_rows(&query.body),
         SetExpr::SetOperation { op: SetOperator::Union, left, right, .. } => has_no_rows(left) && has_no_rows(right),
@@ -73,6 +84,13 @@ fn has_no_rows(body: &SetExpr) -> bool {
 
 fn no_groups() -> GroupByExpr {
     GroupByExpr::Expressions(Vec::new(), Vec::new())
+}
+
+/// Whether it may give a row for no rows, whatever it selects.
+fn has_grand_total(select: &Select) -> bool {
+    let is_total = |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_) | Expr::Tuple(_));
+    let is_plain = matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if !keys.iter().any(is_total));
+    select.having.is_some() || !is_plain
 }
 
 fn factor_has_no_rows(factor: &TableFactor) -> bool {
@@ -98,10 +116,10 @@ fn joins_to_nothing(from: &TableWithJoins) -> bool {
 fn column_name(item: &SelectItem) -> Option<String> {
     match item {
         SelectItem::ExprWithAlias { alias, .. } | SelectItem::UnnamedExpr(Expr::Identifier(alias)) => {
-            Some(name_of(alias))
+            Some(normalized(alias))
         }
-        SelectItem::UnnamedExpr(Expr::CompoundIdentifier(path)) => path.last().map(name_of),
-        SelectItem::UnnamedExpr(Expr::Function(call)) => call.name.0.last()?.as_ident().map(name_of),
+        SelectItem::UnnamedExpr(Expr::CompoundIdentifier(path)) => path.last().map(normalized),
+        SelectItem::UnnamedExpr(Expr::Function(call)) => call.name.0.last()?.as_ident().map(normalized),
         SelectItem::UnnamedExpr(_) => Some("?column?".into()),
         _ => None,
     }
@@ -110,7 +128,7 @@ fn column_name(item: &SelectItem) -> Option<String> {
 /// Replaces a SELECT from nothing. One with `*` is left to the engine.
 pub fn fold_select(select: &mut Select) {
     let names = select.projection.iter().map(column_name).collect::<Option<Vec<_>>>();
-    let Some(names) = names.filter(|_| select.from.iter().any(joins_to_nothing) && select.having.is_none()) else {
+    let Some(names) = names.filter(|_| select.from.iter().any(joins_to_nothing) && !has_grand_total(select)) else {
         return;
     };
     let SetExpr::Select(mut folded) = *table(names.into_iter()).body else { return };
@@ -158,11 +176,11 @@ impl VisitorMut for Totals {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         if let Expr::Function(call) = expr
             && let name = call.name.to_string().to_lowercase()
-            && AGGREGATES.contains(&name.as_str())
+            && AGGREGATES.contains(&name)
             && call.over.is_none()
             && self.subqueries == 0
         {
-            *expr = Expr::value(if name == "count" { Value::Number("0".into(), false) } else { Value::Null });
+            *expr = Expr::value(if COUNTS.contains(&&*name) { Value::Number("0".into(), false) } else { Value::Null });
             self.found = true;
         }
         ControlFlow::Continue(())
@@ -171,7 +189,7 @@ impl VisitorMut for Totals {
 
 /// Whether `select` gives a row for each that it reads.
 pub fn is_ungrouped(select: &Select) -> bool {
-    select.group_by == no_groups() && !total_nothing(&mut select.projection.clone())
+    select.group_by == no_groups() && select.having.is_none() && !total_nothing(&mut select.projection.clone())
 }
 
 pub fn fold_query(query: &mut Query) {
@@ -182,7 +200,9 @@ pub fn fold_query(query: &mut Query) {
 
 pub fn fold_expr(expr: &mut Expr) {
     let value = match expr {
-        Expr::Subquery(query) if has_no_rows(&query.body) => Value::Null,
+        Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if matches!(&**right, Expr::Subquery(query) if has_no_rows(&query.body)) => {
+            Value::Boolean(matches!(expr, Expr::AllOp { .. }))
+        }
         Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. }
             if has_no_rows(&subquery.body) =>
         {
@@ -195,7 +215,7 @@ pub fn fold_expr(expr: &mut Expr) {
             Value::Null
         }
         Expr::Function(call) if matches!(&call.args, FunctionArguments::Subquery(query) if has_no_rows(&query.body)) => {
-            Value::Null
+            return *expr = functions::expand("CAST(ARRAY[] AS text[])", None);
         }
         _ => return,
     };
@@ -205,5 +225,5 @@ pub fn fold_expr(expr: &mut Expr) {
 fn lists_nothing(arguments: &FunctionArguments) -> bool {
     let text = arguments.to_string();
     let first = text.trim_start_matches('(').split([',', ' ']).next().unwrap_or_default();
-    first.ends_with("acl") || first.ends_with("options")
+    EMPTY_LISTS.split(' ').any(|column| first.rsplit('.').next() == Some(column))
 }

@@ -1,8 +1,10 @@
-//! PostgreSQL's system functions and casts, each defined as an expression in which `$1` is the first argument.
+//! PostgreSQL's system functions and casts, each defined as an expression in which `$1` is the first argument,
+//! or the last if that names a privilege.
 
 use crate::cells::TYPES;
 use crate::settings::SERVER_VERSION;
 use datafusion::sql::sqlparser::ast::{Expr, Value, visit_expressions_mut};
+use datafusion::sql::sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 use std::ops::ControlFlow;
 
@@ -22,6 +24,12 @@ pub fn definition(name: &str) -> Option<String> {
                 TYPES.iter().map(|(kind, name, _)| format!("WHEN {} THEN '{name}'", kind.oid())).collect();
             return Some(format!("CASE CAST($1 AS bigint) {} END", cases.join(" ")));
         }
+        "quote_ident" => {
+            let reserved = RESERVED_FOR_COLUMN_ALIAS.iter().chain(RESERVED_FOR_TABLE_ALIAS);
+            let reserved = reserved.map(|word| format!("{word:?}|").to_lowercase()).collect::<String>();
+            let is_odd = format!("(?s)^({reserved}[^a-z_].*|.*[^a-z0-9_].*|)$");
+            return Some(format!(r#"regexp_replace(replace($1, '"', '""'), '{is_odd}', '"\1"')"#));
+        }
         // The caller supplies these.
         "current_schemas" | "pg_backend_pid" => "$1",
         _ if USER.contains(&name) => "$1",
@@ -34,17 +42,21 @@ pub fn definition(name: &str) -> Option<String> {
         "current_schema" => "'public'",
         "pg_encoding_to_char" | "pg_client_encoding" | "getdatabaseencoding" => "'UTF8'",
         "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible" => "true",
-        "has_table_privilege" | "has_schema_privilege" | "has_database_privilege" | "has_column_privilege" => "true",
-        "has_any_column_privilege" | "pg_has_role" => "true",
+        "has_table_privilege" | "has_column_privilege" | "has_any_column_privilege" => "$1 ~* 'select *(,|$)'",
+        "has_schema_privilege" | "has_database_privilege" => "$1 ~* '(usage|connect) *(,|$)'",
+        "pg_has_role" => "true",
+        "pg_size_pretty" => "CAST($1 AS text) || ' bytes'",
         "pg_is_in_recovery" | "pg_is_other_temp_schema" => "false",
         "pg_my_temp_schema" => "0",
-        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_database_size" | "pg_indexes_size" => {
-            "CAST(NULL AS bigint)"
-        }
+        "pg_table_size"
+        | "pg_relation_size"
+        | "pg_total_relation_size"
+        | "pg_database_size"
+        | "pg_indexes_size"
+        | "pg_tablespace_size" => "CAST(NULL AS bigint)",
         "obj_description"
         | "col_description"
         | "shobj_description"
-        | "pg_size_pretty"
         | "pg_get_expr"
         | "pg_get_partkeydef"
         | "pg_get_viewdef"
@@ -53,11 +65,12 @@ pub fn definition(name: &str) -> Option<String> {
         | "pg_get_indexdef"
         | "pg_advisory_unlock_all"
         | "pg_tablespace_location" => "CAST(NULL AS text)",
-        "quote_ident" => r#"regexp_replace(replace($1, '"', '""'), '^([^a-z_].*|.*[^a-z0-9_].*)$', '"\1"')"#,
-        "to_regtype" => "(SELECT max(type_oid) FROM pg_catalog.base_types WHERE $1 IN (type_name, sql_name))",
+        "to_regtype" => "(SELECT max(type_oid) FROM pg_catalog.base_types WHERE lower($1) IN (type_name, sql_name))",
+        // No name here has a capital, so a quoted one that does is not found.
         "to_regclass" => {
             r#"(SELECT max(_oid) FROM (SELECT table_name AS _name, table_oid AS _oid FROM pg_catalog.base_columns) _all
-                WHERE replace($1, '"', '') IN (_name, 'public.' || _name, CAST(_oid AS text)))"#
+                WHERE replace(lower(regexp_replace($1, '"[^".]*[A-Z][^".]*"', '?')), '"', '')
+                    IN (_name, 'public.' || _name, CAST(_oid AS text)))"#
         }
         _ => return None,
     };
@@ -74,7 +87,8 @@ pub fn cast(to: &str, is_written: bool) -> Option<String> {
         ("regnamespace", true) => "CASE $1 WHEN 'public' THEN 2200 WHEN 'pg_catalog' THEN 11 END",
         ("regnamespace", false) => "CASE $1 WHEN 2200 THEN 'public' WHEN 11 THEN 'pg_catalog' END",
         ("oid" | "pg_catalog.int2" | "pg_catalog.int4" | "pg_catalog.int8", _) => "CAST($1 AS bigint)",
-        ("name" | "regproc" | "\"char\"" | "pg_catalog.text" | "pg_catalog.varchar", _) => "CAST($1 AS text)",
+        ("\"char\"", _) => "left(CAST($1 AS text), 1)",
+        ("name" | "regproc" | "pg_catalog.text" | "pg_catalog.varchar", _) => "CAST($1 AS text)",
         ("pg_catalog.numeric", _) => "CAST($1 AS numeric)",
         ("pg_catalog.bool", _) => "CAST($1 AS boolean)",
         _ => return cast(to.strip_prefix("pg_catalog.")?, is_written),

@@ -6,6 +6,7 @@
 
 mod empty;
 mod functions;
+mod lookup;
 mod rewrite;
 
 pub use rewrite::{Rewritten, rewrite};

@@ -1,15 +1,16 @@
 //! The walk over a statement that replaces what only PostgreSQL knows.
 
-use super::{SCHEMA, empty, functions};
+use super::{SCHEMA, empty, functions, lookup};
 use crate::error::{Error, Result};
-use crate::params::split_array;
+use crate::params::{cast, quoted};
 use crate::server::Seat;
 use crate::settings::Settings;
-use crate::statement::name_of;
 use datafusion::sql::sqlparser::ast::{
-    Array, BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
-    Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, Visitor, VisitorMut,
+    Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    ObjectName, Query, Select, SelectItem, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, Visitor,
+    VisitorMut,
 };
+use query::normalized;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
@@ -48,7 +49,7 @@ pub fn rewrite(statement: &mut Statement, seat: &Seat, settings: &Settings) -> R
 
 /// The schema and the name of a system table.
 fn system_table(name: &ObjectName) -> Option<(&'static str, String)> {
-    let mut parts = name.0.iter().rev().filter_map(|part| part.as_ident()).map(name_of);
+    let mut parts = name.0.iter().rev().filter_map(|part| part.as_ident()).map(normalized);
     match (parts.next()?, parts.next().as_deref()) {
         (table, Some(INFORMATION_SCHEMA)) => Some((INFORMATION_SCHEMA, table)),
         (table, Some(SCHEMA)) if table.starts_with("pg_") => Some((SCHEMA, table)),
@@ -81,7 +82,7 @@ impl Visitor for Survey {
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
         self.defined
-            .extend(query.with.iter().flat_map(|with| &with.cte_tables).map(|table| name_of(&table.alias.name)));
+            .extend(query.with.iter().flat_map(|with| &with.cte_tables).map(|table| normalized(&table.alias.name)));
         ControlFlow::Continue(())
     }
 
@@ -100,7 +101,7 @@ impl Visitor for Survey {
         if let Expr::CompoundIdentifier(path) = expr
             && let [.., table, column] = &path[..]
         {
-            self.columns.insert((name_of(table), name_of(column)));
+            self.columns.insert((normalized(table), normalized(column)));
         }
         ControlFlow::Continue(())
     }
@@ -152,12 +153,25 @@ impl VisitorMut for Rewriter<'_> {
         flow(self.replace_table(factor))
     }
 
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        name_again(expr);
+        if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr
+            && let Expr::Subquery(query) = &mut **right
+            && self.survey.system_tables > 0
+        {
+            lookup::mark_as_set(query);
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         simplify_syntax(expr);
         if self.survey.system_tables > 0 {
             empty::fold_expr(expr);
-            if !self.survey.reads_data {
-                simplify_lookup(expr);
+            if let Expr::Subquery(query) = expr
+                && !self.survey.reads_data
+            {
+                lookup::aggregate(query);
             }
         }
         flow(self.replace_call(expr))
@@ -176,7 +190,7 @@ impl Rewriter<'_> {
         let subquery = match VIEWS.get(&format!("{schema}.{table}")) {
             Some(view) => view.clone(),
             None if empty::is_listed(schema, &table) => {
-                let asked = self.survey.columns.iter().filter(|(of, _)| *of == name_of(&alias.name));
+                let asked = self.survey.columns.iter().filter(|(of, _)| *of == normalized(&alias.name));
                 Box::new(empty::table(asked.map(|(_, column)| column.clone())))
             }
             None => return Err(Error::invalid("42P01", format_args!("there is no table {schema}.{table} here"))),
@@ -194,7 +208,7 @@ impl Rewriter<'_> {
         } else if let Some((definition, name)) =
             called(expr).and_then(|name| Some((functions::definition(&name)?, name)))
         {
-            (definition, self.argument(&name, first_argument(expr))?)
+            (definition, self.argument(&name, &arguments(expr))?)
         } else {
             return Ok(());
         };
@@ -204,7 +218,8 @@ impl Rewriter<'_> {
     }
 
     /// What stands for `$1` in a function's definition.
-    fn argument(&self, function: &str, given: Option<&Expr>) -> Result<Option<Expr>> {
+    fn argument(&self, function: &str, arguments: &[&Expr]) -> Result<Option<Expr>> {
+        let given = if function.ends_with("_privilege") { arguments.last() } else { arguments.first() }.copied();
         let constant = given.and_then(|given| if let Expr::Value(value) = given { Some(&value.value) } else { None });
         Ok(Some(match (function, constant) {
             ("current_setting", Some(Value::SingleQuotedString(name))) => quoted(self.settings.get(name)?.0),
@@ -215,10 +230,6 @@ impl Rewriter<'_> {
             _ => return Ok(given.cloned()),
         }))
     }
-}
-
-fn quoted(text: &str) -> Expr {
-    Expr::value(Value::SingleQuotedString(text.into()))
 }
 
 fn array(elem: Vec<Expr>) -> Expr {
@@ -236,8 +247,8 @@ fn is_written(expr: &Expr) -> bool {
 /// A name that stands alone or in `pg_catalog`.
 fn unqualified(name: &ObjectName) -> Option<String> {
     match &name.0[..] {
-        [name] => name.as_ident().map(name_of),
-        [schema, name] if name_of(schema.as_ident()?) == SCHEMA => name.as_ident().map(name_of),
+        [name] => name.as_ident().map(normalized),
+        [schema, name] if normalized(schema.as_ident()?) == SCHEMA => name.as_ident().map(normalized),
         _ => None,
     }
 }
@@ -253,23 +264,50 @@ fn called(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Function(call) => unqualified(&call.name),
         Expr::Identifier(word) if word.quote_style.is_none() => {
-            Some(name_of(word)).filter(|name| functions::is_keyword(name))
+            Some(normalized(word)).filter(|name| functions::is_keyword(name))
         }
         _ => None,
     }
 }
 
-fn first_argument(call: &Expr) -> Option<&Expr> {
-    let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = call else { return None };
-    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = list.args.first()? { Some(first) } else { None }
+fn arguments(call: &Expr) -> Vec<&Expr> {
+    let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = call else { return Vec::new() };
+    let plain = list.args.iter().map_while(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Some(argument),
+        _ => None,
+    });
+    plain.collect()
+}
+
+/// A written name becomes an OID, so as text, as in `'blocks'::regclass::text`, it has to be named again.
+fn name_again(expr: &mut Expr) {
+    let Expr::Cast { expr: operand, data_type: DataType::Text | DataType::Varchar(_), .. } = expr else { return };
+    let reg_type = match &**operand {
+        Expr::Cast { expr, data_type, .. } if is_written(expr) => data_type.to_string().to_lowercase(),
+        call => called(call).unwrap_or_default(),
+    };
+    let reg_type = reg_type.trim_start_matches("pg_catalog.").trim_start_matches("to_");
+    if reg_type.starts_with("reg") && functions::cast(reg_type, false).is_some() {
+        cast(operand, DataType::Custom(Ident::new(reg_type).into(), Vec::new()));
+    }
 }
 
 /// Spells PostgreSQL's notation in the way that the engine reads.
 fn simplify_syntax(expr: &mut Expr) {
     match expr {
-        Expr::Function(call) => drop_schema(&mut call.name),
+        Expr::Function(call) => {
+            drop_schema(&mut call.name);
+            // JDBC counts the search path in a place where DataFusion takes only a literal.
+            if called(expr).as_deref() == Some("array_upper")
+                && let [Expr::Array(array), dimension] = arguments(expr)[..]
+                && !array.elem.is_empty()
+                && dimension.to_string() == "1"
+            {
+                *expr = Expr::value(Value::Number(array.elem.len().to_string(), false));
+            }
+        }
         Expr::CompoundIdentifier(path)
-            if path.len() > 2 && [SCHEMA, INFORMATION_SCHEMA].contains(&&*name_of(&path[0])) =>
+            if path.len() > 2 && [SCHEMA, INFORMATION_SCHEMA].contains(&&*normalized(&path[0])) =>
         {
             path.remove(0);
         }
@@ -286,41 +324,6 @@ fn simplify_syntax(expr: &mut Expr) {
                     Some("=") => *op = BinaryOperator::Eq,
                     _ => {}
                 }
-            }
-        }
-        // The items become text, which compares with other types rightly only for equality.
-        Expr::AnyOp { right, compare_op: BinaryOperator::Eq | BinaryOperator::NotEq, .. }
-        | Expr::AllOp { right, compare_op: BinaryOperator::Eq | BinaryOperator::NotEq, .. } => {
-            let list = if let Expr::Cast { expr, .. } = &**right { expr } else { &*right };
-            if let Expr::Value(value) = &**list
-                && let Value::SingleQuotedString(text) = &value.value
-                && let Some(items) = split_array(text)
-            {
-                **right =
-                    array(items.iter().map(|item| item.as_deref().map_or(Expr::value(Value::Null), quoted)).collect());
-            }
-        }
-        _ => {}
-    }
-}
-
-/// Rewrites that are right for how clients read the catalogue, though not for all SQL.
-fn simplify_lookup(expr: &mut Expr) {
-    match expr {
-        // It finds a row by its key. DataFusion plans a correlated subquery only if an aggregate shows that.
-        Expr::Subquery(query) if query.limit_clause.is_none() && query.order_by.is_none() => {
-            if let SetExpr::Select(select) = &mut *query.body
-                && empty::is_ungrouped(select)
-                && let [SelectItem::UnnamedExpr(only) | SelectItem::ExprWithAlias { expr: only, .. }] =
-                    &mut select.projection[..]
-            {
-                *only = functions::expand("max($1)", Some(only.clone()));
-            }
-        }
-        // JDBC counts the search path in a place where DataFusion takes only a literal.
-        Expr::Function(call) if call.name.to_string() == "array_upper" => {
-            if let Some(Expr::Array(array)) = first_argument(expr) {
-                *expr = Expr::value(Value::Number(array.elem.len().to_string(), false));
             }
         }
         _ => {}

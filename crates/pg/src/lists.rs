@@ -1,0 +1,132 @@
+//! The lists that `ANY` and `ALL` compare with, whether they are written as `'{1,2}'` or come as parameters.
+//!
+//! The engine reads an `ARRAY[..]` of literals best, so a cast of a whole list becomes a cast of each item.
+
+use crate::error::{Error, Result};
+use crate::params::{cast, position, quoted};
+use datafusion::sql::sqlparser::ast::{
+    Array, ArrayElemTypeDef, BinaryOperator, DataType, ExactNumberInfo, Expr, Statement, Value, visit_expressions_mut,
+};
+use query::Param;
+use std::ops::ControlFlow;
+
+/// A parameter is copied to each place that uses it. This has room for a list of any addresses that fit a message.
+const MAX_COPIED_BYTES: usize = 32 << 20;
+/// A list's casts are copied to each item. One may come from its declared type.
+const MAX_CASTS: usize = 3;
+const MAX_TYPE_BYTES: usize = 64;
+
+/// The type of an array's items.
+pub fn item_type(data_type: &DataType) -> Option<&DataType> {
+    match data_type {
+        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => Some(item),
+        _ => None,
+    }
+}
+
+/// What stands within a list's casts, and the types that they give its items in turn.
+pub fn uncast(list: &Expr) -> (&Expr, Vec<DataType>) {
+    match list {
+        Expr::Nested(inner) => uncast(inner),
+        Expr::Cast { expr, data_type, .. } if let Some(item) = item_type(data_type) => {
+            let (list, mut types) = uncast(expr);
+            types.push(item.clone());
+            (list, types)
+        }
+        _ => (list, Vec::new()),
+    }
+}
+
+pub fn spell_out(query: &mut Statement, params: &[Param]) -> Result<()> {
+    let mut bytes = 0;
+    let mut visit = |expr: &mut Expr| {
+        bytes += position(expr).and_then(|nth| params.get(nth)).map_or(0, size);
+        if bytes > MAX_COPIED_BYTES {
+            let most = MAX_COPIED_BYTES >> 20;
+            return Err(Error::limit(format_args!("parameters may take {most} MiB, counting each use of one")));
+        }
+        if let Expr::AnyOp { compare_op, right, .. } | Expr::AllOp { compare_op, right, .. } = expr
+            && let Some(list) = spelled_out(right, compare_op, params)?
+        {
+            **right = list;
+        }
+        Ok(())
+    };
+    let visited =
+        visit_expressions_mut(query, |expr| visit(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue));
+    visited.break_value().map_or(Ok(()), Err)
+}
+
+fn size(param: &Param) -> usize {
+    match param {
+        Param::List(items) => items.iter().map(size).sum(),
+        Param::Text(text) | Param::Number(text) => size_of::<Param>() + text.len(),
+        Param::Null | Param::Bool(_) => size_of::<Param>(),
+    }
+}
+
+fn spelled_out(written: &Expr, operator: &BinaryOperator, params: &[Param]) -> Result<Option<Expr>> {
+    let (list, types) = uncast(written);
+    let items = match (list, position(list).and_then(|nth| params.get(nth))) {
+        (_, Some(Param::List(items))) => items,
+        (_, Some(Param::Null)) => return Ok(Some(list.clone())),
+        (Expr::Value(value), _) if let Value::SingleQuotedString(text) = &value.value => {
+            &split(text)?.into_iter().map(|item| item.map_or(Param::Null, Param::Text)).collect()
+        }
+        _ => return Ok(None),
+    };
+    if types.len() > MAX_CASTS || types.iter().any(|data_type| data_type.to_string().len() > MAX_TYPE_BYTES) {
+        return Err(Error::limit(format_args!("a list may have {MAX_CASTS} casts of {MAX_TYPE_BYTES} bytes")));
+    }
+    // Text compares with other types rightly only for equality.
+    let is_equality = matches!(operator, BinaryOperator::Eq | BinaryOperator::NotEq);
+    if types.is_empty() && !is_equality && items.iter().any(|item| matches!(item, Param::Text(_))) {
+        return Err(Error::invalid("42P18", format_args!("a list after {operator} needs a type, such as ::bigint[]")));
+    }
+    let elem = items.iter().map(|item| typed(item, &types)).collect();
+    Ok(Some(Expr::Array(Array { elem, named: true })))
+}
+
+/// An item as a literal. It gets no cast to the type that it has, so that text can still be an address or a hash.
+fn typed(item: &Param, types: &[DataType]) -> Expr {
+    let (mut literal, types) = match (item, types) {
+        (Param::Text(text), [DataType::Text | DataType::Varchar(None), rest @ ..] | rest) => (quoted(text), rest),
+        (Param::Number(digits), [DataType::Numeric(ExactNumberInfo::None), rest @ ..] | rest) => {
+            (Expr::value(Value::Number(digits.clone(), false)), rest)
+        }
+        (Param::Bool(value), _) => (Expr::value(Value::Boolean(*value)), types),
+        (Param::Null | Param::List(_), _) => (Expr::value(Value::Null), &[][..]),
+    };
+    types.iter().for_each(|data_type| cast(&mut literal, data_type.clone()));
+    literal
+}
+
+/// The items of `{a,"b c",NULL}`.
+pub fn split(text: &str) -> Result<Vec<Option<String>>> {
+    let start = &text[..text.floor_char_boundary(100)];
+    items(text).ok_or_else(|| Error::invalid("22P02", format_args!("{start:?} is not an array of one dimension")))
+}
+
+fn items(text: &str) -> Option<Vec<Option<String>>> {
+    let mut rest = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
+    let mut items = Vec::new();
+    while !rest.is_empty() {
+        if let Some(quoted) = rest.strip_prefix('"') {
+            let (mut item, mut chars) = (String::new(), quoted.chars());
+            while let Some(char) = Some(chars.next()?).filter(|&char| char != '"') {
+                item.push(if char == '\\' { chars.next()? } else { char });
+            }
+            items.push(Some(item));
+            rest = chars.as_str().trim_start();
+        } else {
+            let (item, after) = rest.split_at(rest.find([',', '{', '}', '"', '\\']).unwrap_or(rest.len()));
+            let item = Some(item.trim()).filter(|item| !item.is_empty())?;
+            items.push((!item.eq_ignore_ascii_case("null")).then(|| item.to_owned()));
+            rest = after;
+        }
+        if !rest.is_empty() {
+            rest = Some(rest.strip_prefix(',')?.trim_start()).filter(|rest| !rest.is_empty())?;
+        }
+    }
+    Some(items)
+}
