@@ -95,6 +95,24 @@ nodes see the ledger up to 600 ms late, and started a quarter of the periods at 
 passed, probably because the node that remembers was seldom the one asked. The test now asks each node for a replaced
 definition's statement from block 0, and in the first layout that found the bug in 3 of 15 seeds. Both layouts were kept.
 
+## Questions that outlive their view
+
+The model had always asked in the ledger's newest view, while a real question keeps one for up to seconds. Reading with that
+in mind found two faults, and a third was known. None changed an amount in any test.
+
+| Fault | Now |
+|---|---|
+| A node's list of emitters could pass a provisional question's W, on the branch that had replaced the question's. The answer got that branch's marks | The list counts only below the question's own W |
+| A question that waited for patches moved to any newer view that had its last block, though there might be a hole below. It was then refused | It moves only if that block links to W |
+| The list is read on to W, so unreadable blocks above a question's bound refused it | After a failure, the question reads just what it needs |
+
+Reading only as far as asked would have been simpler than the last, but a question could still join a longer read that fails.
+
+The random trials now also ask in earlier views, let backfill overtake a doomed tip, revert funds, take stores down, and store
+segments with no file of the index or an outdated one. No test had cut a fold into several files, which took 32 MiB, so that
+size now follows the node's memory. Three tests that count reads could have failed on a machine that kept a node silent for
+120 ms, so the silences became settings.
+
 ## On the full chain
 
 A rehearsal at `681d5ce`, on 86 nodes with 352 cores and all faults, had every fund right 1.0 s after W. No question failed

@@ -119,6 +119,10 @@ would be paid on every ingested transfer of every fund, so it was not built.
 - Patches were first the only answer to an import. A cluster that gets its funds after backfill would then have kept the
   whole index in them, and rewritten it for every correction. An import of most funds now indexes everything anew
   (`7ae5f0f`).
+- Three kinds of funds file were misread without a word. A name whose accent was a separate character made a second fund
+  that looked like the first. An unclosed quotation mark in a note took in the rows after it, which the CSV library allows.
+  And `valid_from` was ignored as any other column is. All are now refused. Names are still stored as written, since
+  normalising them would part a registered fund from its own file.
 
 ## Left undone
 

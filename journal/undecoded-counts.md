@@ -33,3 +33,15 @@ events.
 
 The model test now adds ABIs among its other disturbances, asks under old and new versions, and compares every count and
 mark, of all four kinds of answer, with a pass of that version's decoder over the raw blocks.
+
+## A file under the wrong version
+
+A later reading found that the rule could be broken where files are made. Backfill chose its decoders when a range's first
+blocks arrived, and named the version that was active when the range was sealed. If an ABI took over in between, the file
+had the old version's counts under the new one's name. The scheduler saw nothing to redo, and folds summed it. Balances were
+right, but counts and marks were too high for good. 0.1.0 has the same lines.
+
+The model test feeds the index by hand, so it never ran that code, and the audit compared only balances. The version now
+travels with the transfers, and the audit counts again. Counting again at every commit was left out, since it would run the
+same function twice on the path of the main figure. The audit rewrites such a segment but not the folds above it, so a
+cluster that has one needs another ABI added, which makes everything anew.

@@ -3,8 +3,8 @@
 use crate::naive::{self, Naive};
 use crate::world::{HISTORY, Layout, World};
 use crate::{FUNDS, Trial, check_undecoded, holdings_of, ready};
-use corvid::Span;
-use holdings::{HoldingsError, Subject};
+use corvid::{Address, Span};
+use holdings::{Amount, AsOf, HoldingsError, Subject};
 use ledger::index::{Cohort, IndexTask, IndexWork, Part};
 use ledger::{Command, DecoderVersion, FundsVersion, Ownership, Refusal, Task, Work};
 use rand::seq::SliceRandom;
@@ -157,20 +157,53 @@ async fn a_fold_that_is_cut_into_several_files_answers_for_every_fund() {
     trial.check_reconciliation(&as_of, &transfers).await;
 }
 
-/// The question waits for a new fund's patches, and looks for them in a view that has its last block and a hole.
+/// Registers a fund of the busiest wallets, which no stored file has, so that a question waits for patches and then scans.
+fn import_busy(trial: &Trial, name: &str) {
+    let stakes = trial.wallets[..40].iter().map(|&wallet| Ownership { wallet, from_block: 0, to_block: None });
+    trial.world.ledger.apply(Command::ImportFunds([(name.to_owned(), stakes.collect())].into())).unwrap();
+}
+
+/// Checks the holdings, and the close of a statement that reads certified and provisional blocks as one span.
+async fn check_closing(trial: &Trial, as_of: &AsOf, fund: &str) -> Vec<(Address, Amount)> {
+    let subject = Subject::Fund(fund.into());
+    let statement = ready(async || trial.world.nodes[0].statement(as_of, &subject, 0).await).await;
+    let closing = statement.lines.iter().map(|line| (line.token, line.closing)).filter(|(_, sum)| !sum.is_zero());
+    let transfers = naive::transfers(trial.world.blocks_of(as_of));
+    let expected = Naive::new(as_of.view.funds.get(fund, as_of.funds).unwrap().1, &transfers).holdings(as_of.block);
+    assert_eq!(holdings_of(&trial.world.nodes[0], as_of, &subject).await, expected);
+    assert!(closing.clone().eq(expected));
+    closing.collect()
+}
+
+/// The node's newer view has the question's last block, and a hole below it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_provisional_question_keeps_its_view_while_backfill_stores_the_tip_again() {
     let mut trial = Trial::new(116, false).await;
     trial.world.backfill(20).await;
     trial.world.follow(trial.world.sim.blocks(Span::new(20 * 64, 22 * 64)).collect()).await;
-    trial.import(&FUNDS[..1]);
-    let (as_of, subject) = (trial.world.as_of(22 * 64 - 1, FundsVersion(1)), Subject::Fund(FUNDS[0].into()));
+    import_busy(&trial, "oak");
+    let as_of = trial.world.as_of(22 * 64 - 1, FundsVersion(1));
     let ranges = trial.world.open_ranges(3);
     trial.world.store_range(ranges[1]).await;
+    check_closing(&trial, &as_of, "oak").await;
+}
 
-    let statement = ready(async || trial.world.nodes[0].statement(&as_of, &subject, 0).await).await;
-    let closing = statement.lines.iter().map(|line| (line.token, line.closing)).filter(|(_, sum)| !sum.is_zero());
-    let transfers = naive::transfers(&trial.world.blocks);
-    let naive = Naive::new(as_of.view.funds.get(FUNDS[0], as_of.funds).unwrap().1, &transfers);
-    assert!(closing.eq(naive.holdings(as_of.block)));
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_scan_is_of_its_questions_branch_whichever_was_scanned_before_or_is_stored_now() {
+    let mut trial = Trial::new(118, false).await;
+    let tip = Span::new(40 * 64, 40 * 64 + 30);
+    trial.world.backfill(40).await;
+    trial.world.follow(trial.world.doomed(tip)).await;
+    ["oak", "yew"].iter().for_each(|name| import_busy(&trial, name));
+    let orphaned = trial.world.as_of(tip.last(), FundsVersion(2));
+    let before = check_closing(&trial, &orphaned, "oak").await;
+    trial.world.pin();
+
+    // With no file of the index, the new branch's blocks are scanned too.
+    trial.world.follow(trial.world.sim.blocks(tip).collect()).await;
+    let replaced =
+        trial.world.view().log.segments_in(tip).map(|it| it.index.as_ref().unwrap().file).collect::<Vec<_>>();
+    replaced.into_iter().for_each(|file| trial.world.lose(file));
+    assert_ne!(check_closing(&trial, &trial.world.as_of(tip.last(), FundsVersion(2)), "oak").await, before);
+    assert_eq!(check_closing(&trial, &orphaned, "yew").await, before);
 }
