@@ -37,5 +37,35 @@ Splitting ranges shifted every seed's timing, and seed 1299 of 2,000 then ended 
 had been cut off for two checkpoints, and reported the newer alone. It does ask for those that it skipped, but took a failure of that
 request for an empty reply. The tip's blocks settled under the newer one, and nothing fetches a signature later. W was right.
 
-It now tries again, and 6,000 seeds pass. An endpoint that answers and leaves a checkpoint out, or a watcher that is over eight behind, can
-still cause this. Waiting for the signature would let one bad checkpoint stop W for good, which is worse.
+It now tries again. An endpoint that answers and leaves a checkpoint out could still cause this, and waiting for the signature would let
+one bad checkpoint stop W for good. So W goes on, and every endpoint is asked for the missing one afterwards. The ledger can keep it
+only while a segment ends on it, so merges do not cross such a border.
+
+## What it could not find
+
+The simulation heals every fault after 40 s, and each of its replies ends. So it never asked whether one honest endpoint is enough
+beside one that stays bad. Reading the code for that question gave the first two of these; each has a test that failed before.
+
+| Bug | Seen as |
+|---|---|
+| A reply had to keep bringing bytes, but never had to end | With one of two endpoints dripping, W stood at 0 or 64 after ten minutes |
+| Latency over 2 s was allowed for only while every endpoint failed | Beside a quick endpoint that was behind, the slow honest one was never heard |
+| A restored ledger is founded with a checkpoint, and the watcher cut only the blocks above that | Nothing was fetched until the chain's next checkpoint, and then all of history was one range, for one worker |
+| A new decoder version came before lost outcomes | Where the new one failed its anti-join, the active one's were never made again |
+
+A reply is now left after 30 s if another endpoint is ready. With no such condition, a lone slow endpoint could never deliver a large
+block. Two that are both too slow for one still cannot.
+
+## Tests on the real clock
+
+Five copies of the `source` tests, each running all of its tests at once, were put on two cores. Each
+failed 6 to 12 tests, for three causes.
+
+| Cause | Change |
+|---|---|
+| Backfill and upkeep run at low priority, and starved beside the other tests' chains | The tests run them at ordinary priority |
+| A fork lasts three seconds, and could pass unseen | The test forks again until it has seen an orphan stored |
+| A gap was expected to be listed as soon as a later block was stored | The test waits for the gap, and then requires it at every look |
+
+The count of rollbacks between two endpoints did not fail, but one stall of 0.4 s can add one, so that test moved to virtual time.
+With no lead required it counts 9 to 15 rollbacks there.

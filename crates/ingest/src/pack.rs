@@ -30,7 +30,7 @@ impl Run {
     }
 
     pub fn is_parent_of(&self, next: &Block) -> bool {
-        self.blocks.last().is_some_and(|last| last.header.hash() == next.header.parent)
+        self.blocks.last().is_some_and(|last| last.hash() == next.header.parent)
     }
 }
 
@@ -223,5 +223,5 @@ fn culprit(blocks: &[VerifiedBlock], error: &SealError) -> Named {
         _ => None,
     };
     let block = blocks.iter().find(|block| Some(block.header.height) == height).unwrap_or(&blocks[0]);
-    Named { height: block.header.height, hash: block.header.hash() }
+    Named { height: block.header.height, hash: block.hash() }
 }

@@ -6,7 +6,7 @@ use crate::{Class, Ingest};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span};
 use futures::StreamExt;
 use futures::future::join_all;
-use ledger::Command;
+use ledger::{Command, IngestLog, State};
 use std::sync::Arc;
 use tokio::sync::Mutex;
 
@@ -24,6 +24,24 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
     join_all(watcher.ingest.source.endpoints().map(|endpoint| watcher.watch(endpoint))).await;
 }
 
+/// The blocks that reporting `newest` would settle, unless the ledger would learn nothing.
+///
+/// A restored ledger is founded with a checkpoint, and waits for any report to hand the blocks below it to backfill.
+fn unsettled(view: &State, newest: Checkpoint) -> Option<Span> {
+    let known = view.log.settled_tip().filter(|known| known.height >= newest.height);
+    let is_news = known.is_none_or(|known| view.leaves_tip_behind(known));
+    is_news.then(|| Span::new(view.log.frontier, known.unwrap_or(&newest).end()))
+}
+
+/// The heights in the last short step at which a settled segment ends a window, and the ledger has no checkpoint.
+fn passed_over(log: &IngestLog) -> Vec<Height> {
+    let ends = (log.frontier.saturating_sub(SHORT_STEP)..log.frontier).step_by(CHECKPOINT_INTERVAL as usize);
+    let lacks_checkpoint = |height: &Height| {
+        log.segment_at(*height).is_some_and(|it| it.span().last() == *height) && !log.checkpoints.contains_key(height)
+    };
+    ends.filter_map(|end| end.checked_sub(1)).filter(lacks_checkpoint).collect()
+}
+
 impl Watcher {
     async fn watch(&self, endpoint: usize) {
         let mut notices = self.ingest.source.notices(endpoint);
@@ -31,7 +49,13 @@ impl Watcher {
         while let Some(notice) = notices.next().await {
             let Some(newest) = notice.and_then(|notice| notice.signed) else { continue };
             let log = self.ingest.ledger.view().log.clone();
-            if checked == Some((newest, log.conflict)) || self.report(endpoint, newest).await.is_none() {
+            if self.report(endpoint, newest).await.is_none() {
+                continue;
+            }
+            if log.conflict.is_none() {
+                self.report_late(endpoint).await;
+            }
+            if checked == Some((newest, log.conflict)) {
                 continue;
             }
             // A checkpoint vouches for all below it, so the highest that both sides have is the one to compare.
@@ -46,21 +70,31 @@ impl Watcher {
     /// Gives `None` if that is to be tried again.
     async fn report(&self, endpoint: usize, newest: Checkpoint) -> Option<()> {
         let ingest = &self.ingest;
-        let settled_end = || ingest.ledger.view().log.settled_tip().map_or(0, Checkpoint::end);
-        let skipped = Span::new(settled_end(), newest.end() - CHECKPOINT_INTERVAL);
+        if unsettled(&ingest.ledger.view(), newest).is_none() {
+            return Some(());
+        }
+        let known_end = ingest.ledger.view().log.settled_tip().map_or(0, Checkpoint::end);
+        let skipped = Span::new(known_end, newest.end() - CHECKPOINT_INTERVAL);
         let mut checkpoints = Vec::new();
         if (1..SHORT_STEP).contains(&skipped.len()) {
-            // The tip's blocks would settle without these, and nothing would fetch them later.
             checkpoints = ingest.source.checkpoints(endpoint, skipped).await.ok()?;
         }
         checkpoints.push(newest);
         let _reporting = self.reporting.lock().await;
-        let step = Span::new(settled_end(), newest.end());
-        if step.is_empty() {
-            return Some(());
-        }
+        let Some(step) = unsettled(&ingest.ledger.view(), newest) else { return Some(()) };
         let cuts = if step.len() > SHORT_STEP { ingest.cuts(step).await } else { Vec::new() };
         ingest.ledger.submit(Command::Settle { checkpoints, cuts }).await.ok().map(drop)
+    }
+
+    /// Asks for the checkpoints without which the tip's blocks have lately settled, under a later one.
+    async fn report_late(&self, endpoint: usize) {
+        let heights = passed_over(&self.ingest.ledger.view().log);
+        for height in heights {
+            if let Some(late) = self.served(endpoint, height).await {
+                // If this is lost, the next notice finds the checkpoint wanting again.
+                self.ingest.ledger.submit(Command::Settle { checkpoints: vec![late], cuts: Vec::new() }).await.ok();
+            }
+        }
     }
 
     /// Holds the endpoint's checkpoint at `height` against the ledger's, and reports the lowest pair that conflicts.

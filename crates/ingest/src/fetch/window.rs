@@ -104,6 +104,6 @@ impl Window {
 
     /// Hands over a block, if it has been served whole.
     pub fn take(&mut self, wanted: Named) -> Option<VerifiedBlock> {
-        self.blocks.remove(&wanted.height).filter(|block| block.header.hash() == wanted.hash)
+        self.blocks.remove(&wanted.height).filter(|block| block.hash() == wanted.hash)
     }
 }

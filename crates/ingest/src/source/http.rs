@@ -87,6 +87,10 @@ impl Endpoint for HttpEndpoint {
         })
     }
 
+    fn is_tardy(&self) -> bool {
+        self.latency.lock().allowance > SILENCE
+    }
+
     fn request(&self, mut request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
         if let Request::Blocks { compression, .. } = &mut request {
             *compression = self.compression;

@@ -33,6 +33,10 @@ const SHORT_REST: Duration = Duration::from_millis(500);
 const LONG_REST: Duration = Duration::from_secs(30);
 /// The least time between two long polls, so that an endpoint that answers at once cannot make a node spin.
 const POLL_SPACING: Duration = Duration::from_millis(2);
+/// The seconds after which a reply is left if another endpoint is ready, however much it is still bringing.
+const LONGEST_REPLY_SECONDS: u32 = 30;
+/// How long the linked blocks may stand still, at a block every 2 s, before the endpoints in use are not enough.
+const STANDSTILL: Duration = Duration::from_secs(10);
 
 /// What is wrong with an endpoint. The wording carries nothing that changes from one failure to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +45,8 @@ pub enum SourceError {
     Unreachable,
     #[error("is silent")]
     Silent,
+    #[error("is too slow")]
+    Slow,
     #[error("stops in the middle of replies")]
     CutShort,
     #[error("is rate-limiting requests")]
@@ -76,7 +82,12 @@ pub trait Endpoint: Send + Sync {
         Box::pin(std::future::ready(()))
     }
 
-    /// The frames of a reply. Each comes within a bounded time, or the stream ends with an error.
+    /// Whether it is being waited for longer than usual.
+    fn is_tardy(&self) -> bool {
+        false
+    }
+
+    /// The frames of a reply. If it falls silent, the stream ends with an error.
     fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>>;
 }
 
@@ -169,8 +180,21 @@ impl Source {
         request: Request,
         priority: Priority,
     ) -> BoxStream<'_, Result<Frame, SourceError>> {
-        let reply = self.checked(endpoint, request, priority);
+        let mut reply = self.checked(endpoint, request, priority).take_until(Box::pin(self.until_overdue(endpoint)));
+        let reply = stream::poll_fn(move |context| {
+            reply.poll_next_unpin(context).map(|frame| frame.or_else(|| reply.take_result().map(Err)))
+        });
         reply.inspect_err(move |&error| self.rest(endpoint, error)).boxed()
+    }
+
+    /// It counts second by second, so that a pause of this node is not held against the endpoint.
+    async fn until_overdue(&self, endpoint: usize) -> SourceError {
+        let mut seconds = 0;
+        while seconds < LONGEST_REPLY_SECONDS || !self.has_other_than(endpoint) {
+            sleep(Duration::from_secs(1)).await;
+            seconds += 1;
+        }
+        SourceError::Slow
     }
 
     fn checked(
@@ -272,10 +296,15 @@ impl Source {
         futures::future::join3(admitting, allowing, self.problems.tend()).await;
     }
 
-    /// A slow endpoint is better than none. This runs beside admission, so a real outage ends no later for it.
+    /// A slow endpoint is better than none, or than one that is behind or lies. This runs beside admission, so a real
+    /// outage ends no later for it.
     async fn allow_for_latency(&self, endpoint: usize) {
         loop {
-            self.until(|all| all.iter().all(|other| !other.ready && other.failures > 0)).await;
+            let linked_end = self.ledger.view().log.linked_end();
+            let outage = self.until(|all| all.iter().all(|other| !other.ready && other.failures > 0));
+            if timeout(STANDSTILL, outage).await.is_err() && self.ledger.view().log.linked_end() != linked_end {
+                continue;
+            }
             self.endpoints[endpoint].allow_for_latency().await;
             sleep(SHORT_REST).await;
         }

@@ -2,6 +2,7 @@
 
 use super::Source;
 use corvid::wire::{Frame, Request};
+use std::cmp::Reverse;
 use std::time::Duration;
 use store::Priority;
 use tokio::time::{Instant, timeout_at};
@@ -25,7 +26,7 @@ impl<'a> Round<'a> {
         Self { source, first, tries_left, deadline: None, answered: false }
     }
 
-    /// The endpoint to try now. One that rests is waited for only if all do.
+    /// The endpoint to try now. One that is tardy comes last, and one that rests is waited for only if all do.
     pub async fn next(&mut self) -> Option<usize> {
         if self.tries_left.iter().all(|&tries| tries == 0) {
             return None;
@@ -36,7 +37,8 @@ impl<'a> Round<'a> {
         let count = self.tries_left.len();
         let in_turn = (0..count).map(|step| (self.first + step) % count);
         let usable = in_turn.filter(|&endpoint| self.tries_left[endpoint] > 0 && self.source.is_ready(endpoint));
-        let endpoint = usable.min_by_key(|&endpoint| std::cmp::Reverse(self.tries_left[endpoint]))?;
+        let rank = |&endpoint: &usize| (Reverse(self.tries_left[endpoint]), self.source.endpoints[endpoint].is_tardy());
+        let endpoint = usable.min_by_key(rank)?;
         self.tries_left[endpoint] -= 1;
         Some(endpoint)
     }

@@ -219,7 +219,7 @@ impl Ingest {
         Ok(packed)
     }
 
-    /// Keeps every decoder version that the blocks had, so that answers which name one can still be reproduced.
+    /// Keeps every decoder version that the blocks had, so that answers which name one need not decode them again.
     async fn pack_again(self: &Arc<Self>, run: Run, versions: &Arc<[DecoderVersion]>) -> Result<Packed, SealError> {
         let (ingest, versions) = (self.clone(), versions.clone());
         self.cpu.computed(Class::Upkeep, move || ingest.pack(&run.blocks, &run.checkpoints, &versions)).await

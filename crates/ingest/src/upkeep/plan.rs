@@ -73,12 +73,12 @@ impl Planner<'_> {
         self.lost.contains(&segment.records) || self.lost.contains(&segment.events)
     }
 
-    /// A decoder version whose outcomes the segment should have and has not.
+    /// A decoder version whose outcomes the segment should have and has not. A new one may never succeed, so it is last.
     fn lacking(&self, segment: &Segment) -> Option<DecoderVersion> {
         let decoders = &self.view.decoders;
-        let absent = [decoders.active, decoders.newest()].into_iter().filter(|it| !segment.decodings.contains_key(it));
-        let lost = segment.decodings.iter().filter(|(_, decoding)| self.lost.contains(&decoding.outcomes));
-        absent.chain(lost.map(|(&version, _)| version)).next()
+        let absent = |version| Some(version).filter(|it| !segment.decodings.contains_key(it));
+        let lost = segment.decodings.iter().find(|(_, decoding)| self.lost.contains(&decoding.outcomes));
+        absent(decoders.active).or(lost.map(|(&version, _)| version)).or(absent(decoders.newest()))
     }
 
     /// The first segment, and as many like it as fit in one range with no hole and W not between them.
@@ -108,7 +108,9 @@ impl Planner<'_> {
         let weights = run.iter().map(|it| it.summary.stored_events + it.span().len() * events_per_block.max(1));
         // Every merge at least doubles the segment that an event is in, so no event is rewritten often.
         let doubles = 2 * weights.clone().max()? <= weights.sum();
-        (run.len() == FAN_IN && doubles && run.iter().all(|it| ends_on_checkpoint(it.span().end))).then_some(FAN_IN)
+        // A checkpoint that comes late can be kept only while a segment ends on it.
+        let is_signed = |it: &&Segment| self.view.log.checkpoints.contains_key(&it.span().last());
+        (run.len() == FAN_IN && doubles && run.iter().all(is_signed)).then_some(FAN_IN)
     }
 }
 

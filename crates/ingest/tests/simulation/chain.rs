@@ -98,7 +98,11 @@ impl Fork {
     pub fn new(dice: &Dice, canon: &Canon) -> Self {
         let start = canon.end() - dice.roll(0..3);
         let end = (start + dice.roll(1..MAX_FORK_DEPTH + 1)).min(canon.blocks.len() as u64 - 1);
-        let blocks = (start..end).scan(canon.hash_before(start), |parent, height| {
+        Self::over(Span::new(start, end), dice, canon)
+    }
+
+    pub fn over(span: Span, dice: &Dice, canon: &Canon) -> Self {
+        let blocks = span.heights().scan(canon.hash_before(span.start), |parent, height| {
             let block = new_block(dice, height, *parent, 3);
             *parent = block.header.hash();
             Some(block)
@@ -148,6 +152,10 @@ pub struct Mood {
     pub behind: u64,
     pub pruned: Height,
     pub bad_signatures: bool,
+    /// It announces its newest checkpoint, and lists none.
+    pub lists_no_checkpoints: bool,
+    /// The time that each block, header or estimate takes to arrive.
+    pub drip: Duration,
     /// What goes wrong with a request, and how often in a hundred.
     pub failure: Option<(SourceError, u64)>,
 }
@@ -202,6 +210,7 @@ impl Replica {
             Request::ChainId => vec![Frame::ChainId(CHAIN_ID)],
             Request::Blocks { span, .. } => self.walk(span, |block| Some(Frame::Block(block))),
             Request::Headers { span } => self.walk(span, |block| Some(Frame::Header(block.header))),
+            Request::Checkpoints { .. } if self.mood.lock().lists_no_checkpoints => Vec::new(),
             Request::Checkpoints { span } => self.walk(span, |_| None),
             Request::Fingerprints { block } if block >= self.canon.end() => Vec::new(),
             Request::Fingerprints { block } => {
@@ -240,6 +249,10 @@ impl Endpoint for Replica {
     }
 
     fn request(&self, request: Request, _: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
-        self.clone().reply(request).map(stream::iter).flatten_stream().boxed()
+        let (reply, drip) = (self.clone().reply(request).map(stream::iter).flatten_stream(), self.mood.lock().drip);
+        if drip.is_zero() || matches!(request, Request::ChainId | Request::Tip { .. }) {
+            return reply.boxed();
+        }
+        reply.then(move |frame| sleep(drip).map(|()| frame)).boxed()
     }
 }

@@ -1,17 +1,19 @@
 //! Seeded simulation of the real ledger, overseer, watcher, workers, tip owner and upkeep, on virtual time.
 //!
-//! `SIMULATION_SEEDS=5000` runs that many seeds. `SIMULATION_SEED=17` replays one and prints every command.
+//! `SIMULATION_SEEDS=5000` runs that many seeds, from `SIMULATION_FIRST` or 0. `SIMULATION_SEED=17` replays one and prints
+//! every command.
 
 mod chain;
 mod dice;
 mod invariants;
+mod liars;
 mod node;
 mod world;
 
 use chain::{BLOCK_TIME, Canon, Fork, Lie, Mood, Replica};
 use dice::Dice;
 use ingest::SourceError;
-use ledger::{Abi, Command, EventRun, GapKind, Genesis, Overseer, State};
+use ledger::{Abi, Command, EventRun, GapKind, Overseer, State};
 use node::Node;
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -39,12 +41,8 @@ impl Cluster {
         let dice = Dice::new(seed);
         let growth = (FAULTY_TIME.as_millis() / BLOCK_TIME.as_millis()) as u64 + dice.roll(0..64);
         let canon = Canon::new(&dice, 64 * dice.roll(1..24) + 30, growth);
-        let world = World::new(dice.clone(), canon.clone());
-        world.command(Command::Found(Box::new(Genesis { chain: canon.chain, ..Genesis::default() }))).unwrap();
-        tokio::spawn(world.clone().lead());
-        let replica =
-            |n| Replica { name: format!("r{n}"), canon: canon.clone(), dice: dice.clone(), mood: Arc::default() };
-        let replicas = (0..dice.roll(1..4)).map(replica).collect();
+        let world = World::start(dice.clone(), canon.clone());
+        let replicas = world.replicas(dice.roll(1..4));
         let withheld = Some(dice.index(canon.blocks.len() - 1)).filter(|&at| canon.blocks[at].header.event_count > 0);
         let mut cluster = Self { world, dice, replicas, nodes: Vec::new(), withheld: withheld.map(|at| at as u64) };
         cluster.calm(&cluster.replicas);
@@ -130,6 +128,7 @@ impl Cluster {
             }
             12 if dice.percent(50) => change(&|mood| mood.behind = amount % 200),
             12 => change(&|mood| mood.pruned = amount),
+            13 if dice.percent(50) => change(&|mood| mood.lists_no_checkpoints = true),
             13 => change(&|mood| mood.bad_signatures = true),
             _ => {
                 let error = [SourceError::Silent, SourceError::CutShort, SourceError::OtherChain][dice.index(3)];
@@ -152,19 +151,11 @@ impl Cluster {
     }
 
     async fn until(&self, goal: &str, holds: impl Fn(&State) -> bool) {
-        let deadline = Instant::now() + HEALING_TIME;
-        while !holds(&self.world.state()) {
+        let holds = |state: &State| {
             assert!(self.nodes.iter().all(|node| node.is_sound()));
-            let log = &self.world.state().log;
-            let (w, frontier) = (log.watermark_end(), log.frontier);
-            assert!(
-                Instant::now() < deadline,
-                "never {goal}: W {w}, frontier {frontier}, {:?}, {:?}",
-                log.pending,
-                log.gaps
-            );
-            sleep(Duration::from_millis(250)).await;
-        }
+            holds(state)
+        };
+        self.world.until(goal, HEALING_TIME, holds).await;
     }
 
     /// With one event withheld for good, exactly that is reported, W stops below it, and all else is stored.
@@ -229,9 +220,12 @@ struct Report {
     fenced: u64,
 }
 
+fn on_virtual_time<T>(run: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(run)
+}
+
 fn simulate(seed: u64) -> Report {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-    runtime.block_on(async { Cluster::new(seed).run().await })
+    on_virtual_time(async { Cluster::new(seed).run().await })
 }
 
 fn variable(name: &str) -> Option<u64> {
@@ -240,7 +234,8 @@ fn variable(name: &str) -> Option<u64> {
 
 #[test]
 fn every_seed_keeps_the_invariants_and_heals() {
-    let all = 0..variable("SIMULATION_SEEDS").unwrap_or(DEFAULT_SEEDS);
+    let first = variable("SIMULATION_FIRST").unwrap_or(0);
+    let all = first..first + variable("SIMULATION_SEEDS").unwrap_or(DEFAULT_SEEDS);
     let seeds = variable("SIMULATION_SEED").map_or(all, |seed| seed..seed + 1);
     let runs: Vec<_> =
         seeds.into_par_iter().map(|seed| (seed, std::panic::catch_unwind(|| simulate(seed)).ok())).collect();

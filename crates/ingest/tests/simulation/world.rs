@@ -1,15 +1,16 @@
 //! The real ledger and overseer, and the files of all stores. Every command is followed by a check of the invariants.
 
-use crate::chain::Canon;
+use crate::chain::{Canon, Replica};
 use crate::dice::Dice;
 use crate::invariants;
 use bytes::Bytes;
-use ledger::{Command, FileId, HEARTBEAT_INTERVAL, Outcome, Overseer, Refusal, Request, View};
+use ledger::{Command, FileId, Genesis, HEARTBEAT_INTERVAL, Outcome, Overseer, Refusal, Request, State, View};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -28,8 +29,10 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(dice: Dice, canon: Arc<Canon>) -> Arc<Self> {
-        Arc::new(Self {
+    /// A founded ledger with a leader.
+    pub fn start(dice: Dice, canon: Arc<Canon>) -> Arc<Self> {
+        let genesis = Genesis { chain: canon.chain, ..Genesis::default() };
+        let world = Arc::new(Self {
             dice,
             canon,
             started: Instant::now(),
@@ -40,7 +43,33 @@ impl World {
             state: Mutex::default(),
             last_id: AtomicU64::new(0),
             trace: Mutex::default(),
-        })
+        });
+        world.command(Command::Found(Box::new(genesis))).unwrap();
+        tokio::spawn(world.clone().lead());
+        world
+    }
+
+    /// Endpoints that are honest so far.
+    pub fn replicas(&self, count: u64) -> Vec<Replica> {
+        let (canon, dice) = (&self.canon, &self.dice);
+        let replica =
+            |n| Replica { name: format!("r{n}"), canon: canon.clone(), dice: dice.clone(), mood: Arc::default() };
+        (0..count).map(replica).collect()
+    }
+
+    pub async fn until(&self, goal: &str, within: Duration, holds: impl Fn(&State) -> bool) {
+        let deadline = Instant::now() + within;
+        while !holds(&self.state()) {
+            let log = &self.state().log;
+            let (w, frontier) = (log.watermark_end(), log.frontier);
+            assert!(
+                Instant::now() < deadline,
+                "never {goal}: W {w}, frontier {frontier}, {:?}, {:?}",
+                log.pending,
+                log.gaps
+            );
+            sleep(Duration::from_millis(250)).await;
+        }
     }
 
     pub fn state(&self) -> View {
@@ -83,7 +112,7 @@ impl World {
     }
 
     /// Does what the leader does. Any copy that no commit can list any more is collected at once.
-    pub async fn lead(self: Arc<Self>) {
+    async fn lead(self: Arc<Self>) {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             let commands = self.overseer.lock().decide(&self.state(), self.started.elapsed());

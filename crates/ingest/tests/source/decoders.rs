@@ -1,6 +1,6 @@
 //! Decoders that drop, repeat or invent a row, and one that is replaced while it works.
 
-use crate::rig::{HISTORY, Rig, holes, reported};
+use crate::rig::{HISTORY, Rig, holes, is_whole, reported};
 use corvid::body::Event;
 use corvid::{Height, Span};
 use ingest::DecoderFactory;
@@ -90,6 +90,19 @@ async fn a_faulty_new_version_never_takes_over_and_holds_up_nothing_else() {
     rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
     rig.until("showed the problem", |_| rig.problems().iter().any(|it| it.starts_with("decoder version 1"))).await;
     assert_eq!(rig.certifies(HISTORY + 192).await.decoders.active, DecoderVersion(0));
+}
+
+#[tokio::test]
+async fn lost_outcomes_are_made_again_where_a_new_version_fails() {
+    let mut rig = Rig::history(1).await;
+    let (block, ..) = rig.busy_transaction(200);
+    rig.decoders = Some(faulty(1, block, DROP).0);
+    rig.start();
+    let view = rig.certifies(HISTORY).await;
+    let (name, json) = rig.sim.abis().remove(0);
+    rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
+    rig.lose(view.log.segment_at(block).unwrap().decodings[&DecoderVersion(0)].outcomes);
+    assert_eq!(rig.until("made them again", is_whole).await.decoders.active, DecoderVersion(0));
 }
 
 /// Registers ABIs on reaching the first block. Nothing is certified yet, so their version takes over at once.

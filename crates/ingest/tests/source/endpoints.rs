@@ -58,6 +58,15 @@ async fn a_lone_endpoint_that_takes_seconds_to_reply_is_used() {
     rig.certifies(HISTORY).await;
 }
 
+#[tokio::test]
+async fn an_endpoint_that_takes_seconds_to_reply_is_used_if_the_quick_one_is_behind() {
+    let rig = Rig::history(2).await;
+    rig.control(0, "behind", json!({"blocks": 64})).await;
+    rig.control(1, "latency", json!({"ms": 2200})).await;
+    rig.start();
+    rig.certifies(HISTORY).await;
+}
+
 /// Takes its time over each block, and counts the replies that are read in part.
 struct Dawdler {
     endpoint: Arc<dyn Endpoint>,

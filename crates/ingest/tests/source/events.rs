@@ -3,7 +3,7 @@
 use crate::rig::{HISTORY, Rig, holes, reported};
 use corvid::Span;
 use ledger::GapKind::{Altered, Duplicate, Missing, Unexpected};
-use ledger::Ledger;
+use ledger::{Ledger, State};
 use serde_json::json;
 use std::time::Duration;
 
@@ -27,7 +27,8 @@ async fn absent_events_are_listed_by_position_and_clear_by_themselves() {
     let block = rig.sim.blocks(Span::single(first.0)).next().unwrap();
     assert_eq!(view.log.gaps[&first.0][0].block_hash, Some(block.header.hash()));
 
-    let settled = rig.until("stored the tip", |view| view.log.segment_at(HISTORY).is_some()).await.revision;
+    let has_tip = |view: &State| (HISTORY..HISTORY + 30).all(|block| view.log.segment_at(block).is_some());
+    let settled = rig.until("stored the tip", has_tip).await.revision;
     tokio::time::sleep(Duration::from_millis(1500)).await;
     assert_eq!(rig.ledger.view().revision, settled, "retries that find nothing new must not write");
 

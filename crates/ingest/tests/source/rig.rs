@@ -2,8 +2,9 @@
 
 use corvid::{Block, Height, Span};
 use corvid_sim::{Profile, Simulator};
-use ingest::{Config, DecoderFactory, Ingest, Parts, Sizes};
-use ledger::{Command, GapKind, Genesis, Ledger, LocalLedger, NodeInfo, Roles, State, View};
+use futures::future::BoxFuture;
+use ingest::{Class, Config, Cpu, DecoderFactory, Ingest, Parts, Sizes, Threads};
+use ledger::{Command, FileId, GapKind, Genesis, Ledger, LocalLedger, NodeInfo, Roles, State, View};
 use serde_json::Value;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -35,6 +36,19 @@ pub struct Rig {
     _dir: TempDir,
 }
 
+/// Threads for each class, all at the tip's priority. At a lower one they would starve beside other tests' chains.
+struct Level([Threads; 3]);
+
+impl Cpu for Level {
+    fn drive(&self, class: Class, job: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        self.0[class as usize].drive(Class::Tip, job)
+    }
+
+    fn compute(&self, class: Class, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        self.0[class as usize].compute(Class::Tip, job)
+    }
+}
+
 pub fn node(name: &str, address: &str, worker: bool) -> NodeInfo {
     NodeInfo { name: name.into(), address: address.into(), zone: None, roles: Roles { worker, ..Roles::ALL } }
 }
@@ -51,6 +65,11 @@ impl Rig {
     }
 
     pub async fn new(replicas: u32, more: &str) -> Self {
+        Self::restored(replicas, more, None).await
+    }
+
+    /// A cluster founded from the backup of one whose W was `issued`.
+    pub async fn restored(replicas: u32, more: &str, issued: Option<Height>) -> Self {
         let mut keys: toml::Table = PROFILE.parse().unwrap();
         keys.extend(more.parse::<toml::Table>().unwrap());
         let dir = TempDir::new().unwrap();
@@ -63,7 +82,8 @@ impl Rig {
         }
         let ledger = LocalLedger::new(node("worker", "", true));
         ledger.join(node("store", "", false));
-        ledger.apply(Command::Found(Box::new(Genesis { chain: sim.chain(), ..Genesis::default() }))).unwrap();
+        let issued = issued.map(|height| sim.checkpoint(height));
+        ledger.apply(Command::Found(Box::new(Genesis { chain: sim.chain(), issued, ..Genesis::default() }))).unwrap();
         let sizes = Sizes { range_events: 4000, least_range_events: 2000, ..Sizes::default() };
         let store = MemoryStore::new(ledger.clone());
         Self { sim, ledger, store, sizes, decoders: None, compress: None, urls, _dir: dir }
@@ -73,7 +93,8 @@ impl Rig {
         let sources = self.urls.iter().map(|url| url.parse().unwrap()).collect();
         let config = Config { sources, workers: 1, watch_checkpoints: true, compress: self.compress };
         let parts = Parts::new(config, ledger, self.store.clone()).unwrap();
-        Parts { sizes: self.sizes, decoders: self.decoders.clone().unwrap_or(parts.decoders), ..parts }
+        let cpu = Arc::new(Level([(); 3].map(|()| Threads::new(1).unwrap())));
+        Parts { cpu, sizes: self.sizes, decoders: self.decoders.clone().unwrap_or(parts.decoders), ..parts }
     }
 
     pub fn start(&self) -> Arc<Ingest> {
@@ -100,6 +121,15 @@ impl Rig {
 
     pub async fn release(&self) {
         self.control_all("release", serde_json::json!({})).await;
+    }
+
+    /// Destroys every copy of a file.
+    pub fn lose(&self, id: FileId) {
+        for copy in &self.ledger.view().files.get(id).unwrap().copies {
+            let (node, incarnation) = (copy.node.clone(), copy.incarnation);
+            self.ledger.apply(Command::Lose { node, incarnation, copies: vec![(id, copy.name)] }).unwrap();
+        }
+        self.store.lose(id);
     }
 
     pub fn problems(&self) -> Vec<String> {
@@ -153,6 +183,11 @@ impl Rig {
         };
         self.sim.blocks(Span::new(from, from + 20)).find_map(find).unwrap()
     }
+}
+
+/// Whether every listed file has a copy.
+pub fn is_whole(view: &State) -> bool {
+    view.files.all().values().all(|file| !file.copies.is_empty())
 }
 
 /// Every event that the ledger reports.

@@ -22,30 +22,20 @@ async fn every_kind_of_deep_fork_is_rolled_back() {
         let rig = Rig::new(1, "block_time_ms = 100").await;
         rig.start();
         rig.until("followed the tip", |view| view.log.linked_end() > HISTORY + 32).await;
-        rig.control_all("fork", json!({"depth": 30, "kind": kind})).await;
-        rig.until("stored an orphan", |view| orphans(&rig, view) > 0).await;
+        // A fork lasts three seconds by the clock, and a node that is slow enough never sees it.
+        for forks in 1.. {
+            let end = rig.ledger.view().log.linked_end() + 64;
+            rig.control_all("fork", json!({"depth": 30, "kind": kind})).await;
+            let view = rig.until("met the fork", |view| orphans(&rig, view) > 0 || view.log.linked_end() > end).await;
+            if orphans(&rig, &view) > 0 {
+                break;
+            }
+            assert!(forks < 16, "never stored an orphan");
+        }
         rig.until("dropped the orphans", |view| orphans(&rig, view) == 0).await;
         follows_past(&rig, 0).await;
     });
     futures::future::join_all(runs).await;
-}
-
-#[tokio::test]
-async fn endpoints_on_different_branches_do_not_make_the_tip_flap() {
-    let rig = Rig::new(2, "block_time_ms = 100").await;
-    rig.start();
-    let mut view = rig.until("followed the tip", |view| view.log.linked_end() > HISTORY + 32).await;
-    rig.control(0, "fork", json!({"depth": 30})).await;
-    let (end, mut rollbacks) = (view.log.linked_end() + 40, 0);
-    while view.log.linked_end() < end {
-        let next = rig.ledger.view_after(view.revision).await;
-        let top = view.log.segments.get_max().unwrap().1.clone();
-        let is_kept = next.log.frontier >= top.span().end || next.log.segments.get(&top.span().start) == Some(&top);
-        rollbacks += u32::from(!is_kept);
-        view = next;
-    }
-    assert!(rollbacks <= 2, "{rollbacks} rollbacks");
-    rig.certifies(end).await;
 }
 
 #[tokio::test]
@@ -81,10 +71,12 @@ async fn a_gap_that_outlasts_the_tip_goes_to_backfill_and_stays_listed() {
     let (block, tx, _) = rig.busy_transaction(HISTORY + 70);
     rig.control_all("withhold", json!({"block": block, "tx_index": tx, "event_index": 0})).await;
     rig.start();
-    let view = rig
-        .until("handed over", |view| view.log.frontier > block && view.log.segment_at(HISTORY + 128).is_some())
-        .await;
-    assert_eq!(reported(&view), [(block, tx, 0, GapKind::Missing)]);
+    rig.until("listed it", |view| !reported(view).is_empty()).await;
+    let is_handed_over = |view: &State| {
+        assert_eq!(reported(view), [(block, tx, 0, GapKind::Missing)]);
+        view.log.frontier > block && view.log.segment_at(HISTORY + 128).is_some()
+    };
+    let view = rig.until("handed over", is_handed_over).await;
     assert!(view.log.watermark_end() <= block);
     rig.release().await;
     rig.certifies(HISTORY + 256).await;

@@ -1,24 +1,12 @@
-//! Lost files, new decoders and the audit.
+//! Lost files, a restored cluster, new decoders and the audit.
 
-use crate::rig::{HISTORY, Rig, node};
-use ingest::Ingest;
+use crate::rig::{HISTORY, Rig, is_whole, node};
+use ingest::{Ingest, Parts};
 use ledger::index::{IndexTask, IndexWork, SegmentIndex};
-use ledger::{Abi, Command, DecoderVersion, FileId, Grant, Ledger, State, Task, Work};
+use ledger::{Abi, Command, DecoderVersion, Grant, Ledger, Task, Work};
 use serde_json::json;
 use std::sync::Arc;
 use store::{Priority, Store};
-
-fn lose(rig: &Rig, id: FileId) {
-    for copy in &rig.ledger.view().files.get(id).unwrap().copies {
-        let (node, incarnation) = (copy.node.clone(), copy.incarnation);
-        rig.ledger.apply(Command::Lose { node, incarnation, copies: vec![(id, copy.name)] }).unwrap();
-    }
-    rig.store.lose(id);
-}
-
-fn is_whole(view: &State) -> bool {
-    view.files.all().values().all(|file| !file.copies.is_empty())
-}
 
 #[tokio::test]
 async fn lost_events_and_records_are_fetched_again_and_nothing_else_is() {
@@ -26,12 +14,24 @@ async fn lost_events_and_records_are_fetched_again_and_nothing_else_is() {
     rig.start();
     let before = rig.certifies(HISTORY).await;
     let segments: Vec<_> = before.log.segments.values().collect();
-    lose(&rig, segments[0].events);
-    lose(&rig, segments[2].records);
+    rig.lose(segments[0].events);
+    rig.lose(segments[2].records);
     rig.until("restored them", is_whole).await;
     let after = rig.certifies(HISTORY).await;
     assert_eq!(after.log.watermark, before.log.watermark);
     assert_eq!(after.log.segment_at(segments[1].span().start), Some(segments[1]));
+}
+
+#[tokio::test]
+async fn a_restored_cluster_cuts_history_into_ranges_and_waits_for_no_new_checkpoint() {
+    for issued in [HISTORY - 65, HISTORY - 1] {
+        let rig = Rig::restored(1, "block_time_ms = 3_600_000", Some(issued)).await;
+        Rig::run(Parts { workers: 0, ..rig.parts(rig.ledger.clone()) });
+        let view = rig.until("made history pending", |view| view.log.frontier == HISTORY).await;
+        assert!(view.log.fresh_ranges().all(|range| range.len() <= 192), "{:?}", view.log.pending);
+        rig.start();
+        rig.certifies(HISTORY).await;
+    }
 }
 
 #[tokio::test]
@@ -40,7 +40,7 @@ async fn outcomes_are_made_from_stored_events_with_no_source() {
     rig.start();
     let before = rig.certifies(HISTORY).await;
     rig.control_all("down", json!({})).await;
-    lose(&rig, before.log.segments[&0].decodings[&DecoderVersion(0)].outcomes);
+    rig.lose(before.log.segments[&0].decodings[&DecoderVersion(0)].outcomes);
     rig.until("made the lost outcomes again", is_whole).await;
 
     for (name, json) in rig.sim.abis() {
