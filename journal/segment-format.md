@@ -82,3 +82,28 @@ best runs were 356 ns to seal and 48 ns to scan `transfers`, with the hash at 53
 Reading back could compare the rebuilt body with the verified one instead of hashing it, and save a tenth. We keep the
 hash: it also catches memory that went bad after verification. It is the first hash that can go, so `seal` takes
 unverified blocks too.
+
+## Fuzzing the readers
+
+We ran libFuzzer with overflow checks and debug assertions on, and no sanitizer, since the crate has no unsafe code. It
+found nothing, so the targets are not in the repository; `tests/segment/damage.rs` changes each byte of each file.
+
+| Input | What had to hold | CPU minutes | Runs | Edges |
+|---|---|---|---|---|
+| One of a three-block segment's files, records included, up to 2 KB | No panic, hang or allocation over 256 MB in any scan, look-up, scrub or redecode. A file that passes the scrub gives the same blocks, and no other events in a scan. | 45 | 1.43M | 8,062 |
+| Events of any shape, with dynamic ABI types | They seal and come back. Each is in one table, and filters agree with a plain count. | 24 | 257,000 | 7,660 |
+
+Its one report was the target's own fault, which forgot `nft_transfers`. Files this small have one page and one piece of
+each dictionary, so the paths for several are covered only by the ordinary tests.
+
+Reading found what it could not: a scan joined batches until they had 1,024 rows, however large, so a run of 3 MB events
+would have passed Arrow's limit of 2 GiB and been reported as damage.
+
+## Libraries for ABI names and types
+
+`convert_case` splits names into words. With our boundaries it agreed with the loop that it replaced on all 335,923 strings
+of up to seven characters from `aB1_é` and a combining accent. `heck` would not do: it sees no new word in `A1B`.
+
+Types are still parsed by our own code. alloy's grammar is not the one that registered ABIs were checked with: it takes any
+`A.B` for `uint8`, and drops the names of a tuple's members when it resolves a type. Mapping its types to ours would be as
+long as the parser.
