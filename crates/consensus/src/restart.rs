@@ -143,8 +143,8 @@ impl Incumbent {
         }
     }
 
-    pub async fn answer(&self, Announce(starts): Announce) -> Option<(Starts, Standing)> {
-        self.learn(&starts).await.ok()?;
+    pub async fn answer(self: &Arc<Self>, Announce(starts): Announce) -> Option<(Starts, Standing)> {
+        self.learn_to_the_end(starts).await?;
         Some((self.log.header().starts, self.standing()))
     }
 
@@ -152,10 +152,15 @@ impl Incumbent {
     pub async fn exchange(self: &Arc<Self>, peers: &net::Peers, address: &str) -> Option<Standing> {
         let announce = Announce(self.log.header().starts);
         let (starts, standing) = peers.call(address, &announce, ANSWER_TIMEOUT).await.ok()??;
-        // A task of its own: resigning makes Raft drop the call that led here, and `learn` must not stop halfway.
-        let this = self.clone();
-        tokio::spawn(async move { this.learn(&starts).await }).await.ok()?.ok()?;
+        self.learn_to_the_end(starts).await?;
         Some(standing)
+    }
+
+    /// In a task of its own, as the call that led here may be dropped: by Raft on resigning, or by an announcer that
+    /// has heard enough. Halfway, the ledger would be left with no leader, or a start taken for saved before it is.
+    async fn learn_to_the_end(self: &Arc<Self>, starts: Starts) -> Option<()> {
+        let this = self.clone();
+        tokio::spawn(async move { this.learn(&starts).await }).await.ok()?.ok()
     }
 
     /// Parts 1 and 2. A ballot begun after the resignation is safe: the process that forgot had ended by then.

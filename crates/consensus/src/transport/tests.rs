@@ -4,6 +4,7 @@
 use super::*;
 use crate::restart::{Announce, Standing, Starts};
 use crate::{Config, Consensus};
+use futures::FutureExt;
 use ledger::{NodeInfo, NodeName, Roles};
 use tokio::time::{sleep, timeout};
 
@@ -131,4 +132,16 @@ async fn a_restarted_member_backs_no_candidate_that_is_behind_the_others() {
     assert!(matches!(scene.send(&scene.starts(), poll(LAST_INDEX - 1)).await, Err(Declined::BelowFloor)));
     assert!(scene.send(&scene.starts(), poll(LAST_INDEX)).await.unwrap().vote_granted);
     assert!(!scene.member.raft.get().unwrap().runtime_config().is_elect_enabled(), "it would back itself");
+}
+
+/// A restarted member hangs up on the others once enough have answered.
+#[tokio::test]
+async fn a_leader_finishes_learning_of_a_start_after_its_announcer_hangs_up() {
+    let scene = Scene::with_members(1).await;
+    let lead = eventually(|| scene.consensus.post.leader.newest()).await;
+    let mut starts = scene.starts();
+    starts.insert(rand::random());
+    assert!(scene.member.answer(Announce(starts.clone())).now_or_never().is_none());
+    eventually(|| (scene.starts().digest() == starts.digest()).then_some(())).await;
+    eventually(|| scene.consensus.post.leader.newest().filter(|next| next.ballot > lead.ballot)).await;
 }
