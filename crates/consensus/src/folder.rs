@@ -35,10 +35,15 @@ pub fn mark_founder(dir: &Path) -> Result<(), StartError> {
     Folder::open(dir)?.mark(FOUNDER)
 }
 
+/// Whether a member has ever started on `dir`.
+pub fn holds_ledger(dir: &Path) -> bool {
+    dir.join(DATA).exists()
+}
+
 /// The operator's word that `dir` is not an older copy. It holds for one start, present or next, if that
 /// finds too few members to confirm the disk.
 pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
-    if !dir.join(DATA).exists() {
+    if !holds_ledger(dir) {
         return Err(StartError::Empty { dir: dir.into() });
     }
     Folder::open(dir)?.mark(TRUSTED)

@@ -25,7 +25,7 @@ mod transport;
 mod types;
 
 pub use client::MAX_COMMAND_BYTES;
-pub use folder::{StartError, mark_founder, trust_disk};
+pub use folder::{StartError, holds_ledger, mark_founder, trust_disk};
 
 use ledger::{NodeInfo, NodeName, Vitals};
 use post::{Phase, Post};

@@ -1,7 +1,7 @@
 //! Starts the parts of one node and wires them together.
 
 use crate::query_log::QueryLog;
-use crate::setup::{Backup, Config};
+use crate::setup::{Backup, Config, claim_data};
 use crate::sql_holdings::SqlHoldings;
 use anyhow::{Context, Result, ensure};
 use consensus::Consensus;
@@ -49,6 +49,7 @@ impl Run {
         let config = Config::load(&self.config)?;
         crate::become_server()?;
         let _lock = lock(&config)?;
+        claim_data(&config)?;
         let roles = config.info().roles;
         let share = crate::cores().div_ceil(config.nodes_on_host());
         let workers = if roles.worker { config.workers.unwrap_or(share) } else { 0 };
@@ -99,7 +100,7 @@ fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> 
     let ledger =
         consensus::start(consensus::Config { dir: config.ledger_dir(), node, founders }, peers.clone(), routes)?;
 
-    let store_config = store::Config { dir: config.data.join("store"), keeps_files: roles.store };
+    let store_config = store::Config { dir: config.store_dir(), keeps_files: roles.store };
     let store = store::start(store_config, ledger.clone(), peers.clone(), routes)?;
 
     let sources = config.source_urls()?;

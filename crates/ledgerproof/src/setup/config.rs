@@ -24,6 +24,8 @@ pub enum Role {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Drawn by `init` and `restore`, to tell this cluster's data folders from any other's. Version 0.1.0 drew none.
+    pub cluster: Option<String>,
     pub name: String,
     /// Where clients and other nodes reach it.
     pub host: String,
@@ -76,6 +78,7 @@ impl Config {
             !self.name.is_empty() && self.name.chars().all(is_plain),
             "a node's name has only letters, digits, - and _"
         );
+        ensure!(self.cluster.iter().all(|id| id.chars().all(is_plain)), "`cluster` has only letters, digits, - and _");
         ensure!(!self.host.is_empty(), "{} has no host", self.name);
         ensure!(self.port > 0 && self.port.checked_add(PORTS - 1).is_some(), "a node needs {PORTS} ports in a row");
         ensure!(self.workers != Some(0), "for no workers, leave out the worker role");
@@ -127,6 +130,10 @@ impl Config {
         self.data.join("ledger")
     }
 
+    pub fn store_dir(&self) -> PathBuf {
+        self.data.join("store")
+    }
+
     /// What a founder holds until the ledger has been founded with it.
     pub fn genesis_file(&self) -> PathBuf {
         self.data.join("genesis.json")
@@ -149,7 +156,7 @@ pub struct NodeSpec {
 }
 
 impl NodeSpec {
-    /// Its configuration, without the ledger's addresses. `in_ledger` counts only if it names no roles.
+    /// Its configuration, without the cluster's ID and the ledger's addresses. `in_ledger` counts only if it names no roles.
     pub fn config(self, in_ledger: bool, chain: Chain, sources: &[String]) -> Config {
         let bind = match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
@@ -159,6 +166,7 @@ impl NodeSpec {
         };
         let usual = in_ledger.then_some(Role::Ledger).into_iter().chain([Role::Worker, Role::Store, Role::Query]);
         Config {
+            cluster: None,
             data: self.name.clone().into(),
             keys: format!("{}.keys", self.name).into(),
             client_keys: None,

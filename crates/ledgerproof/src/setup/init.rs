@@ -106,7 +106,7 @@ pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
     let mut cluster = dir.read_cluster("cluster.json")?;
     let mut configs = dir.configs(&cluster)?;
     let mut config = node.config(false, configs[0].chain, &configs[0].sources);
-    config.ledger = ledger_addresses(&configs);
+    (config.cluster, config.ledger) = (configs[0].cluster.clone(), ledger_addresses(&configs));
     configs.push(config.clone());
     check(&configs)?;
     write_node(dir, &dir.authority("authority.pem")?, &config)?;
@@ -123,8 +123,8 @@ fn plan(layout: &Layout, chain: Chain) -> Result<Vec<Config>> {
         node.clone().config(node.roles.is_none() && vacancies.next().is_some(), chain, &layout.sources)
     };
     let mut configs: Vec<Config> = layout.nodes.iter().map(config).collect();
-    let ledger = ledger_addresses(&configs);
-    configs.iter_mut().for_each(|config| config.ledger = ledger.clone());
+    let shared = (Some(format!("{:016x}", rand::random::<u64>())), ledger_addresses(&configs));
+    configs.iter_mut().for_each(|config| (config.cluster, config.ledger) = shared.clone());
     check(&configs)?;
     Ok(configs)
 }

@@ -1,6 +1,7 @@
 //! The commands that work on a cluster's files, with no cluster running.
 
 mod backup;
+mod claim;
 mod config;
 mod credentials;
 mod directory;
@@ -8,6 +9,7 @@ mod init;
 mod pointer;
 
 pub use backup::Backup;
+pub use claim::claim_data;
 pub use config::{Config, NodeSpec};
 pub use directory::{ClusterFile, Directory};
 pub use init::{Layout, Registries, found};

@@ -6,7 +6,7 @@ use harness::cluster::Manifest;
 use harness::process::{Process, free_ports, run};
 use harness::wait::{require, until};
 use serde_json::{Value, json};
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 const HISTORY_END: u64 = 1279;
 
@@ -208,6 +208,35 @@ async fn a_backup_outlives_the_whole_cluster() -> Result<()> {
     assert_eq!(cli_as(&new, &token, &question).await?, answer);
     assert_eq!(cli(&new, &["keys", "list"]).await?, keys);
     assert_eq!(answered(&new, "auditor").await?.len(), 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_node_refuses_the_data_folder_of_its_predecessor() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (old, site) = (&world.cluster.manifest, &world.turn.site);
+    let (backup, dir) = (site.dir.join("backup.json"), site.dir.join("restored"));
+    cli(old, &["backup", "--out", text(&backup)]).await?;
+    world.cluster.kill()?;
+    let mut restore = vec!["restore", text(&backup), "--dir", text(&dir), "--source", world.chain.rpc().url()];
+    let nodes: Vec<_> =
+        old.nodes.iter().map(|node| format!("--node={}=127.0.0.1:{}", node.name, free_ports(3))).collect();
+    restore.extend(nodes.iter().map(String::as_str));
+    cli(old, &restore).await?;
+
+    let new = Manifest::read(&dir)?;
+    for (nth, (survivor, heir)) in old.nodes.iter().zip(&new.nodes).enumerate() {
+        run(std::process::Command::new("cp").arg("-aT").args([&survivor.dir, &heir.dir]))?;
+        if nth == 0 {
+            // As version 0.1.0 leaves a folder.
+            run(std::process::Command::new("find").arg(&heir.dir).args(["-name", "cluster-*", "-delete"]))?;
+        }
+        let mut node = tokio::process::Command::new(&heir.command[0]);
+        let ended =
+            tokio::time::timeout(Duration::from_secs(60), node.args(&heir.command[1..]).kill_on_drop(true).output());
+        let output = ended.await.context("the node started")??;
+        assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("another cluster's data"));
+    }
     Ok(())
 }
 

@@ -68,6 +68,9 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         for node in &manifest.nodes {
             fs::remove_dir_all(&node.dir)?;
             fs::rename(site.dir.join(&node.name), &node.dir)?;
+            // Without the new cluster's ID, under which the node would refuse the old one's folder.
+            let config = dir.join(format!("{}.toml", node.name));
+            fs::write(&config, fs::read_to_string(&config)?.replacen("cluster = ", "# cluster = ", 1))?;
         }
         let _running = start_nodes(site, &manifest, 0)?;
 

@@ -1,0 +1,34 @@
+//! Ties a data folder to one cluster.
+//!
+//! A restored cluster may have its predecessor's names and addresses. A member that kept its old ledger would win the
+//! first election there, and undo the restore.
+
+use super::Config;
+use anyhow::{Context, Result, ensure};
+
+/// The ID is in the name of an empty file, which copying other files into the folder cannot replace.
+const MARK_PREFIX: &str = "cluster-";
+
+/// Marks an unused folder as the configured cluster's, and refuses one that another cluster has used.
+pub fn claim_data(config: &Config) -> Result<()> {
+    let Some(cluster) = &config.cluster else { return Ok(()) };
+    let mark = config.data.join(format!("{MARK_PREFIX}{cluster}"));
+    if mark.try_exists()? {
+        return Ok(());
+    }
+    // A cluster that has no ID leaves no mark.
+    let mut is_used = consensus::holds_ledger(&config.ledger_dir()) || config.store_dir().try_exists()?;
+    for entry in std::fs::read_dir(&config.data)? {
+        is_used |= entry?.file_name().to_string_lossy().starts_with(MARK_PREFIX);
+    }
+    ensure!(
+        !is_used,
+        "{} holds another cluster's data: move it away, and hand out this node's files again",
+        config.data.display()
+    );
+    // In place: a crash must not leave a temporary file that passes for another mark.
+    let marked = std::fs::File::create(&mark).and_then(|file| file.sync_all());
+    marked
+        .and_then(|()| net::durable::sync_dir(&config.data))
+        .with_context(|| format!("cannot write {}", mark.display()))
+}
