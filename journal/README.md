@@ -7,6 +7,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 
 - [header-commitments](header-commitments.md): what a header must commit to for a gap to be named cheaply
 - [chain-generator](chain-generator.md): generating any of 45 million blocks without the ones before it
+- [fuzzing-chain-and-certificates](fuzzing-chain-and-certificates.md): what fuzzing the wire form and certificates found
 - [packed-codec](packed-codec.md): sending blocks for a quarter of zstd's CPU
 
 ## The ledger

@@ -122,6 +122,29 @@ election timeout is fixed, here at 0.4 to 0.7 s. A test that founds five members
 Longer timeouts would have slowed every fail-over. Instead the note of a win is no longer synced, since a start discards it anyway, and a
 member does not campaign for three times as long as its last vote took to save. On a quick disk that is milliseconds.
 
+## Against openraft's contract
+
+The crate was read beside the source of openraft 0.10.2. The 46 storage cases of its conformance suite that need no snapshot transfer
+passed, and 21 of them are kept as a test.
+
+| openraft | Here |
+|---|---|
+| Takes a truncation for done when the call returns, and may then save a snapshot | Wrong; see below |
+| Purges only behind a saved snapshot | So a snapshot older than the log's start is damage |
+| Sends 300 entries at once, of any size | A batch ends past 2 MiB, so the largest is 66 MiB against the network's 512 MiB |
+| Suggests 100 ms for an append and 200 ms for a snapshot, and enforces neither | Time-outs follow the size |
+| Stops for good on any storage error, a snapshot's included | The member is opened again, unless its log failed for another reason than room |
+| Forgets the commit index unless it is saved, so a start shows an older state | Every answer waits for a confirmed read |
+
+Removals from the log are not awaited, on the argument that whatever relies on one is written after it. The snapshot is another file,
+so it can land first. After a crash in between, a log with overruled entries of an earlier term made Raft refuse to start, at every
+try. With those of a later term Raft started, and kept them at indexes that it held to be committed. Both were found by reading and shown on
+folders made for the purpose, and never seen in a cluster. Waiting for each removal would hold up Raft for a sync, and the disk might hang, so a start now
+drops a log that does not lead to the snapshot.
+
+Two things were left. The log is bounded in entries and not in bytes. And a member that can write its log but not a snapshot
+announces itself every second, and each start's number stays in every member's header for good.
+
 ## What turned out wrong
 
 - **A wiped member looked healed too early.** It replays the log from the start, so for a moment its membership lists its
@@ -138,6 +161,11 @@ member does not campaign for three times as long as its last vote took to save. 
   lasted. Found by reading, and not reproduced. It now resigns when no quorum answers it.
 - **The format version was the one stored byte without a checksum.** The fault harness flipped a bit in it, and the node never
   started again. The version is now in a file's name.
+- **An announcement's handler was dropped when its caller hung up**, as a restarted member does once it has heard enough. A leader could
+  have resigned without standing again. In 30 restarts of a follower the longest commit took 0.28 s before the fix and 0.23 s after it, so it is rare.
+- **A restore onto the old machines was silently undone.** Founders' Raft IDs come from their names, so two members that kept their folders
+  won the new cluster's first election. `init` and `restore` now draw an ID, and a node refuses a folder that was used without it.
+- **The tests never waited for a killed member's log to close.** They waited for a whole-file lock, and redb locks byte ranges.
 - **A way for the operator to refound a cluster from one survivor** was planned and dropped. Entries lost with the majority
   would be replaced by others under the same epochs, and file names contain epochs. Restoring into a new cluster is the only
   way out.
