@@ -104,6 +104,9 @@ can overtake the other. Since a report can be taken back, a refused folder's cop
 The price is in the query log. A lost piece has to stay listed, so its note is made at each reading and bears that time:
 `--since` can no longer leave an old loss out.
 
+On a demo of three nodes we had `strace` fail every `pread64` and `preadv2` with `EIO`, and ran a full check. The log then showed two lost
+pieces. Thirty seconds after the fault ended it showed none, had its entries again, and the check was clean.
+
 The first draft reported every copy when the folder could not be listed. Where the files could still be opened, it would have lost and regained
 them for ever, so each is now looked for by name.
 
