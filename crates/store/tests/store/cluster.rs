@@ -12,7 +12,7 @@ use std::{fs, sync::Arc, time::Duration};
 use store::{Config, Priority, Store};
 use tokio::time::{Instant, sleep};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Cluster {
     pub ledger: Arc<LocalLedger>,

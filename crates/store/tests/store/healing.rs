@@ -1,8 +1,9 @@
 //! Lost and damaged copies are made again with no operator.
 
-use crate::cluster::{Cluster, info, nodes_of, noise, until, zones_of};
+use crate::cluster::{Cluster, PATIENCE, info, nodes_of, noise, until, zones_of};
 use ledger::Roles;
 use std::fs;
+use tokio::time::timeout;
 
 #[tokio::test]
 async fn a_node_that_returns_with_an_empty_disk_is_filled_again_under_new_names() {
@@ -82,6 +83,8 @@ async fn a_full_check_covers_the_copies_of_a_node_that_has_given_up_the_store_ro
         let nodes = report.nodes.iter().map(|node| format!("{}: {}", node.node, node.copies));
         (nodes.collect::<Vec<_>>().join(", "), report.is_clean())
     };
+    // The check has an error until n3 has opened its folder.
+    timeout(PATIENCE, async { while !checked(&cluster).await.1 {} }).await.unwrap();
     assert_eq!(checked(&cluster).await, ("n1: 1, n2: 1, n3: 1".into(), true));
 
     cluster.kill("n3").await;
