@@ -51,6 +51,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [postgres-protocol](postgres-protocol.md): the server, its catalogue, and a transaction's bound
 - [proof-scheme](proof-scheme.md): what a certificate proves, and with which accumulator
 - [query-log](query-log.md): keeping the record of a question through the loss of its node
+- [requests](requests.md): when a request's sender is confirmed
 - [console](console.md): a console with no build step
 
 ## Checks and comparisons

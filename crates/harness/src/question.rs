@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Subject {
-    /// Of a fund, or of a wallet if the name starts with `0x`.
+    /// Of a fund.
     Holdings {
         owner: String,
     },
@@ -108,7 +108,7 @@ impl Question {
                 client.post_unread("/v1/sql", &json!({"sql": sql, "provisional": true})).await
             }
             Self::Query { subject: Subject::Holdings { owner }, at, provisional } => {
-                let mut query = vec![(if owner.starts_with("0x") { "wallet" } else { "fund" }, owner.clone())];
+                let mut query = vec![("fund", owner.clone())];
                 query.extend(at.map(|at| ("at", at.to_string())));
                 query.extend(provisional.then(|| ("provisional", "true".into())));
                 client.get_unread("/v1/holdings", &query).await

@@ -7,7 +7,7 @@ use std::path::Path;
 
 pub type Address = [u8; 20];
 
-/// The owners whose holdings the oracle tracks: funds, and single wallets that stand for themselves.
+/// The owners whose holdings the oracle tracks.
 #[derive(Clone, Debug, Default)]
 pub struct Funds {
     /// Each owner's number, by name.
@@ -41,11 +41,6 @@ impl Funds {
             funds.add(&line.fund, &line.wallet, line.from_block.unwrap_or(0), line.to_block)?;
         }
         Ok(funds)
-    }
-
-    /// Tracks a wallet under its own address.
-    pub fn watch(&mut self, wallet: &str) -> Result<()> {
-        self.add(wallet, wallet, 0, None)
     }
 
     pub fn add(&mut self, owner: &str, wallet: &str, from: u64, to: Option<u64>) -> Result<()> {
