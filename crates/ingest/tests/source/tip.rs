@@ -22,17 +22,17 @@ async fn every_kind_of_deep_fork_is_rolled_back() {
         let rig = Rig::new(1, "block_time_ms = 100").await;
         rig.start();
         rig.until("followed the tip", |view| view.log.linked_end() > HISTORY + 32).await;
-        // A fork lasts three seconds by the clock, and a node that is slow enough never sees it.
-        for forks in 1.. {
+        // A fork lasts three seconds by the clock. A node that is slow enough misses it, or leaves it to backfill.
+        for forks in 0.. {
+            assert!(forks < 16, "never stored an orphan and rolled it back");
             let end = rig.ledger.view().log.linked_end() + 64;
             rig.control_all("fork", json!({"depth": 30, "kind": kind})).await;
             let view = rig.until("met the fork", |view| orphans(&rig, view) > 0 || view.log.linked_end() > end).await;
-            if orphans(&rig, &view) > 0 {
+            let after = rig.until("dropped the orphans", |view| orphans(&rig, view) == 0).await;
+            if orphans(&rig, &view) > 0 && after.forks != view.forks {
                 break;
             }
-            assert!(forks < 16, "never stored an orphan");
         }
-        rig.until("dropped the orphans", |view| orphans(&rig, view) == 0).await;
         follows_past(&rig, 0).await;
     });
     futures::future::join_all(runs).await;
