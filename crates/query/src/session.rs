@@ -200,7 +200,7 @@ impl Session {
     async fn parse(&self, sql: Sql, params: Option<&[Param]>) -> Result<LogicalPlan, QueryError> {
         let mut statement = match sql {
             Sql::Parsed(statement) => *statement,
-            Sql::Text(text) => match <[Statement; 1]>::try_from(syntax::parse(&text)?) {
+            Sql::Text(text) => match <[Statement; 1]>::try_from(crate::parse(&text)?) {
                 Ok([statement]) => statement,
                 Err(all) => return invalid!("one statement is needed, and {} were given", all.len()),
             },

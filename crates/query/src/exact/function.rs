@@ -3,8 +3,9 @@
 use super::arithmetic::Operation;
 use super::convert::{convert, try_convert};
 use super::float;
-use super::text::{Size, with_backslashes};
+use super::pattern::with_backslashes;
 use super::time::Clock;
+use crate::memory::values::Size;
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::{Result, ScalarValue};

@@ -6,10 +6,11 @@ pub(crate) mod distinct;
 mod float;
 pub(crate) mod function;
 pub(crate) mod number;
+mod pattern;
 pub(crate) mod percentile;
 pub(crate) mod sum;
-pub(crate) mod text;
 pub(crate) mod time;
+pub(crate) mod written;
 
 use crate::QueryError;
 use datafusion::arrow::array::{ArrayRef, BooleanArray, LargeBinaryArray};

@@ -1,13 +1,13 @@
 //! Times and intervals as PostgreSQL treats them.
 
-use super::convert::strict_cast;
+use super::{convert::strict_cast, written::Written};
 use crate::{QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringArray};
 use datafusion::arrow::datatypes::{
     DataType, Date32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
     TimestampMicrosecondType,
 };
-use jiff::{Timestamp, fmt::temporal::Pieces, tz::Offset, tz::TimeZone};
+use jiff::{Timestamp, tz::Offset, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 use std::{fmt::Display, sync::Arc};
 
@@ -35,6 +35,8 @@ pub(crate) enum Clock {
         is_compared: bool,
     },
     Text,
+    /// The value that text stands for.
+    Read(Written),
     /// The date of an instant in UTC.
     Day,
 }
@@ -46,6 +48,7 @@ impl Clock {
             Self::FromWall(_) => instant_type(),
             Self::Length { .. } => DataType::Int64,
             Self::Text => DataType::Utf8,
+            Self::Read(written) => written.data_type(),
             Self::Day => DataType::Date32,
         }
     }
@@ -68,6 +71,7 @@ impl Clock {
                 let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
                 intervals.try_unary(|interval| length(interval, *is_compared))?
             }
+            Self::Read(written) => return written.read(values),
             Self::Day => {
                 let day = |micros: i64| micros.div_euclid(DAY_MICROS as i64) as i32;
                 return Ok(Arc::new(values.as_primitive::<TimestampMicrosecondType>().unary::<_, Date32Type>(day)));
@@ -112,12 +116,4 @@ fn length(interval: IntervalMonthDayNano, is_compared: bool) -> Result<i64, Quer
     let days = months * 30 + i128::from(interval.days);
     let micros = days * DAY_MICROS + years * YEAR_REST_MICROS + i128::from(interval.nanoseconds / 1000);
     i64::try_from(micros).map_err(|_| QueryError::Invalid("an interval is too long".into()))
-}
-
-/// A written time in microseconds, if it has the usual form. Its offset counts only for a type that has a zone.
-pub(crate) fn parse(text: &str, is_zoned: bool) -> Option<i64> {
-    let pieces = Pieces::parse(text.trim()).ok().filter(|pieces| pieces.time_zone_annotation().is_none())?;
-    let offset = pieces.to_numeric_offset().filter(|_| is_zoned).unwrap_or(Offset::UTC);
-    let time = offset.to_timestamp(pieces.date().to_datetime(pieces.time().unwrap_or_default())).ok()?;
-    Some(time.round(jiff::Unit::Microsecond).ok()?.as_microsecond())
 }

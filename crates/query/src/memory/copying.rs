@@ -3,7 +3,7 @@
 //! A join, a window or `unnest` copies one value into many rows, and a failed allocation ends the process. So the most
 //! that such a step could build is reserved as its input arrives, before it sees that input.
 
-use crate::exact::text::{is_unbounded, longest};
+use super::values::{is_unbounded, longest};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::common::Result;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};

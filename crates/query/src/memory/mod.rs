@@ -1,6 +1,7 @@
 //! The memory that all queries on a node share.
 
 mod copying;
+pub(crate) mod values;
 
 pub(crate) use copying::{Copying, Seen};
 

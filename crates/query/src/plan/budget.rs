@@ -2,7 +2,7 @@
 
 use super::finish::rewritten;
 use crate::exact::function::Exact;
-use crate::exact::text::{Size, is_unbounded};
+use crate::memory::values::{Size, is_unbounded};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};

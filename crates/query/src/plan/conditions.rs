@@ -2,9 +2,7 @@
 
 use super::size::MAX_DEPTH;
 use crate::{QueryError, error::invalid};
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator as Op, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator, Value,
-};
+use datafusion::sql::sqlparser::ast::{BinaryOperator as Op, Expr, Function, UnaryOperator, Value};
 
 /// The operands of `expr` have been rewritten already.
 pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
@@ -47,12 +45,8 @@ pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
 
 /// The values of `ROW(a, b)`, which is another way to write `(a, b)`.
 fn row_of(call: &Function) -> Option<Vec<Expr>> {
-    let FunctionArguments::List(list) = &call.args else { return None };
-    let value = |arg: &FunctionArg| match arg {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value.clone()),
-        _ => None,
-    };
-    call.name.to_string().eq_ignore_ascii_case("row").then(|| list.args.iter().map(value).collect())?
+    let values = || super::names::arguments(call).map(Option::<&Expr>::cloned).collect();
+    call.name.to_string().eq_ignore_ascii_case("row").then(values)?
 }
 
 fn is_parameter(expr: &Expr) -> bool {

@@ -5,15 +5,16 @@
 //! answer.
 
 use super::functions::Deferred;
+use super::lineage::{self, Scope, Source};
 use super::membership::{Place, with_unknowns};
-use super::{correlated, logic, repeats, texts, times, windows};
+use super::{correlated, guards, logic, quotients, refusals, repeats, texts, times, windows};
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
 use crate::exact::number::Number;
 use crate::exact::sum::Summing;
-use crate::exact::text::Size;
-use crate::exact::{NUMERIC, is_hex, is_ours};
+use crate::exact::{NUMERIC, is_hex, is_ours, time::INTERVAL};
+use crate::memory::values::Size;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, TableReference};
@@ -32,29 +33,34 @@ pub(crate) fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
     exact_plan(plan, &[]).map(|plan| plan.data)
 }
 
-/// `outer` has the final columns of the enclosing queries, the innermost last.
-fn exact_plan(plan: LogicalPlan, outer: &[&DFSchema]) -> Result<Transformed<LogicalPlan>> {
+/// `outer` has the final inputs of the enclosing queries.
+fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPlan>> {
     let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
     let plan = plan.map_children(|input| {
         // A lateral subquery sees the left side of its join.
-        let input = exact_plan(input, &[outer, left.as_deref().as_slice()].concat())?;
-        left = is_join.then(|| input.data.schema().clone());
+        let input = exact_plan(input, &[left.as_ref().as_slice(), outer].concat())?;
+        left = (is_join && left.is_none()).then(|| input.data.clone());
         Ok(input)
     })?;
-    let schema = merge_schema(&plan.data.inputs());
-    let exact_inside =
-        |subquery: LogicalPlan| subquery.map_children(|it| exact_plan(it, &[outer, &[&schema]].concat()));
-    let plan = plan.data.map_subqueries(exact_inside)?.data;
+    let inputs: Vec<LogicalPlan> = plan.data.inputs().into_iter().cloned().collect();
+    let inputs: Vec<&LogicalPlan> = inputs.iter().collect();
+    let (schema, scope) = (merge_schema(&inputs), [&inputs, outer].concat());
+    let plan = plan.data.map_subqueries(|subquery| subquery.map_children(|it| exact_plan(it, &scope)))?.data;
     let names = NamePreserver::new(&plan);
+    let exact_part = |part| {
+        let mut part = retyped(part, outer);
+        quotients::widen_operands(&mut part, &scope, &schema)?;
+        exact_expr(part, &schema).map(Transformed::yes)
+    };
     let plan = plan.map_expressions(|expr| {
         let name = names.save(&expr);
-        let exact = expr.transform_up(|expr| exact_expr(retyped(expr, outer), &schema).map(Transformed::yes))?;
-        Ok(exact.update_data(|expr| name.restore(expr)))
+        Ok(expr.transform_up(exact_part)?.update_data(|expr| name.restore(expr)))
     })?;
     let plan = match plan.data {
         LogicalPlan::Subquery(lateral) => {
             correlated::check(&lateral, false).map(|()| LogicalPlan::Subquery(lateral))?
         }
+        LogicalPlan::Sort(sort) => refusals::check_order(&sort).map(|()| LogicalPlan::Sort(sort))?,
         LogicalPlan::Limit(limit) => repeats::keep_order(limit),
         LogicalPlan::Union(union) => exact_union(union)?,
         LogicalPlan::Filter(mut filter) => {
@@ -74,9 +80,9 @@ fn exact_plan(plan: LogicalPlan, outer: &[&DFSchema]) -> Result<Transformed<Logi
 }
 
 /// A reference to an enclosing query carries the type that its column had when it was planned.
-fn retyped(expr: Expr, outer: &[&DFSchema]) -> Expr {
+fn retyped(expr: Expr, outer: &Scope) -> Expr {
     let Expr::OuterReferenceColumn(planned, column) = expr else { return expr };
-    let field = outer.iter().rev().find_map(|schema| schema.field_from_column(&column).ok());
+    let field = outer.iter().find_map(|input| input.schema().field_from_column(&column).ok());
     Expr::OuterReferenceColumn(field.cloned().unwrap_or(planned), column)
 }
 
@@ -198,11 +204,11 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Case(case) => {
             let (whens, thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
-            unify(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), schema)?;
+            choose_among(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), schema)?;
             if let Some(subject) = &mut case.expr {
                 compare([&mut **subject].into_iter().chain(whens).collect(), schema)?;
             }
-            logic::keep_lazy(case);
+            guards::keep_lazy(case);
         }
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => exact_subquery(expr, subquery, schema)?,
@@ -236,6 +242,7 @@ fn conversion(expr: Expr, to: &DataType, schema: &dyn ExprSchema) -> Result<Expr
     let from = expr.get_type(schema)?;
     match expr {
         _ if from == *to => Ok(expr),
+        _ if to.is_temporal() && !is_ours(&from) => times::converted(expr, &from, to),
         _ if !is_possible(&from, to) => invalid!("{from} cannot be cast to {to}"),
         Expr::Literal(value, _) => Ok(lit(ScalarValue::try_from_array(&convert(&value.to_array()?, to)?, 0)?)),
         _ => Ok(Exact::Cast(to.clone()).call(vec![expr])),
@@ -280,6 +287,35 @@ fn types_of(exprs: &[&mut Expr], schema: &dyn ExprSchema) -> Result<Vec<DataType
 pub(crate) fn unify(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
     let Some(common) = common_type(&types_of(&exprs, schema)?) else { return Ok(()) };
     exprs.into_iter().try_for_each(|expr| coerce(expr, &common, schema))
+}
+
+/// The type of a result that is one of several values. DataFusion would drop a time's zone, and make text of all that
+/// meets a quoted literal.
+fn chosen_type(types: &[DataType], is_quoted_integer: impl Fn(usize) -> bool) -> Option<DataType> {
+    let known = || types.iter().filter(|data_type| !data_type.is_null());
+    if types.iter().any(DataType::is_integer) && types.iter().any(DataType::is_string) {
+        let is_integer = |nth: usize| types[nth].is_integer() || types[nth].is_null() || is_quoted_integer(nth);
+        if (0..types.len()).all(is_integer) {
+            return Some(DataType::Int64);
+        }
+    }
+    let is_mixed = known().zip(known().skip(1)).any(|(one, next)| one != next);
+    common_type(types).or_else(|| times::common_type(types).filter(|common| is_mixed && *common != INTERVAL))
+}
+
+fn is_quoted_integer(expr: &Expr) -> bool {
+    match expr {
+        Expr::Alias(alias) => is_quoted_integer(&alias.expr),
+        other => times::text_of(other).is_some_and(|text| text.parse::<i64>().is_ok()),
+    }
+}
+
+/// Unifies values of which one is the result.
+pub(crate) fn choose_among(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
+    let Some(chosen) = chosen_type(&types_of(&exprs, schema)?, |nth| is_quoted_integer(exprs[nth])) else {
+        return Ok(());
+    };
+    exprs.into_iter().try_for_each(|expr| coerce(expr, &chosen, schema))
 }
 
 /// Unifies values that are compared with one another.
@@ -372,7 +408,12 @@ fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -
 fn exact_union(union: Union) -> Result<LogicalPlan> {
     let common = |column| {
         let types = union.inputs.iter().map(|input| input.schema().field(column).data_type().clone());
-        common_type(&types.collect::<Vec<_>>())
+        let is_quoted = |source: &Source| matches!(source, Source::Computed(expr, _) if is_quoted_integer(expr));
+        let has_quoted_integers = |nth: usize| {
+            let sources = lineage::of_output(&union.inputs[nth], column);
+            !sources.is_empty() && sources.iter().all(is_quoted)
+        };
+        chosen_type(&types.collect::<Vec<_>>(), has_quoted_integers)
     };
     let types: Vec<_> = (0..union.schema.fields().len()).map(common).collect();
     let inputs = union.inputs.iter().map(|input| with_types(input, &types)).collect::<Result<_>>()?;

@@ -1,6 +1,6 @@
 //! The last rewrites of an optimised plan. Each would hide something from the optimiser.
 
-use super::{budget, logic};
+use super::{budget, guards};
 use crate::exact::number::{Number, POWERS_OF_TEN};
 use crate::exact::{ADDRESS, HASH, NUMERIC, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
 use crate::exact::{arithmetic::Operation, sum::Summing};
@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
     let quickened = rewritten(plan.clone(), &mut |expr, schema| expr.transform_up(|part| quicker(part, schema)))?;
-    budget::shared(rewritten(quickened, &mut |expr, _| logic::guarded(expr))?)
+    budget::shared(rewritten(quickened, &mut |expr, _| guards::guarded(expr))?)
 }
 
 /// Rewrites each expression that is evaluated for rows, given the columns that it may name. Results keep their names.

@@ -3,14 +3,14 @@
 //! The planner's idea of a type is provisional: it gives a CASE or a UNION the type of its first branch. So functions
 //! and operators are only noted here, and [`super::exactness`] picks their final form.
 
-use super::exactness::{coerce, holds_ours, is_constant, unify};
+use super::exactness::{choose_among, coerce, holds_ours, is_constant, unify};
 use super::{texts, times};
 use crate::error::invalid;
 use crate::exact::arithmetic::Operation;
 use crate::exact::function::Exact;
 use crate::exact::{ADDRESS, HASH, NUMERIC, is_hex, is_ours};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use datafusion::common::{Column, DFSchema, ExprSchema, Result, ScalarValue, internal_err};
+use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, internal_err};
 use datafusion::functions::{datetime, math, unicode};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, TypePlanner};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
@@ -115,6 +115,13 @@ impl Deferred {
             (Self::Function(function), [_]) if function.name() == "round" && types[0].is_floating() => {
                 Ok(Exact::RoundFloat.call(args))
             }
+            // DataFusion's divides two logarithms, and so puts that of 1000 below 3.
+            (Self::Function(function), [base @ .., _])
+                if function.name() == "log"
+                    && let Some(logarithm) = logarithm_to(base) =>
+            {
+                Self::Function(logarithm).pick(Vec::from_iter(args.pop()), schema)
+            }
             (Self::Zone, _) => times::in_zone(&args, &types),
             (Self::Function(function), _)
                 if function.name() == "date_part"
@@ -140,6 +147,14 @@ fn is_maths(name: &str) -> bool {
     MATHS.iter().any(|maths| maths.name() == name)
 }
 
+fn logarithm_to(base: &[Expr]) -> Option<Arc<ScalarUDF>> {
+    match base {
+        [] | [Expr::Literal(ScalarValue::Int64(Some(10)), _)] => Some(math::log10()),
+        [Expr::Literal(ScalarValue::Int64(Some(2)), _)] => Some(math::log2()),
+        _ => None,
+    }
+}
+
 fn operator_of(operation: Operation) -> Option<Operator> {
     match operation {
         Operation::Add => Some(Operator::Plus),
@@ -161,16 +176,11 @@ fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Result<Ex
     if !counts.contains(&args.len()) {
         return invalid!("{} does not take {} arguments", operation.name(), args.len());
     }
-    let is_sum = |column: &&Column| column.relation.is_none() && column.name.starts_with("sum(");
     let operand = |(arg, data_type): (Expr, &DataType)| match &arg {
         Expr::Literal(value, _)
             if let Some(Some(Ok(whole))) = value.try_as_str().map(|text| text.map(str::parse::<i64>)) =>
         {
             lit(whole)
-        }
-        // PostgreSQL's sum of integers is NUMERIC, so its users expect the fraction.
-        _ if operation == Operation::Divide && data_type.is_integer() && arg.column_refs().iter().any(is_sum) => {
-            Exact::Cast(NUMERIC).call(vec![arg])
         }
         _ if data_type.is_string() => Exact::Cast(NUMERIC).call(vec![arg]),
         _ => arg,
@@ -184,7 +194,7 @@ fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: 
     if name == "to_char" {
         times::translate_format(&mut args, types)?;
     } else if CHOOSERS.contains(&name) || name == "make_array" {
-        unify(args.iter_mut().collect(), schema)?;
+        choose_among(args.iter_mut().collect(), schema)?;
     } else if name == LIST_TO_TEXT || !(CONTAINERS.contains(&name) || name.starts_with("array_")) {
         if let Some(nested) = types.iter().find(|data_type| data_type.is_nested() && holds_ours(data_type)) {
             return invalid!("{name} cannot read a {nested}: cast its items to text first");

@@ -5,6 +5,7 @@
 
 mod spelling;
 
+use super::lineage::{self, Scope, Source};
 use super::{exactness::is_constant, times::text_of};
 use crate::QueryError;
 use crate::exact::{arithmetic::Operation, function::Exact};
@@ -17,7 +18,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::unicode::expr_fn::left as left_fn;
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, Operator, binary_expr, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use spelling::Spelling;
 
@@ -48,15 +49,12 @@ pub(crate) struct Checker {
     simplifier: ExprSimplifier,
 }
 
-/// The inputs that a column may belong to, the innermost query's first.
-type Scope<'a> = [&'a LogicalPlan];
-
 impl Checker {
     pub fn new(horizon: Horizon, context: SimplifyContext) -> Self {
         Self { horizon, simplifier: ExprSimplifier::new(context) }
     }
 
-    pub fn check(&self, plan: &LogicalPlan, outer: &Scope) -> Result<()> {
+    pub fn check(&self, plan: &LogicalPlan, outer: &[&LogicalPlan]) -> Result<()> {
         plan.inputs().into_iter().try_for_each(|input| self.check(input, outer))?;
         let scope = [&plan.inputs(), outer].concat();
         if let LogicalPlan::Join(join) = plan {
@@ -201,8 +199,7 @@ impl Checker {
             _ if is_constant(expr) => vec![Origin::Constant(expr.clone().unalias())],
             Expr::Alias(alias) => self.origins(&alias.expr, scope),
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
-                let found = scope.iter().find_map(|input| Some((input, input.schema().maybe_index_of_column(column)?)));
-                found.map_or_else(Vec::new, |(input, index)| self.column(input, index))
+                self.of_sources(lineage::of_column(column, scope))
             }
             Expr::ScalarSubquery(subquery) => self.column(&subquery.subquery, 0),
             Expr::AggregateFunction(call) if matches!(call.func.name(), "min" | "max") => {
@@ -264,23 +261,19 @@ impl Checker {
 
     /// The origins of one of a plan's output columns.
     fn column(&self, plan: &LogicalPlan, index: usize) -> Vec<Origin> {
-        let of = |expr: Option<&Expr>| expr.map_or_else(Vec::new, |expr| self.origins(expr, &plan.inputs()));
-        let by_name = || of(Some(&Expr::from(plan.schema().qualified_field(index))));
+        self.of_sources(lineage::of_output(plan, index))
+    }
+
+    fn of_sources(&self, sources: Vec<Source>) -> Vec<Origin> {
+        let origins = |source| match source {
+            Source::Computed(expr, step) => self.origins(expr, &step.inputs()),
+            Source::Given(step, index) => self.given(step, index),
+        };
+        sources.into_iter().flat_map(origins).collect()
+    }
+
+    fn given(&self, plan: &LogicalPlan, index: usize) -> Vec<Origin> {
         match plan {
-            LogicalPlan::Projection(projection) => of(projection.expr.get(index)),
-            LogicalPlan::Distinct(Distinct::On(distinct)) => of(distinct.select_expr.get(index)),
-            LogicalPlan::Aggregate(aggregate) => {
-                let first_aggregate = plan.schema().fields().len() - aggregate.aggr_expr.len();
-                match index.checked_sub(first_aggregate) {
-                    Some(nth) => of(aggregate.aggr_expr.get(nth)),
-                    None if matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) => by_name(),
-                    None => of(aggregate.group_expr.get(index)),
-                }
-            }
-            LogicalPlan::Values(values) => values.values.iter().flat_map(|row| of(row.get(index))).collect(),
-            LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
-                plan.inputs().into_iter().flat_map(|input| self.column(input, index)).collect()
-            }
             LogicalPlan::Unnest(unnest) => {
                 let origins = unnest.dependency_indices.get(index).map(|&source| self.column(&unnest.input, source));
                 origins.into_iter().flatten().flat_map(|origin| self.items(origin)).collect()
@@ -303,7 +296,7 @@ impl Checker {
                 };
                 vec![Origin::Chain(Box::new(probes))]
             }
-            _ => by_name(),
+            _ => Vec::new(),
         }
     }
 }

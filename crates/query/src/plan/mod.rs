@@ -1,23 +1,30 @@
 //! From SQL text to a logical plan that is read-only, exact and within its bound.
 //!
-//! `syntax` prepares the parsed statement, `functions` lets DataFusion's planner accept our types, `exactness` gives
-//! every operation on them its exact form, and `limits` refuses constants past the watermark. `size` and `budget` bound
-//! a statement. `rules` lists the optimisations, `narrowing` finds filters for the scans of a wide query, and `finish`
-//! comes last. The other modules each mend, or refuse, one kind of thing that DataFusion would answer differently from
-//! PostgreSQL.
+//! `parsing` reads a statement, `syntax` prepares it, `functions` lets DataFusion's planner accept our types, `exactness`
+//! gives every operation on them its exact form, and `limits` refuses constants past the watermark. `size`, `expansion`
+//! and `budget` bound a statement. `rules` lists the optimisations, `narrowing` finds filters for the scans of a wide
+//! query, and `finish` comes last. Most other modules each mend, or refuse, one kind of thing that DataFusion would
+//! answer differently from PostgreSQL.
 
 mod budget;
 mod conditions;
 mod correlated;
+mod dialect;
 pub(crate) mod exactness;
+mod expansion;
 pub(crate) mod finish;
 pub(crate) mod functions;
+mod guards;
 pub(crate) mod keys;
 pub(crate) mod limits;
+mod lineage;
 mod logic;
 mod membership;
+mod moves;
 pub(crate) mod names;
 pub(crate) mod narrowing;
+pub(crate) mod parsing;
+mod quotients;
 mod refusals;
 mod repeats;
 pub(crate) mod rules;

@@ -1,8 +1,8 @@
 //! Column names as PostgreSQL gives them. DataFusion's are its own notation, and it refuses two that are alike.
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments, Ident, ObjectName, OrderByKind,
-    Query, SelectItem, SetExpr,
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName,
+    OrderByKind, Query, SelectItem, SetExpr,
 };
 use std::collections::HashSet;
 
@@ -73,7 +73,8 @@ pub(super) fn unwrap_keys(query: &mut Query) {
 }
 
 /// Points sort keys at the results that they mean. A bare name means a result before a column, also one whose alias
-/// [`name_columns`] made up. Under `DISTINCT`, DataFusion finds a key in the select list only by its name.
+/// [`name_columns`] made up. A key that repeats a result means it too: DataFusion would look for the key's columns
+/// among the results first, and under `DISTINCT` it finds a key only by its name.
 pub(crate) fn name_sort_keys(query: &mut Query) {
     let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else { return };
     let OrderByKind::Expressions(keys) = &mut order.kind else { return };
@@ -94,7 +95,7 @@ pub(crate) fn name_sort_keys(query: &mut Query) {
                 aliased().find(|(_, alias)| shown(&alias.value) == normalized(name))
             }
             Expr::Identifier(_) | Expr::Value(_) => None,
-            written => aliased().find(|(expr, _)| *expr == written && select.distinct == Some(Distinct::Distinct)),
+            written => aliased().find(|(expr, _)| *expr == written),
         };
         if let Some((_, alias)) = result {
             key.expr = Expr::Identifier(alias.clone());
@@ -114,4 +115,10 @@ pub(crate) fn call(name: &str, args: Vec<Expr>) -> Expr {
         over: None,
         within_group: Vec::new(),
     })
+}
+
+/// Each argument of a call, or `None` for one that is a `*` or has a name.
+pub(super) fn arguments(call: &Function) -> impl Iterator<Item = Option<&Expr>> {
+    let args = if let FunctionArguments::List(list) = &call.args { &list.args[..] } else { &[] };
+    args.iter().map(|arg| if let FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) = arg { Some(value) } else { None })
 }

@@ -2,11 +2,17 @@
 
 use super::names::{name_of, normalized};
 use crate::error::{QueryError, invalid};
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, OrderByKind, Query, SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
-    visit_expressions, visit_relations,
+use crate::exact::written;
+use crate::memory::values::MAX_CONSTANT_BYTES;
+use datafusion::common::Column;
+use datafusion::logical_expr::{
+    self as planned, Distinct, LogicalPlan, Sort, expr::Alias, utils::find_aggregate_exprs,
 };
-use std::ops::ControlFlow;
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Interval,
+    Query, SelectItem, TableFactor, TimezoneInfo, UnaryOperator, Value, visit_expressions, visit_relations,
+};
+use std::{collections::HashSet, ops::ControlFlow};
 
 pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
     match expr {
@@ -16,17 +22,30 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
         {
             invalid!("-a ^ b is ambiguous: write (-a) ^ b or -(a ^ b)")
         }
+        Expr::Function(Function { args: FunctionArguments::List(list), .. }) if list.args.iter().any(is_whole_row) => {
+            invalid!("a function cannot take a table's whole row: name a column")
+        }
+        Expr::Interval(Interval { value, leading_field: Some(unit), .. })
+            if value.to_string().contains('.') && *unit != DateTimeField::Second =>
+        {
+            invalid!("PostgreSQL would drop the fraction of this interval: write its unit inside the quotes")
+        }
         Expr::IsNull(row) | Expr::IsNotNull(row) if matches!(**row, Expr::Tuple(_)) => {
             invalid!("a row cannot be tested for NULL: test its values")
         }
         Expr::Value(value)
             if let Value::SingleQuotedString(text) = &value.value
-                && text.len() > crate::exact::text::MAX_CONSTANT_BYTES =>
+                && text.len() > MAX_CONSTANT_BYTES =>
         {
-            Err(QueryError::Limit(format!("a literal may have {} bytes", crate::exact::text::MAX_CONSTANT_BYTES)))
+            Err(QueryError::Limit(format!("a literal may have {MAX_CONSTANT_BYTES} bytes")))
         }
         _ => Ok(()),
     }
+}
+
+/// DataFusion takes `count(t.*)` for `count(*)`, which also counts the rows that an outer join fills with NULL.
+fn is_whole_row(arg: &FunctionArg) -> bool {
+    matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)))
 }
 
 /// The parser takes `ISNULL` after a result for its name.
@@ -46,28 +65,48 @@ pub(super) fn check_relation(relation: &TableFactor) -> Result<(), QueryError> {
         TableFactor::Table { with_ordinality: true, .. } | TableFactor::Function { with_ordinality: true, .. } => {
             invalid!("WITH ORDINALITY is not supported: use row_number()")
         }
+        TableFactor::Table { args: Some(list), .. } if visit_expressions(&list.args, drops_zone).is_break() => {
+            invalid!("a date or timestamp in a table function cannot have a zone: leave it out, or use timestamptz")
+        }
         _ => Ok(()),
     }
 }
 
+/// The arguments of a table function are worked out by DataFusion alone, which would apply the zone.
+fn drops_zone(expr: &Expr) -> ControlFlow<()> {
+    let (value, data_type) = match expr {
+        Expr::TypedString(typed) => (&typed.value, &typed.data_type),
+        Expr::Cast { expr, data_type, .. } if let Expr::Value(value) = &**expr => (value, data_type),
+        _ => return ControlFlow::Continue(()),
+    };
+    let is_unzoned = matches!(
+        data_type,
+        DataType::Date | DataType::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone)
+    );
+    match &value.value {
+        Value::SingleQuotedString(text) if is_unzoned && written::is_zoned(text) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    }
+}
+
 /// In `select -x as x ... order by abs(x) + x`, the standard means the input's `x` and DataFusion the output's.
-pub(super) fn check_order(query: &Query) -> Result<(), QueryError> {
-    let (SetExpr::Select(select), Some(order)) = (&*query.body, &query.order_by) else { return Ok(()) };
-    let OrderByKind::Expressions(keys) = &order.kind else { return Ok(()) };
-    let groups = if let GroupByExpr::Expressions(groups, _) = &select.group_by { &groups[..] } else { &[] };
-    for item in &select.projection {
-        let SelectItem::ExprWithAlias { expr, alias } = item else { continue };
-        let computes_with_it = |expr: &Expr| {
-            let is_it = |part: &Expr| match part {
-                Expr::Identifier(name) if normalized(name) == normalized(alias) => ControlFlow::Break(()),
-                _ => ControlFlow::Continue(()),
-            };
-            !matches!(expr, Expr::Identifier(_)) && visit_expressions(expr, is_it).is_break()
-        };
-        // In a grouped query, a column that is not a key can stand only in an aggregate, which sees no result.
-        let is_visible = groups.is_empty() || groups.iter().any(|group| name_of(group) == Some(normalized(alias)));
-        if is_visible && computes_with_it(expr) && keys.iter().any(|key| computes_with_it(&key.expr)) {
-            return invalid!("{alias} in ORDER BY could be the column or the result: name the result differently");
+pub(super) fn check_order(sort: &Sort) -> Result<(), QueryError> {
+    let mut below = &*sort.input;
+    while let LogicalPlan::Distinct(Distinct::All(input)) = below {
+        below = input;
+    }
+    let LogicalPlan::Projection(results) = below else { return Ok(()) };
+    let computed = sort.expr.iter().filter(|key| key.expr.try_as_col().is_none());
+    // An aggregate that is still here was given the result in place of its column.
+    let has_aggregate = !find_aggregate_exprs(computed.clone().map(|key| &key.expr)).is_empty();
+    let named: HashSet<_> = computed.flat_map(|key| key.expr.column_refs()).collect();
+    for result in &results.expr {
+        if let planned::Expr::Alias(Alias { expr, name, .. }) = result
+            && named.contains(&Column::from_name(name))
+            && (has_aggregate || results.input.schema().has_column_with_unqualified_name(name))
+            && expr.try_as_col().is_none_or(|column| column.name != *name)
+        {
+            return invalid!("{name} in ORDER BY could be the column or the result: name the result differently");
         }
     }
     Ok(())

@@ -4,8 +4,9 @@
 
 use super::correlated::{CheckSimplified, NoCorrelationLeft};
 use super::keys::ForgetKeys;
-use super::logic::{PushFiltersToTotals, ReorderPlainJoins, SimplifyWithUnknowns};
-use crate::restraint::{ForgetOrders, Restrain};
+use super::logic::SimplifyWithUnknowns;
+use super::moves::{PushFiltersToTotals, ReorderPlainJoins};
+use crate::fences::{ForgetOrders, Restrain};
 use crate::tables::{count::CountFromLedger, order::ReadInOrder};
 use datafusion::optimizer::{self as logical, OptimizerRule};
 use datafusion::physical_optimizer::{self as physical, PhysicalOptimizerRule};

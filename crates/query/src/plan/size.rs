@@ -21,7 +21,7 @@ const MAX_GROUPING_SETS: usize = 256;
 
 pub(super) fn check_statement(statement: &Statement) -> Result<(), QueryError> {
     match statement.visit(&mut Gauge::default()) {
-        ControlFlow::Continue(()) => Ok(()),
+        ControlFlow::Continue(()) => super::expansion::check_statement(statement),
         ControlFlow::Break(()) => Err(QueryError::Limit(format!(
             "a statement may be {MAX_DEPTH} deep, name {MAX_RELATIONS} tables, and have {MAX_COLUMNS} columns \
              and {MAX_GROUPING_SETS} grouping sets"
@@ -39,6 +39,7 @@ pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<(), QueryError> {
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
+    plan.apply_with_subqueries(super::expansion::check_step)?;
     Ok(())
 }
 

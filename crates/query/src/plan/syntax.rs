@@ -1,4 +1,4 @@
-//! Parsing, and the rewrites that must come before DataFusion reads a statement.
+//! The rewrites that must come before DataFusion reads a statement.
 
 use super::refusals;
 use crate::{QueryError, error::invalid};
@@ -6,16 +6,7 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Fetch, LimitClause, Query,
     SetExpr, Statement, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
 };
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
-use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 use std::ops::ControlFlow;
-
-/// Room for a list of 90,000 addresses.
-const MAX_SQL_BYTES: usize = 4 << 20;
-/// Names, keywords and operators. Each can deepen the tree, which is walked and dropped on the stack.
-const MAX_WORDS: usize = 20_000;
-/// A statement with no more than this is shallow enough for any thread's stack.
-const FEW_WORDS: usize = 500;
 
 /// The value of a `$1` parameter.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,39 +18,6 @@ pub enum Param {
     /// Read as a quoted literal would be, so it may be an amount, address, hash or time as well.
     Text(String),
     List(Vec<Param>),
-}
-
-/// Parses any number of statements, and refuses those too deep to handle safely.
-pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
-    if text.len() > MAX_SQL_BYTES {
-        return Err(QueryError::Limit(format!("SQL may have at most {MAX_SQL_BYTES} bytes")));
-    }
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
-    let tokens = tokens.map_err(|error| QueryError::Invalid(error.to_string()))?;
-    let is_flat = |token: &Token| {
-        use Token::*;
-        matches!(token, Whitespace(_) | Comma | LParen | RParen | Number(..) | SingleQuotedString(_) | Placeholder(_))
-    };
-    let words = tokens.iter().filter(|token| !is_flat(&token.token)).count();
-    if words > MAX_WORDS {
-        return Err(QueryError::Limit(format!("SQL may have at most {MAX_WORDS} names, keywords and operators")));
-    }
-    let parse = || {
-        let statements = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_statements();
-        let statements = statements.map_err(|error| QueryError::Invalid(error.to_string()))?;
-        statements.iter().try_for_each(super::size::check_statement).map(|()| statements)
-    };
-    if words <= FEW_WORDS {
-        return parse();
-    }
-    // Even dropping a refused tree takes a deep stack.
-    std::thread::scope(|scope| {
-        let parser = std::thread::Builder::new().stack_size(crate::threads::STACK_BYTES).spawn_scoped(scope, parse);
-        parser
-            .ok()
-            .and_then(|parser| parser.join().ok())
-            .ok_or_else(|| QueryError::Unavailable("the parser could not run".into()))?
-    })
 }
 
 /// Refuses all but queries, fills in `params` if they are given, and keeps every literal exact.
@@ -101,27 +59,22 @@ impl VisitorMut for Preparer<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
         super::names::unwrap_keys(query);
-        flow(
-            refusals::check_order(query)
-                .and_then(|()| refusals::check_ctes(query))
-                .and_then(|()| super::using::resolve(&mut query.body, query.order_by.as_mut())),
-        )
+        flow(refusals::check_ctes(query).and_then(|()| super::using::resolve(&mut query.body, query.order_by.as_mut())))
     }
 
     fn pre_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
-        flow(refusals::check_relation(relation).and_then(|()| super::using::check_nested(relation)))
+        flow(super::using::check_nested(relation))
     }
 
     fn post_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
-        super::keys::mark(relation);
-        ControlFlow::Continue(())
+        flow(refusals::check_relation(relation).map(|()| super::keys::mark(relation)))
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
         fetch_as_limit(query);
         if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
             for count in limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value)) {
-                if matches!(count, Expr::Value(value) if matches!(value.value, Value::SingleQuotedString(_))) {
+                if is_quoted(count) {
                     *count = cast(count.clone(), DataType::BigInt(None));
                 }
             }
@@ -157,10 +110,19 @@ impl Preparer<'_> {
             },
             Expr::UnaryOp { op: UnaryOperator::Plus, expr } => *expr,
             // DataFusion's own negation wraps, and knows no exact numbers.
-            Expr::UnaryOp { op: UnaryOperator::Minus, expr }
-                if !matches!(*expr, Expr::Value(_) | Expr::Interval(_)) =>
-            {
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !takes_sign(&expr) => {
                 super::names::call(super::functions::NEGATE, vec![*expr])
+            }
+            Expr::TypedString(typed) if fitting(&typed.data_type).is_some() => {
+                self.rewrite(cast(Expr::Value(typed.value), typed.data_type))?
+            }
+            Expr::Interval(mut interval) => {
+                if let (Expr::Value(value), None) = (&mut *interval.value, &interval.leading_field)
+                    && let Value::SingleQuotedString(text) = &mut value.value
+                {
+                    *text = crate::exact::written::with_units(text);
+                }
+                Expr::Interval(interval)
             }
             Expr::Cast { kind, expr, data_type, array, format } => {
                 let fitting = fitting(&data_type);
@@ -173,6 +135,15 @@ impl Preparer<'_> {
             other => super::conditions::rewrite(other)?,
         })
     }
+}
+
+fn is_quoted(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(value) if matches!(value.value, Value::SingleQuotedString(_)))
+}
+
+/// Whether DataFusion may negate `expr`. It does that to a literal by writing a minus before its text.
+fn takes_sign(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(value) if !matches!(&value.value, Value::Number(digits, _) if digits.starts_with('-')))
 }
 
 fn cast(expr: Expr, data_type: DataType) -> Expr {
@@ -245,7 +216,13 @@ fn widen_values(body: &mut SetExpr) {
                 matches!(op, Op::Plus | Op::Minus | Op::Multiply | Op::Divide)
                     && (is_numeric(left) || is_numeric(right))
             }
-            Expr::Function(call) => [super::functions::NEGATE, "power"].contains(&&*call.name.to_string()),
+            Expr::Nested(inner) => is_numeric(inner),
+            Expr::Function(call) => match &*call.name.to_string() {
+                super::functions::NEGATE | "round" => {
+                    super::names::arguments(call).next().flatten().is_some_and(is_numeric)
+                }
+                name => name == "power",
+            },
             _ => false,
         }
     }

@@ -1,7 +1,7 @@
 //! Operations on text and lists: patterns as PostgreSQL reads them, and limits on what may be built.
 
 use super::times::text_of;
-use crate::exact::{function::Exact, text::Size};
+use crate::{exact::function::Exact, memory::values::Size};
 use datafusion::logical_expr::{Expr, Like, Operator, ScalarUDF, binary_expr, expr::ScalarFunction, lit};
 
 /// These give more than any one of their arguments, so nesting them could fill the memory.

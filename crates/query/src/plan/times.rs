@@ -1,10 +1,10 @@
 //! Operations on times and intervals that DataFusion would answer differently from PostgreSQL.
 
+use super::exactness::is_constant;
 use crate::error::invalid;
 use crate::exact::time::{self, Clock, INTERVAL, WALL_TIME, instant_type};
-use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact};
+use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, written::Written};
 use datafusion::arrow::datatypes::DataType::{self, Date32, Duration, Int64, Interval, Timestamp};
-use datafusion::arrow::datatypes::TimeUnit;
 use datafusion::common::{ExprSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, ScalarUDF, cast, lit};
 
@@ -71,16 +71,17 @@ pub(super) fn check_ordered<'a>(keys: impl IntoIterator<Item = &'a Expr>, schema
 
 /// A cast that the user wrote, from or to a time.
 pub(super) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
-    let written = |is_zoned| time::parse(text_of(&expr)?, is_zoned);
     Ok(match (from, to) {
         _ if from.is_numeric() || to.is_numeric() => {
             return invalid!("times and numbers do not mix: use extract(epoch from ...) or to_timestamp");
         }
-        (_, Timestamp(TimeUnit::Microsecond, zone)) if let Some(micros) = written(zone.is_some()) => {
-            lit(ScalarValue::TimestampMicrosecond(Some(micros), zone.clone()))
-        }
-        (_, Date32) if let Some(micros) = written(false) => {
-            cast(lit(ScalarValue::TimestampMicrosecond(Some(micros), None)), Date32)
+        _ if from.is_string()
+            && let Some(written) = Written::of(to) =>
+        {
+            match expr {
+                Expr::Literal(text, _) => lit(ScalarValue::try_from_array(&written.read(&text.to_array()?)?, 0)?),
+                other => clock(Clock::Read(written), other),
+            }
         }
         (Timestamp(..), _) if to.is_string() => clock(Clock::Text, expr),
         _ => cast(expr, to.clone()),
@@ -94,16 +95,19 @@ pub(super) fn as_text(expr: &mut Expr, data_type: &DataType) {
     }
 }
 
+/// The type in which values meet, if one of them is a date, a time or an interval.
+pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
+    Some(match types.iter().find(|other| other.is_temporal())? {
+        span if is_span(span) => INTERVAL,
+        _ if types.iter().any(|other| matches!(other, Timestamp(_, Some(_)))) => instant_type(),
+        _ if types.iter().any(|other| matches!(other, Timestamp(..))) => WALL_TIME,
+        other => other.clone(),
+    })
+}
+
 /// Readies values that are compared. DataFusion would order intervals by months, then days, then the rest.
 pub(super) fn compare(exprs: &mut [&mut Expr], types: &[DataType]) -> Result<()> {
-    let is_zoned = types.iter().any(|other| matches!(other, Timestamp(_, Some(_))));
-    let common = match types.iter().find(|other| other.is_temporal()) {
-        None => return Ok(()),
-        Some(span) if is_span(span) => INTERVAL,
-        _ if is_zoned => instant_type(),
-        _ if types.iter().any(|other| matches!(other, Timestamp(..))) => WALL_TIME,
-        Some(other) => other.clone(),
-    };
+    let Some(common) = common_type(types) else { return Ok(()) };
     for (expr, from) in exprs.iter_mut().zip(types) {
         if from.is_numeric() || text_of(expr).is_some() {
             **expr = converted(std::mem::take(*expr), from, &common)?;
@@ -132,13 +136,19 @@ pub(super) fn part(function: &ScalarUDF, args: &[Expr], schema: &dyn ExprSchema)
         Some(Exact::Apply(Operation::Divide).call(vec![Exact::Cast(NUMERIC).call(vec![micros]), lit(unit)]))
     };
     let within_minute = || function.call(vec![lit("microsecond"), time.clone()]);
-    Ok(match (name.trim_end_matches('s'), &from) {
+    Ok(match (&*name, &from) {
         ("epoch", _) if is_span(&from) => over(clock(Clock::Length { is_compared: false }, time.clone()), 1_000_000),
-        ("day", _) => None,
+        // A difference of times that meets an interval has all its days turned into hours.
+        ("day" | "days", Interval(_)) if !is_constant(time) => {
+            return invalid!("the days of this interval cannot be extracted: divide its epoch by 86400");
+        }
+        ("day" | "days", _) => None,
         _ if is_span(&from) => return invalid!("only day and epoch can be extracted from an interval"),
         ("epoch", Timestamp(..) | Date32) => over(cast(cast(time.clone(), instant_type()), Int64), 1_000_000),
-        ("second", _) => over(within_minute(), 1_000_000),
-        ("millisecond", _) => over(within_minute(), 1000),
+        ("s" | "sec" | "secs" | "second" | "seconds", _) => over(within_minute(), 1_000_000),
+        ("ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecond" | "milliseconds", _) => {
+            over(within_minute(), 1000)
+        }
         _ => None,
     })
 }

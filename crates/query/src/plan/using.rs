@@ -3,7 +3,7 @@
 //! DataFusion keeps both sides' columns and picks one for the bare name, without regard to which side an outer join
 //! fills with NULL, and in `WHERE` it calls the name ambiguous. So the name is replaced with what it stands for.
 
-use super::names::{call, name_of, normalized};
+use super::names::{arguments, call, name_of, normalized};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Ident, Join, JoinConstraint, JoinOperator, OrderBy, OrderByKind, Query, ReplaceSelectElement,
@@ -113,7 +113,7 @@ impl Shared {
             let meaning = match (side, left.clone(), right.clone()) {
                 (Side::Inner | Side::Right, _, Some(right)) => right,
                 (Side::Left, Some(left), _) => left,
-                (Side::Full, Some(left), Some(right)) => call("coalesce", vec![left, right]),
+                (Side::Full, Some(left), Some(right)) => first_known(left, right),
                 // DataFusion takes the first column of that name, which is the left one.
                 (Side::Inner | Side::Left, ..) if !needs_on => {
                     self.star_is_unsafe |= side == Side::Left;
@@ -188,6 +188,13 @@ impl VisitorMut for Shared {
         }
         ControlFlow::Continue(())
     }
+}
+
+/// One flat `coalesce` for a chain of full joins: each that is nested in another would be planned twice.
+fn first_known(left: Expr, right: Expr) -> Expr {
+    let earlier =
+        if let Expr::Function(chain) = &left { arguments(chain).flatten().cloned().collect() } else { vec![left] };
+    call("coalesce", [earlier, vec![right]].concat())
 }
 
 fn side_of(operator: &mut JoinOperator) -> Option<(Side, &mut JoinConstraint)> {

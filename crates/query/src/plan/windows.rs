@@ -2,9 +2,12 @@
 
 use super::names::normalized;
 use crate::error::{QueryError, invalid};
-use datafusion::common::{DFSchema, Result};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{AggregateFunctionParams, WindowFunction};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, WindowFrameUnits, WindowFunctionDefinition};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+};
 use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Select, WindowSpec, WindowType, visit_expressions_mut};
 use std::ops::ControlFlow;
 
@@ -63,7 +66,12 @@ pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()>
     let is_aggregate = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_));
     let is_sliding = is_aggregate && !call.params.window_frame.start_bound.is_unbounded();
     let has_floats = || args.iter().any(|arg| arg.get_type(schema).is_ok_and(|it| it.is_floating()));
+    let (frame, key) = (&call.params.window_frame, call.params.order_by.first());
+    let is_by_date = key.is_some_and(|key| matches!(key.expr.get_type(schema), Ok(DataType::Date32)));
     match name {
+        _ if is_by_date && [&frame.start_bound, &frame.end_bound].into_iter().any(has_hours) => {
+            invalid!("a RANGE over dates takes whole days: cast them to timestamp")
+        }
         "array_agg" | "string_agg" => invalid!("{name} over a window would copy its rows into every row: use GROUP BY"),
         "lag" | "lead" if args.get(1).and_then(Expr::as_literal).is_some_and(|offset| offset.is_null()) => {
             invalid!("the offset of {name} cannot be NULL")
@@ -74,6 +82,13 @@ pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()>
         }
         _ => Ok(()),
     }
+}
+
+/// DataFusion would drop them when it adds them to a date.
+fn has_hours(bound: &WindowFrameBound) -> bool {
+    use WindowFrameBound::{Following, Preceding};
+    let (Preceding(offset) | Following(offset)) = bound else { return false };
+    matches!(offset, ScalarValue::IntervalMonthDayNano(Some(offset)) if offset.nanoseconds != 0)
 }
 
 /// PostgreSQL hands a sorted subquery's rows on in order. Here only the function's own `ORDER BY` decides it.

@@ -1,5 +1,6 @@
 //! `generate_series` and `range`, with their ends kept where the check of limits can find them.
 
+use crate::error::invalid;
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
 use datafusion::catalog::{Session, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
@@ -20,6 +21,9 @@ impl SeriesFunction {
 impl TableFunctionImpl for SeriesFunction {
     fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
         let mut written = args.exprs().iter().map(in_nanoseconds).collect::<Result<Vec<_>>>()?;
+        if written.iter().any(goes_both_ways) {
+            return invalid!("the parts of a series' step must have one sign: subtract from its values instead");
+        }
         let rows = self.0.function().call_with_args(TableFunctionArgs::new(&written, args.session()))?;
         written.truncate(2);
         let data_type = rows.schema().field(0).data_type().clone();
@@ -30,6 +34,13 @@ impl TableFunctionImpl for SeriesFunction {
         }
         Ok(Arc::new(Series { rows, ends }))
     }
+}
+
+/// DataFusion takes a series with a step such as `1 month -1 day` to fall, and so gives no rows.
+fn goes_both_ways(step: &Expr) -> bool {
+    let Some(ScalarValue::IntervalMonthDayNano(Some(step))) = step.as_literal() else { return false };
+    let parts = [step.months.into(), step.days.into(), step.nanoseconds];
+    parts.iter().any(|&part| part < 0) && parts.iter().any(|&part| part > 0)
 }
 
 /// DataFusion's series take times in no other unit.

@@ -89,8 +89,54 @@ async fn oversized_questions_and_answers_are_refused() {
     }
     assert_eq!(query::parse(&format!("select 1{}", " + 1".repeat(19_000))).unwrap_err().code(), "limit");
     assert_eq!(cluster.outcome(&format!("select 1{}", " + 1".repeat(120)), Ask::default()).await, "ok");
-    let nested = format!("select {}1{}", "(".repeat(5000), ")".repeat(5000));
-    assert_eq!(cluster.outcome(&nested, Ask::default()).await, "invalid");
+}
+
+/// `core`, put `times` in place of the `X` in `form`.
+fn nested(form: &str, times: usize, core: &str) -> String {
+    let (before, after) = form.split_once('X').unwrap();
+    [&before.repeat(times), core, &after.repeat(times)].concat()
+}
+
+/// A CTE for each of `steps`, in which `T` is the one before.
+fn chained(step: &str, steps: usize) -> String {
+    let cte = |n: usize| format!(", t{} as ({})", n + 1, step.replace('T', &format!("t{n}")));
+    let ctes: String = (0..steps).map(cte).collect();
+    format!("with t0 as (select block x from blocks){ctes} select count(*) from t{steps} where x < 0")
+}
+
+/// Each of these overflowed a stack, or would have kept a thread busy for years.
+#[tokio::test]
+async fn deep_nesting_is_refused_or_answered_at_once() {
+    let select = |form, times, core| format!("select {} from blocks where block = 3", nested(form, times, core));
+    let refused = [
+        select("(X)", 5000, "1"),
+        select("interval X", 9000, "1"),
+        select("interval day X", 200, "1"),
+        select("cast(X)", 40, "1"),
+        select("position(X)", 40, "'a'"),
+        format!("select null::{}", nested("X[]", 9000, "int")),
+        format!("select null::{}", nested("array<X>", 6000, "int")),
+        format!("select null::{}", nested("table(a X)", 6000, "int")),
+        select("coalesce(X, 1)", 40, "nullif(block, 1)"),
+        select("(X between false and true)", 22, "(block = 1)"),
+        select("((X, 1) > (true, 1))", 22, "(block = 1)"),
+        select("((X, 1) in ((true, 1), (true, 2), (true, 3)))", 20, "(block = 1)"),
+        select("(X > any(array[true, block = 2]))", 20, "(block = 1)"),
+        select("from_block not in (select from_block from funds where X)", 14, "true"),
+        chained("select * from T union all select * from T", 40),
+        chained("select x + x x from T", 40),
+        chained(&format!("select x{} x from T", " + 1".repeat(20)), 400),
+    ];
+    let cluster = Cluster::new().await;
+    cluster.expect(&refused.map(|sql| (sql, "!limit"))).await;
+    let joins: String = (0..30).map(|n| format!(" full join (select fund from funds) f{n} using (fund)")).collect();
+    let answered = [
+        (select("abs(X)", 40, "block"), "3"),
+        (select("coalesce(null, X)", 30, "block"), "3"),
+        (format!("select min(fund), count(*) from funds{joins}"), "alpha 2"),
+        (chained("select x from T", 200), "0"),
+    ];
+    cluster.expect(&answered).await;
 }
 
 #[tokio::test]
@@ -140,4 +186,15 @@ async fn statements_are_described_and_then_run_with_parameters() {
     assert_eq!(session.run(sql, params("512")).await.err().unwrap().code(), "past_watermark");
     assert_eq!(session.run(sql, Vec::new()).await.err().unwrap().code(), "invalid");
     assert!(session.tables().iter().any(|(name, columns)| name == "approvals" && columns.index_of("tx_hash").is_ok()));
+}
+
+#[tokio::test]
+async fn a_negative_parameter_can_be_negated() {
+    let cluster = Cluster::new().await;
+    let session = cluster.engine().session(cluster.engine().pin(Ask::default()).await.unwrap(), &user(None));
+    let run = async |sql, number: &str| to_json(session.run(sql, vec![Param::Number(number.into())]).await?).await;
+    assert_eq!(run("select -$1, - -$1, 1 - $1", "-5").await.unwrap()["rows"], json!([[5, -5, 6]]));
+    assert_eq!(run("select -$1", "-0.5").await.unwrap()["rows"], json!([["0.5"]]));
+    assert_eq!(run("select x / 2 from (values (-$1)) v(x)", "-5").await.unwrap()["rows"], json!([[2]]));
+    assert!(run("select -$1", "-9223372036854775808").await.unwrap_err().to_string().contains("64 bits"));
 }

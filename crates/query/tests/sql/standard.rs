@@ -213,6 +213,94 @@ async fn times_and_text_follow_postgres() {
 }
 
 #[tokio::test]
+async fn a_quotient_has_a_fraction_where_postgres_gives_one() {
+    let totals = "(select sum(block) s, sum(case when block < 100 then 1 else 0 end) few, count(*) n from blocks) t";
+    let cases = [
+        ("select ceil(extract(month from date '2025-04-01') / 3), date_part('day', date '2025-04-07') / 2".into(), "2 3.5"),
+        ("select m / 5 from (select extract(month from time) m from blocks group by rollup (extract(month from time))) t order by 1".into(), "2.4"),
+        ("select round(count(*), 2) / 5, floor(max(block)) / 2, abs(max(block)) / 2 from blocks".into(), "102.4 255.5 255"),
+        (format!("select s / n, few / n, s::bigint / n, coalesce(s, 0) / n from {totals}"), "255.5 0 255 255.5"),
+        (format!("select max(s) / 512, (select s from {totals}) / 512 from {totals}"), "255.5 255.5"),
+        ("select sum(case when block < 128 then 1 end) / count(*), length(sum(block)::text) / 4 from blocks".into(), "0.25 1"),
+        ("select x / 2 from (values (3), (-(1))) v(x) order by x desc".into(), "1"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn text_is_read_as_the_time_that_postgres_reads() {
+    let cases = [
+        (
+            "select '2025-03-31 01:00:00 +02:00'::date, '2025-03-31 23:59:59.9999999'::date, '2025-3-4'::date",
+            "2025-03-31 2025-03-31 2025-03-04",
+        ),
+        (
+            "select x::date, x::timestamp::text, x::timestamptz::text from (values ('2025-03-31 01:00+02')) v(x)",
+            "2025-03-31 2025-03-31 01:00:00 2025-03-30 23:00:00+00",
+        ),
+        (
+            "select '2025-07-31 10:00:00 Europe/London'::timestamptz::text, '2025-07-31 10:00:00 Europe/London'::timestamp::text",
+            "2025-07-31 09:00:00+00 2025-07-31 10:00:00",
+        ),
+        ("select '2025-07-31 10:00:00 CET'::timestamptz", "!not a date or time"),
+        ("select '2025-03-31 23:59:60'::timestamp", "!not a date or time"),
+        (
+            "select count(*) from (values ('none'), ('2025-03-31')) v(x) where x <> 'none' and x::date > '2025-01-01'",
+            "1",
+        ),
+        ("select extract(epoch from '1'::interval), extract(epoch from -interval '1 day 2 hours')", "1 -93600"),
+        ("select (date '2025-02-01' + interval '1 month - 1 day')::date", "2025-02-28"),
+        ("select interval '1.5' day", "!fraction"),
+        ("select * from generate_series(date '2025-01-01', date '2025-03-01', interval '1 month -1 day')", "!one sign"),
+        (
+            "select * from generate_series('2025-01-01 01:00:00+02'::timestamp, timestamp '2025-01-02', interval '1 day')",
+            "!cannot have a zone",
+        ),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn mixed_types_and_shadowed_names_follow_postgres() {
+    let v = "(values (1, 9), (1, 11), (2, 30), (3, -5)) v(k, n)";
+    let noon = "timestamptz '2025-03-01 12:00Z'";
+    let cases = [
+        (
+            format!("select (greatest({noon}, date '2025-01-01') at time zone 'Asia/Tokyo')::text"),
+            "2025-03-01 21:00:00",
+        ),
+        (
+            format!("select (case when k = 1 then date '2025-01-01' else {noon} end)::text from {v} order by k"),
+            "2025-01-01 00:00:00+00",
+        ),
+        (
+            format!("select x::text from (select date '2025-01-01' x union all select {noon}) t order by x"),
+            "2025-01-01 00:00:00+00",
+        ),
+        (
+            format!("select coalesce(null::date, '2025-01-01'), max(case when k = 1 then '100' else n end) from {v}"),
+            "2025-01-01 100",
+        ),
+        ("select min(x) from (select '10' x union all select 9) t".into(), "9"),
+        ("select date_part('sec', timestamp '2025-03-01 00:00:01.5'), numeric(3, 1) '1.55'".into(), "1.5 1.6"),
+        ("select extract(day from max(time) - min(time) + interval '1 hour') from blocks".into(), "!its epoch"),
+        (
+            "select count(*) over (order by time::date range interval '36 hours' preceding) from blocks".into(),
+            "!whole days",
+        ),
+        ("select floor(log(1000::float8)), log(10, 1000), log(2, 536870912)".into(), "3.0 3.0 29.0"),
+        ("select count(g.*) from funds left join gaps g on false".into(), "!whole row"),
+        (format!("select k, sum(n) as n from {v} group by k order by sum(n) desc"), "2 30"),
+        (format!("select k as n from {v} order by -n"), "!name the result differently"),
+        (format!("select max(n) as n from {v} group by k order by min(n)"), "!name the result differently"),
+        (format!("select k as m from {v} order by -m"), "3"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
 async fn no_function_builds_without_limit() {
     let doubled = (0..20).fold("select hash x from blocks".into(), |inner: String, _| {
         format!("select concat(x, x) x from ({inner} limit 9) t")

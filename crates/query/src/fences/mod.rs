@@ -1,80 +1,22 @@
-//! Holds back the steps of a plan that would pass the limits on time and memory, or trust an order that is not there.
+//! A step that passes rows on unchanged, and stands where DataFusion has to be held back.
+
+mod orders;
+mod restraint;
+
+pub(crate) use {orders::ForgetOrders, restraint::Restrain};
 
 use crate::memory::{Copying, Seen};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, Statistics, config::ConfigOptions};
+use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
-use datafusion::physical_plan::{coop::CooperativeExec, stream::RecordBatchStreamAdapter};
-use datafusion::physical_plan::{scalar_subquery::ScalarSubqueryExec, unnest::UnnestExec};
 use futures::StreamExt;
 use std::{fmt, sync::Arc};
 
 type Plan = Arc<dyn ExecutionPlan>;
-
-#[derive(Debug)]
-pub(crate) struct Restrain;
-
-impl PhysicalOptimizerRule for Restrain {
-    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let restrain = |node: Plan| {
-            let mut copyings = Copying::of(&node).into_iter();
-            let node = node.map_children(|input| match copyings.next().flatten() {
-                Some(copying) => Ok(Transformed::yes(Arc::new(FenceExec::new(input, Fence::Copied(copying))) as _)),
-                None => Ok(Transformed::no(input)),
-            })?;
-            // A join can give rows without end from inputs that it holds, and only scans yield the thread.
-            let is_endless = node.data.children().len() > 1 || node.data.is::<UnnestExec>();
-            Ok(if is_endless { Transformed::yes(Arc::new(CooperativeExec::new(node.data)) as _) } else { node })
-        };
-        Ok(plan.transform_up(restrain)?.data)
-    }
-
-    fn name(&self) -> &str {
-        "Restrain"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
-}
-
-/// DataFusion carries what it knows of a column's order, value or partition through steps that do not keep it, such as
-/// `ROLLUP` and outer joins. So it is left to reason only within runs of filters, projections and sorts. This rule must
-/// come before those that use such knowledge.
-#[derive(Debug)]
-pub(crate) struct ForgetOrders;
-
-impl PhysicalOptimizerRule for ForgetOrders {
-    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let forget = |node: Plan| {
-            let fenced = |node| Arc::new(FenceExec::new(node, Fence::Unknown)) as _;
-            Ok(if is_opaque(&node) { Transformed::yes(fenced(node)) } else { Transformed::no(node) })
-        };
-        Ok(plan.transform_up(forget)?.data)
-    }
-
-    fn name(&self) -> &str {
-        "ForgetOrders"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
-}
-
-fn is_opaque(node: &Plan) -> bool {
-    let groups = |step: &AggregateExec| *step.mode() != AggregateMode::Partial || step.group_expr().has_grouping_set();
-    let is_window = node.is::<WindowAggExec>() || node.is::<BoundedWindowAggExec>();
-    let has_inputs = node.children().len() > 1 && !node.is::<ScalarSubqueryExec>();
-    node.downcast_ref().is_some_and(groups) || is_window || has_inputs || node.is::<UnnestExec>()
-}
 
 #[derive(Clone, Debug)]
 enum Fence {

@@ -1,12 +1,10 @@
-//! Kernels for text: `LIKE` patterns, and the limits on what functions may build.
+//! The limits on the text and lists that functions may build.
 
-use super::convert::strict_cast;
-use crate::QueryError;
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use crate::{QueryError, exact::convert::strict_cast};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::arrow::{compute::max, error::ArrowError};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
 /// No memory pool counts what a function builds, and it builds that for a whole batch of rows at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,24 +74,4 @@ pub(crate) fn longest(values: &ArrayRef) -> Result<usize, ArrowError> {
         other if other.is_nested() => values.to_data().get_slice_memory_size()?,
         _ => 0,
     })
-}
-
-/// `LIKE` patterns that use `escape`, as ones that use a backslash.
-pub(crate) fn with_backslashes(patterns: &ArrayRef, escape: char) -> Result<ArrayRef, QueryError> {
-    let rewrite = |pattern: &str| {
-        let (mut out, mut is_escaped) = (String::new(), false);
-        for c in pattern.chars() {
-            match c {
-                _ if is_escaped => out.push(c),
-                _ if c == escape => out.push('\\'),
-                '\\' => out.push_str(r"\\"),
-                _ => out.push(c),
-            }
-            is_escaped = !is_escaped && c == escape;
-        }
-        if is_escaped { crate::error::invalid!("a LIKE pattern ends with its escape character") } else { Ok(out) }
-    };
-    let patterns = strict_cast(patterns, &DataType::Utf8)?;
-    let rewritten = patterns.as_string::<i32>().iter().map(|pattern| pattern.map(rewrite).transpose());
-    Ok(Arc::new(rewritten.collect::<Result<StringArray, QueryError>>()?))
 }

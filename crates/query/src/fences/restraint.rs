@@ -1,0 +1,36 @@
+//! Holds back the steps of a plan that would pass the limits on time and memory.
+
+use super::{Fence, FenceExec, Plan};
+use crate::memory::Copying;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, config::ConfigOptions};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::{coop::CooperativeExec, unnest::UnnestExec};
+use std::sync::Arc;
+
+#[derive(Debug)]
+pub(crate) struct Restrain;
+
+impl PhysicalOptimizerRule for Restrain {
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        let restrain = |node: Plan| {
+            let mut copyings = Copying::of(&node).into_iter();
+            let node = node.map_children(|input| match copyings.next().flatten() {
+                Some(copying) => Ok(Transformed::yes(Arc::new(FenceExec::new(input, Fence::Copied(copying))) as _)),
+                None => Ok(Transformed::no(input)),
+            })?;
+            // A join can give rows without end from inputs that it holds, and only scans yield the thread.
+            let is_endless = node.data.children().len() > 1 || node.data.is::<UnnestExec>();
+            Ok(if is_endless { Transformed::yes(Arc::new(CooperativeExec::new(node.data)) as _) } else { node })
+        };
+        Ok(plan.transform_up(restrain)?.data)
+    }
+
+    fn name(&self) -> &str {
+        "Restrain"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}

@@ -1,0 +1,103 @@
+//! PostgreSQL's dialect, with a limit on the parser's work.
+//!
+//! The parser goes back after a mistake and reads the same tokens another way, at each level of nesting. Its own limit
+//! on depth also misses a run such as `interval interval ...`.
+
+use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use std::{any::TypeId, cell::Cell};
+
+/// The parser's own default.
+pub(super) const MAX_NESTING: usize = 50;
+/// The operands that any statement may have read, and how many more for each of its tokens.
+const FREE_OPERANDS: usize = 20_000;
+const OPERANDS_PER_TOKEN: usize = 4;
+
+/// For parsing one text, which [`PostgreSqlDialect`] has made into tokens.
+#[derive(Debug)]
+pub(super) struct Bounded {
+    operands_left: Cell<usize>,
+    depth: Cell<usize>,
+    /// The next operand has been counted, and is left to the parser.
+    is_counted: Cell<bool>,
+}
+
+impl Bounded {
+    pub fn new(tokens: usize) -> Self {
+        let operands_left = Cell::new(FREE_OPERANDS + OPERANDS_PER_TOKEN * tokens);
+        Self { operands_left, depth: Cell::new(0), is_counted: Cell::new(false) }
+    }
+
+    /// Whether the parser was stopped. It may then report any error, or none.
+    pub fn is_spent(&self) -> bool {
+        self.operands_left.get() == 0
+    }
+}
+
+macro_rules! as_in_postgres {
+    ($($flag:ident)+) => {
+        $(fn $flag(&self) -> bool { PostgreSqlDialect {}.$flag() })+
+    };
+}
+
+impl Dialect for Bounded {
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        if self.is_counted.take() {
+            return None;
+        }
+        let depth = self.depth.get();
+        self.operands_left.update(|left| if depth < MAX_NESTING { left.saturating_sub(1) } else { 0 });
+        if self.is_spent() {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        self.depth.set(depth + 1);
+        self.is_counted.set(true);
+        let operand = parser.parse_prefix();
+        self.depth.set(depth);
+        Some(operand)
+    }
+
+    /// Only the JSON functions need it, and it has each argument read twice: a million times, twenty calls deep.
+    fn supports_named_fn_args_with_expr_name(&self) -> bool {
+        false
+    }
+
+    fn dialect(&self) -> TypeId {
+        PostgreSqlDialect {}.dialect()
+    }
+
+    fn is_identifier_start(&self, c: char) -> bool {
+        PostgreSqlDialect {}.is_identifier_start(c)
+    }
+
+    fn is_identifier_part(&self, c: char) -> bool {
+        PostgreSqlDialect {}.is_identifier_part(c)
+    }
+
+    fn is_reserved_for_identifier(&self, keyword: Keyword) -> bool {
+        PostgreSqlDialect {}.is_reserved_for_identifier(keyword)
+    }
+
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        PostgreSqlDialect {}.get_next_precedence(parser)
+    }
+
+    fn prec_value(&self, precedence: Precedence) -> u8 {
+        PostgreSqlDialect {}.prec_value(precedence)
+    }
+
+    // Every other flag that `PostgreSqlDialect` sets.
+    as_in_postgres! {
+        supports_unicode_string_literal supports_filter_during_aggregation supports_group_by_expr allow_extract_custom
+        allow_extract_single_quotes supports_create_index_with_clause supports_explain_with_utility_options
+        supports_listen_notify supports_factorial_operator supports_bitwise_shift_operators supports_comment_on
+        supports_load_extension supports_named_fn_args_with_colon_operator supports_empty_projections
+        supports_nested_comments supports_string_escape_constant supports_numeric_literal_underscores
+        supports_array_typedef_with_brackets supports_geometric_types supports_set_names
+        supports_alter_column_type_using supports_notnull_operator supports_interval_options
+        supports_insert_table_alias supports_create_table_like_parenthesized supports_select_wildcard_with_alias
+        supports_comma_separated_trim supports_xml_expressions supports_comment_optimizer_hint
+    }
+}

@@ -1,0 +1,130 @@
+//! Limits what a statement grows to as it is planned. Nothing can stop the planner, and it copies a CTE wherever that
+//! is named, and some operands into each branch of a `CASE`. Nesting those doubles its work at each level.
+
+use super::lineage::{self, Scope, Source};
+use super::names::{name_of, normalized};
+use crate::QueryError;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{self as planned, LogicalPlan};
+use datafusion::sql::sqlparser::ast::{Expr, Query, Statement, TableFactor, Visit, Visitor};
+use std::{collections::HashMap, ops::ControlFlow};
+
+/// Names and operators, with all their copies.
+const MAX_TERMS: usize = 100_000;
+/// Room for the deepest expression that may be written, as it is planned.
+const MAX_LEVELS: usize = 2 * super::size::MAX_DEPTH;
+
+type Walk = datafusion::common::Result<TreeNodeRecursion>;
+
+fn too_large() -> QueryError {
+    QueryError::Limit(format!(
+        "with its CTEs, computed columns and repeated operands written out, a statement may have {MAX_TERMS} terms, \
+         {MAX_LEVELS} deep"
+    ))
+}
+
+pub(super) fn check_statement(statement: &Statement) -> Result<(), QueryError> {
+    statement.visit(&mut Terms::default()).continue_value().ok_or_else(too_large)
+}
+
+#[derive(Default)]
+struct Terms {
+    /// For each open node, the terms of each of its parts so far.
+    open: Vec<Vec<usize>>,
+    /// The name of each CTE, by the address of its query.
+    names: HashMap<*const Query, String>,
+    ctes: HashMap<String, usize>,
+}
+
+impl Terms {
+    fn enter(&mut self) -> ControlFlow<()> {
+        self.open.push(Vec::new());
+        ControlFlow::Continue(())
+    }
+
+    /// Gives the terms of the node that ends. `added` gives those that it has beyond one copy of each part.
+    fn leave(&mut self, added: impl FnOnce(&[usize]) -> usize) -> ControlFlow<(), usize> {
+        let parts = self.open.pop().unwrap_or_default();
+        let terms = parts.iter().sum::<usize>() + added(&parts);
+        self.open.last_mut().into_iter().for_each(|siblings| siblings.push(terms));
+        if terms > MAX_TERMS { ControlFlow::Break(()) } else { ControlFlow::Continue(terms) }
+    }
+}
+
+/// The terms that `expr` adds to those of its operands.
+fn added_by(expr: &Expr, operands: &[usize]) -> usize {
+    let (first, all) = (operands.first().copied().unwrap_or(0), operands.iter().sum::<usize>());
+    let is_row =
+        |operand: &Expr| matches!(operand, Expr::Tuple(_)) || name_of(operand).is_some_and(|name| name == "row");
+    match expr {
+        Expr::Value(_) | Expr::Tuple(_) => 0,
+        Expr::Between { .. } => 1 + first,
+        Expr::BinaryOp { left, .. } if is_row(left) => 1 + all,
+        Expr::InList { expr, list, .. } if is_row(expr) => (1 + first) * list.len(),
+        Expr::InSubquery { negated: true, .. } | Expr::AnyOp { .. } | Expr::AllOp { .. } => 1 + 4 * all,
+        Expr::Function(_) if matches!(name_of(expr).as_deref(), Some("coalesce" | "nvl" | "ifnull")) => {
+            1 + all - operands.last().unwrap_or(&0)
+        }
+        _ => 1,
+    }
+}
+
+impl Visitor for Terms {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.names.extend(ctes.map(|cte| (&raw const *cte.query, normalized(&cte.alias.name))));
+        self.enter()
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        let terms = self.leave(|_| 1)?;
+        if let Some(name) = self.names.remove(&&raw const *query) {
+            // It counts where it is named.
+            self.open.last_mut().and_then(Vec::pop);
+            self.ctes.entry(name).and_modify(|known| *known = terms.max(*known)).or_insert(terms);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<()> {
+        self.enter()
+    }
+
+    fn post_visit_table_factor(&mut self, relation: &TableFactor) -> ControlFlow<()> {
+        let name = if let TableFactor::Table { name, .. } = relation { name.0.last() } else { None };
+        let cte = name.and_then(|name| self.ctes.get(&normalized(name.as_ident()?))).copied();
+        self.leave(|_| cte.unwrap_or(1)).map_continue(drop)
+    }
+
+    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.enter()
+    }
+
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.leave(|operands| added_by(expr, operands)).map_continue(drop)
+    }
+}
+
+/// A condition on a computed column gets that column's expression, and so on down: `x + x as x` doubles it each time.
+pub(super) fn check_step(step: &LogicalPlan) -> Walk {
+    let inputs = step.inputs();
+    step.apply_expressions(|expr| write_out(expr, &inputs, 0, &mut 0))
+}
+
+fn write_out(expr: &planned::Expr, scope: &Scope, depth: usize, terms: &mut usize) -> Walk {
+    *terms += usize::from(expr.as_literal().is_none());
+    if *terms > MAX_TERMS || depth > MAX_LEVELS {
+        return Err(too_large().into());
+    }
+    for source in expr.try_as_col().map_or_else(Vec::new, |column| lineage::of_column(column, scope)) {
+        if let Source::Computed(expr, step) = source
+            && !matches!(step, LogicalPlan::Values(_))
+        {
+            write_out(expr, &step.inputs(), depth, terms)?;
+        }
+    }
+    let depth = depth + usize::from(!matches!(expr, planned::Expr::Alias(_)));
+    expr.apply_children(|operand| write_out(operand, scope, depth, terms))
+}

@@ -1,0 +1,59 @@
+//! Evaluates what may fail only for the rows that the conditions beside it leave, as in `d <> 0 and x / d > 1`.
+
+use super::logic::is_logic;
+use crate::exact::{ADDRESS, arithmetic::Operation, function::Exact, time::Clock};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, case, lit, utils::split_binary_owned};
+
+/// Whether `expr` divides by a value of the row, converts one to a type that may not hold it, or computes a float.
+fn may_fail(expr: &Expr) -> bool {
+    use Operation::{Div, Divide, Remainder};
+    let fails = |expr: &Expr| {
+        Ok(match (expr, Exact::of(expr)) {
+            (_, Some((Exact::Apply(Divide | Div | Remainder), [_, divisor]))) => {
+                !super::exactness::is_constant(divisor)
+            }
+            (_, Some((Exact::Cast(to), _))) => *to == ADDRESS || to.is_integer(),
+            (_, Some((Exact::Finite | Exact::Time(Clock::Read(_)), _))) => true,
+            _ => false,
+        })
+    };
+    expr.exists(fails).unwrap_or(false)
+}
+
+/// The simplifier turns a `CASE` of truth values into `AND` and `OR`, which evaluate every branch. It leaves
+/// `CASE true WHEN` alone.
+pub(super) fn keep_lazy(branches: &mut Case) {
+    let parts = branches.when_then_expr.iter().flat_map(|(when, then)| [when, then]).chain(&branches.else_expr);
+    if branches.expr.is_none() && parts.skip(1).any(|part| may_fail(part)) {
+        branches.expr = Some(Box::new(lit(true)));
+    }
+}
+
+/// Evaluates the terms of an `AND` or `OR` that may fail only for rows that the other terms leave open.
+pub(super) fn guarded(expr: Expr) -> Result<Transformed<Expr>> {
+    if may_fail(&expr) { expr.transform_down(guard) } else { Ok(Transformed::no(expr)) }
+}
+
+fn guard(expr: Expr) -> Result<Transformed<Expr>> {
+    let operator = match &expr {
+        Expr::BinaryExpr(binary) if is_logic(&expr) && may_fail(&expr) => binary.op,
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let (risky, safe): (Vec<_>, Vec<_>) = split_binary_owned(expr, operator).into_iter().partition(may_fail);
+    let join = |left, right| binary_expr(left, operator, right);
+    let deciding = operator == Operator::Or;
+    let mut before = safe.into_iter().reduce(join);
+    let mut terms = Vec::from_iter(before.clone());
+    for term in risky {
+        let inner = term.clone().transform_down(guard)?.data;
+        terms.push(match before.clone() {
+            Some(before) => case(before).when(lit(deciding), lit(deciding)).otherwise(inner.clone())?,
+            None => inner.clone(),
+        });
+        // With no safe term, the first is all that can guard the rest.
+        before.get_or_insert(inner);
+    }
+    Ok(Transformed::new(terms.into_iter().reduce(join).unwrap_or_default(), true, TreeNodeRecursion::Jump))
+}

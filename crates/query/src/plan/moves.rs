@@ -1,0 +1,78 @@
+//! The rules that move conditions about a plan, kept from losing one.
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, LogicalPlan, binary_expr};
+use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
+use datafusion::optimizer::push_down_filter::PushDownFilter;
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+/// DataFusion's filter pushdown, kept above a grand total. It would move a condition that names no column below one, and
+/// the total of no rows would then appear though the condition is false.
+#[derive(Debug)]
+pub(crate) struct PushFiltersToTotals;
+
+impl OptimizerRule for PushFiltersToTotals {
+    fn name(&self) -> &str {
+        "push_down_filter"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::TopDown)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let mut filtered = &plan;
+        while let LogicalPlan::Filter(filter) = filtered {
+            filtered = &filter.input;
+        }
+        match filtered {
+            LogicalPlan::Aggregate(rows) if matches!(rows.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
+                Ok(Transformed::no(plan))
+            }
+            _ => constants_last(plan)?.transform_data(|plan| PushDownFilter::new().rewrite(plan, config)),
+        }
+    }
+}
+
+/// Turns `1 = x` round in a run of filters. The pushdown merges them, and would take `1 = x and x = 1` for false.
+fn constants_last(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if !matches!(plan, LogicalPlan::Filter(_)) {
+        return Ok(Transformed::no(plan));
+    }
+    let turn = |expr| match expr {
+        Expr::BinaryExpr(test)
+            if test.left.as_literal().is_some()
+                && test.right.as_literal().is_none()
+                && let Some(swapped) = test.op.swap() =>
+        {
+            Ok(Transformed::yes(binary_expr(*test.right, swapped, *test.left)))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    plan.map_expressions(|expr| expr.transform_up(turn))?.transform_data(|plan| plan.map_children(constants_last))
+}
+
+/// DataFusion's reordering of inner joins, kept from plans with a key made of several columns. If those came from two
+/// tables, the new order might have no join for the key, which would then be dropped.
+#[derive(Debug)]
+pub(crate) struct ReorderPlainJoins;
+
+impl OptimizerRule for ReorderPlainJoins {
+    fn name(&self) -> &str {
+        "eliminate_cross_join"
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let is_plain = |(left, right): &(Expr, Expr)| [left, right].iter().all(|key| key.column_refs().len() == 1);
+        let walk = plan.apply_with_subqueries(|step| match step {
+            LogicalPlan::Join(join) if !join.on.iter().all(is_plain) => Ok(TreeNodeRecursion::Stop),
+            _ => Ok(TreeNodeRecursion::Continue),
+        })?;
+        if walk == TreeNodeRecursion::Stop {
+            Ok(Transformed::no(plan))
+        } else {
+            EliminateCrossJoin::new().rewrite(plan, config)
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! From text to statements, within limits that keep the parser quick and its stack safe.
+
+use super::dialect::{Bounded, MAX_NESTING};
+use crate::QueryError;
+use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, keywords::Keyword};
+
+/// Room for a list of 90,000 addresses.
+const MAX_SQL_BYTES: usize = 4 << 20;
+/// Names, keywords and operators. Each can deepen the tree, which is walked and dropped on the stack.
+const MAX_WORDS: usize = 20_000;
+/// A statement with no more words and nesting than this is shallow enough for any thread's stack.
+const FEW_WORDS: usize = 500;
+const LITTLE_NESTING: usize = 8;
+
+/// Parses any number of statements, and refuses those too deep to handle safely.
+pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
+    if text.len() > MAX_SQL_BYTES {
+        return Err(QueryError::Limit(format!("SQL may have at most {MAX_SQL_BYTES} bytes")));
+    }
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+    let tokens = tokens.map_err(|error| QueryError::Invalid(error.to_string()))?;
+    let is_flat = |token: &Token| {
+        use Token::*;
+        matches!(token, Whitespace(_) | Comma | LParen | RParen | Number(..) | SingleQuotedString(_) | Placeholder(_))
+    };
+    let (words, nesting) = (tokens.iter().filter(|token| !is_flat(&token.token)).count(), nesting(&tokens));
+    if words > MAX_WORDS {
+        return Err(QueryError::Limit(format!("SQL may have at most {MAX_WORDS} names, keywords and operators")));
+    } else if nesting > MAX_NESTING {
+        return Err(too_nested());
+    } else if words <= FEW_WORDS && nesting <= LITTLE_NESTING {
+        return statements(tokens);
+    }
+    // Even dropping a refused tree takes a deep stack.
+    let parser = std::thread::Builder::new().stack_size(crate::threads::STACK_BYTES).spawn(|| statements(tokens));
+    let parsed = parser.ok().and_then(|parser| parser.join().ok());
+    parsed.ok_or_else(|| QueryError::Unavailable("the parser could not run".into()))?
+}
+
+fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> {
+    let dialect = Bounded::new(tokens.len());
+    match Parser::new(&dialect).with_tokens_with_locations(tokens).parse_statements() {
+        _ if dialect.is_spent() => Err(too_nested()),
+        Err(ParserError::RecursionLimitExceeded) => Err(too_nested()),
+        Err(error) => Err(QueryError::Invalid(error.to_string())),
+        Ok(statements) => statements.iter().try_for_each(super::size::check_statement).map(|()| statements),
+    }
+}
+
+fn too_nested() -> QueryError {
+    QueryError::Limit(format!("SQL may be nested {MAX_NESTING} deep, and less around a mistake in its syntax"))
+}
+
+/// The deepest that brackets go. The parser has no limit for types, where `int[][]` and `array<array<int>>` nest too.
+fn nesting(tokens: &[TokenWithSpan]) -> usize {
+    // The depths within each open bracket, and within the last that was closed.
+    let (mut open, mut closed, mut last) = (Vec::new(), 0, &Token::EOF);
+    let (mut arrays, mut deepest) = (0, 0);
+    for token in tokens.iter().map(|token| &token.token).filter(|token| !matches!(token, Token::Whitespace(_))) {
+        let depth = open.last().copied().unwrap_or(0);
+        match (last, token) {
+            (Token::RBracket, Token::LBracket) => open.push(closed + 1),
+            (_, Token::LParen | Token::LBracket) => open.push(depth + 1),
+            (_, Token::RParen | Token::RBracket) => closed = open.pop().unwrap_or(0),
+            (Token::Word(word), Token::Lt) if word.keyword == Keyword::ARRAY => arrays += 1,
+            _ => {}
+        }
+        (deepest, last) = (deepest.max(depth + arrays), token);
+    }
+    deepest
+}
