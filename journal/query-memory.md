@@ -38,3 +38,16 @@ spills once half of the pool is taken.
 
 Joins still do not spill. One of all events with themselves gets `limit` in about a second. The largest resident size seen in these
 runs was 2.3 times the pool, since freed memory is kept for a while and a growing table is briefly there twice.
+
+## An aggregate that spilled, and then failed
+
+The test of spilling failed once on a busy machine. An aggregate merges its spilled files and totals them under the name that
+it had while it could spill, so the pool held both to its half. The merge took all of that half, and the totals, which needed
+1.8 MB, were refused. A step was always allowed a 64th of the pool, but of the test's 96 MiB that was less than one batch. With a third
+more rows it failed in 17 runs of 18. A step may now always have 8 MiB, and none of 48 runs failed.
+
+A node's pool is at least 1 GiB, where the same could happen only for groups of about 2 KB each. That remains: the pool
+cannot tell an aggregate's two phases apart.
+
+The same trace showed a sort's merge taking 95 of the 96 MiB, since DataFusion by default opens as many files as it can get memory
+for. It now opens 16 at once. What that costs a sort of more files was not measured.

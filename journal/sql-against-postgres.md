@@ -63,3 +63,36 @@ threads. Joins also had to be made to yield: one whose inputs were in memory cou
 
 `ROLLUP` over no rows was put down to DataFusion, which handles it. The missing grand total was ours: a scattered scan of
 no segments ran no task, so no aggregate ran at all.
+
+## A second round of probes
+
+New seeds had stopped finding faults, so about 380 more one-line queries were written in the way that an auditor writes them. They found
+what the grammar had avoided by casting every `extract` to `bigint` and writing every time in one form.
+
+| Query | Gave | Now |
+|---|---|---|
+| `ceil(extract(month from t) / 3)`, `round(n, 2) / 5`, or `total / n` of a subquery's `sum` | No fraction | Each operand of `/` is traced to the type that PostgreSQL gives it |
+| `'2025-03-31 01:00:00 +02:00'::date`, and any such text in a column | 30 March | One reader for literals and columns |
+| `greatest(t, date '...')`, or a `CASE` or `UNION` of both | A time with no zone, which `AT TIME ZONE` then moved the wrong way | The zone is kept |
+| `floor(log(1000::float8))` | 2 | 3 |
+| `-interval '1 day 2 hours'`, `'1'::interval` | -22 hours, a month | -26 hours, a second |
+| `count(t.*)` over an outer join | Every row | Refused |
+| `select a as b ... order by -b`, where `b` is also a column | Sorted by `a` | Refused |
+| `95 >= all(array['9', '100'])` | True | Refused |
+
+Making `extract` and the roundings `numeric` outright would have been simpler than tracing. But JSON gives `numeric` as a
+string, so every month and every sum of counts would have changed its type for existing programs.
+
+## Statements that never finished planning
+
+The limits on a statement counted what was written. Of about 70 large or deep statements, four overflowed a stack and ended the
+process: a run of `interval`, and three ways to nest a type. More than a third of the others were still being planned after 12 seconds, and
+no time limit reaches a planner that does not yield.
+
+The plainest cause was in the parser. For PostgreSQL it reads each argument of a call twice, to see whether it is named, so 40
+nested calls of `abs` would take days. A dialect of our own turns that off, and stops the parser when it has read several
+times more operands than there are tokens. The planner doubles too: at each CTE that names the one before twice, at each nested `coalesce`, and so
+at each link in a chain of full joins with `USING`. The last is now one flat call, and the others are counted before planning.
+
+What is left grows as a power of the size, and not by doubling. In an unoptimised build on a busy machine, 100 joins took 5 s,
+160 windows 13 s, and 40 CTEs that each compute and filter a column 5 s. Only a process for each query could stop those.

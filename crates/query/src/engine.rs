@@ -1,7 +1,7 @@
 //! One node's query engine: its threads, memory and admission.
 
 use crate::exact::{distinct::CountDistinct, percentile::Percentile, sum::Summing};
-use crate::memory::Pool;
+use crate::memory::{MERGED_FILES, Pool};
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, stars::SharedFirst};
 use crate::scatter::Cluster;
@@ -161,6 +161,7 @@ impl Engine {
 fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
     let disk = DiskManagerBuilder::default()
         .with_mode(DiskManagerMode::Directories(vec![config.dir.clone()]))
+        .with_max_spill_merge_fan_in(MERGED_FILES)
         .with_max_temp_directory_size(config.spill_bytes);
     let runtime = RuntimeEnvBuilder::new()
         .with_memory_pool(Arc::new(Pool::new(config.memory_bytes)))

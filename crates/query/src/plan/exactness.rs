@@ -169,6 +169,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             texts::keep_subscripts_positive(call);
         }
         Expr::BinaryExpr(binary) if is_comparison(binary.op) => {
+            texts::check_list_end(&binary.left, &binary.right, schema)?;
             compare(vec![&mut binary.left, &mut binary.right], schema)?;
             // In a join DataFusion leaves the constant on the left, and then takes `1 = x and x = 1` for false.
             if let Some(swapped) = binary.op.swap().filter(|_| is_constant(&binary.left)) {

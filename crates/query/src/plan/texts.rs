@@ -1,8 +1,11 @@
 //! Operations on text and lists: patterns as PostgreSQL reads them, and limits on what may be built.
 
 use super::times::text_of;
-use crate::{exact::function::Exact, memory::values::Size};
-use datafusion::logical_expr::{Expr, Like, Operator, ScalarUDF, binary_expr, expr::ScalarFunction, lit};
+use crate::{error::invalid, exact::function::Exact, memory::values::Size};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, Like, Operator, ScalarUDF, binary_expr, expr::ScalarFunction, lit,
+};
 
 /// These give more than any one of their arguments, so nesting them could fill the memory.
 const GROWERS: [&str; 20] = [
@@ -62,6 +65,19 @@ pub(super) fn keep_subscripts_positive(call: &mut ScalarFunction) {
             *nth = Exact::NotNegative.call(vec![std::mem::take(nth)]);
         }
     }
+}
+
+/// `x > ANY (list)` is planned as a comparison with the least item, which for text is not the least number or time.
+pub(super) fn check_list_end(left: &Expr, right: &Expr, schema: &DFSchema) -> Result<()> {
+    let is_end =
+        |side: &Expr| matches!(side, Expr::ScalarFunction(call) if ["array_min", "array_max"].contains(&call.name()));
+    for (end, other) in [(left, right), (right, left)].into_iter().filter(|(end, _)| is_end(end)) {
+        let other = other.get_type(schema)?;
+        if end.get_type(schema)?.is_string() && !other.is_string() && !other.is_null() {
+            return invalid!("a list of text cannot be compared with {other}: cast its items");
+        }
+    }
+    Ok(())
 }
 
 /// DataFusion turns simple regular expressions into `LIKE`, and gets NULL and backslashes wrong. An empty group stops it.

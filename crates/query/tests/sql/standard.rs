@@ -294,6 +294,8 @@ async fn mixed_types_and_shadowed_names_follow_postgres() {
         (format!("select k, sum(n) as n from {v} group by k order by sum(n) desc"), "2 30"),
         (format!("select k as n from {v} order by -n"), "!name the result differently"),
         (format!("select max(n) as n from {v} group by k order by min(n)"), "!name the result differently"),
+        ("select 95 >= all(array['9', '100'])".into(), "!cast its items"),
+        ("select 95 >= all(array[9, 100]), '95' >= all(array['9', '100'])".into(), "false true"),
         (format!("select k as m from {v} order by -m"), "3"),
     ];
     Cluster::new().await.expect(&cases).await;
@@ -371,6 +373,15 @@ async fn sorts_and_aggregates_larger_than_memory_spill() {
         (format!("select sum(c) from (select count(*) c from {rows} group by tx_hash, n, data) u"), events.to_string()),
     ];
     Cluster::empty(None, small).await.filled().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn an_aggregate_ends_though_merging_what_it_spilled_takes_half_the_memory() {
+    let small = |config: &mut query::Config| (config.memory_bytes, config.wide_rows) = (96 << 20, 0);
+    let rows = "(select tx_hash, data, block * 1000 + value n from events, generate_series(1, 80)) t";
+    let sql = format!("select sum(c) from (select count(*) c from {rows} group by tx_hash, n, data) u");
+    let events = events_in(corvid::Span::new(0, W + 1)) * 80;
+    Cluster::empty(None, small).await.filled().await.expect(&[(sql, events.to_string())]).await;
 }
 
 #[tokio::test]
