@@ -7,6 +7,7 @@ use crate::setup::Backup;
 use anyhow::{Context, Result};
 use reqwest::Method;
 use serde_json::{Value, json};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -150,8 +151,9 @@ impl Administer {
             Shown::Nothing => return Ok(ExitCode::SUCCESS),
             Shown::Report => {
                 let report: Value = serde_json::from_slice(&body)?;
-                println!("{report:#}");
-                return Ok(if report["clean"] == true { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+                let printed = writeln!(std::io::stdout(), "{report:#}").map(|()| ExitCode::SUCCESS);
+                // A closed pipe must not turn a fault into a success.
+                return Ok(if report["clean"] == true { printed? } else { ExitCode::FAILURE });
             }
             Shown::Fields(columns) => (None, columns),
             Shown::List(list, columns) => (Some(list), columns),

@@ -21,6 +21,8 @@ pub enum Ask {
     Gaps,
     /// Runs a read-only SQL query
     Sql {
+        // It may start with a comment.
+        #[arg(allow_hyphen_values = true)]
         query: String,
         /// A books file, which the query can read as the table `books`
         #[arg(long, value_name = "CSV")]

@@ -49,7 +49,9 @@ impl Options {
         let client = Client::new(urls, token.context("give --token, or set LEDGERPROOF_TOKEN")?, self.ca.as_deref())?;
         Ok(client.advising(match dir {
             Some(dir) => format!("If the demo has stopped, `ledgerproof demo --dir {}` resumes it.", dir.display()),
-            None => "Check that they run, and the URLs: a node on loopback has http://, and any other https://.".into(),
+            None => "Check that they run, and the URLs: a node on loopback has http://, and any other https://.\n\
+                For https, --ca must be the cluster's current ca.pem."
+                .into(),
         }))
     }
 }

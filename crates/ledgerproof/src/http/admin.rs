@@ -2,7 +2,7 @@
 
 use super::App;
 use super::error::{ApiError, Result};
-use super::request::{Admin, Caller, Params, Upload, parse_json};
+use super::request::{Admin, Caller, NoParams, Params, Upload, parse_json};
 use crate::node::Node;
 use crate::setup::new_token;
 use axum::Json;
@@ -92,6 +92,7 @@ async fn list_users(Admin(caller): Admin) -> Json<UserList> {
 async fn put_user(
     State(node): App,
     Path(name): Path<String>,
+    _: Params<NoParams>,
     Upload(admin, body): Upload<Admin>,
 ) -> Result<Json<UserEntry>> {
     let rights: Rights = parse_json(&body)?;

@@ -3,7 +3,7 @@
 use super::App;
 use super::error::{ApiError, Result};
 use super::question::Question;
-use super::request::{Caller, Params, Upload, parse_json};
+use super::request::{Caller, NoParams, Params, Upload, parse_json};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use axum::Json;
@@ -95,7 +95,7 @@ enum Format {
         whose transfer is broken off if the query fails."),
     ApiError,
 ))]
-async fn sql(State(node): App, Upload(caller, body): Upload<Caller>) -> Result<Response> {
+async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload<Caller>) -> Result<Response> {
     let SqlRequest { sql, at, provisional, funds_version, decoder_version, books, format } = parse_json(&body)?;
     let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(&sql, books.as_bytes()));
     logged(&node, &caller, request, async {

@@ -4,7 +4,7 @@ use super::App;
 use super::admin::change;
 use super::answers::with_file;
 use super::error::{ApiError, Result};
-use super::request::{Admin, Caller, Params, Upload};
+use super::request::{Admin, Caller, NoParams, Params, Upload};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
@@ -40,7 +40,7 @@ struct FundEntry {
 
 /// The funds that the user may see.
 #[utoipa::path(get, path = "/v1/funds", responses((status = OK, body = FundList), ApiError))]
-async fn list_funds(Caller { user, view }: Caller) -> Json<FundList> {
+async fn list_funds(Caller { user, view }: Caller, _: Params<NoParams>) -> Json<FundList> {
     let visible = view.funds.iter(view.funds.version).filter(|(fund, _)| user.may_see(fund));
     let funds = visible.map(|(fund, wallets)| FundEntry { fund: fund.to_owned(), wallets: wallets.len() }).collect();
     Json(FundList { funds_version: view.funds.version.0, funds })
@@ -59,7 +59,11 @@ struct FundsImported {
         `from_block` and `to_block`."),
     responses((status = OK, body = FundsImported), ApiError),
 )]
-async fn import_funds(State(node): App, Upload(admin, file): Upload<Admin>) -> Result<Json<FundsImported>> {
+async fn import_funds(
+    State(node): App,
+    _: Params<NoParams>,
+    Upload(admin, file): Upload<Admin>,
+) -> Result<Json<FundsImported>> {
     let import = block_in_place(|| holdings::import::funds_beside(&file, &admin.0.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
     let outcome = change(&node, &admin, with_file("import funds", &file), Command::ImportFunds(import)).await?;
@@ -77,7 +81,11 @@ struct TokensImported {
     request_body(content = String, content_type = "text/csv", description = "`token`, `symbol` and `decimals`."),
     responses((status = OK, body = TokensImported), ApiError),
 )]
-async fn import_tokens(State(node): App, Upload(admin, file): Upload<Admin>) -> Result<Json<TokensImported>> {
+async fn import_tokens(
+    State(node): App,
+    _: Params<NoParams>,
+    Upload(admin, file): Upload<Admin>,
+) -> Result<Json<TokensImported>> {
     let import = block_in_place(|| holdings::import::tokens(&file))?;
     let tokens = import.len();
     change(&node, &admin, with_file("import tokens", &file), Command::ImportTokens(import)).await?;
@@ -100,7 +108,7 @@ struct AbiEntry {
 
 /// The registered ABIs, in the order that they were added.
 #[utoipa::path(get, path = "/v1/abis", responses((status = OK, body = AbiList), ApiError))]
-async fn list_abis(Caller { view, .. }: Caller) -> Json<AbiList> {
+async fn list_abis(Caller { view, .. }: Caller, _: Params<NoParams>) -> Json<AbiList> {
     let entry = |(abi, decoder_version): (&Abi, u64)| AbiEntry {
         name: abi.name.clone(),
         decoder_version,

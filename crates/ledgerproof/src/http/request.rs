@@ -81,6 +81,11 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     }
 }
 
+/// For a call whose caller might expect a parameter to count, such as `at`.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoParams {}
+
 /// A body of any content type, and its sender: a [`Caller`] or an [`Admin`].
 ///
 /// The sender is confirmed once the body is here. A view taken before would outlive a revocation, and keep replaced

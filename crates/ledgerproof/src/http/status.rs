@@ -2,7 +2,7 @@
 
 use super::App;
 use super::error::{ApiError, Result};
-use super::request::{self, Caller, Params};
+use super::request::{self, Caller, NoParams, Params};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
@@ -278,7 +278,7 @@ impl LeaseStatus {
 
 /// W. It never goes back, whichever nodes are asked.
 #[utoipa::path(get, path = "/v1/watermark", responses((status = OK, body = Watermark), ApiError))]
-async fn watermark(caller: Caller) -> Result<Json<Watermark>> {
+async fn watermark(caller: Caller, _: Params<NoParams>) -> Result<Json<Watermark>> {
     Watermark::of(&caller.view).map(Json)
 }
 

@@ -299,12 +299,16 @@ async fn later_pages_are_certified_and_no_parameter_is_ignored() -> Result<()> {
         ("/v1/movements", [cursor.clone(), ("after", "1278".into())]),
         ("/v1/holdings", [("fund", funds[0].clone()), ("after", "5".into())]),
         ("/v1/holdings", [("fund", funds[0].clone()), ("block", "5".into())]),
+        ("/v1/funds", [("funds_version", "1".into()), ("at", "5".into())]),
         ("/v1/log", [("limit", "1".into()), ("usr", "admin".into())]),
     ] {
         assert_eq!(client.get(path, &query).await?.error_code(), "invalid", "{path} {query:?}");
     }
     let since_ever = [("fund", funds[0].clone()), ("after", "1999-12-31Z".into()), ("at", "900".into())];
     assert_eq!(client.get("/v1/statement", &since_ever).await?.ok()?["from_block"], 0);
+    assert_eq!(client.post("/v1/sql?at=5", &json!({"sql": "SELECT 1"})).await?.error_code(), "invalid");
+    let commented = ["sql", "--at", "5", "-- The last\nSELECT max(block) FROM blocks", "--funds-version", "1"];
+    assert_eq!(cli(&world.cluster.manifest, &commented).await?["rows"], json!([[5]]));
     assert_eq!(client.get("/v1/sql", &[]).await?.error_code(), "invalid");
     let empty = [("fund", funds[0].clone()), ("kind", "statement".into()), ("after", "5".into()), ("at", "5".into())];
     assert_eq!(client.get("/v1/certificate", &empty).await?.error_code(), "invalid");
@@ -343,6 +347,18 @@ async fn a_format_loses_neither_a_digit_nor_a_new_token() -> Result<()> {
     assert_eq!(cells, ["", "1.0715660391465826e-75", "a", "", ""]);
     assert!(printed(&world, "parquet", &["users", "add", "admin", "--role", "admin"]).is_err());
     world.client().watermark().await.context("the admin's token was replaced unseen").map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_check_whose_reader_has_gone_does_not_crash() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let mut command = tokio::process::Command::new(&world.turn.site.binary);
+    command.args(["check", "--url", world.client().url(), "--token", &world.cluster.manifest.token]);
+    let closed = std::io::pipe()?.1;
+    let status = command.stdout(closed).status().await?;
+    // Files may lack a copy still, if a node was slow to start.
+    ensure!(matches!(status.code(), Some(0 | 1)), "it ended with {status}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
