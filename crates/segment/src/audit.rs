@@ -1,7 +1,7 @@
 //! Reads a segment's files back: the only source of stored counts, content hashes and outcome counts.
 
 use crate::error::bad;
-use crate::events::{Index, Needs, Shapes, Unpacked, Unpacker};
+use crate::events::{ADDRESS, CONTRACT, Index, Needs, Shapes, Unpacked, Unpacker};
 use crate::pages::{Content, File, Scope};
 use crate::transfers::Collector;
 use crate::{Damage, Decoder, Outcome, Outcomes, Record, Row, SealError, Transfers, antijoin, outcomes, records};
@@ -48,6 +48,8 @@ pub struct Audit {
 /// `claimed` is only what the files must agree with to be read at all: nothing in the result comes from it.
 pub fn audit(claimed: Scope, events: &Bytes, outcomes: &[(&Decoder, &Bytes)]) -> Result<Audit, SealError> {
     let file = File::whole(events, Content::Events, claimed)?;
+    file.check_order::<20>(CONTRACT)?;
+    file.check_order::<20>(ADDRESS)?;
     let mut joins = outcomes
         .iter()
         .map(|&(decoder, bytes)| Join::new(decoder, bytes, claimed, &file))

@@ -43,6 +43,9 @@ pub enum SealError {
     /// The caller's fault.
     #[error("a segment needs at least one block, each linked to the one before")]
     Unlinked,
+    /// Fewer blocks may fit.
+    #[error("the blocks are too large for one segment")]
+    TooLarge,
     /// The header is no real block's, so the source is at fault.
     #[error("block {0} matches its header, but is not a well-formed block")]
     Malformed(Height),

@@ -13,8 +13,8 @@ use ledger::{DecoderVersion, Decoding, FileId, Segment, Summary};
 use std::ops::Deref;
 use std::sync::Arc;
 
-/// The largest body that can be stored. A Parquet page must stay under 2 GiB.
-const MAX_BODY_BYTES: usize = 1 << 30;
+/// Of a segment's bodies and counts. No page is much larger than those, and a Parquet page must stay under 2 GiB.
+const MAX_BYTES: usize = 1536 << 20;
 
 /// A segment's files, read back and found complete.
 #[derive(Clone, Debug)]
@@ -47,6 +47,7 @@ impl Outcomes {
 /// Takes linked blocks one at a time, so that each is encoded while it is in the cache and need not be kept.
 pub struct Sealer<D: ?Sized> {
     blocks: Vec<Claim>,
+    bytes: usize,
     events: EventsWriter,
     outcomes: Vec<(Arc<D>, OutcomesWriter)>,
 }
@@ -55,7 +56,7 @@ impl<D: Decode + ?Sized> Sealer<D> {
     /// Makes room for `events` events, which is only a guess.
     pub fn new(decoders: &[Arc<D>], events: usize) -> Self {
         let outcomes = decoders.iter().map(|decoder| (decoder.clone(), OutcomesWriter::new(events))).collect();
-        Self { blocks: Vec::new(), events: EventsWriter::new(events), outcomes }
+        Self { blocks: Vec::new(), bytes: 0, events: EventsWriter::new(events), outcomes }
     }
 
     /// Encodes and decodes the next block. After an error the sealer is of no further use.
@@ -64,6 +65,10 @@ impl<D: Decode + ?Sized> Sealer<D> {
         let parent = (height.checked_sub(1), block.header.parent);
         if self.blocks.last().is_some_and(|last| parent != (Some(last.header.height), last.hash)) {
             return Err(SealError::Unlinked);
+        }
+        self.bytes += block.body.len() + size_of_val(&block.counts[..]);
+        if self.bytes > MAX_BYTES {
+            return Err(SealError::TooLarge);
         }
         let parsed = parse(block).ok_or(SealError::Malformed(height))?;
         self.events.push(block, &parsed);
@@ -117,9 +122,7 @@ fn most_events(block: &Block) -> usize {
 /// A block's events, if they stand exactly where its counts say.
 fn parse(block: &Block) -> Option<Vec<Event<'_>>> {
     let sum: u64 = block.counts.iter().map(|&count| u64::from(count)).sum();
-    if block.body.len() > MAX_BODY_BYTES
-        || (block.counts.len(), sum) != (block.header.tx_count as usize, block.header.event_count.into())
-    {
+    if (block.counts.len(), sum) != (block.header.tx_count as usize, block.header.event_count.into()) {
         return None;
     }
     let mut parsed = Vec::with_capacity(most_events(block));

@@ -143,6 +143,15 @@ impl File {
         (usize::from(dictionary.width) == N).then_some(entries).ok_or_else(|| bad("dictionary"))
     }
 
+    /// Checks what a search of a dictionary relies on: its entries rise, and its fences start its pieces. It must all be
+    /// at hand.
+    pub fn check_order<const N: usize>(&self, column: usize) -> Result<(), Damage> {
+        let (pieces, fences) = (self.entries::<N>(column)?.pieces, self.dictionary(column)?.fences.as_chunks().0);
+        let is_fenced = pieces.iter().skip(1).map(|piece| piece.first()).eq(fences.iter().map(Some));
+        let rises = pieces.into_iter().flatten().is_sorted_by(|a, b| a < b);
+        (is_fenced && rises).then_some(()).ok_or_else(|| Damage("a dictionary is out of order".into()))
+    }
+
     /// A page's body, whether it is bit-packed, and its number of rows.
     fn body(&self, page: usize, column: usize) -> Option<(&[u8], bool, usize)> {
         let page = self.directory.pages.get(page)?;

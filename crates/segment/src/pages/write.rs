@@ -133,7 +133,7 @@ fn put_sized(bytes: &[u8], body: &mut Vec<u8>) {
     body.extend_from_slice(bytes);
 }
 
-/// Writes one file to memory. It panics if a page reaches Parquet's limit of 2 GiB: `docs/segments.md` says when.
+/// Writes one file to memory. No page may reach Parquet's limit of 2 GiB, which the limit on a segment's size sees to.
 pub struct Writer {
     sink: TrackedWrite<Vec<u8>>,
     directory: Directory,

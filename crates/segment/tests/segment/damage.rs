@@ -113,6 +113,36 @@ async fn short_and_misplaced_files_are_errors() {
     }
 }
 
+/// Overwrites the last occurrence of `old` in a file.
+fn patched(file: &[u8], old: &[u8], new: &[u8]) -> Bytes {
+    let (mut file, at) = (file.to_vec(), file.windows(old.len()).rposition(|it| it == old).unwrap());
+    overwrite(&mut file[at..], new);
+    file.into()
+}
+
+/// Such files give back every block, but a search for an address would miss its events.
+#[tokio::test]
+async fn a_scrub_finds_a_dictionary_out_of_order() {
+    let address = |number: u64| Address::from_word(word(0xabcd_0000 + number).into());
+    let as_contract = |it: Address| Log { contract: it.into(), ..Log::default() };
+    let as_party = |it: Address| log(TRANSFER, &[it.into_word().0], &[]);
+    for event in [as_contract, as_party] {
+        let sealed = |numbers: Vec<u64>| {
+            let logs = numbers.into_iter().map(address).map(event).collect();
+            seal::<Decoder>(&blocks(&[vec![logs]]), &[], &[]).unwrap()
+        };
+        let (rising, falling, long) = (sealed(vec![1, 2]), sealed(vec![2, 1]), sealed((0..3000).collect()));
+        let swapped = patched(&rising.events, &[address(1), address(2)].concat(), &[address(2), address(1)].concat());
+        let swapped = patched(&swapped, &rising.summary.last_hash[..], &falling.summary.last_hash[..]);
+        let misfenced = patched(&long.events, &address(2048)[..], &address(2049)[..]);
+        for (sound, events) in [(falling, swapped), (long, misfenced)] {
+            unseal(&sound.summary, &sound.records, &events).unwrap();
+            let error = verify(&Stored::new(&sound).await.segment, &sound.records, &events, &[]).unwrap_err();
+            assert!(error.to_string().contains("out of order"), "{error}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_summary_of_more_events_than_are_stored_is_an_error() {
     let mut sealed = seal(&SIMULATED.blocks, &[], std::slice::from_ref(&SIMULATED.decoder)).unwrap();

@@ -122,3 +122,12 @@ fn blocks_that_make_no_segment_are_refused() {
         assert_eq!(seal(&[forged], &[], &decoders).unwrap_err(), SealError::Malformed(FIRST_BLOCK));
     }
 }
+
+/// The second block is at the limit by itself. Its body is never read, so it takes no memory.
+#[test]
+fn a_segment_stays_within_parquets_limit_on_a_page() {
+    let linked = blocks(&[vec![vec![Log::default()]], vec![]]);
+    let mut linked: Vec<_> = linked.iter().map(|block| Box::new((**block).clone())).collect();
+    linked[1].body = vec![0; 1536 << 20].into();
+    assert_eq!(seal(&linked, &[], &[decoder(&[]).unwrap()]).unwrap_err(), SealError::TooLarge);
+}
