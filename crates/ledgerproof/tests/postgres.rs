@@ -298,6 +298,10 @@ async fn lists_keep_the_type_of_their_items() -> Result<()> {
     let written = "SELECT 95 >= ALL('{9,100}'::int[]), '1' = ANY('{01}'::int[]), 2 = ANY('{1.5}'::numeric(2, 0)[])";
     assert_eq!(session.rows(written).await?, ["f|t|t"]);
 
+    // asyncpg can send no other array.
+    let as_text = session.client.query_one("SELECT 95 >= ALL($1::text[]::bigint[])", &[&vec!["9", "100"]]).await?;
+    assert!(!as_text.get::<_, bool>(0));
+
     let (often, long) = (["1 = ANY($1)"; 100].join(" OR "), format!("{{{}1}}", "1,".repeat(20_000)));
     for (condition, kind, list, wanted) in [
         ("95 >= ALL($1::int[])", Type::UNKNOWN, Text("{9,100}"), "false"),
@@ -349,11 +353,15 @@ async fn messages_follow_the_protocol(config: &Config) -> Result<()> {
     assert!(exchange(config, b"\x7f\0\0\0").await?.contains("C54000\0"));
     assert!(send_raw(config, b"Q\x7f\0\0\0").await?.contains("C54000\0"));
     let (parse, sync) = (b"P\0SHOW server_encoding\0\0\0", b"S");
-    let answers: [(&[&[u8]], &str); 5] = [
+    let answers: [(&[&[u8]], &str); 7] = [
         (&[b"B\0\0\0\0\0\x01\0\0\0\x09", sync], "C08P01\0"),
         (&[b"B\0\0\0\0\0\x01\xff\xff\xff\xfe\0\0", sync], "C08P01\0"),
         (&[b"QSHOW at\0 and more\0"], "C08P01\0"),
         (&[b"QCOPY blocks FROM STDIN\0", b"d1\n", b"c", b"QSHOW server_encoding\0"], "SELECT 1\0"),
+        // A faulty Sync is still answered, and ends the skipping.
+        (&[b"E\0\0\0\0\0", b"S!", b"QSHOW server_encoding\0"], "SELECT 1\0"),
+        // Closing a portal closes the cursor of that name.
+        (&[b"QDECLARE c CURSOR WITH HOLD FOR SELECT * FROM pg_database\0", b"CPc\0", sync, b"QCLOSE c\0"], "C34000\0"),
         // A named statement or portal leaves the unnamed one be.
         (&[parse, b"Pa\0\0\0\0", b"B\0\0\0\0\0\0\0\0", b"Ba\0a\0\0\0\0\0\0\0", b"E\0\0\0\0\0", sync], "SELECT 1\0"),
     ];

@@ -82,14 +82,12 @@ impl Connection {
                 frame = reader.next(MAX_MESSAGE_BYTES) => frame?,
                 never = self.transaction.expire() => match never {},
             };
-            let is_simple = frame.tag == b'Q';
+            // The client waits to hear that we are ready, even if the message is faulty.
+            let awaits_ready = matches!(frame.tag, b'Q' | b'S');
+            is_skipping &= frame.tag != b'S';
             let outcome = match frame.decode() {
                 Ok(Request::Terminate) => return Ok(()),
-                Ok(Request::Sync) => {
-                    is_skipping = false;
-                    self.ready().await?;
-                    continue;
-                }
+                Ok(Request::Sync) => Ok(()),
                 Err(error) if error.is_fatal => Err(error),
                 _ if is_skipping => continue,
                 Ok(request) => self.interruptibly(request, &mut reader).await,
@@ -98,9 +96,9 @@ impl Connection {
             let request = self.request.take();
             if let Err(error) = outcome {
                 self.fail(error, request).await?;
-                is_skipping = !is_simple;
+                is_skipping = !awaits_ready;
             }
-            if is_simple { self.ready().await? } else { self.writer.flush_if_full().await? }
+            if awaits_ready { self.ready().await? } else { self.writer.flush_if_full().await? }
         }
     }
 
@@ -166,7 +164,7 @@ impl Connection {
             Request::Close(target) => {
                 match target {
                     Target::Statement(name) => drop(self.prepared.remove(&name)),
-                    Target::Portal(name) => drop(self.portals.remove(&name)),
+                    Target::Portal(name) => drop((self.portals.remove(&name), self.cursors.remove(&name))),
                 }
                 self.writer.send(CloseComplete::new())
             }

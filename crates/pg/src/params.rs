@@ -70,6 +70,7 @@ fn written_type(data_type: &ast::DataType) -> Option<Type> {
         Date => Type::DATE,
         Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TIMESTAMPTZ,
         Interval { fields: None, .. } => Type::INTERVAL,
+        _ if lists::item_type(data_type) == Some(&Text) => Type::TEXT_ARRAY,
         _ => return array_of(&written_type(lists::item_type(data_type)?)?),
     })
 }
