@@ -46,6 +46,23 @@ after a binary array. A named Parse or Bind destroyed the unnamed statement or p
 FROM` ended the connection. `SET statement_timeout` did not hold for the rest of its own message. A parameter was copied at
 each use without limit: a list of 20,000 items that was used 300 times ran past 20 s.
 
+## Against the protocol's text
+
+We then read the overview, message flow and message formats in PostgreSQL 15's manual, and pgwire 0.41.2's encoders.
+
+- Each Sync must get one ReadyForQuery. The new check for bytes after a message's contents had left a faulty Sync without
+  one. That is mended.
+- A cursor is a portal, so Close now closes it.
+- pgwire refuses some messages over 30,000 bytes, after it has written their type. Our longest of those is the list of
+  unknown protocol options, which a start-up message's 10,000 bytes bound.
+- These differences stay. A simple query leaves the unnamed statement and portal alive, and closing a statement leaves its
+  portals. A FunctionCall ends the connection with an error. `application_name`, `session_authorization`, `in_hot_standby`
+  and `default_transaction_read_only` are not reported unasked.
+- Execute's row limit does not hold for `FETCH`. To leave the cursor after the whole `FETCH` even if the client drops the
+  suspended portal, we would have to keep the unsent rows in memory.
+- asyncpg 0.32 asks the catalogue about `bigint[]` before it sends one, and fails at its first step, `set_config`. It knows
+  `text[]` unasked, so a cast to that now sets the parameter's type.
+
 ## A transaction's bound
 
 Holding the ledger's view for a whole transaction would keep its files for as long as a notebook stays open, since psycopg

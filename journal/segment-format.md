@@ -107,3 +107,21 @@ of up to seven characters from `aB1_é` and a combining accent. `heck` would not
 Types are still parsed by our own code. alloy's grammar is not the one that registered ABIs were checked with: it takes any
 `A.B` for `uint8`, and drops the names of a tuple's members when it resolves a type. Mapping its types to ours would be as
 long as the parser.
+
+## Against Parquet's texts
+
+We read the writer beside parquet-format's `Encodings.md`, its rules for files, pages and lists, and the page, chunk and
+row group structures of `parquet.thrift`, and beside the page and footer writers of the `parquet` crate, 59.3.3.
+
+| Rule | Here |
+|---|---|
+| A page's size is an `i32`, and the crate refuses more | The writer would have panicked. A worker's segment is at most about 544 MiB (twice 144 MiB and one block of 256 MiB), but merges add to that and sealing relied on its callers. It now refuses over 1.5 GiB. |
+| A page's count of values is an `i32`, which the crate casts unchecked. A run has 1 to 2^31 - 1 values. | The same limit keeps both under 2^31, and no empty run is written. |
+| The crate reads at most 32,768 row groups | A records file has one for 192 blocks, so 86 for a range of 16,384. |
+| IDs have at most 32 bits, and the one dictionary page comes first | Both hold. |
+| The file's layout has the footer right after the last chunk | Our directory lies between them. Readers go by offsets, and three read it. |
+
+Reading back proved the events but not the order of the dictionaries or their fences, so a faulty sort could have hidden a
+wallet from searches while every hash agreed. The audit now checks both. Alone, on 440,000 sorted addresses, the comparison
+took 1.9 ms, and 0.45 ms when it tried the first eight bytes as a number: about 1 ns an event. The audit still does not
+check that each word that counts as an address is stored as one, on which a search relies too.

@@ -148,7 +148,9 @@ impl File {
     pub fn check_order<const N: usize>(&self, column: usize) -> Result<(), Damage> {
         let (pieces, fences) = (self.entries::<N>(column)?.pieces, self.dictionary(column)?.fences.as_chunks().0);
         let is_fenced = pieces.iter().skip(1).map(|piece| piece.first()).eq(fences.iter().map(Some));
-        let rises = pieces.into_iter().flatten().is_sorted_by(|a, b| a < b);
+        // The first eight bytes nearly always decide, at a quarter of the cost.
+        let head = |entry: &[u8; N]| entry.first_chunk().copied().map(u64::from_be_bytes);
+        let rises = pieces.into_iter().flatten().is_sorted_by(|a, b| head(a) < head(b) || a < b);
         (is_fenced && rises).then_some(()).ok_or_else(|| Damage("a dictionary is out of order".into()))
     }
 
