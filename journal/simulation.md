@@ -69,3 +69,7 @@ failed 6 to 12 tests, for three causes.
 
 The count of rollbacks between two endpoints did not fail, but one stall of 0.4 s can add one, so that test moved to virtual time.
 With no lead required it counts 9 to 15 rollbacks there.
+
+Under the same load, two tests still fail: `a_wholly_broken_source_makes_a_bounded_report` needs more CPU than it gets in two minutes,
+and `a_slow_reply_is_left_for_another_endpoint` sees an endpoint that really was silent for 2 s. With 16 tests at once on two cores,
+28 runs passed. So did 11 on one core, stopped for up to 3 s every few seconds. Seeds 0 to 1,999 and 100,000 to 103,999 pass.
