@@ -16,6 +16,10 @@ read while they send. Python's `http.client` sends everything first, and failed 
 token is dead there too. Refusing would only take away the time to move clients. Its `/readyz` already failed, which is what a
 load balancer asks, but said that it had not joined yet. It now says that it was removed.
 
+**A new token keeps an analyst's limit.** Adding a user again is how a lost token is replaced, and without `--fund` it showed the
+analyst every fund. We first documented that. But forgetting an option must not grant anything, so the limit now stays until
+other funds are given or the user is removed.
+
 ## Still weak
 
 - A client that stops reading a backup holds its view until it disconnects.

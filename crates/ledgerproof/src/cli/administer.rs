@@ -87,12 +87,12 @@ pub enum Abi {
 pub enum Users {
     /// Lists the users
     List,
-    /// Adds a user or replaces one, role and funds too, and shows the new token once
+    /// Adds a user or replaces one, and shows the new token once
     Add {
         name: String,
         #[arg(long, default_value = "analyst", value_parser = ["analyst", "admin"])]
         role: String,
-        /// Limits an analyst to this fund. Give any number [default: every fund]
+        /// Limits an analyst to this fund. Give any number [default: as before, or every fund for a new user]
         #[arg(long = "fund", value_name = "FUND")]
         funds: Option<Vec<String>>,
     },

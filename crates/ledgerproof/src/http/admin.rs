@@ -87,7 +87,7 @@ async fn list_users(Admin(caller): Admin) -> Json<UserList> {
     Json(UserList { users: caller.view.access.users.values().map(UserEntry::of).collect() })
 }
 
-/// Adds or replaces a user, with a new token. An earlier token stops working.
+/// Adds or replaces a user, with a new token. An earlier token stops working. Without `funds`, an analyst keeps an earlier limit.
 #[utoipa::path(put, path = "/v1/users/{name}", request_body = Rights, responses((status = OK, body = UserEntry), ApiError))]
 async fn put_user(
     State(node): App,
@@ -95,12 +95,15 @@ async fn put_user(
     _: Params<NoParams>,
     Upload(admin, body): Upload<Admin>,
 ) -> Result<Json<UserEntry>> {
-    let rights: Rights = parse_json(&body)?;
+    let mut rights: Rights = parse_json(&body)?;
     if name.len() > MAX_NAME_BYTES || !name.chars().all(|c| c.is_alphanumeric() || "._-@".contains(c)) {
         return Err(ApiError::invalid(format!("a name has up to {MAX_NAME_BYTES} bytes of letters, digits and ._-@")));
     }
     if rights.role == Role::Admin && rights.funds.is_some() {
         return Err(ApiError::invalid("an admin cannot be limited to funds"));
+    }
+    if rights.role == Role::Analyst && rights.funds.is_none() {
+        rights.funds = admin.0.view.access.users.get(&name).and_then(|earlier| earlier.funds.clone());
     }
     let token = new_token();
     let user = User {

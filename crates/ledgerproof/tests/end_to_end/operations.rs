@@ -59,7 +59,9 @@ pub fn start_nodes(site: &harness::chain::Site, manifest: &Manifest, from: usize
 async fn an_analyst_sees_only_their_funds_until_revoked_and_is_logged() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (admin, funds) = (&world.cluster.manifest, world.chain.funds()?.names());
-    let added = cli(admin, &["users", "add", "auditor", "--fund", &funds[0]]).await?;
+    cli(admin, &["users", "add", "auditor", "--fund", &funds[0]]).await?;
+    // A new token lifts no limit.
+    let added = cli(admin, &["users", "add", "auditor"]).await?;
     let token = added["token"].as_str().context("a token")?;
     let auditor = async |arguments: &[&str]| cli_as(admin, token, arguments).await;
 
