@@ -9,6 +9,7 @@ mod forks;
 mod interface;
 mod operations;
 mod promises;
+mod recovery;
 mod sources;
 mod stored;
 mod uploads;

@@ -1,0 +1,113 @@
+//! What an operator does on a node's own machine: vouching for its disk, and giving it other keys for clients.
+
+use crate::operations::{assert_refused, cli, cli_as, text};
+use crate::world::{SMALL_CHAIN, THREE_NODES, World};
+use anyhow::{Context, Result};
+use harness::client::Client;
+use harness::cluster::Node;
+use harness::wait::{PATIENCE, require, until};
+use net::Authority;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::{fs, net::TcpStream, sync::Arc};
+
+/// PostgreSQL's `SSLRequest`: its length, and the code 1234.5679.
+const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
+
+fn config_of(node: &Node) -> PathBuf {
+    node.dir.with_extension("toml")
+}
+
+/// Starts `members`, and returns when each has said `times` more times that it waits for n3.
+async fn start_waiting(members: &[Node], times: usize) -> Result<()> {
+    let warnings = |node: &Node| {
+        let is_warning = |line: &&str| line.contains("waits for more members") && line.contains("n3");
+        node.process.last_words(usize::MAX).lines().filter(is_warning).count()
+    };
+    let earlier: Vec<_> = members.iter().map(warnings).collect();
+    members.iter().try_for_each(|node| node.process.start())?;
+    for (node, earlier) in members.iter().zip(earlier) {
+        until("a member to name n3", || async { require(warnings(node) >= earlier + times, "it has not") }).await?;
+        let client = node.client.as_ref().context("every node answers")?;
+        assert_eq!(client.get("/v1/watermark", &[]).await?.error_code(), "unavailable");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_members_of_three_go_on_when_their_disks_are_trusted_and_for_one_start_only() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
+    let (survivors, lost) = (&cluster.nodes[..2], &cluster.nodes[2]);
+    let trust = async |node| cli(admin, &["trust-disk", "--config", text(&config_of(node))]).await;
+    let question = ["holdings", &world.chain.funds()?.names()[0], "--at", "1100"];
+    let answer = until("the holdings", || cli(admin, &question)).await?;
+    let added = cli(admin, &["users", "add", "auditor"]).await?;
+    let token = added["token"].as_str().context("a token")?;
+    let issued = world.client().watermark().await?;
+    cluster.kill()?;
+    fs::remove_dir_all(&lost.dir)?;
+    assert_refused(trust(lost).await, "holds no ledger");
+
+    start_waiting(survivors, 1).await?;
+    for node in survivors {
+        trust(node).await?;
+    }
+    assert!(until("the first W shown", || world.client().watermark()).await? >= issued);
+    assert_eq!(until("the holdings", || cli_as(admin, token, &question)).await?, answer);
+    cluster.certified(world.chain.rpc().settled().await? + 1).await?;
+
+    // A trusted member may warn once before it goes on, but never twice.
+    survivors.iter().for_each(|node| node.process.kill());
+    start_waiting(survivors, 2).await
+}
+
+/// Asks for TLS as a PostgreSQL client does, and completes a handshake that trusts only `ca`.
+fn postgres_handshake(port: u16, ca: &Path) -> Result<()> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(ca)?)?;
+    #[expect(deprecated, reason = "the product uses ring, which has no post-quantum key exchange")]
+    let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
+    let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
+    let (mut socket, mut reply) = (TcpStream::connect(("127.0.0.1", port))?, [0]);
+    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.write_all(&SSL_REQUEST)?;
+    socket.read_exact(&mut reply)?;
+    assert_eq!(&reply, b"S");
+    ClientConnection::new(Arc::new(config), "127.0.0.1".try_into()?)?.complete_io(&mut socket)?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_are_shown_the_client_keys_while_nodes_keep_their_own() -> Result<()> {
+    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
+    let (cluster, dir) = (&world.cluster, world.turn.site.dir.join("cluster"));
+    Authority::generate()?.issue("public", &["127.0.0.1".into()])?.save(&dir.join("public"))?;
+    let (cluster_ca, public_ca) = (dir.join("ca.pem"), dir.join("public/ca.pem"));
+    let cases = [
+        (&cluster.nodes[1], "client_keys = \"public\"", &public_ca, &cluster_ca),
+        (&cluster.nodes[2], "", &cluster_ca, &public_ca),
+    ];
+    for (node, setting, ..) in cases {
+        // It stays on loopback, under an address that does not count as that.
+        let bind = format!("bind = \"::ffff:127.0.0.1\"\n{setting}");
+        fs::write(config_of(node), fs::read_to_string(config_of(node))?.replace("bind = \"127.0.0.1\"", &bind))?;
+    }
+    cluster.start()?;
+    cluster.certified(world.chain.history_end()).await?;
+
+    for (node, _, issuer, stranger) in cases {
+        let (url, postgres_port) = ([format!("https://127.0.0.1:{}", node.peer_port - 2)], node.peer_port - 1);
+        let trusting = |ca| Client::for_nodes(&url, &cluster.manifest.token, Some(ca)).map(|mut one| one.remove(0));
+        // A node confirms W with the other members, so an answer shows that they accept it too.
+        cluster.watching(trusting(issuer)?.certified(world.chain.history_end())).await?;
+        postgres_handshake(postgres_port, issuer)?;
+        for refusal in [trusting(stranger)?.watermark().await.map(drop), postgres_handshake(postgres_port, stranger)] {
+            let refusal = format!("{:#}", refusal.expect_err("the other authority should not do"));
+            assert!(refusal.contains("UnknownIssuer"), "{refusal}");
+        }
+    }
+    Ok(())
+}
