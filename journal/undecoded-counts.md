@@ -43,5 +43,19 @@ right, but counts and marks were too high for good. 0.1.0 has the same lines.
 
 The model test feeds the index by hand, so it never ran that code, and the audit compared only balances. The version now
 travels with the transfers, and the audit counts again. Counting again at every commit was left out, since it would run the
-same function twice on the path of the main figure. The audit rewrites such a segment but not the folds above it, so a
-cluster that has one needs another ABI added, which makes everything anew.
+same function twice on the path of the main figure.
+
+## Discarding what was made from it
+
+At first the audit rewrote such a segment and left its folds, so answers stayed wrong and the next check was clean. Now it
+submits `DiscardIndex` before the rewrite: a crash before the command leaves the bad file for the next audit, and one after
+leaves only holes, which the scheduler fills as it does any others. Dropping folds at every rewrite would have needed no new
+command, but compaction would then fold history again and again, and old logs would replay differently.
+
+Three caches hold sums under no file's name: opening balances, emitters and long scans. Their keys now have the edition, and
+a call to a keeper names the caller's, so a keeper that is behind waits or refuses. The counter is the last field of the
+state, and a snapshot that ends before it has edition 0.
+
+If the events or outcomes fail instead, the order is the reverse, or the index would be made again from unsound events. A
+crash between those two steps leaves the folds, though in that case none is known to be wrong. Folds are still not audited,
+so a bad file that compaction replaced before any audit is never found. Adding an ABI remains the cure for that.

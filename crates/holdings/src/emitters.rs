@@ -11,7 +11,7 @@ use crate::{AsOf, HoldingsError, keepers, section};
 use corvid::{Address, Height, Span};
 use foldhash::HashMap;
 use futures::future::{self, BoxFuture, FutureExt, Shared};
-use ledger::{DecoderVersion, View};
+use ledger::{DecoderVersion, IndexEdition, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ type Firsts = HashMap<Address, Height>;
 pub struct News {
     decoder: DecoderVersion,
     span: Span,
+    edition: IndexEdition,
 }
 
 impl net::Call for News {
@@ -39,10 +40,11 @@ impl net::Call for News {
 
 pub struct Emitters {
     gatherer: Arc<Gatherer>,
-    versions: Cache<DecoderVersion, Arc<Mutex<Version>>>,
+    versions: Cache<(DecoderVersion, IndexEdition), Arc<Mutex<Version>>>,
 }
 
-/// One decoder version's first blocks below some certified block. They never change, so the map only grows.
+/// One decoder version's first blocks below some certified block. They never change within an edition of the index, so
+/// the map only grows.
 #[derive(Default)]
 struct Version {
     known: Known,
@@ -91,14 +93,14 @@ impl Emitters {
     pub async fn at(&self, as_of: &AsOf) -> Result<Emitted, HoldingsError> {
         let certified_end = as_of.view.log.watermark_end().min(as_of.block + 1);
         let (certified, above_watermark) = futures::try_join!(
-            self.known_through(as_of.decoder, certified_end, Asker::Question),
+            self.known_through(as_of.decoder, as_of.view.index_edition, certified_end, Asker::Question),
             read(&self.gatherer, &as_of.view, as_of.decoder, Span::new(certified_end, as_of.block + 1)),
         )?;
         Ok(Emitted { certified, certified_end, above_watermark: Arc::new(above_watermark) })
     }
 
-    pub async fn serve(&self, News { decoder, span }: News) -> Result<Firsts, HoldingsError> {
-        let firsts = self.known_through(decoder, span.end, Asker::OtherNode).await?;
+    pub async fn serve(&self, News { decoder, span, edition }: News) -> Result<Firsts, HoldingsError> {
+        let firsts = self.known_through(decoder, edition, span.end, Asker::OtherNode).await?;
         let news = move || firsts.iter().filter(|(_, first)| span.contains(**first)).map(|(&a, &b)| (a, b)).collect();
         Ok(blocking(news).await)
     }
@@ -111,8 +113,9 @@ impl Emitters {
             view = ledger.view_after(view.revision).await;
         }
         if view.nodes.get(ledger.vitals().node()).is_some_and(|node| node.info.roles.query)
-            && let Err(error) =
-                self.known_through(view.decoders.active, view.log.watermark_end(), Asker::Question).await
+            && let Err(error) = self
+                .known_through(view.decoders.active, view.index_edition, view.log.watermark_end(), Asker::Question)
+                .await
         {
             tracing::debug!(%error, "the undecoded events are left to the first question");
         }
@@ -121,10 +124,11 @@ impl Emitters {
     async fn known_through(
         &self,
         decoder: DecoderVersion,
+        edition: IndexEdition,
         end: Height,
         asker: Asker,
     ) -> Result<Arc<Firsts>, HoldingsError> {
-        let view = keepers::view_for(&self.gatherer.remote, end, decoder).await?;
+        let view = keepers::view_for(&self.gatherer.remote, end, decoder, edition).await?;
         let not_ready = |_| HoldingsError::NotReady(Name::Emitters.to_string());
         let firsts = async {
             match self.reach(view.clone(), decoder, end, asker).await {
@@ -143,7 +147,7 @@ impl Emitters {
         decoder: DecoderVersion,
         end: Height,
     ) -> Result<Arc<Firsts>, HoldingsError> {
-        let version = self.versions.get_with(decoder, Arc::default);
+        let version = self.versions.get_with((decoder, view.index_edition), Arc::default);
         let known = version.lock().known.clone();
         let news = read(&self.gatherer, view, decoder, Span::new(known.end.min(end), end)).await?;
         let firsts = Ok(blocking(move || with_news(known.firsts, news)).await);
@@ -160,7 +164,7 @@ impl Emitters {
         end: Height,
         asker: Asker,
     ) -> BoxFuture<'static, Result<Arc<Firsts>, HoldingsError>> {
-        let shared = self.versions.get_with(decoder, Arc::default);
+        let shared = self.versions.get_with((decoder, view.index_edition), Arc::default);
         let mut version = shared.lock();
         let known = future::ready(Ok(version.known.firsts.clone())).boxed();
         let (start, before) = match &version.extending {
@@ -220,7 +224,7 @@ async fn news(
     let keeper = keepers::choose(keepers::of_index(&view), 0, 0).filter(|_| asker == Asker::Question);
     let patience = if decoder == view.decoders.active { Patience::LookUp } else { Patience::Scan };
     let here = read(&gatherer, &view, decoder, span).boxed();
-    gatherer.remote.call_or(keeper, || News { decoder, span }, patience, here).await
+    gatherer.remote.call_or(keeper, || News { decoder, span, edition: view.index_edition }, patience, here).await
 }
 
 /// Every emitter in `span`, with its first block there.

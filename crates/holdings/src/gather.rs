@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use futures::TryStreamExt;
 use imbl::ordmap::DiffItem;
 use itertools::Itertools;
-use ledger::{DecoderVersion, FileId, Segment, State, Task, View};
+use ledger::{DecoderVersion, FileId, IndexEdition, Segment, State, Task, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use store::{Store, blocking};
@@ -45,8 +45,8 @@ pub struct Gatherer {
     pub holders: Holders,
     pub scanner: Scanner,
     definitions: Cache<Name, Arc<Definition>>,
-    /// What scans found, for single segments and for whole questions.
-    scanned: Cache<(Key, Target), Bytes>,
+    /// What scans found, for single segments and for whole questions. The latter include what the index gave.
+    scanned: Cache<(Key, Target, IndexEdition), Bytes>,
     long_scans: Arc<Semaphore>,
     /// What a scan collects before it sums what it has. Without that, a busy wallet's history would fill a node.
     unsummed_bytes: usize,
@@ -205,7 +205,7 @@ impl Gatherer {
         let mut steps = Steps { pieces, reads: BTreeMap::new(), scans: HashMap::default() };
         let (whole, mut awaited) = (order.whole(), 0);
         for (nth, definition) in definitions.iter().enumerate() {
-            let recall = |target| self.scanned.get(&(definition.key, target));
+            let recall = |target| self.scanned.get(&(definition.key, target, view.index_edition));
             if let Some(section) = whole.and_then(recall) {
                 steps.fill((nth, *span), section);
                 continue;
@@ -248,7 +248,7 @@ impl Gatherer {
             for nth in lacking {
                 let all = pieces[nth].clone();
                 let sum = blocking(move || section::sum(&all, whole.span)).await?;
-                self.scanned.insert((order.definitions[nth].key, whole), sum);
+                self.scanned.insert((order.definitions[nth].key, whole, order.view.index_edition), sum);
             }
         }
         Ok(pieces)
@@ -283,7 +283,8 @@ impl Gatherer {
                 for &slot in &scans[&target] {
                     let section = &sections[lacking.partition_point(|&nth| nth < slot.0)];
                     if remembers {
-                        self.scanned.insert((order.definitions[slot.0].key, target), Bytes::copy_from_slice(section));
+                        let key = (order.definitions[slot.0].key, target, order.view.index_edition);
+                        self.scanned.insert(key, Bytes::copy_from_slice(section));
                     }
                     unsummed += section.len();
                     steps.fill(slot, section.clone());

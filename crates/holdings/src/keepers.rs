@@ -6,7 +6,7 @@ use crate::HoldingsError;
 use crate::definition::Key;
 use crate::remote::Remote;
 use corvid::Height;
-use ledger::{DecoderVersion, Node, State, View};
+use ledger::{DecoderVersion, IndexEdition, Node, State, View};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -38,7 +38,15 @@ pub fn choose(keepers: Vec<&Node>, key: Key, era: u64) -> Option<&Node> {
     keepers.into_iter().max_by_key(|node| hasher.hash_one((key, era, &node.info.name)))
 }
 
-/// A view in which the blocks below `end` are certified, and `decoder` has taken over.
-pub async fn view_for(remote: &Remote, end: Height, decoder: DecoderVersion) -> Result<View, HoldingsError> {
-    remote.view_with(CATCH_UP, |view| end <= view.log.watermark_end() && decoder <= view.decoders.active).await
+/// A view in which the blocks below `end` are certified, `decoder` has taken over, and the index is of `edition` or later.
+pub async fn view_for(
+    remote: &Remote,
+    end: Height,
+    decoder: DecoderVersion,
+    edition: IndexEdition,
+) -> Result<View, HoldingsError> {
+    let has_all = |view: &State| {
+        end <= view.log.watermark_end() && decoder <= view.decoders.active && edition <= view.index_edition
+    };
+    remote.view_with(CATCH_UP, has_all).await
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use corvid::{Height, Span};
 use futures::{FutureExt, future::try_join_all};
 use itertools::Itertools;
-use ledger::{DecoderVersion, State, View};
+use ledger::{DecoderVersion, IndexEdition, State, View};
 use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -31,6 +31,8 @@ struct Cut {
     decoder: DecoderVersion,
     end: Height,
     until: Height,
+    /// No sum of an earlier one will do.
+    edition: IndexEdition,
 }
 
 impl Cut {
@@ -64,7 +66,7 @@ impl net::Call for Net {
 
 pub struct Openings {
     gatherer: Arc<Gatherer>,
-    /// Certified blocks never change, so nothing here is ever stale.
+    /// Certified blocks never change, so nothing here is stale for its edition of the index.
     kept: Cache<(Key, Cut), Bytes>,
 }
 
@@ -83,7 +85,12 @@ impl Openings {
         end: Height,
     ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
         let AsOf { view, decoder, block, .. } = as_of;
-        let cut = Cut { decoder: *decoder, end: end.min(view.log.watermark_end()), until: *block };
+        let cut = Cut {
+            decoder: *decoder,
+            end: end.min(view.log.watermark_end()),
+            until: *block,
+            edition: view.index_edition,
+        };
         let provisional = self.gather(view, definitions, cut.decoder, Span::new(cut.end, end));
         let (certified, mut pieces) = futures::try_join!(self.ask_keeper(view, definitions, cut), provisional)?;
         pieces.iter_mut().zip(certified).for_each(|(pieces, section)| pieces.push(cut.piece(section)));
@@ -91,7 +98,7 @@ impl Openings {
     }
 
     pub async fn serve(&self, Net { names, cut }: Net) -> Result<Vec<Bytes>, HoldingsError> {
-        let view = keepers::view_for(&self.gatherer.remote, cut.end, cut.decoder).await?;
+        let view = keepers::view_for(&self.gatherer.remote, cut.end, cut.decoder, cut.edition).await?;
         let definitions = self.gatherer.define(&view, names).await?;
         self.remembered(&definitions, cut, self.work_out(&view, &definitions, cut)).await
     }

@@ -5,7 +5,7 @@ use crate::{
     Abi, Access, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileId, Funds, FundsVersion, Gap, Health,
     Incarnation, Lease, NodeInfo, NodeName, Ownership, Replica, Revision, Segment, Task, Token, User,
 };
-use corvid::{Address, B256, Chain, Checkpoint, Height};
+use corvid::{Address, B256, Chain, Checkpoint, Height, Span};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -81,6 +81,12 @@ pub enum Command {
         node: NodeName,
         incarnation: Incarnation,
         copies: Vec<(FileId, CopyName)>,
+    },
+    /// An auditor's word that the index may be wrong for these blocks. Drops `file` if a segment there still has it as
+    /// its own, and every fold that reaches them, made or in the making. Starts the next [`crate::IndexEdition`].
+    DiscardIndex {
+        span: Span,
+        file: Option<FileId>,
     },
 }
 

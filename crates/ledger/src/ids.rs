@@ -43,6 +43,10 @@ counter!(
     /// A state of the fund registry. Version 0 is empty, and each import makes the next.
     FundsVersion
 );
+counter!(
+    /// How often part of the holdings index has been discarded. What was worked out from an earlier edition may be wrong.
+    IndexEdition
+);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeName(Arc<str>);

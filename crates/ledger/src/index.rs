@@ -160,6 +160,22 @@ impl Index {
             _ => Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
         }
     }
+
+    /// Drops the folds that overlap `span`, and `file` from the segment there that has it. Returns the files dropped.
+    pub(crate) fn discard(&mut self, span: Span, file: Option<FileId>, log: &mut IngestLog) -> Vec<FileId> {
+        let mut dropped = Vec::new();
+        for folds in &mut self.levels {
+            for fold in folds.clone().values().filter(|fold| fold.span.overlaps(span)) {
+                folds.remove(&fold.span.start);
+                dropped.extend(fold.file_ids());
+            }
+        }
+        let owner = log.segments_in(span).find(|it| it.index.as_ref().is_some_and(|index| Some(index.file) == file));
+        if let Some(start) = owner.map(|segment| segment.span().start) {
+            dropped.extend(Arc::make_mut(&mut log.segments[&start]).index.take().map(|index| index.file));
+        }
+        dropped
+    }
 }
 
 /// Whether settled segments hold every block of `span`.

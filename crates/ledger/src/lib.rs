@@ -32,7 +32,7 @@ pub use files::{COPIES, File, Files, Replica};
 pub use forks::{Fork, Forks};
 pub use funds::{Funds, Ownership, Token};
 pub use gap::{EventRun, Gap, GapKind};
-pub use ids::{CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, NodeName, Revision};
+pub use ids::{CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, IndexEdition, NodeName, Revision};
 pub use lease::{Lease, Leases, Task};
 pub use local::LocalLedger;
 pub use log::{Conflict, IngestLog, Pending, Watermark};

@@ -4,12 +4,12 @@ use crate::command::require;
 use crate::index::Index;
 use crate::segment::files_of;
 use crate::{
-    Access, Command, Decoders, Epoch, File, FileId, Files, Forks, Funds, Genesis, IngestLog, Lease, Leases, NodeName,
-    Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Token,
+    Access, Command, Decoders, Epoch, File, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog, Lease,
+    Leases, NodeName, Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Token,
 };
 use corvid::{Address, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, OrdSet, Vector};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Results kept for retries. A retry that comes later still is applied afresh, and a commit is then refused.
 const REMEMBERED_RESULTS: usize = 32_768;
@@ -41,6 +41,13 @@ pub struct State {
     pub issued: Option<Checkpoint>,
     results: OrdMap<u128, Result<Outcome, Refusal>>,
     result_order: Vector<u128>,
+    /// It must stay last, because older snapshots end before it.
+    #[serde(deserialize_with = "first_if_absent")]
+    pub index_edition: IndexEdition,
+}
+
+fn first_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<IndexEdition, D::Error> {
+    Ok(IndexEdition::deserialize(rest).unwrap_or_default())
 }
 
 impl State {
@@ -137,6 +144,7 @@ impl State {
             Command::Acquire { node, task } => return self.acquire(node, task).map(Outcome::Granted),
             Command::Revoke(epoch) => self.revoke(epoch),
             Command::Commit { epoch, files, work } => self.commit(epoch, files, work)?,
+            Command::DiscardIndex { span, file } => self.discard_index(span, file)?,
             Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),
             Command::ImportTokens(tokens) => self.tokens.extend(tokens),
             Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
@@ -217,9 +225,21 @@ impl State {
     }
 
     fn revoke_all_of(&mut self, node: &NodeName) {
-        let held: Vec<Epoch> =
-            self.leases.iter().filter(|lease| lease.holder == *node).map(|lease| lease.epoch).collect();
-        held.into_iter().for_each(|epoch| self.revoke(epoch));
+        self.revoke_where(|lease| lease.holder == *node);
+    }
+
+    fn revoke_where(&mut self, is_ended: impl Fn(&Lease) -> bool) {
+        let ended: Vec<Epoch> = self.leases.iter().filter(|lease| is_ended(lease)).map(|lease| lease.epoch).collect();
+        ended.into_iter().for_each(|epoch| self.revoke(epoch));
+    }
+
+    fn discard_index(&mut self, span: Span, file: Option<FileId>) -> Result<(), Refusal> {
+        require!(!span.is_empty(), "{span} has no blocks");
+        self.revoke_where(|lease| matches!(lease.task, Task::Index(task) if task.span().overlaps(span)));
+        let dropped = self.index.discard(span, file, &mut self.log);
+        self.files.unlist(dropped, self.revision);
+        self.index_edition = self.index_edition.next();
+        Ok(())
     }
 
     fn remove_node(&mut self, node: &NodeName, force: bool) -> Result<(), Refusal> {

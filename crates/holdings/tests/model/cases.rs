@@ -1,6 +1,6 @@
 //! Particular cases, with answers worked out by hand.
 
-use crate::world::World;
+use crate::world::{Layout, World};
 use crate::{holdings_of, ready};
 use alloy_primitives::{Address, U256, keccak256};
 use corvid::{Height, Span};
@@ -252,5 +252,55 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
     }
     for length in 0..bytes.len() {
         assert!(audit(&bytes.slice(..length), &transfers).is_err());
+    }
+}
+
+/// With folds, some keepers hear of it late. Without, the nodes remember long scans that had the file among their parts.
+#[tokio::test]
+async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
+    let events = [transfer(70, TOKEN, STRANGER, ONE, U256::from(9)), event(80, TOKEN, STRANGER, ONE, "0x01".into())];
+    for (folds, layout) in [(true, Layout::Even), (true, Layout::Uneven), (false, Layout::Even)] {
+        let mut world = World::of_layout(1, &events.concat(), folds, layout).await;
+        let funds = import::funds(format!("fund,wallet\noak,{ONE}").as_bytes()).unwrap();
+        world.ledger.apply(Command::ImportFunds(funds)).unwrap();
+        let (span, ranges) = (Span::new(64, 128), world.open_ranges(66));
+        world.store_range(span).await;
+        let misread = |transfers: &mut segment::Transfers| {
+            transfers.undecoded.clear();
+            transfers.rows.iter_mut().for_each(|row| row.amount = U256::from(7));
+        };
+        let file = Some(world.misindex(span, misread).await);
+        for other in ranges.into_iter().filter(|&other| other != span) {
+            world.store_range(other).await;
+        }
+        if folds {
+            world.until_folded().await;
+        } else {
+            let view = world.view();
+            view.log.segments.values().skip(2).for_each(|segment| world.lose(segment.index.as_ref().unwrap().file));
+        }
+        let all_answer = async |amount: u64, undecoded: u64| {
+            let as_of = at(&world, world.end() - 1);
+            let expected =
+                (U256::from(amount).into(), holdings::Undecoded { wallet_events: undecoded, tokens: undecoded });
+            for node in &world.nodes {
+                let answer = ready(async || node.holdings(&as_of, &fund("oak")).await).await;
+                assert_eq!((answer.holdings[0].amount, answer.undecoded), expected);
+                let statement = ready(async || node.statement(&as_of, &fund("oak"), 0).await).await;
+                assert_eq!((statement.lines[0].closing, statement.undecoded), expected);
+            }
+        };
+        let count_folds = || world.view().index.levels.each_ref().map(|level| level.len());
+        all_answer(7, 0).await;
+        world.ledger.apply(Command::DiscardIndex { span, file }).unwrap();
+        all_answer(9, 1).await;
+        if folds {
+            world.until_folded().await;
+            assert_eq!(count_folds(), [8, 1, 0, 0, 0, 0]);
+            assert!(world.view().log.segments[&64].index.is_some());
+            // An edition with nothing dropped, so that the new folds answer and not the nodes' memories.
+            world.ledger.apply(Command::DiscardIndex { span: Span::single(world.end()), file: None }).unwrap();
+            all_answer(9, 1).await;
+        }
     }
 }

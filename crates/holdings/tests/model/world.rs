@@ -6,12 +6,13 @@ use bytes::Bytes;
 use corvid::{Block, Height, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
 use holdings::{AsOf, Config, Holdings};
+use ledger::index::{IndexTask, IndexWork};
 use ledger::{
     Abi, COPIES, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger, Node,
     NodeInfo, Replica, Roles, Segment, Task, View, Work,
 };
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use segment::{Decoder, Sealed};
+use segment::{Decoder, Reader, Sealed, Transfers};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -301,6 +302,20 @@ impl World {
         let grant = self.grant(Some(Task::Rewrite(span))).await;
         let (files, segment) = self.store_segment(&grant, span).await;
         grant.commit(files, Work::Rewrite(vec![segment])).await.unwrap();
+    }
+
+    /// Gives a segment a file of the index that is made from changed transfers.
+    pub async fn misindex(&self, span: Span, change: impl FnOnce(&mut Transfers)) -> FileId {
+        let (grant, view) = (self.grant(Some(Task::Index(IndexTask::Segment(span)))).await, self.view());
+        let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
+        let reader = Reader::new(&*self.store, &view, &view.log.segments[&span.start]);
+        let mut transfers = reader.transfers(&decoder, span, None).await.unwrap();
+        change(&mut transfers);
+        let (indexed, name) =
+            (holdings::index_segment(&view, span, decoder.version(), &transfers).unwrap(), grant.next_name());
+        let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await.unwrap();
+        grant.commit(files, Work::Index(IndexWork::Segment(indexed.entry(name)))).await.unwrap();
+        name
     }
 
     /// Registers an ABI, and decodes every segment with it, so that it takes over.

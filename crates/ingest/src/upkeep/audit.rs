@@ -3,13 +3,14 @@
 use super::Undone;
 use super::plan::{Chore, keeper};
 use crate::backfill::is_busy;
+use crate::pack::Unpublished;
 use crate::{Class, Ingest, turns};
 use corvid::Span;
 use futures::future::{OptionFuture, join_all};
-use futures::{StreamExt, stream};
-use ledger::{Ledger, LedgerError, NodeName, Segment, State, View};
+use futures::{StreamExt, TryFutureExt, stream};
+use ledger::{Command, Ledger, LedgerError, NodeName, Segment, State, View};
 use net::{Call, Peers, Routes};
-use segment::{Damage, Decoder, SealError};
+use segment::Decoder;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -152,15 +153,24 @@ impl Ingest {
 
     async fn audit_segment(self: &Arc<Self>, view: View, segment: Arc<Segment>) -> AuditReport {
         let (span, events) = (segment.span(), segment.summary.stored_events);
-        match self.check(view, segment).await {
-            Ok(()) => AuditReport { segments: 1, events, findings: Vec::new() },
-            Err(Undone::Unsound(error)) => {
-                let rewriting = self.perform(Chore::Restore(span)).await;
-                tracing::error!(%span, %error, ?rewriting, "a segment failed its audit");
-                AuditReport::of_failure(span, error.to_string(), rewriting.is_ok())
-            }
-            Err(error) => AuditReport::of_failure(span, format!("not checked: {error}"), false),
-        }
+        let file = segment.index.as_ref().map(|index| index.file);
+        let Err(error) = self.check(view, segment).await else {
+            return AuditReport { segments: 1, events, findings: Vec::new() };
+        };
+        let restore = || self.perform(Chore::Restore(span));
+        let discard = async || {
+            self.ledger.submit(Command::DiscardIndex { span, file }).await.map_err(Unpublished::from)?;
+            Ok(())
+        };
+        let rewriting = match error {
+            // Once the file is replaced, nothing shows that its folds are wrong. So they go first.
+            Undone::Misindexed(_) => discard().and_then(|()| restore()).await,
+            // Until the segment is sound, the index must not be made again from it.
+            Undone::Unsound(_) => restore().and_then(|()| discard()).await,
+            _ => return AuditReport::of_failure(span, format!("not checked: {error}"), false),
+        };
+        tracing::error!(%span, %error, ?rewriting, "a segment failed its audit");
+        AuditReport::of_failure(span, error.to_string(), rewriting.is_ok())
     }
 
     async fn check(&self, view: View, segment: Arc<Segment>) -> Result<(), Undone> {
@@ -179,10 +189,8 @@ impl Ingest {
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
         let checking = move || {
             let transfers = segment::verify(&segment, &records, &events, &outcomes)?;
-            let agrees =
-                index.map_or(Ok(()), |index| holdings::audit_segment(&view, &segment, &index, decoder, &transfers));
-            agrees.map_err(|mismatch| SealError::from(Damage(mismatch.to_string())))
+            Ok(index.map_or(Ok(()), |index| holdings::audit_segment(&view, &segment, &index, decoder, &transfers))?)
         };
-        Ok(self.cpu.computed(Class::Upkeep, checking).await?)
+        self.cpu.computed(Class::Upkeep, checking).await
     }
 }

@@ -52,6 +52,8 @@ enum Undone {
     #[error(transparent)]
     Unsound(#[from] SealError),
     #[error(transparent)]
+    Misindexed(#[from] holdings::IndexMismatch),
+    #[error(transparent)]
     Unpublished(#[from] Unpublished),
 }
 

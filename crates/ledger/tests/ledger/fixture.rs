@@ -2,6 +2,7 @@
 
 use corvid::{B256, Chain, Checkpoint, Header, Height, Span};
 use ed25519_dalek::SigningKey;
+use ledger::index::IndexWork;
 use ledger::merkle::{self, CompactRange};
 use ledger::{
     Command, CopyName, DecoderVersion, Decoding, Epoch, File, FileId, Gap, GapKind, Genesis, NodeInfo, Outcome,
@@ -202,6 +203,8 @@ impl Fixture {
     pub fn files_of(&self, work: &Work) -> Vec<File> {
         let ids: Vec<FileId> = match work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
+            Work::Index(IndexWork::Segment(index)) => vec![index.file],
+            Work::Index(IndexWork::Base(part)) => part.file_ids().collect(),
             Work::Copy { .. } => Vec::new(),
             other => segments_of(&mut other.clone()).iter().flat_map(Segment::files).collect(),
         };

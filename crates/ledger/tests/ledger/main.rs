@@ -5,6 +5,7 @@ mod conflicts;
 mod decoders;
 mod files;
 mod fixture;
+mod index;
 mod leases;
 mod merkle;
 mod overseer;
