@@ -97,6 +97,7 @@ fn a_table_that_could_be_misread_is_refused() {
         (funds(format!("fund,wallet,start_block\nA,{WALLET},5")), 1, "\"start_block\" is unknown"),
         (funds(format!("fund,wallet,Valid From,valid_to\nA,{WALLET},5,9")), 1, "\"Valid From\" is unknown"),
         (funds(format!("fund,wallet,from_block,end_date\nA,{WALLET},5,2026-01-31")), 1, "name it to_block"),
+        (funds(format!("fund,wallet,valid_to\nA,{WALLET},9")), 1, "name it to_block"),
         (funds(format!("fund,wallet,note\nA,{WALLET},\"cold\nB,{WALLET},hot")), 2, "mark is not closed"),
         (books(format!("fund;token;amount;note\rA;{WALLET};1;\"\rB;{WALLET};2;\"\r")), 2, "mark is not closed"),
         (funds(format!("fund,wallet,from_block,to_block\nA,{WALLET},5,5")), 2, "must be above"),
@@ -122,4 +123,13 @@ fn a_registered_fund_is_corrected_only_under_its_own_spelling() {
     let refusal = import::funds_beside(&file("OAK  I"), &registry).unwrap_err();
     assert!(refusal.line == 2 && refusal.cause.contains("registered as \"Oak I\""), "{refusal}");
     assert!(["Oak I", "Oak II"].iter().all(|name| import::funds_beside(&file(name), &registry).is_ok()));
+}
+
+#[test]
+fn a_date_beside_its_block_is_only_a_note() {
+    let funds = |text: String| import::funds(text.as_bytes()).unwrap();
+    for (block, date) in [("from_block", "Start Date"), ("to_block", "valid_until")] {
+        let annotated = funds(format!("fund,wallet,{block},{date}\nA,{WALLET},5,2026-01-31"));
+        assert_eq!(annotated, funds(format!("fund,wallet,{block}\nA,{WALLET},5")));
+    }
 }

@@ -128,18 +128,23 @@ fn place_columns<const N: usize>(header: &StringRecord, columns: [Column; N]) ->
         }
     }
     // Other columns are ignored, but ignoring `start_block` would silently give a fund a wallet for all time.
-    let is_like_a_block = |heading: &&str| {
-        let word: String = letters(heading).collect();
-        let core =
-            ["valid", "effective", "owned", "date", "height"].iter().fold(word, |word, part| word.replace(part, ""));
-        let is_known = columns.iter().any(|column| column.is_named_by(heading));
-        !is_known && (core.contains("block") || ["from", "to", "start", "end", "since", "until"].contains(&&*core))
-    };
-    match (places.iter().position(Option::is_none), header.iter().find(is_like_a_block)) {
-        (Some(nth), Some(heading)) => {
-            Err(format!("column {heading:?} is unknown: name it {} or remove it", columns[nth].name()))
+    let absent = columns.iter().zip(places).filter(|(_, place)| place.is_none()).map(|(column, _)| column.name());
+    for heading in header.iter().filter(|heading| !columns.iter().any(|column| column.is_named_by(heading))) {
+        if let Some(name) = absent.clone().find(|name| may_stand_for(heading, name)) {
+            return Err(format!("column {heading:?} is unknown: name it {name} or remove it"));
         }
-        _ => Ok(places),
+    }
+    Ok(places)
+}
+
+/// Whether an unknown heading may be meant as `from_block` or as `to_block`, whichever `column` is.
+fn may_stand_for(heading: &str, column: &str) -> bool {
+    let word: String = letters(heading).collect();
+    let padding = ["valid", "effective", "owned", "date", "height", "block"];
+    match &*padding.iter().fold(word.clone(), |word, part| word.replace(part, "")) {
+        "from" | "start" | "since" => column == "from_block",
+        "to" | "end" | "until" => column == "to_block",
+        _ => word.contains("block"),
     }
 }
 
