@@ -93,6 +93,9 @@ impl From<DataFusionError> for QueryError {
                 return Self::Unavailable(root.strip_backtrace());
             }
             (None, DataFusionError::NotImplemented(what)) if what.contains("<subquery>") => UNSUPPORTED_SUBQUERY.into(),
+            (None, DataFusionError::SchemaError(..)) if error.to_string().contains("scalar_subquery_to_join") => {
+                UNSUPPORTED_SUBQUERY.into()
+            }
             (None, DataFusionError::Plan(what)) if what.contains("does not satisfy order requirements") => {
                 "rows cannot be ordered by this expression here: compute it in a subquery".into()
             }

@@ -435,7 +435,7 @@ fn exact_window(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
     match (&mut call.fun, &mut params.args[..]) {
         (WindowFunctionDefinition::AggregateUDF(function), args) => exact_aggregate(function, args, schema)?,
         // The default of `lag` and `lead`.
-        (WindowFunctionDefinition::WindowUDF(_), [value, _, default]) => unify(vec![value, default], schema)?,
+        (WindowFunctionDefinition::WindowUDF(_), [value, _, default]) => choose_among(vec![value, default], schema)?,
         _ => {}
     }
     // DataFusion has no RANGE over bytes. With no offsets, GROUPS is the same frame.

@@ -1,7 +1,7 @@
 //! Follows a column down a plan to where its values are made.
 
 use datafusion::common::Column;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, utils::grouping_set_to_exprlist};
 
 /// The inputs that a column may belong to, the innermost query's first.
 pub(super) type Scope<'a> = [&'a LogicalPlan];
@@ -31,19 +31,13 @@ pub(super) fn of_output(plan: &LogicalPlan, index: usize) -> Vec<Source<'_>> {
         }
         LogicalPlan::Aggregate(step) => match among_last(&step.aggr_expr) {
             Some(nth) => computed(step.aggr_expr.get(nth)),
-            None => computed(grouping_keys(&step.group_expr).get(index).copied()),
+            None => computed(grouping_set_to_exprlist(&step.group_expr).ok().and_then(|keys| keys.get(index).copied())),
         },
         LogicalPlan::Values(step) => step.values.iter().flat_map(|row| computed(row.get(index))).collect(),
         LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => {
-            let inputs =
-                if let LogicalPlan::Subquery(lateral) = plan { vec![&*lateral.subquery] } else { plan.inputs() };
-            inputs.into_iter().flat_map(|input| of_output(input, index)).collect()
+            plan.inputs().into_iter().flat_map(|input| of_output(input, index)).collect()
         }
         LogicalPlan::TableScan(_) | LogicalPlan::Unnest(_) => vec![Source::Given(plan, index)],
         _ => of_column(&plan.schema().qualified_field(index).into(), &plan.inputs()),
     }
-}
-
-fn grouping_keys(group_by: &[Expr]) -> Vec<&Expr> {
-    datafusion::logical_expr::utils::grouping_set_to_exprlist(group_by).unwrap_or_default()
 }

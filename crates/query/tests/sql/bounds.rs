@@ -76,6 +76,7 @@ async fn limits_past_the_watermark_are_refused_in_every_form() {
         "(select block as b from transfers order by amount limit 5) t where b <= N",
         "(select block + 1 as b from tx_counts union all select 0) t where b <= N + 1",
         "(select 1 from undecoded group by block having block <= N)",
+        "(select 1 from undecoded group by rollup (tx_index, block) having block <= N)",
         "(select token from approvals group by token having max(block) >= N)",
         "(select count(*) filter (where block <= N) from blocks)",
         "(with p as (select N as last) select 1 from blocks, p where block <= last)",

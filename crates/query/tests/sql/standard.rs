@@ -109,6 +109,10 @@ async fn keys_subqueries_and_orders_are_not_trusted_too_far() {
             "512 true",
         ),
         (format!("select (select count(*) from {v} where k = b.block having count(*) < 2) from blocks b where block = 1"), "null"),
+        (
+            format!("select (select max(c) from (select count(*) c from {v} where k = b.block group by n) g) from blocks b"),
+            "!write a join",
+        ),
         (format!("select * from blocks b, lateral (select distinct k from {v} where n < b.block) t"), "!a grouping"),
         (format!("select count(*) from blocks b where exists (select 1 from {v} where n < b.block limit 1)"), "506"),
     ];
@@ -281,6 +285,10 @@ async fn mixed_types_and_shadowed_names_follow_postgres() {
         (
             format!("select coalesce(null::date, '2025-01-01'), max(case when k = 1 then '100' else n end) from {v}"),
             "2025-01-01 100",
+        ),
+        (
+            format!("select lag(date '2025-01-01', 1, {noon}) over (order by k)::text from {v} order by k, 1 desc"),
+            "2025-03-01 12:00:00+00",
         ),
         ("select min(x) from (select '10' x union all select 9) t".into(), "9"),
         ("select date_part('sec', timestamp '2025-03-01 00:00:01.5'), numeric(3, 1) '1.55'".into(), "1.5 1.6"),
