@@ -142,8 +142,24 @@ try. With those of a later term Raft started, and kept them at indexes that it h
 folders made for the purpose, and never seen in a cluster. Waiting for each removal would hold up Raft for a sync, and the disk might hang, so a start now
 drops a log that does not lead to the snapshot.
 
-Two things were left. The log is bounded in entries and not in bytes. And a member that can write its log but not a snapshot
-announces itself every second, and each start's number stays in every member's header for good.
+The log is bounded in entries and not in bytes. That was left.
+
+## No room for a snapshot
+
+A member that could write its log but not a snapshot started again every second. Each start cost a term, and its number stays in every
+member's header for good. Now the member keeps the snapshot's bytes, and starts again only once that very write has succeeded. To the
+restart rule this is a longer time down, and a snapshot that lands after Raft has stopped is one that landed just before a crash.
+
+Three members in one process, a test build on a shared machine, syncs that do nothing, one run each. A follower's snapshots fail, and
+one writer commits through another member for 10 s, with pauses of 5 ms:
+
+| | Commits | Median | Slowest | Starts noted by the end of the test |
+|---|---|---|---|---|
+| Starting again every second | 935 | 4.6 ms | Six of 60 to 69 ms | 16 |
+| Saving first | 1,062 | 4.3 ms | 8 ms | 4 |
+
+Starting again ever less often was not chosen, as it would also delay the return of a member that has room again. So a disk with room for
+the header and not for the next entries should still cost a term a second; that was not measured.
 
 ## What turned out wrong
 

@@ -27,7 +27,8 @@ pub enum Contents {
 pub struct SnapshotFile {
     path: PathBuf,
     meta: Mutex<SnapshotMeta>,
-    writing: Mutex<()>,
+    /// One that could not be saved. Locked while the file is written.
+    unsaved: Mutex<Option<(SnapshotMeta, Bytes)>>,
 }
 
 impl SnapshotFile {
@@ -36,13 +37,22 @@ impl SnapshotFile {
     }
 
     /// A snapshot that took long to build must not replace a newer one from the leader.
-    fn save(&self, meta: &SnapshotMeta, sealed: &[u8]) -> io::Result<()> {
-        let _writing = self.writing.lock();
+    fn save(&self, meta: &SnapshotMeta, sealed: &Bytes) -> io::Result<()> {
+        let mut unsaved = self.unsaved.lock();
         if meta.last_log_id > self.meta().last_log_id {
-            net::durable::write(&self.path, sealed)?;
+            net::durable::write(&self.path, sealed).inspect_err(|_| *unsaved = Some((meta.clone(), sealed.clone())))?;
             *self.meta.lock() = meta.clone();
         }
         Ok(())
+    }
+
+    /// Tries again to save the snapshot that could not be saved, if there is one.
+    pub async fn retry_save(self: Arc<Self>) -> io::Result<()> {
+        let retry = move || {
+            let unsaved = self.unsaved.lock().take();
+            unsaved.map_or(Ok(()), |(meta, sealed)| self.save(&meta, &sealed))
+        };
+        spawn_blocking(retry).await?
     }
 
     pub fn read(&self) -> io::Result<Bytes> {
@@ -62,7 +72,7 @@ pub struct Machine {
 impl Machine {
     /// Loads the snapshot in `dir`, if there is one.
     pub fn open(dir: &Path, replica: Arc<Replica>) -> io::Result<Self> {
-        let snapshot = SnapshotFile { path: dir.join("snapshot"), meta: Mutex::default(), writing: Mutex::default() };
+        let snapshot = SnapshotFile { path: dir.join("snapshot"), meta: Mutex::default(), unsaved: Mutex::default() };
         let (applied, state): (SnapshotMeta, State) =
             if snapshot.path.try_exists()? { unseal(&snapshot.read()?)? } else { Default::default() };
         *snapshot.meta.lock() = applied.clone();
@@ -136,7 +146,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
         let Self { applied, state, snapshot, .. } = self.clone();
         let build = move || {
             let started = Instant::now();
-            let sealed = seal(&(&applied, &state));
+            let sealed = Bytes::from(seal(&(&applied, &state)));
             snapshot.save(&applied, &sealed)?;
             tracing::debug!(bytes = sealed.len(), took = ?started.elapsed(), "saved a snapshot of the ledger");
             Ok(Snapshot { meta: applied, snapshot: Contents::Saved })

@@ -50,6 +50,7 @@ impl Post {
             if let Some(raft) = incumbent.as_ref().and_then(|incumbent| incumbent.raft.get()) {
                 raft.shutdown().await.ok();
             }
+            let snapshot = incumbent.as_ref().map(|incumbent| incumbent.snapshot.clone());
             let write_failure = incumbent.and_then(|incumbent| incumbent.log.disk().failure().map(io::Error::kind));
             tracing::error!(%error, "this node's ledger member has stopped");
             let cause = write_failure.unwrap_or(error.kind());
@@ -61,6 +62,12 @@ impl Post {
                 return;
             }
             tokio::time::sleep(REOPEN_INTERVAL).await;
+            // Every start costs the others a term, and Raft would stop again at the same snapshot.
+            while let Some(snapshot) = &snapshot
+                && snapshot.clone().retry_save().await.is_err()
+            {
+                tokio::time::sleep(REOPEN_INTERVAL).await;
+            }
         }
     }
 
