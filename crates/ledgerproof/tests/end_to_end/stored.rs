@@ -41,6 +41,8 @@ const QUESTIONS: &[&[&str]] = &[
     &["keys", "list"],
 ];
 
+const WHOLE_LOG: &[&str] = &["log", "--limit=100000"];
+
 /// Members are known by their addresses, so these stay the same in every version.
 fn layout(dir: &Path, source: &str) -> Vec<String> {
     let nodes = (1..=3).map(|n| format!("--node=n{n}=127.0.77.{n}:7401,workers=1"));
@@ -82,8 +84,19 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
             assert_eq!(cli_as(&manifest, token, &question).await?, pair[1], "{question:?} in {}", archive.display());
         }
         assert_eq!(cli_as(&manifest, token, &["check"]).await?["clean"], true);
-        let log = cli_as(&manifest, token, &["log"]).await?;
+        let log = cli_as(&manifest, token, WHOLE_LOG).await?;
         assert_eq!(log["entries"][0], then["first_log_entry"]);
+    }
+    Ok(())
+}
+
+/// Fills the ledger's log with small imports. Without a snapshot, only the format of that log would be kept.
+async fn until_every_member_has_a_snapshot(manifest: &Manifest) -> Result<()> {
+    let client = &manifest.clients()?[0];
+    let tokens = format!("token,symbol,decimals\n0x{:040x},ONE,1\n", 1);
+    while !manifest.nodes.iter().all(|node| node.dir.join("ledger/raft/snapshot").exists()) {
+        let import = async || client.upload("/v1/tokens", &[], tokens.clone().into()).await?.ok();
+        futures::future::try_join_all((0..32).map(|_| import())).await?;
     }
     Ok(())
 }
@@ -91,7 +104,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "writes the archive of a new release"]
 async fn store_for_later_versions() -> Result<()> {
-    let archive = Path::new(ARCHIVES).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.gz"));
+    let archive = Path::new(ARCHIVES).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.xz"));
     ensure!(!archive.exists(), "this version has its archive");
     let turn = Turn::take().await?;
     let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
@@ -115,11 +128,12 @@ async fn store_for_later_versions() -> Result<()> {
         cli(&manifest, &["sql", "select recipient from transfers group by 1 order by count(*) desc limit 1"]).await?;
     let funds = format!("fund,wallet,from_block\nadded,{},200\n", busiest["rows"][0][0].as_str().context("a wallet")?);
     cli(&manifest, &["funds", "import", text(&site.write("added.csv", &funds)?)]).await?;
+    until_every_member_has_a_snapshot(&manifest).await?;
     let mut answers = Vec::new();
     for question in QUESTIONS {
         answers.push(json!([question, cli(&manifest, question).await?]));
     }
-    let first_log_entry = cli(&manifest, &["log"]).await?["entries"][0].take();
+    let first_log_entry = cli(&manifest, WHOLE_LOG).await?["entries"][0].take();
     let then = json!({"token": manifest.token, "answers": answers, "first_log_entry": first_log_entry});
     fs::write(dir.join("answers.json"), then.to_string())?;
     cli(&manifest, &["backup", "--out", text(&dir.join("backup.json"))]).await?;
@@ -131,7 +145,7 @@ async fn store_for_later_versions() -> Result<()> {
     until("the index", is_idle).await?;
     drop(running);
     run(Command::new("tar")
-        .arg("-czf")
+        .arg("-cJf")
         .arg(archive)
         .args(["n1", "n2", "n3", "backup.json", "answers.json"])
         .current_dir(dir))?;
