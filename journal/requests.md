@@ -18,10 +18,14 @@ load balancer asks, but said that it had not joined yet. It now says that it was
 
 **A new token keeps an analyst's limit.** Adding a user again is how a lost token is replaced, and without `--fund` it showed the
 analyst every fund. We first documented that. But forgetting an option must not grant anything, so the limit now stays until
-other funds are given or the user is removed.
+other funds are given or the user is removed. An explicit `"funds": null` still lifts it, since 0.1.0's `/openapi.json` says
+that null means all.
+
+**A backup's download holds no view.** A client that stopped reading kept every node from collecting. A time limit, which SQL
+exports have, would refuse a large backup over a slow link. Only pieces of the log under 256 KiB are ever replaced, so those are
+read before the reply begins: at most one for each time that a node has started. The full ones are looked up as they are sent.
 
 ## Still weak
 
-- A client that stops reading a backup holds its view until it disconnects.
 - A restore is one ledger request, so all versions of the registries must fit in 64 MiB. Nodes used to retry a larger one for
   ever. `init`, `restore` and `backup` now say so, but nothing warns at the import that passes the limit.

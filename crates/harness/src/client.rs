@@ -138,6 +138,10 @@ impl Client {
         self.send(self.http.post(format!("{}{path}", self.url)).json(body)).await
     }
 
+    pub async fn put(&self, path: &str, body: &Value) -> Result<Reply> {
+        self.send(self.http.put(format!("{}{path}", self.url)).json(body)).await.map(Unread::read)
+    }
+
     pub async fn upload(&self, path: &str, query: &[(&str, String)], file: Vec<u8>) -> Result<Reply> {
         self.send(self.http.post(format!("{}{path}", self.url)).query(query).body(file)).await.map(Unread::read)
     }

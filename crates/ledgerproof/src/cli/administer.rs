@@ -182,8 +182,10 @@ impl Administer {
             }
             A::Users(Users::List) => (Call::get("users"), List("users", "name role funds")),
             A::Users(Users::Add { name, role, funds }) => {
-                let rights = json!({"role": role, "funds": funds}).to_string();
-                (Call::new(Method::PUT, &["users", name]).body(rights), Fields("name role funds token"))
+                // A null would lift an analyst's limit.
+                let rights =
+                    funds.as_ref().map_or(json!({"role": role}), |funds| json!({"role": role, "funds": funds}));
+                (Call::new(Method::PUT, &["users", name]).body(rights.to_string()), Fields("name role funds token"))
             }
             A::Users(Users::Remove { name }) => (Call::new(Method::DELETE, &["users", name]), Nothing),
             A::Keys(Keys::List) => (Call::get("keys"), keys),

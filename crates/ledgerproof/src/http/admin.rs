@@ -87,7 +87,7 @@ async fn list_users(Admin(caller): Admin) -> Json<UserList> {
     Json(UserList { users: caller.view.access.users.values().map(UserEntry::of).collect() })
 }
 
-/// Adds or replaces a user, with a new token. An earlier token stops working. Without `funds`, an analyst keeps an earlier limit.
+/// Adds or replaces a user, with a new token. An earlier token stops working. If `funds` is left out, an analyst keeps an earlier limit.
 #[utoipa::path(put, path = "/v1/users/{name}", request_body = Rights, responses((status = OK, body = UserEntry), ApiError))]
 async fn put_user(
     State(node): App,
@@ -102,7 +102,7 @@ async fn put_user(
     if rights.role == Role::Admin && rights.funds.is_some() {
         return Err(ApiError::invalid("an admin cannot be limited to funds"));
     }
-    if rights.role == Role::Analyst && rights.funds.is_none() {
+    if rights.role == Role::Analyst && parse_json::<serde_json::Value>(&body)?.get("funds").is_none() {
         rights.funds = admin.0.view.access.users.get(&name).and_then(|earlier| earlier.funds.clone());
     }
     let token = new_token();

@@ -2,7 +2,7 @@
 
 use super::Entry;
 use super::spool::Spool;
-use anyhow::{Error, Result};
+use anyhow::{Context, Error, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ledger::{FileId, Grant, Ledger, Task, View, Work};
@@ -57,15 +57,30 @@ impl Archive {
     }
 
     /// The entries that `view` lists, in no order and with repeats. A `note` stands for each piece that has no copy.
-    pub fn read(&self, view: View, note: &dyn Fn(FileId) -> Entry) -> impl Stream<Item = Result<Vec<Entry>>> + use<> {
-        let is_lost = |piece: &FileId| view.files.get(*piece).is_some_and(|file| view.is_beyond_repair(file));
-        let (lost, pieces): (Vec<_>, Vec<_>) = view.query_log.iter().copied().partition(is_lost);
-        let (store, notes) = (self.store.clone(), lost.into_iter().map(note).collect());
+    ///
+    /// The stream holds no view, or a reader that stalls would keep every node from collecting. So the pieces that may yet
+    /// be replaced are read now. A full one stays listed, and is looked up when its turn comes.
+    pub async fn read(
+        &self,
+        view: View,
+        note: &(dyn Fn(FileId) -> Entry + Sync),
+    ) -> Result<impl Stream<Item = Result<Vec<Entry>>> + use<>> {
+        let (mut notes, mut small, mut full) = (Vec::new(), Vec::new(), Vec::new());
+        for &piece in &view.query_log {
+            match view.files.get(piece).expect("a view lists its pieces") {
+                file if view.is_beyond_repair(file) => notes.push(note(piece)),
+                file if file.bytes < PIECE_BYTES as u64 => small.push(Ok(self.store.read_all(file).await?)),
+                _ => full.push(piece),
+            }
+        }
+        let (ledger, store) = (self.ledger.clone(), self.store.clone());
         let read = move |piece| {
-            let (store, view) = (store.clone(), view.clone());
-            async move { batches(store.read_all(view.files.get(piece).expect("a view lists its pieces")).await?) }
+            let (view, store) = (ledger.view(), store.clone());
+            async move { Ok(store.read_all(view.files.get(piece).context("a piece of the log is gone")?).await?) }
         };
-        stream::iter([Ok(notes)]).chain(stream::iter(pieces).then(read).map_ok(stream::iter).try_flatten())
+        let pieces = stream::iter(small).chain(stream::iter(full).then(read));
+        let entries = pieces.map(|piece: Result<Bytes>| batches(piece?).map(stream::iter)).try_flatten();
+        Ok(stream::iter([Ok(notes)]).chain(entries))
     }
 }
 
@@ -78,4 +93,43 @@ fn batches(piece: Bytes) -> Result<impl Iterator<Item = Result<Vec<Entry>>>> {
         let batch = lines.by_ref().take(BATCH_ENTRIES).filter_map(parse);
         Some(block_in_place(|| batch.collect::<Result<_, _>>()).map_err(Error::from))
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ledger::{Command, LocalLedger, NodeInfo, Roles};
+    use serde_json::json;
+    use std::collections::BTreeSet;
+
+    /// A piece with an entry for each of `users`, whose request is random numbers.
+    fn piece_of(users: &[&str], noise_words: usize) -> Bytes {
+        let request: String = (0..noise_words).map(|_| rand::random::<u32>().to_string()).collect();
+        let entry =
+            |user| json!({"time": "2026-01-01T00:00:00Z", "nonce": 0, "node": "n1", "user": user, "request": request});
+        let lines: Vec<String> = users.iter().map(|user| entry(user).to_string()).collect();
+        zstd::encode_all(lines.join("\n").as_bytes(), ZSTD_LEVEL).unwrap().into()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_stalled_reader_holds_no_view_and_misses_no_entry() -> Result<()> {
+        let node = |name: &str| NodeInfo { name: name.into(), address: String::new(), zone: None, roles: Roles::ALL };
+        let ledger = LocalLedger::new(node("n1"));
+        ledger.apply(Command::Found(Box::default()))?;
+        ledger.join(node("n2"));
+        let archive = Archive::new(ledger.clone(), store::MemoryStore::new(ledger.clone()));
+        let full = piece_of(&["full"], PIECE_BYTES);
+        assert!(full.len() >= PIECE_BYTES);
+        archive.commit(full, None).await?;
+        let open = archive.commit(piece_of(&["open"], 1), None).await?;
+
+        let view = ledger.view();
+        let watched = Arc::downgrade(&view);
+        let stalled = archive.read(view, &|_| unreachable!("nothing is lost")).await?;
+        archive.commit(piece_of(&["open", "later"], 1), Some(open)).await?;
+        assert_eq!(watched.strong_count(), 0);
+        let users: BTreeSet<String> = stalled.try_concat().await?.into_iter().map(|entry| entry.user).collect();
+        assert_eq!(Vec::from_iter(users), ["full", "open"]);
+        Ok(())
+    }
 }

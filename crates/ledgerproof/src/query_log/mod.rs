@@ -198,7 +198,7 @@ impl QueryLog {
         try_join_all(keepers(&view).map(flush)).await?;
         let view = self.ledger.confirmed_view().await?;
         let lost = || Err("it has lost every copy, so entries from before this time may be missing".into());
-        Ok(self.archive.read(view, &|piece| self.entry("", format!("piece {piece} of the query log"), lost())))
+        self.archive.read(view, &|piece| self.entry("", format!("piece {piece} of the query log"), lost())).await
     }
 
     async fn call<C>(&self, address: &str, call: &C, timeout: Duration) -> Result<(), String>

@@ -98,6 +98,11 @@ async fn an_analyst_sees_only_their_funds_until_revoked_and_is_logged() -> Resul
     let first = &answered(admin, "auditor").await?[0];
     assert_eq!(first["request"], format!("/v1/holdings?fund={}&at=1000", funds[0]));
     assert_eq!((&first["block"], &first["certified"]), (&json!(1000), &json!(true)));
+
+    cli(admin, &["users", "add", "promoted", "--fund", &funds[0]]).await?;
+    let lifted = world.client().put("/v1/users/promoted", &json!({"role": "analyst", "funds": null})).await?.ok()?;
+    let visible = cli_as(admin, lifted["token"].as_str().context("a token")?, &["funds", "list"]).await?;
+    assert_eq!(visible["funds"].as_array().map(Vec::len), Some(funds.len()));
     Ok(())
 }
 
