@@ -110,6 +110,13 @@ pieces. Thirty seconds after the fault ended it showed none, had its entries aga
 The first draft reported every copy when the folder could not be listed. Where the files could still be opened, it would have lost and regained
 them for ever, so each is now looked for by name.
 
+Two weaknesses were found by reading, and left:
+
+- A `Regain` that timed out may still be applied after its spare has been deleted. That deletion needed the file to have its copies, and
+  the absent copy is reported at the next read, confirmation or sweep, so the file loses nothing.
+- `nodes remove` does not know of spares. Refusing while any file has no copy would refuse for ever after a lost piece of the query log,
+  and make a habit of `--force`. An exact guard would have to ask the node, which may be dead.
+
 ## Repair with no coordinator
 
 Every node has the whole catalogue, so each works out its own share: a lot, hashed from the file's lease and the node's
