@@ -50,7 +50,8 @@ impl Replica {
     /// The served blocks that are not canonical, after a check that all verify and link.
     async fn doomed_blocks(&self, simulator: &Simulator) -> Vec<Block> {
         let served = self.blocks(255, u64::MAX).await;
-        assert!(served.is_sorted_by(|a, b| a.clone().verify().unwrap().hash() == b.header.parent));
+        assert!(served.iter().all(|block| block.clone().verify().is_ok()));
+        assert!(served.is_sorted_by(|a, b| a.header.hash() == b.header.parent));
         let pairs = served.into_iter().zip(simulator.blocks(Span::new(255, u64::MAX)));
         pairs.filter_map(|(served, canonical)| (served != canonical).then_some(served)).collect()
     }

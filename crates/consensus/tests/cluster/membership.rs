@@ -57,6 +57,7 @@ fn a_removed_voter_stays_while_the_others_could_not_do_without_it() {
     eventually("it is listed as down", || (!cluster.read(0).nodes.is_up(&cluster.name(2))).then_some(()));
     remove(&cluster, 0, 1);
     let marks: Vec<u64> = (0..200).map(|_| cluster.write(0)).collect();
+    cluster.await_voters(0, &[0, 1, 2]);
     cluster.start(2);
     cluster.await_voters(0, &[0, 2]);
     cluster.assert_holds(2, &marks);

@@ -63,6 +63,20 @@ fn a_killed_leader_is_replaced_and_rejoins() {
     (0..5).for_each(|n| cluster.assert_holds(n, &marks));
 }
 
+/// On a busy machine an election can outlast a call's patience, so the fail-over is repeated, and never the call.
+#[test]
+fn a_single_write_or_read_waits_out_a_fail_over() {
+    let write: fn(&Cluster, usize) -> Option<()> = |cluster, n| cluster.try_write(n).map(drop);
+    for (what, call) in [("a write", write), ("a read", |cluster, n| cluster.try_read(n).map(drop))] {
+        eventually(what, || {
+            let mut cluster = Cluster::running(3);
+            let leader = cluster.leader();
+            cluster.kill(leader);
+            call(&cluster, (leader + 1) % 3)
+        });
+    }
+}
+
 #[test]
 fn a_paused_leader_wakes_and_answers_nothing_from_the_past() {
     let cluster = Cluster::running(3);

@@ -68,6 +68,26 @@ async fn a_statement_shows_joining_leaving_and_internal_moves_apart() {
     assert_eq!(json!(statement), json!({"from_block": 8, "lines": [line], "undecoded": undecoded}));
 }
 
+/// A busy machine can make any one question late, so the world is made anew, and no question is repeated.
+#[tokio::test]
+async fn small_questions_are_answered_at_the_first_try() {
+    for _ in 0..16 {
+        let world = oak().await;
+        let (node, as_of) = (&world.nodes[0], at(&world, 600));
+        let answers = [
+            node.holdings(&as_of, &fund("oak")).await.map(drop),
+            node.holdings(&as_of, &Subject::Wallet(STRANGER)).await.map(drop),
+            node.statement(&as_of, &fund("oak"), 8).await.map(drop),
+            node.movements(&as_of, &Cursor::first(&as_of, fund("oak"), 0, None), 1).await.map(drop),
+            node.reconcile(&as_of, import::Books { funds: [("yew".into(), Vec::new())].into() }).await.map(drop),
+        ];
+        if !answers.iter().any(|answer| matches!(answer, Err(HoldingsError::NotReady(_)))) {
+            return answers.into_iter().for_each(Result::unwrap);
+        }
+    }
+    panic!("some answer was never ready at once");
+}
+
 #[tokio::test]
 async fn balances_may_be_negative_or_wider_than_256_bits() {
     let world = oak().await;
