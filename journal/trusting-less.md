@@ -72,3 +72,6 @@ again at that point. The two came from rules that are on the list because ordina
 made of two tables' columns, and is now skipped for such plans. The filter pushdown took `0 = x and x = 0` for false, which had been
 mended for written constants, but not for folded ones. So the list makes faults rarer, and does not end them: those two were each one
 in 240,000, and others as rare are likely. New syntax has found faults much faster than new seeds.
+
+Another 30,000 new queries found none either, though [written probes](sql-against-postgres.md#a-second-round-of-probes) found a dozen faults in the
+same build. With those mended, and the grammar widened to match, 37,500 more found none.
