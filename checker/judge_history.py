@@ -72,12 +72,14 @@ def repeats_are_harmless(case: Case) -> Verdicts:
 def signing_keys(case: Case) -> Verdicts:
     """The list of keys only grows, and after a rotation no node signs with an older key."""
     listings = case.history.answers("keys", "rotate_key")
-    keys = max([[case.history.setting["cluster_key"]], *(e.reply["cluster_keys"] for e in listings)], key=len)
+    known = case.history.setting["cluster_key"]
+    keys = max([[known], *(e.reply["cluster_keys"] for e in listings)], key=len)
     floor = _highest_before((entry.done, len(entry.reply["cluster_keys"])) for entry in listings)
     for entry in listings:
         listed = entry.reply["cluster_keys"]
         least = floor(entry) + (entry.kind == "rotate_key")
         yield entry, f"should list {least} keys" if len(listed) < least else differ(listed, keys[: len(listed)])
+        yield entry, None if known in listed else "lacks the key in cluster.json"
     for entry in case.history.answers("certificate"):
         current = keys[max(floor(entry), 1) - 1 :]
         yield entry, None if entry.reply["cluster_key"] in current else "its key is retired or was never listed"

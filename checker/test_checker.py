@@ -22,6 +22,8 @@ WRONG_HASH = "0x" + "ab" * 32
 ROUND_S = 5.0
 ENOUGH_ENTRIES = 6000
 """Counted rather than timed, so that a slow machine also asks each kind of question."""
+RARE_CHANGES = ("add_abi_again", "rotate_key", "revoke")
+"""The admin draws these so seldom that a record of any fixed length may lack one."""
 
 
 def add_one(row: Json, *keys: str | int) -> None:
@@ -41,7 +43,10 @@ class DoctoredRecords(unittest.TestCase):
         with demo(binary, folder, write_profile(folder, seed=1), nodes=3) as (cluster, _):
             load = Load(cluster, record, seed=1)
             load.wait_for_watermark()
-            while record.read_bytes().count(b"\n") < ENOUGH_ENTRIES:
+            while not all(map(history.load(record).answers, RARE_CHANGES)):
+                load.run(ROUND_S, analysts=1)
+            least = record.read_bytes().count(b"\n") + ENOUGH_ENTRIES
+            while record.read_bytes().count(b"\n") < least:
                 load.run(ROUND_S, analysts=8)
             load.finish()
             cls.honest = history.load(record)
@@ -154,6 +159,10 @@ class DoctoredRecords(unittest.TestCase):
         self.caught(judge_history.signing_keys, "keys", lambda e: e.reply["cluster_keys"].pop())
         first = self.honest.setting["cluster_key"]
         self.caught(judge_history.signing_keys, "certificate", lambda e: e.reply.update(cluster_key=first))
+
+    def test_keys_that_lack_the_one_in_the_cluster_s_file(self) -> None:
+        stranger = History(self.honest.setting | {"cluster_key": WRONG_HASH}, self.honest.entries)
+        self.assertTrue(any(fault for _, fault in judge_history.signing_keys(Case(stranger, self.chain))))
 
     def test_tokens(self) -> None:
         self.caught(judge_history.tokens, "me", lambda e: setattr(e, "status", 200), lambda e: e.status == 401)
