@@ -198,3 +198,43 @@ can meet it.
 
 These chains had under 700,000 events, so power never failed under heavy writing. Backups, upgrades, key rotation and wrong clocks were
 not tried on separate machines.
+
+## Heavy writing, upgrades, restores and clocks
+
+**Problem.** The runs above left those five untried on separate machines, and hardly met a half-built index.
+
+There were 7 to 13 nodes of two cores, with TLS and three zones, set up from the deployment page. Each run was made once, on a new seed,
+and one record spans all of its steps. The checker now also rotates the signing key throughout (`signing_keys`).
+
+| Commit | Seed | Events | What happened under load | Faults | Requests |
+|---|---|---|---|---|---|
+| 947e4f9 | 71001 | 250M | Power lost on one, two, three and all nodes, all of them six times, from 12 s into the backfill. Three ABIs and over 120 imports. A node added, a voter's machine destroyed and replaced, another voter drained and removed. | 19 | 19,064, and 11,554 by the harness |
+| 0.1.0, then 947e4f9 | 71002 | 0.7M | The upgrade. Clocks from 10 years behind to 20 ahead, with restarts. New TLS credentials in 22 restarts, and a node added between the steps. A restore onto five empty machines, held back by a gap, with two total power losses. | 8 | 60,217 |
+| 947e4f9 | 71002 | 0.7M | The same backup restored onto the old machines, three of them emptied. **Failed.** | | By hand |
+| 0.1.0, then d87e740 | 71003 | 250M | The upgrade in the middle of the backfill. Then disks held to 500 operations a second, four total power losses, a full disk, a one-way partition, a withheld event, a fork and four ABIs. | 22 | 14,241, and 18,277 by the harness |
+| 5cfdd95 | 71004 | 253M | That cluster restored onto its own machines, with three total power losses and more ABIs | 7 | 10,623 |
+
+The four records kept every promise, and no node panicked. `ledgerproof check` was clean on seeds 71003 and 71004, and its findings on 71001 were empty. Nodes of 0.1.0
+answered 95 limits past W that later versions refuse. The harness judged 3,955 answers right and none wrong. It was
+not told of the faults, so these runs give no figure for lag. The README's steps worked with a binary from `cargo install --git`.
+
+**A narrow oracle.** The checker cannot hold 250M events. For those runs a script gave its judges every header, and the transfers of the 2,200
+or so wallets that were asked about, filtered by JSON-RPC. That judges holdings, statements, movements, reconciliations and certificates while
+imports and ABIs keep the index half built. It leaves out SQL rows, undecoded counts and a movement's `event_index`, which there
+rest on `same_answer_again` and the harness. On seed 71003 the sampled wallets had 2.9M transfers, and 555 answers about the busiest went unjudged.
+
+### What it found
+
+**A restore was silently ignored.** The page said to hand out each node's new files. On the two voters that had kept their disks, the
+copy merged into the old data folder, and the three new founders followed that old ledger. Repeated on one machine, with those two
+behind, a revoked user came back and an import that was in the backup was gone. The only sign was that `recovery` got 401. A node now
+refuses another cluster's folder, and in the last run all ten that had one did so.
+
+**Warnings of absent copies after a total restart**: 4 on seed 71003, and 67 within 1.3 s on seed 71004, often from all three holders of a
+file. No gap or repair followed. Each came soon after a decoder took over, so I suppose that restarted nodes read replaced files from a view
+that had not caught up. That was not confirmed.
+
+**A clock that was ahead clouds `log` for good**, since it orders entries by their own times: that node's stay the newest.
+
+**The new check of keys was too lenient at first.** A review saw that after one rotation nothing tied any key to `cluster.json`. Every listing
+must now have that key. The runs above were judged before that.
