@@ -1,6 +1,6 @@
 //! One node's query engine: its threads, memory and admission.
 
-use crate::exact::{distinct::CountDistinct, percentile::Percentile, sum::Summing};
+use crate::exact::{distinct::CountDistinct, percentile::Percentile, picking::Picking, spread::Spread, sum::Summing};
 use crate::memory::{MERGED_FILES, Pool};
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, stars::SharedFirst};
@@ -11,6 +11,7 @@ use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults as Defaults};
+use datafusion::functions_aggregate::bool_and_or::bool_and_udaf;
 use datafusion::logical_expr::{AggregateUDF, planner::ExprPlanner};
 use datafusion::prelude::SessionConfig;
 use ledger::{Ledger, User, View};
@@ -183,11 +184,12 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     // A fragment names its aggregates, and the later of two with one name stands.
     let ours = [Arc::new(CountDistinct.into()), Arc::new(Percentile.into())];
+    let ours = [ours, [Picking::Percentile, Picking::Mode].map(|picking| Arc::new(picking.into()))].concat();
     Ok(SessionStateBuilder::new()
         .with_config(session)
         .with_runtime_env(runtime.build_arc()?)
         .with_scalar_functions(Defaults::default_scalar_functions())
-        .with_aggregate_functions([Defaults::default_aggregate_functions(), ours.into()].concat())
+        .with_aggregate_functions([Defaults::default_aggregate_functions(), ours].concat())
         .with_window_functions(Defaults::default_window_functions())
         .with_table_function_list(Defaults::default_table_functions().into_iter().map(SeriesFunction::around).collect())
         .build())
@@ -197,10 +199,15 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
 fn exact_state(plain: SessionState) -> SessionState {
     let scalars = deferred(Defaults::default_scalar_functions());
     let mut aggregates = Defaults::default_aggregate_functions();
-    // An approximate percentile allocates as many centroids as it is asked for.
-    aggregates.retain(|function| !matches!(function.name(), "sum" | "avg") && !function.name().contains("percentile"));
-    aggregates.push(Arc::new(Percentile.into()));
-    aggregates.extend([Summing::Sum, Summing::Average].map(|summing| Arc::new(AggregateUDF::from(summing))));
+    // An approximate percentile allocates as many centroids as it is asked for. `regr_r2` of a level line is not 1.
+    aggregates.retain(|function| function.name() != "regr_r2" && !function.name().contains("percentile"));
+    let summings = [Summing::Sum, Summing::Average].into_iter().chain(Spread::ALL.map(Summing::Spread));
+    let every = AggregateUDF::clone(&bool_and_udaf()).with_aliases(["every"]);
+    let ours = [Percentile.into(), Picking::Percentile.into(), Picking::Mode.into(), every];
+    for function in summings.map(AggregateUDF::from).chain(ours) {
+        aggregates.retain(|theirs| theirs.name() != function.name());
+        aggregates.push(Arc::new(function));
+    }
     let planners = [vec![Arc::new(Planner) as Arc<dyn ExprPlanner>], Defaults::default_expr_planners()].concat();
     SessionStateBuilder::new_from_existing(plain)
         .with_scalar_functions(scalars)

@@ -191,6 +191,12 @@ pub(crate) fn divide(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {
     }
 }
 
+/// The square root of a quotient that is not negative, cut as a quotient that never ends is.
+pub(crate) fn root_of_quotient(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {
+    let places = QUOTIENT_DIGITS + (b.order_of_magnitude() - a.order_of_magnitude() + 1).max(0) / 2;
+    BigDecimal::new(divide_to(a, b, 2 * places).0.into_bigint_and_exponent().0.sqrt(), places)
+}
+
 /// The quotient cut after `places`, and whether nothing was cut.
 fn divide_to(a: &BigDecimal, b: &BigDecimal, places: i64) -> (BigDecimal, bool) {
     let ((a, a_places), (b, b_places)) = (a.as_bigint_and_exponent(), b.as_bigint_and_exponent());

@@ -39,10 +39,14 @@ pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Query
         strict_cast(&float::round(array)?, to)
     } else if to.is_integer() {
         strict_cast(&to_integers(&convert(array, &NUMERIC)?)?, to)
+    } else if to.is_string() && from.is_floating() {
+        strict_cast(&float::to_text(array)?, to)
+    } else if to.is_floating() && from.is_numeric() {
+        float::fitted(array, to)
     } else if to.is_string() {
         strict_cast(&to_text(array)?, to)
     } else {
-        strict_cast(&to_text(&convert(array, &NUMERIC)?)?, to)
+        float::fitted(&to_text(&convert(array, &NUMERIC)?)?, to)
     }
 }
 
@@ -76,6 +80,9 @@ fn to_numbers(array: &ArrayRef) -> Result<ArrayRef, QueryError> {
             }
             Ok(())
         });
+    }
+    if array.data_type().is_floating() {
+        return to_numbers(&float::sure_digits(array)?);
     }
     let is_big_endian = is_hex(array.data_type());
     let source = strict_cast(array, if is_big_endian { &DataType::Binary } else { &DataType::Utf8 })?;

@@ -40,6 +40,8 @@ pub(crate) enum Exact {
     Finite,
     /// See [`float::round`].
     RoundFloat,
+    /// See [`float::log`].
+    Log,
 }
 
 fn write_type<S: Serializer>(data_type: &DataType, out: S) -> Result<S::Ok, S::Error> {
@@ -78,6 +80,7 @@ impl ScalarUDFImpl for Exact {
             Self::NotNegative => "not_negative",
             Self::Finite => "finite",
             Self::RoundFloat => "round_float",
+            Self::Log => "logarithm",
         }
     }
 
@@ -97,6 +100,7 @@ impl ScalarUDFImpl for Exact {
             Self::Time(clock) => clock.result_type(),
             Self::Pattern(_) => DataType::Utf8,
             Self::NotNegative => DataType::Int64,
+            Self::Log => DataType::Float64,
             Self::Limited(_) | Self::Hidden | Self::Varying | Self::Nullable | Self::Finite | Self::RoundFloat => {
                 args[0].clone()
             }
@@ -134,6 +138,7 @@ impl ScalarUDFImpl for Exact {
             }
             Self::Finite => float::finite(&args[0])?,
             Self::RoundFloat => float::round(&args[0])?,
+            Self::Log => float::log(&args[0], &args[1], if is_constant { 1 } else { call.number_rows })?,
             Self::Apply(operation) => {
                 let right = args.get(1).cloned().unwrap_or_else(|| Arc::new(Int64Array::from(vec![0])));
                 operation.apply(&args[0], &right, if is_constant { 1 } else { call.number_rows })?

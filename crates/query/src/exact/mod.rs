@@ -8,6 +8,8 @@ pub(crate) mod function;
 pub(crate) mod number;
 mod pattern;
 pub(crate) mod percentile;
+pub(crate) mod picking;
+pub(crate) mod spread;
 pub(crate) mod sum;
 pub(crate) mod time;
 pub(crate) mod written;

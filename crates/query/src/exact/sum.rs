@@ -4,17 +4,22 @@ use super::arithmetic::divide;
 use super::convert::convert;
 use super::function::AS_GIVEN;
 use super::number::{self, Number};
+use super::spread::Spread;
 use super::{NUMERIC, numbers, passing};
 use crate::{QueryError, error::invalid};
 use alloy_primitives::Uint;
-use bigdecimal::BigDecimal;
+use bigdecimal::{BigDecimal, num_bigint::BigInt};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, LargeBinaryArray};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::{Result, ScalarValue, utils::SingleRowListArrayBuilder};
+use datafusion::functions_aggregate::{average::avg_udaf, sum::sum_udaf};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
-use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature};
-use std::{collections::HashMap, sync::Arc};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature,
+};
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock};
 
 /// Two's complement with 64 bits to spare above a `uint256`, so that no count of rows that fits an `i64` can wrap it.
 type Wide = Uint<320, 5>;
@@ -28,21 +33,34 @@ pub(crate) enum Summing {
     Average,
     /// The sum of numbers, with its point then moved left by this many places.
     Shifted(u8),
+    Spread(Spread),
 }
 
 impl AggregateUDFImpl for Summing {
     fn name(&self) -> &str {
-        if *self == Self::Average { "avg" } else { "sum" }
+        match self {
+            Self::Sum | Self::Shifted(_) => "sum",
+            Self::Average => "avg",
+            Self::Spread(spread) => spread.names()[0],
+        }
+    }
+
+    fn aliases(&self) -> &[String] {
+        static ALIASES: LazyLock<[Vec<String>; 4]> =
+            LazyLock::new(|| Spread::ALL.map(|spread| spread.names()[1..].iter().map(ToString::to_string).collect()));
+        if let Self::Spread(spread) = self { &ALIASES[*spread as usize] } else { &[] }
     }
 
     fn signature(&self) -> &Signature {
         &AS_GIVEN
     }
 
-    /// A sum of integers is a count, and stays an integer. The planner hands floats and intervals to DataFusion.
+    /// A sum of integers is a count, and stays an integer, and their spread is rounded to a float. The planner hands
+    /// floats and intervals to DataFusion.
     fn return_type(&self, args: &[DataType]) -> Result<DataType> {
         match args {
             [arg] if arg.is_integer() && *self == Self::Sum => Ok(DataType::Int64),
+            [arg] if arg.is_integer() && matches!(self, Self::Spread(_)) => Ok(DataType::Float64),
             [arg] if *arg == NUMERIC || arg.is_integer() || arg.is_decimal() || arg.is_null() => Ok(NUMERIC),
             [arg] if arg.is_floating() => Ok(DataType::Float64),
             [arg @ (DataType::Duration(_) | DataType::Interval(_))] => Ok(arg.clone()),
@@ -54,18 +72,24 @@ impl AggregateUDFImpl for Summing {
         let field = |name, data_type| Arc::new(Field::new(format_state_name(args.name, name), data_type, true));
         Ok(if args.is_distinct {
             vec![field("values", DataType::new_list(NUMERIC, true))]
+        } else if let Self::Spread(_) = self {
+            let squares = [field("squares", NUMERIC), field("squared", DataType::Int64)];
+            [[field("total", NUMERIC), field("count", DataType::Int64)], squares].concat()
         } else {
             vec![field("total", NUMERIC), field("count", DataType::Int64)]
         })
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if let (Self::Spread(spread), false) = (self, args.is_distinct) {
+            return Ok(spread.accumulator(args.return_type().clone()));
+        }
         let seen = args.is_distinct.then(HashMap::new);
         Ok(Box::new(Running { output: self.output(&args), total: Total::default(), seen }))
     }
 
     fn groups_accumulator_supported(&self, args: AccumulatorArgs) -> bool {
-        !args.is_distinct
+        !args.is_distinct && !matches!(self, Self::Spread(_))
     }
 
     fn create_groups_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
@@ -82,6 +106,15 @@ impl AggregateUDFImpl for Summing {
 }
 
 impl Summing {
+    /// DataFusion's own, for floats and intervals.
+    pub fn inexact(self) -> Arc<AggregateUDF> {
+        match self {
+            Self::Sum | Self::Shifted(_) => sum_udaf(),
+            Self::Average => avg_udaf(),
+            Self::Spread(spread) => spread.of_floats(),
+        }
+    }
+
     fn output(self, args: &AccumulatorArgs) -> Output {
         Output { summing: self, data_type: args.return_field.data_type().clone() }
     }
@@ -101,18 +134,18 @@ impl Output {
 }
 
 #[derive(Clone, Debug, Default)]
-struct Total {
+pub(super) struct Total {
     /// Floors of up to 256 bits and fractions of up to [`PLACES`], which is nearly all of them.
     wide: Wide,
     fractions: i128,
     rest: Option<Box<BigDecimal>>,
-    count: i64,
+    pub count: i64,
 }
 
 impl Total {
     /// Adds the value in one row, which stands for `count` rows, or takes it away if `count` is negative.
     #[inline]
-    fn add_row(&mut self, values: &LargeBinaryArray, row: usize, count: i64) -> Result<(), QueryError> {
+    pub fn add_row(&mut self, values: &LargeBinaryArray, row: usize, count: i64) -> Result<(), QueryError> {
         match number::short_at(values, row) {
             _ if values.is_null(row) => {}
             Some(short) if count > 0 => {
@@ -144,32 +177,33 @@ impl Total {
         if self.count == 0 {
             return Ok(());
         }
-        let start = out.len();
-        match i128::try_from(self.wide) {
-            Ok(short) => number::write_i128(short, out),
-            Err(_) => number::write_whole(self.wide.bit(Wide::BITS - 1), &self.wide.to_be_bytes::<40>(), out),
-        }
         if self.rest.is_none() && self.fractions == 0 && summing == Summing::Sum {
+            match i128::try_from(self.wide) {
+                Ok(short) => number::write_i128(short, out),
+                Err(_) => number::write_whole(self.wide.bit(Wide::BITS - 1), &self.wide.to_be_bytes::<40>(), out),
+            }
             return Ok(());
         }
-        let fractions = BigDecimal::new(self.fractions.into(), PLACES as i64);
-        let sum =
-            Number::read(&out.split_off(start))?.to_decimal() + fractions + *self.rest.clone().unwrap_or_default();
         let result = match summing {
-            Summing::Sum => sum,
-            Summing::Average => divide(&sum, &self.count.into()),
-            Summing::Shifted(places) => sum * BigDecimal::new(1.into(), places.into()),
+            Summing::Average => divide(&self.value(), &self.count.into()),
+            Summing::Shifted(places) => self.value() * BigDecimal::new(1.into(), places.into()),
+            _ => self.value(),
         };
         number::write_decimal(&result, out)
     }
+
+    pub fn value(&self) -> BigDecimal {
+        let floors = BigDecimal::from(BigInt::from_signed_bytes_be(&self.wide.to_be_bytes::<40>()));
+        floors + BigDecimal::new(self.fractions.into(), PLACES as i64) + *self.rest.clone().unwrap_or_default()
+    }
 }
 
-fn partial_state(totals: &[Total]) -> Result<Vec<ArrayRef>> {
+pub(super) fn partial_state(totals: &[Total]) -> Result<Vec<ArrayRef>> {
     let sums = numbers(totals.len(), |row, out| totals[row].write(Summing::Sum, out))?;
     Ok(vec![sums, Arc::new(Int64Array::from_iter_values(totals.iter().map(|total| total.count)))])
 }
 
-fn merge(state: &[ArrayRef], totals: &mut [Total], groups: impl Iterator<Item = usize>) -> Result<()> {
+pub(super) fn merge(state: &[ArrayRef], totals: &mut [Total], groups: impl Iterator<Item = usize>) -> Result<()> {
     let counts = state[1].as_primitive::<Int64Type>().values();
     let sums = state[0].as_binary();
     for ((row, &count), group) in counts.iter().enumerate().zip(groups) {
@@ -286,6 +320,11 @@ impl Accumulator for Running {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        if let (Summing::Spread(spread), Some(seen)) = (self.output.summing, &self.seen) {
+            let mut moments = spread.accumulator(self.output.data_type.clone());
+            moments.update_batch(&[Arc::new(LargeBinaryArray::from_iter_values(seen.keys()))])?;
+            return moments.evaluate();
+        }
         ScalarValue::try_from_array(&self.output.of(std::slice::from_ref(&self.total))?, 0)
     }
 

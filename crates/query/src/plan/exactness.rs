@@ -7,7 +7,7 @@
 use super::functions::Deferred;
 use super::lineage::{self, Scope, Source};
 use super::membership::{Place, with_unknowns};
-use super::{correlated, guards, logic, quotients, refusals, repeats, texts, times, windows};
+use super::{correlated, floats, guards, logic, quotients, refusals, repeats, texts, times, windows};
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
@@ -18,13 +18,12 @@ use crate::memory::values::Size;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, TableReference};
-use datafusion::functions_aggregate::{average::avg_udaf, sum::sum_udaf};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     AggregateUDF, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, TryCast, Union,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, lit,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use std::sync::Arc;
@@ -184,6 +183,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             {
                 let data_type = operand.get_type(schema)?;
                 times::as_text(operand, &data_type);
+                floats::as_text(operand, &data_type);
             }
             as_text(vec![&mut binary.left, &mut binary.right], schema)?;
             match binary.op {
@@ -199,6 +199,13 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::Between(between) => compare(vec![&mut between.expr, &mut between.low, &mut between.high], schema)?,
         Expr::InList(list) => {
+            // Several constants take the type of a `real`, where one would not.
+            if list.list.len() > 1
+                && list.expr.get_type(schema)? == DataType::Float32
+                && list.list.iter().all(is_constant)
+            {
+                choose_among([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?;
+            }
             compare([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?;
             list.list.iter_mut().for_each(logic::keep_varying);
         }
@@ -232,10 +239,10 @@ fn is_regex(operator: Operator) -> bool {
     matches!(operator, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch)
 }
 
-/// DataFusion would cut a float's fraction off, where PostgreSQL rounds.
+/// DataFusion would cut a float's fraction off where PostgreSQL rounds, spell it differently, and let it overflow.
 fn involves_ours(expr: &Expr, to: &DataType, schema: &DFSchema) -> Result<bool> {
     let from = expr.get_type(schema)?;
-    Ok(is_ours(to) || is_ours(&from) || from.is_floating() && to.is_integer())
+    Ok(is_ours(to) || is_ours(&from) || from.is_floating() && (to.is_numeric() || to.is_string()))
 }
 
 /// A literal is converted now, so that a malformed one is an error even where no row would reach it.
@@ -244,6 +251,7 @@ fn conversion(expr: Expr, to: &DataType, schema: &dyn ExprSchema) -> Result<Expr
     match expr {
         _ if from == *to => Ok(expr),
         _ if to.is_temporal() && !is_ours(&from) => times::converted(expr, &from, to),
+        _ if from.is_string() && (to.is_floating() || *to == DataType::Boolean) => Ok(cast(expr, to.clone())),
         _ if !is_possible(&from, to) => invalid!("{from} cannot be cast to {to}"),
         Expr::Literal(value, _) => Ok(lit(ScalarValue::try_from_array(&convert(&value.to_array()?, to)?, 0)?)),
         _ => Ok(Exact::Cast(to.clone()).call(vec![expr])),
@@ -270,8 +278,11 @@ pub(crate) fn coerce(expr: &mut Expr, to: &DataType, schema: &dyn ExprSchema) ->
     Ok(())
 }
 
-/// The type in which values meet, if one of them has a type of ours.
+/// The type in which values meet, if one of them has a type of ours or is a `real`.
 fn common_type(types: &[DataType]) -> Option<DataType> {
+    if floats::is_real_mixed(types) {
+        return Some(DataType::Float64);
+    }
     let ours = types.iter().filter(|data_type| is_ours(data_type));
     let widest = ours.max_by_key(|data_type| match data_type {
         DataType::FixedSizeBinary(bytes) => *bytes,
@@ -292,28 +303,37 @@ pub(crate) fn unify(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()
 
 /// The type of a result that is one of several values. DataFusion would drop a time's zone, and make text of all that
 /// meets a quoted literal.
-fn chosen_type(types: &[DataType], is_quoted_integer: impl Fn(usize) -> bool) -> Option<DataType> {
+fn chosen_type(types: &[DataType], is_quoted_as: impl Fn(usize, &DataType) -> bool) -> Option<DataType> {
     let known = || types.iter().filter(|data_type| !data_type.is_null());
-    if types.iter().any(DataType::is_integer) && types.iter().any(DataType::is_string) {
-        let is_integer = |nth: usize| types[nth].is_integer() || types[nth].is_null() || is_quoted_integer(nth);
-        if (0..types.len()).all(is_integer) {
-            return Some(DataType::Int64);
-        }
-    }
     let is_mixed = known().zip(known().skip(1)).any(|(one, next)| one != next);
+    let has_text = types.iter().any(DataType::is_string);
+    let plain = [DataType::Float64, DataType::Float32, DataType::Boolean].into_iter().find(|it| types.contains(it));
+    let plain = plain.or((has_text && types.iter().any(DataType::is_integer)).then_some(DataType::Int64));
+    let fits = |nth: usize, to: &DataType| match &types[nth] {
+        from if from.is_string() => is_quoted_as(nth, to),
+        from => {
+            from == to
+                || from.is_null()
+                || to.is_numeric() && (from.is_integer() || to.is_floating() && (from.is_numeric() || *from == NUMERIC))
+        }
+    };
+    if let Some(plain) = plain.filter(|to| is_mixed && (0..types.len()).all(|nth| fits(nth, to))) {
+        return Some(plain);
+    }
     common_type(types).or_else(|| times::common_type(types).filter(|common| is_mixed && *common != INTERVAL))
 }
 
-fn is_quoted_integer(expr: &Expr) -> bool {
+/// Whether `expr` is a quoted literal that can be read as this type.
+fn is_quoted_as(expr: &Expr, to: &DataType) -> bool {
     match expr {
-        Expr::Alias(alias) => is_quoted_integer(&alias.expr),
-        other => times::text_of(other).is_some_and(|text| text.parse::<i64>().is_ok()),
+        Expr::Alias(alias) => is_quoted_as(&alias.expr, to),
+        other => times::text_of(other).is_some_and(|text| ScalarValue::from(text).cast_to(to).is_ok()),
     }
 }
 
 /// Unifies values of which one is the result.
 pub(crate) fn choose_among(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
-    let Some(chosen) = chosen_type(&types_of(&exprs, schema)?, |nth| is_quoted_integer(exprs[nth])) else {
+    let Some(chosen) = chosen_type(&types_of(&exprs, schema)?, |nth, to| is_quoted_as(exprs[nth], to)) else {
         return Ok(());
     };
     exprs.into_iter().try_for_each(|expr| coerce(expr, &chosen, schema))
@@ -334,6 +354,9 @@ pub(crate) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Res
             }
             Expr::Literal(ScalarValue::Utf8(Some(text)), _) if has_integer && text.parse::<i64>().is_err() => {
                 coerce(expr, &NUMERIC, schema)?
+            }
+            Expr::Literal(ScalarValue::Utf8(_), _) if types.contains(&DataType::Boolean) => {
+                coerce(expr, &DataType::Boolean, schema)?
             }
             _ => {}
         }
@@ -409,12 +432,12 @@ fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -
 fn exact_union(union: Union) -> Result<LogicalPlan> {
     let common = |column| {
         let types = union.inputs.iter().map(|input| input.schema().field(column).data_type().clone());
-        let is_quoted = |source: &Source| matches!(source, Source::Computed(expr, _) if is_quoted_integer(expr));
-        let has_quoted_integers = |nth: usize| {
+        let are_quoted_as = |nth: usize, to: &DataType| {
+            let is_quoted = |source: &Source| matches!(source, Source::Computed(expr, _) if is_quoted_as(expr, to));
             let sources = lineage::of_output(&union.inputs[nth], column);
             !sources.is_empty() && sources.iter().all(is_quoted)
         };
-        chosen_type(&types.collect::<Vec<_>>(), has_quoted_integers)
+        chosen_type(&types.collect::<Vec<_>>(), are_quoted_as)
     };
     let types: Vec<_> = (0..union.schema.fields().len()).map(common).collect();
     let inputs = union.inputs.iter().map(|input| with_types(input, &types)).collect::<Result<_>>()?;
@@ -425,7 +448,7 @@ fn exact_aggregate(function: &mut Arc<AggregateUDF>, args: &mut [Expr], schema: 
     let (Some(summing), [arg]) = (function.inner().downcast_ref::<Summing>(), args) else { return Ok(()) };
     let data_type = arg.get_type(schema)?;
     if data_type.is_floating() || data_type.is_temporal() {
-        *function = if *summing == Summing::Sum { sum_udaf() } else { avg_udaf() };
+        *function = summing.inexact();
     }
     Ok(())
 }

@@ -4,7 +4,7 @@
 //! and operators are only noted here, and [`super::exactness`] picks their final form.
 
 use super::exactness::{choose_among, coerce, holds_ours, is_constant, unify};
-use super::{texts, times};
+use super::{floats, texts, times};
 use crate::error::invalid;
 use crate::exact::arithmetic::Operation;
 use crate::exact::function::Exact;
@@ -52,6 +52,10 @@ const BYTE_READERS: [&str; 5] = ["encode", "md5", "sha256", "sha512", "digest"];
 /// DataFusion's scalar functions and ours, each deferred.
 pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
     let offered = functions.into_iter().filter(|function| !WITHHELD.contains(&function.name()));
+    let offered = offered.map(|function| match function.name() {
+        "ceil" => Arc::new(Arc::unwrap_or_clone(function).with_aliases(["ceiling"])),
+        _ => function,
+    });
     let ours = [Operation::Div, Operation::Remainder, Operation::Sign].map(Deferred::Operation);
     let all = offered.map(Deferred::Function).chain(ours).chain([Deferred::Negate, Deferred::Zone]);
     all.map(|function| Arc::new(function.into())).collect()
@@ -84,15 +88,22 @@ impl Deferred {
         }
     }
 
+    fn is_arithmetic(&self) -> bool {
+        !matches!(self, Self::Function(function) if !is_maths(function.name()))
+    }
+
     pub fn resolve(&self, args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
         let call = self.pick(args, schema)?;
-        let is_arithmetic = !matches!(self, Self::Function(function) if !is_maths(function.name()));
-        let is_float = is_arithmetic && call.get_type(schema).is_ok_and(|result| result.is_floating());
+        let is_float = self.is_arithmetic() && call.get_type(schema).is_ok_and(|result| result.is_floating());
         Ok(if is_float { Exact::Finite.call(vec![call]) } else { call })
     }
 
     fn pick(&self, mut args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
-        let types = args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
+        let mut types = args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
+        if self.is_arithmetic() {
+            let keeps_real = !matches!(self, Self::Function(function) if function.name() != "abs");
+            floats::align(&mut args, &mut types, keeps_real);
+        }
         let is_exact = |data_type: &DataType| {
             *data_type == NUMERIC || data_type.is_integer() || data_type.is_decimal() || data_type.is_null()
         };
@@ -121,6 +132,17 @@ impl Deferred {
                     && let Some(logarithm) = logarithm_to(base) =>
             {
                 Self::Function(logarithm).pick(Vec::from_iter(args.pop()), schema)
+            }
+            (Self::Function(function), [_, _]) if function.name() == "log" => {
+                args.iter_mut().try_for_each(|arg| coerce(arg, &DataType::Float64, schema))?;
+                Ok(Exact::Log.call(args))
+            }
+            (Self::Operation(Operation::Sign), [_]) if types[0].is_floating() => Ok(math::signum().call(args)),
+            // It compares as `=` does, and then gives its first argument.
+            (Self::Function(function), [_, _]) if function.name() == "nullif" && floats::is_real_mixed(&types) => {
+                unify(args.iter_mut().collect(), schema)?;
+                let is_real = types[0] == DataType::Float32;
+                Ok(if is_real { cast(function.call(args), DataType::Float32) } else { function.call(args) })
             }
             (Self::Zone, _) => times::in_zone(&args, &types),
             (Self::Function(function), _)
@@ -200,6 +222,7 @@ fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: 
             return invalid!("{name} cannot read a {nested}: cast its items to text first");
         }
         if name.starts_with("concat") {
+            args.iter_mut().zip(types).try_for_each(|(arg, data_type)| floats::as_output(arg, data_type))?;
             args.iter_mut().zip(types).for_each(|(arg, data_type)| times::as_text(arg, data_type));
         }
         for (arg, data_type) in args.iter_mut().zip(types).filter(|(_, data_type)| is_ours(data_type)) {
@@ -345,7 +368,9 @@ impl TypePlanner for Planner {
                 _ => None,
             },
             // As in PostgreSQL. DataFusion's FLOAT has 32 bits, and its nanoseconds end in 2262.
-            ast::DataType::Float(ast::ExactNumberInfo::None) => Some(DataType::Float64),
+            ast::DataType::Float(ast::ExactNumberInfo::None | ast::ExactNumberInfo::Precision(25..=53)) => {
+                Some(DataType::Float64)
+            }
             ast::DataType::Timestamp(Some(..6), _) => return invalid!("times are not rounded: use date_trunc"),
             ast::DataType::Timestamp(_, zone) => {
                 let is_zoned = matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);

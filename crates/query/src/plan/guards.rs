@@ -1,20 +1,21 @@
 //! Evaluates what may fail only for the rows that the conditions beside it leave, as in `d <> 0 and x / d > 1`.
 
 use super::logic::is_logic;
-use crate::exact::{ADDRESS, arithmetic::Operation, function::Exact, time::Clock};
+use crate::exact::{ADDRESS, NUMERIC, arithmetic::Operation, function::Exact, time::Clock};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, case, lit, utils::split_binary_owned};
 
 /// Whether `expr` divides by a value of the row, converts one to a type that may not hold it, or computes a float.
-fn may_fail(expr: &Expr) -> bool {
+pub(super) fn may_fail(expr: &Expr) -> bool {
     use Operation::{Div, Divide, Remainder};
     let fails = |expr: &Expr| {
         Ok(match (expr, Exact::of(expr)) {
             (_, Some((Exact::Apply(Divide | Div | Remainder), [_, divisor]))) => {
                 !super::exactness::is_constant(divisor)
             }
-            (_, Some((Exact::Cast(to), _))) => *to == ADDRESS || to.is_integer(),
+            (_, Some((Exact::Cast(to), _))) => [ADDRESS, NUMERIC, DataType::Float32].contains(to) || to.is_integer(),
             (_, Some((Exact::Finite | Exact::Time(Clock::Read(_)), _))) => true,
             _ => false,
         })

@@ -54,7 +54,7 @@ impl VisitorMut for Preparer<'_> {
 
     fn post_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
         super::stars::mark(select);
-        flow(super::windows::inherit(select))
+        flow(super::groupings::spell_out(select).and_then(|()| super::windows::inherit(select)))
     }
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {

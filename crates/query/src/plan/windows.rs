@@ -69,6 +69,11 @@ pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()>
     let (frame, key) = (&call.params.window_frame, call.params.order_by.first());
     let is_by_date = key.is_some_and(|key| matches!(key.expr.get_type(schema), Ok(DataType::Date32)));
     match name {
+        _ if frame.units == WindowFrameUnits::Range
+            && [&frame.start_bound, &frame.end_bound].into_iter().any(is_unfit) =>
+        {
+            invalid!("the offset of a RANGE needs a number or a time to order by, and must be below 2^62")
+        }
         _ if is_by_date && [&frame.start_bound, &frame.end_bound].into_iter().any(has_hours) => {
             invalid!("a RANGE over dates takes whole days: cast them to timestamp")
         }
@@ -82,6 +87,14 @@ pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()>
         }
         _ => Ok(()),
     }
+}
+
+/// A sum that overflows would take the rows with a NULL key into the frame.
+fn is_unfit(bound: &WindowFrameBound) -> bool {
+    use WindowFrameBound::{Following, Preceding};
+    let (Preceding(offset) | Following(offset)) = bound else { return false };
+    let is_measure = offset.data_type().is_numeric() || offset.data_type().is_temporal();
+    !offset.is_null() && (!is_measure || matches!(offset, ScalarValue::Int64(Some(size)) if *size >= 1 << 62))
 }
 
 /// DataFusion would drop them when it adds them to a date.

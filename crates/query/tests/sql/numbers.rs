@@ -93,7 +93,7 @@ async fn arithmetic_is_exact_or_fails() {
         ("select power(10, 100000)", "!exponent"),
         ("select amount * 1.5::float from m", "!rounded to a float"),
         ("select sqrt(amount) from m", "!rounded to a float"),
-        ("select stddev(amount) from m", "!NUMERIC"),
+        ("select corr(amount, block) from m", "!NUMERIC"),
         ("select amount & 1 from m", "!invalid"),
         (
             "select 2::float * 1.5, sqrt(6.25), percentile_cont(0.5) within group (order by block) from m",
@@ -192,4 +192,117 @@ async fn json_has_counts_as_numbers_and_amounts_as_strings() {
     assert_eq!(answer["rows"], json!([[10, "0", 1, 0, 10]]));
     assert_eq!(answer["columns"], json!(["block", "amount", "count", "sum", "block"]));
     assert_eq!(answer["types"], json!(["bigint", "numeric", "bigint", "bigint", "bigint"]));
+}
+
+#[tokio::test]
+async fn floats_are_converted_and_spelt_as_in_postgres() {
+    let cases = over_edges(&[
+        ("select floor((1.15::float * 100)::numeric), round((0.285::float * 100)::numeric)", "115 29"),
+        (
+            "select (block / 36::float)::numeric, 1234567.89::real::numeric from m order by block",
+            "0.333333333333333 1234570",
+        ),
+        (
+            "select block::float::text, block::real || '%', concat(block * 1e14::float, block > 0) from m order by block",
+            "12 12% 1.2e+15t",
+        ),
+        (
+            "select 0.00001::float::text, 1234567::real::text, 0.1::real::text, '-inf'::float::text",
+            "1e-05 1.234567e+06 0.1 -Infinity",
+        ),
+        ("select 16777217 - 16777216::real, 16777217 = 16777216::real, 16777217::float(40)", "1.0 false 16777217.0"),
+        (
+            "select 0.1::real = 0.1, 0.1::real = '0.1', 0.1::real in (0.1, 2), nullif(0.1::real, 0.1)",
+            "false true true 0.1",
+        ),
+        (
+            "select 0.1::real * 1, 0.1::real * 1::real, coalesce(0.1::real, 0.5), sqrt(2::real)",
+            "0.10000000149011612 0.1 0.1 1.4142135623730951",
+        ),
+        ("select amount::real from m", "!out of range"),
+        ("select 1e-300::float::real", "!out of range"),
+        ("select floor(log(3, 243)), floor(log(10.0, 1000)), log(block, 1728) from m order by block", "5.0 3.0 3.0"),
+        ("select log(1, 5)", "!division by zero"),
+        ("select lag(block, 1, 0.5::float) over (order by block) from m order by block", "0.5"),
+        ("select 100::float union select '7' order by 1", "7.0"),
+        (
+            "select 2::float * '3', coalesce(null::float, '7') / 2, true = 'yes', coalesce(null::boolean, 'f')",
+            "6.0 3.5 true false",
+        ),
+        ("select sign(-2.5::float), ceiling(2.5), ceiling(block / 5::float) from m", "-1.0 3 3.0"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn statistics_of_exact_numbers_are_exact() {
+    let cases = over_edges(&[
+        ("select stddev(1000000000000000000 + block), var_samp(1700000000000000000 - 2 * block) from m", "1.0 4.0"),
+        ("select variance(amount - block), stddev(amount - block), stddev_pop(amount) from m group by token", "1 1 0"),
+        (
+            "select var_pop(block * 1.0), stddev_pop(block / 1e20) * 1e20 from m",
+            "0.666666666666666666666666666666 0.816496580927726032732428024901",
+        ),
+        ("select stddev(amount), var_pop(amount), stddev(block::float) from m where block = 12", "null 0 null"),
+        ("select var_pop(amount), mode() within group (order by amount) from e where block = 0", "null null"),
+        ("select var_samp(block * block) over (order by block rows 1 preceding) from m order by block desc", "364.5"),
+        ("select var_samp(distinct block / 2) from m", "0.5"),
+        ("select var_samp(distinct block / 2), avg(block) from m", "0.5 13"),
+        (
+            "select percentile_disc(1) within group (order by amount), mode() within group (order by amount) from e",
+            "MAX MAX",
+        ),
+        (
+            "select percentile_disc(0.34) within group (order by block), percentile_disc(0.33) within group (order by block desc) from m",
+            "13 14",
+        ),
+        (
+            "select mode() within group (order by nullif(block, 12)), every(block > 12) from m group by token",
+            "13 false",
+        ),
+        ("select percentile_disc(2) within group (order by block) from m", "!from 0 to 1"),
+        ("select regr_r2(1, block) from m", "!regr_r2"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn grouping_sets_take_positions_and_brackets() {
+    let long = format!("select '{}' from m group by rollup(1, 1)", "x".repeat(10_000));
+    let cases = over_edges(&[
+        ("select 5, count(*) from m group by rollup(1) order by 1 nulls first", "null 3"),
+        (
+            "select block / 2, block % 2 as odd, count(*) from m group by cube(1, 2) order by 3 desc, 1, 2 offset 1",
+            "6 null 2",
+        ),
+        ("select count(*) from (select block from m group by rollup((token, amount), 1))", "5"),
+        ("select count(*) from m group by rollup(2)", "!position 2"),
+        (&long, "!limit"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn a_range_whose_ends_cannot_be_computed_is_refused() {
+    let cases = over_edges(&[
+        (
+            "select count(*) over (order by nullif(block, 12) range between current row and 9223372036854775807 following) from m",
+            "!2^62",
+        ),
+        ("select count(*) over (order by block::text range 1 preceding) from m", "!a number or a time"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn a_row_that_is_not_returned_fails_no_cast() {
+    let cases = over_edges(&[
+        ("select amount::bigint from e order by block limit 1", "0"),
+        ("select data::numeric from events order by data::text, block limit 1", "0"),
+        ("select count(*) > 0 from events where length(data) = 66 and data::numeric > 5", "true"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
 }
