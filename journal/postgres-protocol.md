@@ -58,10 +58,26 @@ We then read the overview, message flow and message formats in PostgreSQL 15's m
 - These differences stay. A simple query leaves the unnamed statement and portal alive, and closing a statement leaves its
   portals. A FunctionCall ends the connection with an error. `application_name`, `session_authorization`, `in_hot_standby`
   and `default_transaction_read_only` are not reported unasked.
-- Execute's row limit does not hold for `FETCH`. To leave the cursor after the whole `FETCH` even if the client drops the
-  suspended portal, we would have to keep the unsent rows in memory.
-- asyncpg 0.32 asks the catalogue about `bigint[]` before it sends one, and fails at its first step, `set_config`. It knows
-  `text[]` unasked, so a cast to that now sets the parameter's type.
+
+## Through real drivers
+
+We sent PostgreSQL 15 and a demo the same 739 statements with parameters through psycopg 2 and 3, asyncpg and pg8000, and a
+smaller set through JDBC and node's `pg`. Plain values came back right in text and binary. The faults were in types that
+changed after they had been described.
+
+- JDBC describes a statement's first portal, and reads later answers by that. A `numeric[]` of whole numbers became a list of
+  `bigint`, so after `{1,2}`, the sum of `{1.5}` was read as 562949953421313. A list's items now get its type wherever it
+  stands, and an answer that is not described again is held to the last description.
+- In text, a column described as `bigint` could hold `2.5`. pg8000 raised an error in the middle of the answer, and from then
+  on gave each query the rows of an earlier one.
+- A `bytea` parameter was text, so `md5` and `octet_length` read its hex. Years before 1 were written in ISO 8601's way, and
+  node's `pg` made NULL of such a date.
+- Execute's row limit did not hold for `FETCH`. PostgreSQL keeps the unsent rows, so that the cursor ends after the whole
+  `FETCH`. We only count them, and the next `FETCH` skips them.
+- asyncpg asks about `bigint[]` before it sends one, with a recursion inside a correlated subquery. It is the one query that we
+  know by sight, by its CTE's name and columns, which are the same in 0.27 and 0.32.
+- These differences stay. A zone in the start-up message is passed over, since JDBC always sends one. `ORDER BY $1` takes an
+  integer as a position. A `real` arrives as the `double precision` of the same value.
 
 ## A transaction's bound
 

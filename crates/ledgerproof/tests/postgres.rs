@@ -1,6 +1,6 @@
 //! The PostgreSQL interface of real node processes.
 //!
-//! The ignored tests need psql, Python with psycopg 3, pandas and SQLAlchemy, and Java with the JDBC driver:
+//! The ignored tests need psql, Python with psycopg 3, asyncpg, pandas and SQLAlchemy, and Java with the JDBC driver:
 //! `docs/postgres.md` lists the packages.
 
 #[expect(dead_code, reason = "these tests need no load and no judge")]
@@ -298,7 +298,6 @@ async fn lists_keep_the_type_of_their_items() -> Result<()> {
     let written = "SELECT 95 >= ALL('{9,100}'::int[]), '1' = ANY('{01}'::int[]), 2 = ANY('{1.5}'::numeric(2, 0)[])";
     assert_eq!(session.rows(written).await?, ["f|t|t"]);
 
-    // asyncpg can send no other array.
     let as_text = session.client.query_one("SELECT 95 >= ALL($1::text[]::bigint[])", &[&vec!["9", "100"]]).await?;
     assert!(!as_text.get::<_, bool>(0));
 
@@ -309,6 +308,11 @@ async fn lists_keep_the_type_of_their_items() -> Result<()> {
         ("95.5::float8 < ANY($1)", Type::FLOAT8_ARRAY, Text("{9,100}"), "true"),
         ("DATE '2020-01-01' = ANY($1)", Type::TIMESTAMPTZ_ARRAY, Text("{2020-01-01T10:00:00Z}"), "false"),
         ("95 >= ALL($1)", Type::UNKNOWN, Text("{9,100}"), "42P18"),
+        ("(SELECT x / 2 FROM unnest($1) t(x)) = 2.5", Type::NUMERIC_ARRAY, Text("{5}"), "true"),
+        ("(SELECT sum(x) / 2 FROM unnest($1::numeric[]) t(x)) = 2.5", Type::UNKNOWN, Text("{5,NULL}"), "true"),
+        ("(SELECT count(x / 2) FROM unnest($1::numeric[]) t(x)) = 0", Type::UNKNOWN, Text("{}"), "true"),
+        ("(SELECT x FROM unnest($1::bigint[]) t(x)) = 2", Type::FLOAT8_ARRAY, Text("{1.9}"), "true"),
+        ("octet_length($1) = 4", Type::BYTEA, Binary(&[7]), "true"),
         ("'' = ANY($1)", Type::TEXT_ARRAY, Text("{a,,b}"), "22P02"),
         ("1 = ANY($1::int[]::int[]::int[]::int[])", Type::UNKNOWN, Text("{1}"), "54000"),
         (&often, Type::INT8_ARRAY, Text(&long), "54000"),
@@ -330,28 +334,30 @@ fn framed(tag: &[u8], body: &[u8]) -> Vec<u8> {
 }
 
 /// Sends `bytes` without a driver, and returns all that comes back until the server hangs up.
-async fn exchange(config: &Config, bytes: &[u8]) -> Result<String> {
+async fn exchange(config: &Config, bytes: &[u8]) -> Result<Vec<u8>> {
     let (mut socket, mut reply) = (TcpStream::connect(("127.0.0.1", config.get_ports()[0])).await?, Vec::new());
     socket.write_all(bytes).await?;
     socket.read_to_end(&mut reply).await?;
-    Ok(String::from_utf8_lossy(&reply).into())
+    Ok(reply)
 }
 
 /// The same, after signing in.
-async fn send_raw(config: &Config, bytes: &[u8]) -> Result<String> {
+async fn send_raw(config: &Config, bytes: &[u8]) -> Result<Vec<u8>> {
     let password = [config.get_password().context("a password")?, b"\0"].concat();
     exchange(config, &[&framed(b"", b"\0\x03\0\0user\0admin\0\0")[..], &framed(b"p", &password), bytes].concat()).await
 }
 
 /// The same, for whole messages that each start with their type.
-async fn send_messages(config: &Config, messages: &[&[u8]]) -> Result<String> {
-    let frames = messages.iter().copied().chain([&b"X"[..]]).flat_map(|message| framed(&message[..1], &message[1..]));
+async fn send_messages(config: &Config, messages: &[impl AsRef<[u8]>]) -> Result<Vec<u8>> {
+    let frames =
+        messages.iter().map(AsRef::as_ref).chain([&b"X"[..]]).flat_map(|message| framed(&message[..1], &message[1..]));
     send_raw(config, &frames.collect::<Vec<_>>()).await
 }
 
 async fn messages_follow_the_protocol(config: &Config) -> Result<()> {
-    assert!(exchange(config, b"\x7f\0\0\0").await?.contains("C54000\0"));
-    assert!(send_raw(config, b"Q\x7f\0\0\0").await?.contains("C54000\0"));
+    let text = |reply: Vec<u8>| String::from_utf8_lossy(&reply).into_owned();
+    assert!(text(exchange(config, b"\x7f\0\0\0").await?).contains("C54000\0"));
+    assert!(text(send_raw(config, b"Q\x7f\0\0\0").await?).contains("C54000\0"));
     let (parse, sync) = (b"P\0SHOW server_encoding\0\0\0", b"S");
     let answers: [(&[&[u8]], &str); 7] = [
         (&[b"B\0\0\0\0\0\x01\0\0\0\x09", sync], "C08P01\0"),
@@ -366,9 +372,87 @@ async fn messages_follow_the_protocol(config: &Config) -> Result<()> {
         (&[parse, b"Pa\0\0\0\0", b"B\0\0\0\0\0\0\0\0", b"Ba\0a\0\0\0\0\0\0\0", b"E\0\0\0\0\0", sync], "SELECT 1\0"),
     ];
     for (messages, wanted) in answers {
-        let reply = send_messages(config, messages).await?;
+        let reply = text(send_messages(config, messages).await?);
         assert!(reply.contains(wanted), "{messages:?} gave {reply:?}");
     }
+    Ok(())
+}
+
+/// What a run of messages gives: each row's one cell, `more` where it is suspended, and each SQLSTATE.
+async fn transcript(config: &Config, messages: &[Vec<u8>]) -> Result<String> {
+    let mut reply = send_messages(config, messages).await?;
+    let mut words = Vec::new();
+    while let [tag, a, b, c, d, ..] = reply[..] {
+        let message: Vec<_> = reply.drain(..=u32::from_be_bytes([a, b, c, d]) as usize).collect();
+        let body = String::from_utf8_lossy(&message[5..]);
+        match tag {
+            b'D' => words.push(body[6..].to_owned()),
+            b's' => words.push("more".into()),
+            b'E' => words.extend(body.split('\0').filter_map(|field| field.strip_prefix('C')).map(String::from)),
+            _ => {}
+        }
+    }
+    Ok(words.join(" "))
+}
+
+fn query(sql: &str) -> Vec<u8> {
+    format!("Q{sql}\0").into()
+}
+
+fn parse(name: &str, sql: &str) -> Vec<u8> {
+    format!("P{name}\0{sql}\0\0\0").into()
+}
+
+/// Values and results are text.
+fn bind(portal: &str, statement: &str, values: &[&str]) -> Vec<u8> {
+    let mut message = format!("B{portal}\0{statement}\0\0\0").into_bytes();
+    message.extend((values.len() as u16).to_be_bytes());
+    for value in values {
+        message.extend([&(value.len() as u32).to_be_bytes(), value.as_bytes()].concat());
+    }
+    [message, vec![0, 0]].concat()
+}
+
+fn execute(portal: &str, max_rows: u32) -> Vec<u8> {
+    [format!("E{portal}\0").as_bytes(), &max_rows.to_be_bytes()].concat()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_limit_suspends_a_fetch() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let config = url(&world).parse()?;
+    let declare = query("BEGIN; DECLARE c CURSOR FOR SELECT block FROM blocks WHERE block < 9 ORDER BY 1");
+    let start = [declare, parse("f", "FETCH 5 FROM c"), bind("p", "f", &[])];
+    for (messages, wanted) in [
+        (vec![execute("p", 2), execute("p", 2), execute("p", 2), query("FETCH 1 FROM c")], "0 1 more 2 3 more 4 5"),
+        (vec![execute("p", 5), execute("p", 5), query("FETCH 1 FROM c")], "0 1 2 3 4 more 5"),
+        (vec![execute("p", 1), query("FETCH 1 FROM c"), execute("p", 1)], "0 more 5 55000"),
+        (vec![execute("p", 1), bind("q", "f", &[]), execute("q", 1), execute("q", 0)], "0 more 5 more 6 7 8"),
+        (vec![execute("c", 2), execute("c", 1), query("FETCH 1 FROM c")], "0 1 more 2 more 3"),
+    ] {
+        assert_eq!(transcript(&config, &[&start[..], &messages, &[b"S".into()]].concat()).await?, wanted);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn values_have_the_types_that_the_client_last_heard() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let config = url(&world).parse()?;
+    let (of_statement, of_portal) = (|| b"DSs\0".to_vec(), || b"DP\0".to_vec());
+    let (with, run) = (|value| bind("", "s", &[value]), || execute("", 0));
+    for (messages, wanted) in [
+        (vec![of_statement(), with("2.0"), run(), with("0.25"), run()], "20 0A000"),
+        // JDBC describes only a statement's first portal.
+        (vec![with("2"), of_portal(), run(), with("0.5"), run(), with("0.25"), run()], "20 5 0A000"),
+        (vec![with("2"), of_portal(), run(), with("0.25"), of_portal(), run(), with("0.75"), run()], "20 2.5 7.5"),
+    ] {
+        let messages = [&[parse("s", "SELECT 10 * $1")], &messages[..], &[b"S".into()]].concat();
+        assert_eq!(transcript(&config, &messages).await?, wanted);
+    }
+    let ancient = "SELECT DATE '0001-01-01' - 1, DATE '9999-12-31' + 1, TIMESTAMPTZ '0001-01-01' - INTERVAL '2 years'";
+    let ancient = Session::of_admin(&world).await?.rows(ancient).await?;
+    assert_eq!(ancient, ["0001-12-31 BC|10000-01-01|0002-01-01 00:00:00+00 BC"]);
     Ok(())
 }
 
@@ -400,6 +484,7 @@ async fn catalogue_answers_as_postgres_does(session: &Session) -> Result<()> {
         "SELECT bool_and(current_setting(name) = setting) FROM pg_settings",
         "SELECT count(DISTINCT to_regclass(table_name)) FROM information_schema.tables",
         "SELECT array_upper(ARRAY[1, 2], 2) FROM pg_database",
+        "SELECT set_config('ledgerproof.at', '5', false)",
     ] {
         assert!(session.rows(unsupported).await.is_err(), "{unsupported}");
     }
@@ -450,7 +535,7 @@ async fn run_client(program: &str, arguments: &[&str]) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs Python with psycopg, pandas and SQLAlchemy"]
+#[ignore = "needs Python with psycopg, asyncpg, pandas and SQLAlchemy"]
 async fn psycopg_and_pandas_work() -> Result<()> {
     run_client(&std::env::var("PYTHON").unwrap_or("/usr/bin/python3".into()), &["analyst.py"]).await
 }

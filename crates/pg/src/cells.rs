@@ -11,6 +11,7 @@ use datafusion::arrow::datatypes::{
     Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use pgwire::api::Type;
+use std::borrow::Cow;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -39,8 +40,29 @@ pub fn type_of(data_type: &DataType) -> (Type, &'static str, i16) {
     others.into_iter().find(|(kind, sql_name, _)| kind.name() == name || *sql_name == name).unwrap_or(text)
 }
 
-/// `kind` is what the client was promised. A statement's parameters can make the column's own type differ from it.
+/// The column as values of `kind`, which the client was promised. Parameters can make its own type differ from that.
+fn as_promised(column: &ArrayRef, kind: &Type) -> Result<ArrayRef> {
+    let (own, name, _) = type_of(column.data_type());
+    let changed = || {
+        let message = format_args!("a column that was described as {kind} is now {name}: cast the parameters");
+        Error::invalid("0A000", message)
+    };
+    match (&own, kind) {
+        _ if own == *kind || column.logical_null_count() == column.len() => Ok(column.clone()),
+        (&Type::NUMERIC | &Type::TEXT, &Type::INT8) => cast(column, &DataType::Int64).map_err(|_| changed()),
+        (&Type::TEXT, &Type::NUMERIC | &Type::JSON) => Err(changed()),
+        (&Type::TEXT, _)
+        | (_, &Type::TEXT)
+        | (&Type::INT8 | &Type::NUMERIC, &Type::NUMERIC | &Type::FLOAT8)
+        | (&Type::DATE | &Type::TIMESTAMP | &Type::TIMESTAMPTZ, &Type::TIMESTAMP | &Type::TIMESTAMPTZ) => {
+            Ok(column.clone())
+        }
+        _ => Err(changed()),
+    }
+}
+
 pub fn cells(column: &ArrayRef, kind: &Type, is_binary: bool) -> Result<BinaryArray> {
+    let column = &as_promised(column, kind)?;
     match (kind, is_binary) {
         (&Type::BOOL, _) => {
             let cell = |value| if is_binary { [u8::from(value)] } else { *if value { b"t" } else { b"f" } };
@@ -51,7 +73,9 @@ pub fn cells(column: &ArrayRef, kind: &Type, is_binary: bool) -> Result<BinaryAr
         (&Type::FLOAT8, true) => each::<Float64Type>(column, |value, out| out.put_f64(value)),
         (&Type::FLOAT8, false) => each::<Float64Type>(column, write_float),
         (&Type::DATE, true) => each::<Date32Type>(column, |days, out| out.put_i32(days.saturating_sub(EPOCH_DAYS))),
-        (&Type::DATE, false) => Ok(text(&cast(column, &DataType::Date32)?)?.into()),
+        (&Type::DATE, false) => {
+            Ok(written(text(&cast(column, &DataType::Date32)?)?.iter(), |date, out| out.extend(with_era(date).bytes())))
+        }
         (&Type::TIME, true) => each::<Time64MicrosecondType>(column, |micros, out| out.put_i64(micros)),
         (&Type::INTERVAL, _) => {
             each::<IntervalMonthDayNanoType>(column, |span, out| write_interval(span, is_binary, out))
@@ -71,8 +95,7 @@ fn text(column: &ArrayRef) -> Result<StringArray> {
 
 /// Fails rather than lose a value.
 fn cast(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    let is_inexact = *column.data_type() == query::NUMERIC || (column.data_type().is_floating() && to.is_integer());
-    let column = if is_inexact { Arc::new(query::text(column)?) } else { column.clone() };
+    let column = if *column.data_type() == query::NUMERIC { Arc::new(query::text(column)?) } else { column.clone() };
     Ok(cast_with_options(&column, to, &CastOptions { safe: false, ..CastOptions::default() })?)
 }
 
@@ -122,6 +145,15 @@ fn write_interval(
     out.extend(parts.join(" ").bytes());
 }
 
+/// ISO 8601 has a year 0, and a sign before years outside 0 to 9999. Drivers misread both.
+fn with_era(date: &str) -> Cow<'_, str> {
+    let (year, rest) = date.split_at(date.get(1..).and_then(|rest| rest.find('-')).map_or(0, |end| end + 1));
+    match year.parse::<i32>() {
+        Ok(year @ ..=0) => format!("{:04}{rest} BC", 1 - year).into(),
+        _ => date.trim_start_matches('+').into(),
+    }
+}
+
 fn timestamps(column: &ArrayRef, has_zone: bool, is_binary: bool) -> Result<BinaryArray> {
     let column = cast(column, &DataType::Timestamp(TimeUnit::Microsecond, has_zone.then(|| "+00:00".into())))?;
     let column = column.as_primitive::<TimestampMicrosecondType>();
@@ -134,7 +166,7 @@ fn timestamps(column: &ArrayRef, has_zone: bool, is_binary: bool) -> Result<Bina
         if let Some(micros) = micros.filter(|&micros| last.replace(micros) != Some(micros)) {
             let time = jiff::Timestamp::from_microsecond(micros).map_err(|error| Error::invalid("22008", error))?;
             text.clear();
-            write!(text, "{}", query::postgres_time(time, has_zone))?;
+            text.write_all(with_era(&query::postgres_time(time, has_zone).to_string()).as_bytes())?;
         }
         cells.append_option(micros.and(Some(&text)));
     }

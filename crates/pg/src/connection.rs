@@ -25,12 +25,16 @@ const MAX_PREPARED_BYTES: usize = 16 << 20;
 /// Portals on one connection, and likewise cursors. Each may hold a running query.
 pub const MAX_OPEN: usize = 32;
 
+/// The last description of any of a statement's portals. JDBC reads all later answers by it, without asking again.
+type Heard = Arc<parking_lot::Mutex<Option<Columns>>>;
+
 pub struct Prepared {
     sql: Arc<str>,
     statement: Statement,
     parameters: Vec<Parameter>,
     /// What the client was told that the statement gives.
     columns: Option<Columns>,
+    heard: Heard,
 }
 
 /// A statement with its values.
@@ -39,12 +43,23 @@ pub struct Portal {
     pub request: Arc<str>,
     pub formats: Formats,
     pub promised: Option<Columns>,
+    pub heard: Heard,
     pub stage: Stage,
+}
+
+impl Portal {
+    /// One that comes from no prepared statement.
+    pub fn of(request: Arc<str>, statement: Statement) -> Self {
+        let (formats, promised, heard) = Default::default();
+        Self { request, formats, promised, heard, stage: Stage::Bound(statement, Vec::new()) }
+    }
 }
 
 pub enum Stage {
     Bound(Statement, Vec<Param>),
     Started(Started),
+    /// A row limit has suspended a `FETCH` from this cursor.
+    Fetching(String),
 }
 
 pub struct Connection {
@@ -157,7 +172,7 @@ impl Connection {
             }
             Request::Execute { portal: name, max_rows } => {
                 let portal = self.take_portal(&name)?;
-                let portal = self.execute(portal, max_rows).await?;
+                let portal = self.execute(&name, portal, max_rows).await?;
                 self.portals.extend(portal.map(|portal| (name, portal)));
                 Ok(())
             }
@@ -191,12 +206,11 @@ impl Connection {
     }
 
     async fn simple_statement(&mut self, request: Arc<str>, statement: Statement) -> Result<()> {
-        let stage = Stage::Bound(statement, Vec::new());
-        let portal = self.start(Portal { request, formats: Formats::default(), promised: None, stage }).await?;
+        let portal = self.start(Portal::of(request, statement)).await?;
         if let Some(columns) = self.columns_of(&portal)? {
             self.writer.send(rows::description(&columns, &portal.formats))?;
         }
-        self.execute(portal, None).await.map(drop)
+        self.execute("", portal, None).await.map(drop)
     }
 
     fn parse(&mut self, name: String, sql: Arc<str>, types: &[u32]) -> Result<()> {
@@ -220,7 +234,7 @@ impl Connection {
             _ => None,
         };
         let parameters = params::declare(query, types);
-        self.prepared.insert(name, Prepared { sql, statement, parameters, columns: None });
+        self.prepared.insert(name, Prepared { sql, statement, parameters, columns: None, heard: Heard::default() });
         self.writer.send(ParseComplete::new())
     }
 
@@ -239,7 +253,8 @@ impl Connection {
         let request =
             if values.is_empty() { prepared.sql.clone() } else { format!("{} -- {values:?}", prepared.sql).into() };
         let (promised, stage) = (prepared.columns.clone(), Stage::Bound(prepared.statement.clone(), values));
-        self.portals.insert(portal, Portal { request, formats: result_formats, promised, stage });
+        let heard = prepared.heard.clone();
+        self.portals.insert(portal, Portal { request, formats: result_formats, promised, heard, stage });
         self.writer.send(BindComplete::new())
     }
 
@@ -256,6 +271,7 @@ impl Connection {
     async fn describe_portal(&mut self, portal: Portal) -> Result<Portal> {
         let portal = self.start(portal).await?;
         let columns = self.columns_of(&portal)?;
+        portal.heard.lock().clone_from(&columns);
         self.describe_rows(columns, &portal.formats)?;
         Ok(portal)
     }

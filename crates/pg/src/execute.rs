@@ -7,7 +7,6 @@ use crate::lists;
 use crate::rows::{Columns, Rows};
 use crate::statement::Statement;
 use crate::transaction::describe;
-use crate::wire::Formats;
 use datafusion::sql::sqlparser::ast::Statement as Ast;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{EmptyQueryResponse, TransactionStatus as Status};
@@ -25,12 +24,13 @@ pub struct Cursor {
     bound: Option<Stamp>,
     /// It outlives its transaction.
     pub is_held: bool,
+    /// The portal whose `FETCH` is suspended, and the rows that are left of it.
+    owed: Option<(String, usize)>,
 }
 
 impl Cursor {
     pub fn portal(&self, name: &str) -> Portal {
-        let stage = Stage::Bound(Statement::Fetch { cursor: name.into(), count: None }, Vec::new());
-        Portal { request: format!("FETCH ALL FROM {name}").into(), formats: Formats::default(), promised: None, stage }
+        Portal::of(format!("FETCH ALL FROM {name}").into(), Statement::Fetch { cursor: name.into(), count: None })
     }
 }
 
@@ -76,6 +76,7 @@ impl Connection {
         match &portal.stage {
             Stage::Started(started) => Ok(Some(started.rows.columns.clone())),
             Stage::Bound(statement, _) => self.fixed_columns(statement),
+            Stage::Fetching(cursor) => Ok(self.cursors.get(cursor).map(|cursor| cursor.rows.columns.clone())),
         }
     }
 
@@ -133,8 +134,9 @@ impl Connection {
     }
 
     /// Returns the portal if it may have more rows.
-    pub async fn execute(&mut self, portal: Portal, max_rows: Option<usize>) -> Result<Option<Portal>> {
+    pub async fn execute(&mut self, name: &str, mut portal: Portal, max_rows: Option<usize>) -> Result<Option<Portal>> {
         self.seat.user(&self.seat.server.ledger.view())?;
+        portal.promised = portal.promised.or_else(|| portal.heard.lock().clone());
         let mut portal = self.start(portal).await?;
         match portal.stage {
             Stage::Started(ref mut started) => {
@@ -148,25 +150,56 @@ impl Connection {
                 }
                 Ok(Some(portal))
             }
+            Stage::Bound(Statement::Fetch { .. }, _) | Stage::Fetching(_) => self.fetch(name, portal, max_rows).await,
             Stage::Bound(Statement::Empty, _) => self.writer.send(EmptyQueryResponse::new()).map(|()| None),
             Stage::Bound(statement, params) => {
                 if !matches!(statement, Statement::End { .. } | Statement::RollBackTo(_)) {
                     self.check_not_failed()?;
                 }
-                let tag = self.carry_out(statement, params, &portal.request, &portal.formats).await?;
+                let tag = self.carry_out(statement, params, &portal.request).await?;
                 self.writer.complete(tag).map(|()| None)
             }
         }
     }
 
+    /// A `FETCH` moves its cursor by its whole count, even if a row limit suspends it and it is never resumed. We keep
+    /// no rows for it: the cursor's next `FETCH` skips them.
+    async fn fetch(&mut self, name: &str, mut portal: Portal, max_rows: Option<usize>) -> Result<Option<Portal>> {
+        self.check_not_failed()?;
+        let (from, count) = match portal.stage {
+            Stage::Bound(Statement::Fetch { ref cursor, count }, _) => {
+                (cursor.clone(), Some(count.unwrap_or(usize::MAX)))
+            }
+            Stage::Fetching(ref cursor) => (cursor.clone(), None),
+            _ => return Err(Error::unsupported("this statement")),
+        };
+        // It is out of the map while it runs, so a fetch that fails cannot be followed by one that skips rows.
+        let mut cursor = self.cursors.remove(&from).ok_or_else(|| no_cursor(&from))?;
+        let left = match (count, cursor.owed.take()) {
+            (Some(count), owed) => {
+                self.record(&portal.request, Ok(cursor.bound)).await?;
+                cursor.rows.skip(owed.map_or(0, |(_, left)| left)).await?;
+                count
+            }
+            (None, Some((owner, left))) if owner == name => left,
+            (None, _) => return Err(Error::invalid("55000", "the cursor has moved on since this FETCH was suspended")),
+        };
+        let limit = max_rows.map_or(left, |most| most.min(left));
+        let sent = cursor.rows.send(&portal.formats, Some(limit), &mut self.writer).await?;
+        let is_suspended = Some(sent) == max_rows;
+        // A cursor that is run as a portal moves only by the rows that it sends.
+        if is_suspended && name != from {
+            (cursor.owed, portal.stage) = (Some((name.into(), left - sent)), Stage::Fetching(from.clone()));
+        }
+        self.cursors.insert(from, cursor);
+        if is_suspended {
+            return self.writer.send(PortalSuspended::new()).map(|()| Some(portal));
+        }
+        self.writer.complete(format!("FETCH {sent}")).map(|()| None)
+    }
+
     /// Returns the statement's tag.
-    async fn carry_out(
-        &mut self,
-        statement: Statement,
-        params: Vec<Param>,
-        request: &str,
-        formats: &Formats,
-    ) -> Result<String> {
+    async fn carry_out(&mut self, statement: Statement, params: Vec<Param>, request: &str) -> Result<String> {
         match statement {
             Statement::Copy(query, delimited) => {
                 let Started { rows, bound } = self.run_query(*query, params, request).await?;
@@ -183,16 +216,8 @@ impl Connection {
                 }
                 let Started { rows, bound } = self.run_query(*query, params, request).await?;
                 self.announce(bound)?;
-                self.cursors.insert(cursor, Cursor { rows, bound, is_held });
+                self.cursors.insert(cursor, Cursor { rows, bound, is_held, owed: None });
                 Ok("DECLARE CURSOR".into())
-            }
-            Statement::Fetch { cursor: name, count } => {
-                // It is out of the map while it runs, so a fetch that fails cannot be followed by one that skips rows.
-                let mut cursor = self.cursors.remove(&name).ok_or_else(|| no_cursor(&name))?;
-                self.record(request, Ok(cursor.bound)).await?;
-                let count = cursor.rows.send(formats, count, &mut self.writer).await?;
-                self.cursors.insert(name, cursor);
-                Ok(format!("FETCH {count}"))
             }
             other => {
                 let tag = self.change_state(other)?;

@@ -1,11 +1,13 @@
-//! The lists that `ANY` and `ALL` compare with, whether they are written as `'{1,2}'` or come as parameters.
+//! Lists that come as parameters, or that `ANY` and `ALL` compare with and are written as `'{1,2}'`.
 //!
 //! The engine reads an `ARRAY[..]` of literals best, so a cast of a whole list becomes a cast of each item.
 
+use crate::catalog::functions;
 use crate::error::{Error, Result};
 use crate::params::{cast, position, quoted};
 use datafusion::sql::sqlparser::ast::{
-    Array, ArrayElemTypeDef, BinaryOperator, DataType, ExactNumberInfo, Expr, Statement, Value, visit_expressions_mut,
+    Array, ArrayElemTypeDef, BinaryOperator, DataType, ExactNumberInfo, Expr, Statement, Value, VisitMut, VisitorMut,
+    visit_expressions_mut,
 };
 use query::Param;
 use std::ops::ControlFlow;
@@ -54,7 +56,41 @@ pub fn spell_out(query: &mut Statement, params: &[Param]) -> Result<()> {
     };
     let visited =
         visit_expressions_mut(query, |expr| visit(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue));
-    visited.break_value().map_or(Ok(()), Err)
+    visited.break_value().or_else(|| query.visit(&mut OtherLists { params }).break_value()).map_or(Ok(()), Err)
+}
+
+/// Spells out the lists that are cast anywhere else, as in `unnest`. Their items must have the very type that is named.
+struct OtherLists<'a> {
+    params: &'a [Param],
+}
+
+impl VisitorMut for OtherLists<'_> {
+    type Break = Error;
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let (list, types) = uncast(expr);
+        if let Some(Param::List(items)) = position(list).and_then(|nth| self.params.get(nth))
+            && !types.is_empty()
+        {
+            let types = distinct_casts(types).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+            let array = |items: &[Param]| {
+                Expr::Array(Array { elem: items.iter().map(|item| literal(item, &types)).collect(), named: true })
+            };
+            *expr = match items[..] {
+                [] => functions::expand("array_slice($1, 2, 1)", Some(array(&[Param::Null]))),
+                _ => array(items),
+            };
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn distinct_casts(mut types: Vec<DataType>) -> Result<Vec<DataType>> {
+    if types.len() > MAX_CASTS || types.iter().any(|data_type| data_type.to_string().len() > MAX_TYPE_BYTES) {
+        return Err(Error::limit(format_args!("a list may have {MAX_CASTS} casts of {MAX_TYPE_BYTES} bytes")));
+    }
+    types.dedup();
+    Ok(types)
 }
 
 fn size(param: &Param) -> usize {
@@ -75,9 +111,7 @@ fn spelled_out(written: &Expr, operator: &BinaryOperator, params: &[Param]) -> R
         }
         _ => return Ok(None),
     };
-    if types.len() > MAX_CASTS || types.iter().any(|data_type| data_type.to_string().len() > MAX_TYPE_BYTES) {
-        return Err(Error::limit(format_args!("a list may have {MAX_CASTS} casts of {MAX_TYPE_BYTES} bytes")));
-    }
+    let types = distinct_casts(types)?;
     // Text compares with other types rightly only for equality.
     let is_equality = matches!(operator, BinaryOperator::Eq | BinaryOperator::NotEq);
     if types.is_empty() && !is_equality && items.iter().any(|item| matches!(item, Param::Text(_))) {
@@ -87,15 +121,22 @@ fn spelled_out(written: &Expr, operator: &BinaryOperator, params: &[Param]) -> R
     Ok(Some(Expr::Array(Array { elem, named: true })))
 }
 
-/// An item as a literal. It gets no cast to the type that it has, so that text can still be an address or a hash.
+/// An item to compare with. A whole number stays an integer, which a scan can use.
 fn typed(item: &Param, types: &[DataType]) -> Expr {
+    match (item, types) {
+        (Param::Number(_), [DataType::Numeric(ExactNumberInfo::None), rest @ ..]) => literal(item, rest),
+        (Param::Null, _) => literal(item, &[]),
+        _ => literal(item, types),
+    }
+}
+
+/// It gets no first cast to the type that it has, so that text can still be an address or a hash.
+fn literal(item: &Param, types: &[DataType]) -> Expr {
     let (mut literal, types) = match (item, types) {
         (Param::Text(text), [DataType::Text | DataType::Varchar(None), rest @ ..] | rest) => (quoted(text), rest),
-        (Param::Number(digits), [DataType::Numeric(ExactNumberInfo::None), rest @ ..] | rest) => {
-            (Expr::value(Value::Number(digits.clone(), false)), rest)
-        }
+        (Param::Number(digits), _) => (Expr::value(Value::Number(digits.clone(), false)), types),
         (Param::Bool(value), _) => (Expr::value(Value::Boolean(*value)), types),
-        (Param::Null | Param::List(_), _) => (Expr::value(Value::Null), &[][..]),
+        (Param::Null | Param::List(_), _) => (Expr::value(Value::Null), types),
     };
     types.iter().for_each(|data_type| cast(&mut literal, data_type.clone()));
     literal

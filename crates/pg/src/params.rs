@@ -14,10 +14,11 @@ use query::Param;
 use std::ops::ControlFlow;
 
 /// Each type of array that a column's values can be listed in. Any other column's is `text[]`.
-const ARRAYS: [Type; 11] = [
+pub const ARRAYS: [Type; 12] = [
     Type::INT2_ARRAY,
     Type::INT4_ARRAY,
     Type::INT8_ARRAY,
+    Type::OID_ARRAY,
     Type::NUMERIC_ARRAY,
     Type::FLOAT8_ARRAY,
     Type::BOOL_ARRAY,
@@ -71,6 +72,7 @@ fn written_type(data_type: &ast::DataType) -> Option<Type> {
         Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TIMESTAMPTZ,
         Interval { fields: None, .. } => Type::INTERVAL,
         _ if lists::item_type(data_type) == Some(&Text) => Type::TEXT_ARRAY,
+        _ if data_type.to_string().eq_ignore_ascii_case("oid[]") => Type::OID_ARRAY,
         _ => return array_of(&written_type(lists::item_type(data_type)?)?),
     })
 }
@@ -90,9 +92,8 @@ fn needed_cast(kind: &Type) -> Option<ast::DataType> {
         (&Type::DATE, _) => Date,
         (&Type::TIME, _) => Time(None, TimezoneInfo::None),
         (&Type::INTERVAL, _) => Interval { fields: None, precision: None },
-        (_, Kind::Array(item)) if *item != Type::NUMERIC => {
-            Array(ast::ArrayElemTypeDef::SquareBracket(needed_cast(item)?.into(), None))
-        }
+        (&Type::BYTEA, _) => Bytea,
+        (_, Kind::Array(item)) => Array(ast::ArrayElemTypeDef::SquareBracket(needed_cast(item)?.into(), None)),
         _ => return None,
     })
 }

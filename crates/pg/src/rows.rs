@@ -123,6 +123,13 @@ impl Rows {
         Ok(count)
     }
 
+    pub async fn skip(&mut self, mut count: usize) -> Result<()> {
+        while let Some(batch) = self.take(count).await? {
+            count -= batch.num_rows();
+        }
+        Ok(())
+    }
+
     async fn take(&mut self, most: usize) -> Result<Option<RecordBatch>> {
         if most > 0 && self.rest.is_none() {
             self.rest = self.batches.try_next().await?;

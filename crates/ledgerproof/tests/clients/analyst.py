@@ -1,14 +1,16 @@
-"""An analyst's session through psycopg 3, pandas and SQLAlchemy: analyst.py URL BLOCK TOTAL.
+"""An analyst's session through psycopg 3, asyncpg, pandas and SQLAlchemy: analyst.py URL BLOCK TOTAL.
 
 TOTAL is the sum of all transfers through BLOCK.
 """
 
+import asyncio
 import sys
 import threading
 import warnings
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
+import asyncpg
 import pandas
 import psycopg
 import sqlalchemy
@@ -92,10 +94,21 @@ def pandas_reads(url: str, block: int, total: int) -> None:
     assert sum(map(int, frame.amount)) == total
 
 
+async def asyncpg_sends_arrays(url: str) -> None:
+    connection = await asyncpg.connect(url)
+    async with connection.transaction():
+        rows = await connection.fetch("SELECT block, time FROM blocks WHERE block = ANY($1) ORDER BY 1", [7, None, 3])
+        assert [row["block"] for row in rows] == [3, 7], rows
+        assert await connection.fetchval("SELECT min(block) FROM blocks WHERE time = ANY($1)", [rows[1]["time"]]) == 7
+        assert await connection.fetchval("SELECT sum(x) FROM unnest($1::numeric[]) t(x)", [LARGEST, -1]) == LARGEST - 1
+    await connection.close()
+
+
 def main(url: str, block: str, total: str) -> None:
     values_are_exact(url)
     bounds_hold(url, int(block), int(total))
     a_query_is_cancelled(url)
+    asyncio.run(asyncpg_sends_arrays(url))
     pandas_reads(url, int(block), int(total))
 
 

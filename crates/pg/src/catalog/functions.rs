@@ -31,7 +31,7 @@ pub fn definition(name: &str) -> Option<String> {
             return Some(format!(r#"regexp_replace(replace($1, '"', '""'), '{is_odd}', '"\1"')"#));
         }
         // The caller supplies these.
-        "current_schemas" | "pg_backend_pid" => "$1",
+        "current_schemas" | "pg_backend_pid" | "set_config" => "$1",
         _ if USER.contains(&name) => "$1",
         // Columns are renamed so that they cannot capture a name in the argument.
         "current_setting" => {

@@ -4,8 +4,9 @@
 //! system function its definition in `functions`, and what reads only `empty` tables is folded away. The definitions
 //! read three small tables, which are built only for a statement that needs them.
 
+mod asyncpg;
 mod empty;
-mod functions;
+pub mod functions;
 mod lookup;
 mod rewrite;
 

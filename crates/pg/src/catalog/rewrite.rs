@@ -1,6 +1,6 @@
 //! The walk over a statement that replaces what only PostgreSQL knows.
 
-use super::{SCHEMA, empty, functions, lookup};
+use super::{SCHEMA, asyncpg, empty, functions, lookup};
 use crate::error::{Error, Result};
 use crate::params::{cast, quoted};
 use crate::server::Seat;
@@ -35,6 +35,7 @@ pub struct Rewritten {
 }
 
 pub fn rewrite(statement: &mut Statement, seat: &Seat, settings: &Settings) -> Result<Rewritten> {
+    asyncpg::answer(statement);
     let mut survey = Survey::default();
     _ = Visit::visit(statement, &mut survey);
     if survey.system_tables > MAX_SYSTEM_TABLES {
@@ -223,6 +224,11 @@ impl Rewriter<'_> {
         let constant = given.and_then(|given| if let Expr::Value(value) = given { Some(&value.value) } else { None });
         Ok(Some(match (function, constant) {
             ("current_setting", Some(Value::SingleQuotedString(name))) => quoted(self.settings.get(name)?.0),
+            // asyncpg turns this off before it asks about types.
+            ("set_config", Some(Value::SingleQuotedString(name))) if name == "jit" => {
+                quoted(self.settings.get(name)?.1)
+            }
+            ("set_config", _) => return Err(Error::unsupported("set_config")),
             ("current_schemas", Some(Value::Boolean(false))) => array(vec![quoted(query::SCHEMA)]),
             ("current_schemas", _) => array(vec![quoted(SCHEMA), quoted(query::SCHEMA)]),
             ("pg_backend_pid", _) => Expr::value(Value::Number(self.seat.key.0.to_string(), false)),
