@@ -61,7 +61,14 @@ impl Ledger for Consensus {
     async fn confirmed_view(&self) -> Result<View, LedgerError> {
         let (reader, revision) = oneshot::channel();
         self.readers.send(reader).ok();
-        let confirmed = async { Some(self.post.replica.reach(revision.await.ok()?).await) };
+        let confirmed = async {
+            let mut view = self.post.replica.reach(revision.await.ok()?).await;
+            // Just after an upgrade, a read may overtake the registration that vets the index.
+            while !view.index_is_vetted {
+                view = self.view_after(view.revision).await;
+            }
+            Some(view)
+        };
         timeout(READ_PATIENCE, confirmed).await.ok().flatten().ok_or_else(|| self.unavailable())
     }
 
@@ -185,5 +192,42 @@ impl Consensus {
             tracing::warn!("the ledger no longer lists this process under its name");
             sleep(REGISTER_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::post::{Phase, Post};
+    use crate::replica::Replica;
+    use futures::FutureExt;
+    use ledger::{NodeInfo, Request, Roles, State};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_overtakes_the_first_registration_after_an_upgrade_waits_for_it() {
+        let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
+        let (replica, (readers, mut queue)) = (Arc::new(Replica::new(false)), mpsc::unbounded_channel());
+        let post = Post {
+            vitals: Vitals::new(node.name.clone()),
+            replica: replica.clone(),
+            leader: Default::default(),
+            phase: Phase::Closed.into(),
+            node: node.clone(),
+            founders: Vec::new(),
+            peers: net::Peers::new(&net::testing::credentials()).unwrap(),
+        };
+        let (consensus, mut state) = (Consensus { post: Arc::new(post), readers }, State::default());
+        let mut commit = |id, command| {
+            state.apply(Request { id, command }).unwrap();
+            replica.publish(&state, &[]);
+            state.revision
+        };
+
+        let mut read = consensus.confirmed_view();
+        assert!((&mut read).now_or_never().is_none());
+        queue.try_recv().unwrap().send(commit(1, Command::RegisterWithoutVetting(node.clone()))).unwrap();
+        assert!((&mut read).now_or_never().is_none());
+        let vetted = commit(2, Command::Register(node));
+        assert_eq!(read.await.unwrap().revision, vetted);
     }
 }

@@ -8,7 +8,7 @@ use std::{fs, io};
 /// The layout of the folder and the encoding of everything in it, the ledger's state and requests included.
 const FORMAT_VERSION: &str = "2";
 
-/// It only lacks [`ledger::Command::Split`], so marking it anew is the whole migration.
+/// It only lacks the last commands and the last fields of the state, so marking it anew is the whole migration.
 const EARLIER_VERSION: &str = "1";
 
 /// The version is in the name of an empty file, where no flipped bit can turn it into another.

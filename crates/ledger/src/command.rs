@@ -23,8 +23,8 @@ pub enum Command {
     /// Gives a new ledger its chain and registries. Does nothing to one that has the same chain already.
     Found(Box<Genesis>),
 
-    /// Starts a node's new incarnation, and ends the leases of its last.
-    Register(NodeInfo),
+    /// [`Command::Register`] as the logs of 0.1.0 have it, which vets nothing. No node sends it.
+    RegisterWithoutVetting(NodeInfo),
     SetHealth {
         node: NodeName,
         incarnation: Incarnation,
@@ -88,6 +88,9 @@ pub enum Command {
         span: Span,
         file: Option<FileId>,
     },
+    /// Starts a node's new incarnation, and ends the leases of its last. The first also vets the index: see
+    /// [`crate::State::index_is_vetted`].
+    Register(NodeInfo),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

@@ -161,8 +161,13 @@ impl Index {
         }
     }
 
-    /// Drops the folds that overlap `span`, and `file` from the segment there that has it. Returns the files dropped.
-    pub(crate) fn discard(&mut self, span: Span, file: Option<FileId>, log: &mut IngestLog) -> Vec<FileId> {
+    /// Drops the folds that overlap `span`, and the doubted files of the segments there. Returns the files dropped.
+    pub(crate) fn discard(
+        &mut self,
+        span: Span,
+        is_doubted: impl Fn(FileId) -> bool,
+        log: &mut IngestLog,
+    ) -> Vec<FileId> {
         let mut dropped = Vec::new();
         for folds in &mut self.levels {
             for fold in folds.clone().values().filter(|fold| fold.span.overlaps(span)) {
@@ -170,8 +175,8 @@ impl Index {
                 dropped.extend(fold.file_ids());
             }
         }
-        let owner = log.segments_in(span).find(|it| it.index.as_ref().is_some_and(|index| Some(index.file) == file));
-        if let Some(start) = owner.map(|segment| segment.span().start) {
+        let owners = log.segments_in(span).filter(|it| it.index.as_ref().is_some_and(|index| is_doubted(index.file)));
+        for start in owners.map(|segment| segment.span().start).collect::<Vec<_>>() {
             dropped.extend(Arc::make_mut(&mut log.segments[&start]).index.take().map(|index| index.file));
         }
         dropped

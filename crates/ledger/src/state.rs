@@ -5,7 +5,7 @@ use crate::index::Index;
 use crate::segment::files_of;
 use crate::{
     Access, Command, Decoders, Epoch, File, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog, Lease,
-    Leases, NodeName, Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Token,
+    Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Token,
 };
 use corvid::{Address, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, OrdSet, Vector};
@@ -41,13 +41,16 @@ pub struct State {
     pub issued: Option<Checkpoint>,
     results: OrdMap<u128, Result<Outcome, Refusal>>,
     result_order: Vector<u128>,
-    /// It must stay last, because older snapshots end before it.
-    #[serde(deserialize_with = "first_if_absent")]
+    /// The snapshots of 0.1.0 end before this field, so new ones go last.
+    #[serde(deserialize_with = "default_if_absent")]
     pub index_edition: IndexEdition,
+    /// Whether the index is rid of what 0.1.0 may have miscounted. Nothing is answered until it is.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub index_is_vetted: bool,
 }
 
-fn first_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<IndexEdition, D::Error> {
-    Ok(IndexEdition::deserialize(rest).unwrap_or_default())
+fn default_if_absent<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(rest: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl State {
@@ -115,10 +118,10 @@ impl State {
         match command {
             Command::Found(genesis) => self.found(id, *genesis)?,
             Command::Register(info) => {
-                require!(!self.nodes.is_removed(&info.name), "{} was removed: join under a new name", info.name);
-                self.revoke_all_of(&info.name);
-                return Ok(Outcome::Registered(self.nodes.register(info)));
+                self.vet_index();
+                return self.register(info);
             }
+            Command::RegisterWithoutVetting(info) => return self.register(info),
             Command::SetHealth { node, incarnation, health } => {
                 self.nodes.check_current(&node, incarnation)?;
                 self.nodes.get_mut(&node)?.health = health;
@@ -144,7 +147,10 @@ impl State {
             Command::Acquire { node, task } => return self.acquire(node, task).map(Outcome::Granted),
             Command::Revoke(epoch) => self.revoke(epoch),
             Command::Commit { epoch, files, work } => self.commit(epoch, files, work)?,
-            Command::DiscardIndex { span, file } => self.discard_index(span, file)?,
+            Command::DiscardIndex { span, file } => {
+                require!(!span.is_empty(), "{span} has no blocks");
+                self.discard_index(span, |own| Some(own) == file);
+            }
             Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),
             Command::ImportTokens(tokens) => self.tokens.extend(tokens),
             Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
@@ -190,6 +196,12 @@ impl State {
         issued.map_or(Ok(()), |checkpoint| self.log.note_checkpoint(&chain, checkpoint))
     }
 
+    fn register(&mut self, info: NodeInfo) -> Result<Outcome, Refusal> {
+        require!(!self.nodes.is_removed(&info.name), "{} was removed: join under a new name", info.name);
+        self.revoke_all_of(&info.name);
+        Ok(Outcome::Registered(self.nodes.register(info)))
+    }
+
     fn settle(&mut self, checkpoints: &[Checkpoint], cuts: &[Height]) -> Result<(), Refusal> {
         let chain = self.founded_chain()?;
         checkpoints.iter().try_for_each(|&checkpoint| self.log.note_checkpoint(&chain, checkpoint))?;
@@ -233,13 +245,22 @@ impl State {
         ended.into_iter().for_each(|epoch| self.revoke(epoch));
     }
 
-    fn discard_index(&mut self, span: Span, file: Option<FileId>) -> Result<(), Refusal> {
-        require!(!span.is_empty(), "{span} has no blocks");
+    /// If a decoder took over while 0.1.0 sealed a segment, its index file got the old version's counts under the new one's
+    /// name, and folds summed them. Nothing tells which files those are. But such a segment has the old version's outcomes,
+    /// and every rewrite keeps them, so an index over segments that have none is sound.
+    fn vet_index(&mut self) {
+        let mut versions = self.log.segments.values().flat_map(|segment| segment.decodings.keys());
+        if !self.index_is_vetted && versions.any(|&version| version < self.decoders.active) {
+            self.discard_index(Span::new(0, Height::MAX), |_| true);
+        }
+        self.index_is_vetted = true;
+    }
+
+    fn discard_index(&mut self, span: Span, is_doubted: impl Fn(FileId) -> bool) {
         self.revoke_where(|lease| matches!(lease.task, Task::Index(task) if task.span().overlaps(span)));
-        let dropped = self.index.discard(span, file, &mut self.log);
+        let dropped = self.index.discard(span, is_doubted, &mut self.log);
         self.files.unlist(dropped, self.revision);
         self.index_edition = self.index_edition.next();
-        Ok(())
     }
 
     fn remove_node(&mut self, node: &NodeName, force: bool) -> Result<(), Refusal> {

@@ -2,6 +2,9 @@
 //!
 //! Each archive in `tests/stored` has three nodes' data folders, a backup, and the answers that they gave. Never replace
 //! one. To add one for a new release: `cargo test --test end_to_end -- --ignored store_for_later_versions`.
+//!
+//! In `0.1.0-miscounted`, an ABI took over during backfill, and a fold has counts that are too high, though its segments
+//! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
 
 use crate::operations::{cli, cli_as, start_nodes, text};
 use crate::world::Turn;
@@ -83,11 +86,21 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
             let question: Vec<&str> = pair[0].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
             assert_eq!(cli_as(&manifest, token, &question).await?, pair[1], "{question:?} in {}", archive.display());
         }
+        until_indexed(&manifest, token).await?;
         assert_eq!(cli_as(&manifest, token, &["check"]).await?["clean"], true);
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
         assert_eq!(log["entries"][0], then["first_log_entry"]);
     }
     Ok(())
+}
+
+async fn until_indexed(manifest: &Manifest, token: &str) -> Result<()> {
+    let is_idle = || async {
+        let status = cli_as(manifest, token, &["status"]).await?;
+        ensure!(status["index_backlog"] == 0, "the index is busy");
+        Ok(())
+    };
+    until("the index", is_idle).await
 }
 
 /// Fills the ledger's log with small imports. Without a snapshot, only the format of that log would be kept.
@@ -137,12 +150,7 @@ async fn store_for_later_versions() -> Result<()> {
     let then = json!({"token": manifest.token, "answers": answers, "first_log_entry": first_log_entry});
     fs::write(dir.join("answers.json"), then.to_string())?;
     cli(&manifest, &["backup", "--out", text(&dir.join("backup.json"))]).await?;
-    let is_idle = || async {
-        let status = cli(&manifest, &["status"]).await?;
-        ensure!(status["index_backlog"] == 0, "the index is busy");
-        Ok(())
-    };
-    until("the index", is_idle).await?;
+    until_indexed(&manifest, &manifest.token).await?;
     drop(running);
     run(Command::new("tar")
         .arg("-cJf")
