@@ -58,4 +58,31 @@ state, and a snapshot that ends before it has edition 0.
 
 If the events or outcomes fail instead, the order is the reverse, or the index would be made again from unsound events. A
 crash between those two steps leaves the folds, though in that case none is known to be wrong. Folds are still not audited,
-so a bad file that compaction replaced before any audit is never found. Adding an ABI remains the cure for that.
+so a bad file that compaction replaced before any audit is never found.
+
+## Clusters that 0.1.0 left wrong
+
+An upgraded cluster kept its wrong counts until someone ran `check`, and for good if compaction had replaced the bad file.
+
+| Option | Why not |
+|---|---|
+| A mark in each file's ledger entry | It changes the form of `Segment` and `Fold`, so old logs and snapshots need a second set of types |
+| A format number in the file | The planner and the scheduler see only the ledger |
+| Discarding when an old snapshot is loaded | Members have different snapshots, and some have none, so their states would part |
+| A command that a node sends once | It needs its own retries, and an order against the node's other work |
+
+What was built is the last option inside the registration that every node already sends first. `Register` moved to a new
+place among the commands, and the old place replays as it did. The first new one sets a flag in the state. If any decoder has
+taken over, it also drops the whole index, ends its jobs and starts an edition, which takes care of caches and of keepers that
+are behind. That is one log entry after all of 0.1.0's, so a crash cannot halve it, and the rebuilding is the ordinary filling
+of holes. A confirmed read waits for the flag, since it could otherwise overtake the registration. A backup has no index, so
+a restore needs nothing.
+
+The state does not say which ABIs came with `init`, so the version number does not show a takeover. The segments do: a
+mislabelled one has the older version's outcomes, and 0.1.0's rewrites keep those. They drop a version only if it fails the
+anti-join, and the bad segment's events had passed it. A cluster that added an ABI outside a backfill is rebuilt needlessly,
+at the cost of one more takeover.
+
+`0.1.0-miscounted` among the stored archives was written by the released code, behind a proxy that held back the end of a
+range until an ABI had taken over. Compaction then replaced the file. Two funds had 46 and 347 undecoded events where 20 and
+105 are right, and `check` was clean. A first try with a range of 38 kB came out right: decoders are chosen after 1 MiB.
