@@ -4,6 +4,7 @@ use super::arithmetic::Operation;
 use super::convert::{convert, try_convert};
 use super::float;
 use super::pattern::with_backslashes;
+use super::regex::{self, Search};
 use super::time::Clock;
 use crate::memory::values::Size;
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
@@ -26,6 +27,9 @@ pub(crate) enum Exact {
     Time(Clock),
     /// A `LIKE` pattern with this escape character, as one with a backslash.
     Pattern(char),
+    /// See [`regex::for_operator`].
+    Regex,
+    Search(Search),
     /// Its argument, unless that is too large.
     Limited(Size),
     /// Its argument, which the simplifier then cannot combine with its neighbours.
@@ -72,7 +76,8 @@ impl ScalarUDFImpl for Exact {
             Self::Apply(operation) => operation.name(),
             Self::Time(Clock::ToWall(name) | Clock::FromWall(name)) => name,
             Self::Time(_) => "exact_time",
-            Self::Pattern(_) => "pattern",
+            Self::Pattern(_) | Self::Regex => "pattern",
+            Self::Search(_) => "search",
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
             Self::Varying => "varying",
@@ -97,8 +102,9 @@ impl ScalarUDFImpl for Exact {
         Ok(match self {
             Self::Apply(operation) => operation.result_type(args),
             Self::Cast(to) | Self::TryCast(to) => to.clone(),
-            Self::Time(clock) => clock.result_type(),
-            Self::Pattern(_) => DataType::Utf8,
+            Self::Time(clock) => clock.result_type(&args[0]),
+            Self::Pattern(_) | Self::Regex => DataType::Utf8,
+            Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
             Self::Log => DataType::Float64,
             Self::Limited(_) | Self::Hidden | Self::Varying | Self::Nullable | Self::Finite | Self::RoundFloat => {
@@ -117,16 +123,20 @@ impl ScalarUDFImpl for Exact {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let is_constant = call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
+        // The others take one value for a whole column.
+        let rows = if !is_constant && matches!(self, Self::Time(_)) { call.number_rows } else { 1 };
         let array = |arg| match arg {
             ColumnarValue::Array(array) => Ok(array),
-            ColumnarValue::Scalar(value) => value.to_array(),
+            ColumnarValue::Scalar(value) => value.to_array_of_size(rows),
         };
         let args = call.args.into_iter().map(array).collect::<Result<Vec<ArrayRef>>>()?;
         let result = match self {
             Self::Cast(to) => convert(&args[0], to)?,
             Self::TryCast(to) => try_convert(&args[0], to)?,
-            Self::Time(clock) => clock.apply(&args[0])?,
+            Self::Time(clock) => clock.apply(&args)?,
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,
+            Self::Regex => regex::for_operator(&args[0])?,
+            Self::Search(search) => search.apply(&args, if is_constant { 1 } else { call.number_rows })?,
             Self::Limited(size) => size.check(&args[0], is_constant, call.number_rows).map(|()| args[0].clone())?,
             Self::Varying if is_constant => {
                 return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());

@@ -1,13 +1,16 @@
 //! Times and intervals as PostgreSQL treats them.
 
+use super::interval::{intervals, postgres_interval, scaled};
 use super::{convert::strict_cast, written::Written};
 use crate::{QueryError, error::invalid};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringArray};
+use datafusion::arrow::compute::{kernels::cmp::eq, nullif, try_binary};
 use datafusion::arrow::datatypes::{
-    DataType, Date32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalUnit, TimeUnit,
     TimestampMicrosecondType,
 };
-use jiff::{Timestamp, tz::Offset, tz::TimeZone};
+use datafusion::arrow::error::ArrowError;
+use jiff::{Timestamp, fmt::strtime, tz::Offset, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 use std::{fmt::Display, sync::Arc};
 
@@ -39,21 +42,37 @@ pub(crate) enum Clock {
     Read(Written),
     /// The date of an instant in UTC.
     Day,
+    /// The instant that text stands for in this `strftime` format.
+    Parse(String),
+    /// A difference of times, as days and the rest.
+    Split,
+    /// An interval multiplied or divided by a float.
+    Scale {
+        divides: bool,
+    },
+    /// An interval, or NULL where a second is as long.
+    Unless,
+    /// The microseconds of an interval beyond its whole minutes.
+    WithinMinute,
 }
 
 impl Clock {
-    pub fn result_type(&self) -> DataType {
+    pub fn result_type(&self, first: &DataType) -> DataType {
         match self {
             Self::ToWall(_) => WALL_TIME,
-            Self::FromWall(_) => instant_type(),
-            Self::Length { .. } => DataType::Int64,
+            Self::FromWall(_) | Self::Parse(_) => instant_type(),
+            Self::Split | Self::Scale { .. } => INTERVAL,
+            Self::Unless => first.clone(),
+            Self::Length { .. } | Self::WithinMinute => DataType::Int64,
             Self::Text => DataType::Utf8,
             Self::Read(written) => written.data_type(),
             Self::Day => DataType::Date32,
         }
     }
 
-    pub fn apply(&self, values: &ArrayRef) -> Result<ArrayRef, QueryError> {
+    /// The arguments are of one length.
+    pub fn apply(&self, args: &[ArrayRef]) -> Result<ArrayRef, QueryError> {
+        let values = &args[0];
         let micros: Int64Array = match self {
             Self::ToWall(name) => {
                 let zone = zone(name)?;
@@ -66,24 +85,54 @@ impl Clock {
                 let instant = |wall| zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(wall)).later();
                 each_time(values, |wall| instant(wall).map(Timestamp::as_microsecond))?
             }
-            Self::Length { is_compared } => {
-                let intervals = strict_cast(values, &INTERVAL)?;
-                let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
-                intervals.try_unary(|interval| length(interval, *is_compared))?
+            Self::Length { is_compared } => lengths(values, *is_compared)?,
+            Self::Parse(format) => {
+                let texts = strict_cast(values, &DataType::Utf8)?;
+                let times = texts.as_string::<i32>().iter().map(|text| text.map(|it| parse(format, it)).transpose());
+                times.collect::<Result<_, _>>()?
             }
+            Self::WithinMinute => intervals(values)?.unary(|interval| interval.nanoseconds / 1000 % 60_000_000),
+            Self::Split => return Ok(Arc::new(intervals(values)?)),
+            Self::Scale { divides } => {
+                let scale = |interval, by: f64| {
+                    scaled(interval, |part| if *divides { part / by } else { part * by })
+                        .ok_or_else(|| ArrowError::ComputeError("an interval is too long, or divided by zero".into()))
+                };
+                let factors = args[1].as_primitive::<Float64Type>();
+                return Ok(Arc::<IntervalMonthDayNanoArray>::new(try_binary(&intervals(values)?, factors, scale)?));
+            }
+            Self::Unless => return Ok(nullif(values, &eq(&lengths(values, true)?, &lengths(&args[1], true)?)?)?),
             Self::Read(written) => return written.read(values),
             Self::Day => {
                 let day = |micros: i64| micros.div_euclid(DAY_MICROS as i64) as i32;
                 return Ok(Arc::new(values.as_primitive::<TimestampMicrosecondType>().unary::<_, Date32Type>(day)));
             }
-            Self::Text => {
-                let is_zoned = matches!(values.data_type(), DataType::Timestamp(_, Some(_)));
-                let texts: StringArray = each_time(values, |time| Ok(postgres_time(time, is_zoned).to_string()))?;
-                return Ok(Arc::new(texts));
-            }
+            Self::Text => return Ok(Arc::new(texts(values)?)),
         };
-        strict_cast(&micros, &self.result_type())
+        strict_cast(&micros, &self.result_type(values.data_type()))
     }
+}
+
+fn texts(values: &ArrayRef) -> Result<StringArray, QueryError> {
+    match values.data_type() {
+        DataType::Timestamp(_, zone) => each_time(values, |time| Ok(postgres_time(time, zone.is_some()).to_string())),
+        DataType::Time64(_) => {
+            let since_midnight = strict_cast(values, &DataType::Time64(TimeUnit::Microsecond))?;
+            each_time(&strict_cast(&since_midnight, &DataType::Int64)?, |time| Ok(time.strftime("%T%.f").to_string()))
+        }
+        _ => Ok(intervals(values)?.iter().map(|interval| interval.map(postgres_interval)).collect()),
+    }
+}
+
+/// A month or a day that the format lacks is the first.
+fn parse(format: &str, text: &str) -> Result<i64, QueryError> {
+    let micros = || {
+        let time = strtime::parse(format, text.trim()).ok()?;
+        let [hour, minute, second] = [time.hour(), time.minute(), time.second()].map(Option::unwrap_or_default);
+        let date = jiff::civil::Date::new(time.year()?, time.month().unwrap_or(1), time.day().unwrap_or(1)).ok()?;
+        Some(Offset::UTC.to_timestamp(date.at(hour, minute, second, 0)).ok()?.as_microsecond())
+    };
+    micros().map_or_else(|| invalid!("'{text:.100}' is not a date with a year in the format that was given"), Ok)
 }
 
 /// A time as PostgreSQL writes it in UTC, such as `2025-03-31 17:00:00.5+00`.
@@ -108,6 +157,10 @@ fn each_time<T, A: FromIterator<Option<T>>>(
     let one = |micros| Timestamp::from_microsecond(micros).and_then(&result);
     let all: Result<A, _> = micros.as_primitive::<Int64Type>().iter().map(|time| time.map(one).transpose()).collect();
     all.map_err(|error| QueryError::Invalid(error.to_string()))
+}
+
+fn lengths(values: &ArrayRef, is_compared: bool) -> Result<Int64Array, QueryError> {
+    intervals(values)?.try_unary(|interval| length(interval, is_compared))
 }
 
 fn length(interval: IntervalMonthDayNano, is_compared: bool) -> Result<i64, QueryError> {

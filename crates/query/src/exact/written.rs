@@ -1,15 +1,16 @@
-//! Reads dates, times and intervals from text. Arrow would apply an offset that PostgreSQL ignores, take `CET` for a
-//! zone with summer time, and take a bare number for months.
+//! Reads dates, times and intervals from text. Arrow would apply an offset that PostgreSQL ignores, and take `CET` for
+//! a zone with summer time.
 
 use super::convert::strict_cast;
 use super::time::{INTERVAL, WALL_TIME, instant_type, zone};
 use crate::{QueryError, error::invalid};
-use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray};
 use datafusion::arrow::datatypes::DataType;
 use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::{DateTimeParser, Pieces};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 const EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
 
@@ -41,7 +42,8 @@ impl Written {
         let texts = strict_cast(texts, &DataType::Utf8)?;
         let texts = texts.as_string::<i32>().iter();
         if self == Self::Interval {
-            return strict_cast(&texts.map(|text| text.map(with_units)).collect::<StringArray>(), &INTERVAL);
+            let intervals = texts.map(|text| text.map(super::interval::read).transpose());
+            return Ok(Arc::new(intervals.collect::<Result<IntervalMonthDayNanoArray, _>>()?));
         }
         let micros: Int64Array =
             texts.map(|text| text.map(|text| self.micros(text)).transpose()).collect::<Result<_, _>>()?;
@@ -93,10 +95,4 @@ fn wall_and_zone(text: &str) -> Option<(DateTime, TimeZone)> {
         (offset, named) => offset.map(TimeZone::fixed).or(named).unwrap_or(TimeZone::UTC),
     };
     is_plain.then(|| (pieces.date().to_datetime(pieces.time().unwrap_or_default()), zone))
-}
-
-/// A last number with no unit is of seconds, and a sign may stand apart, as in `1 month - 1 day`.
-pub(crate) fn with_units(interval: &str) -> String {
-    let unit = if interval.trim_end().ends_with(char::is_alphabetic) { "" } else { " seconds" };
-    interval.replace("- ", "-").replace("+ ", "") + unit
 }

@@ -7,7 +7,7 @@
 use super::functions::Deferred;
 use super::lineage::{self, Scope, Source};
 use super::membership::{Place, with_unknowns};
-use super::{correlated, floats, guards, logic, quotients, refusals, repeats, texts, times, windows};
+use super::{correlated, floats, guards, intervals, lists, logic, quotients, refusals, repeats, texts, times, windows};
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
@@ -49,11 +49,17 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     let exact_part = |part| {
         let mut part = retyped(part, outer);
         quotients::widen_operands(&mut part, &scope, &schema)?;
+        intervals::check_extract(&part, &scope, &schema)?;
         exact_expr(part, &schema).map(Transformed::yes)
     };
-    let plan = plan.map_expressions(|expr| {
+    let exact_whole = |expr: Expr| {
         let name = names.save(&expr);
         Ok(expr.transform_up(exact_part)?.update_data(|expr| name.restore(expr)))
+    };
+    // The parts of a grouping set are found by their names, and it cannot have one itself.
+    let plan = plan.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(exact_whole),
+        _ => exact_whole(expr),
     })?;
     let plan = match plan.data {
         LogicalPlan::Subquery(lateral) => {
@@ -90,11 +96,11 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
         let schema = merge_schema(&node.inputs());
         windows::check_order_is_stated(node)?;
         if let LogicalPlan::Sort(sort) = node {
-            times::check_ordered(sort.expr.iter().map(|key| &key.expr), &schema)?;
+            intervals::check_ordered(sort.expr.iter().map(|key| &key.expr), &schema)?;
         }
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
-                times::check_ordered(ordered_by(expr), &schema)?;
+                intervals::check_ordered(ordered_by(expr), &schema)?;
                 if let Expr::WindowFunction(call) = expr {
                     windows::check_call(call, &schema)?;
                 }
@@ -103,6 +109,7 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
                     if !from.is_null() && !from.equals_datatype(to) && (holds_ours(&from) || holds_ours(to)) {
                         return invalid!("{from} cannot stand for {to} here: cast it first");
                     }
+                    lists::check_cast(&from, to)?;
                 }
                 Ok(TreeNodeRecursion::Continue)
             })
@@ -165,10 +172,10 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             if let Some(deferred) = call.func.inner().downcast_ref::<Deferred>() {
                 return deferred.resolve(std::mem::take(&mut call.args), schema);
             }
-            texts::keep_subscripts_positive(call);
+            lists::mend_operator(call)?;
         }
         Expr::BinaryExpr(binary) if is_comparison(binary.op) => {
-            texts::check_list_end(&binary.left, &binary.right, schema)?;
+            lists::check_list_end(&binary.left, &binary.right, schema)?;
             compare(vec![&mut binary.left, &mut binary.right], schema)?;
             // In a join DataFusion leaves the constant on the left, and then takes `1 = x and x = 1` for false.
             if let Some(swapped) = binary.op.swap().filter(|_| is_constant(&binary.left)) {
@@ -197,7 +204,16 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             lower_hex_literals(&mut [&mut like.expr, &mut like.pattern], schema);
             texts::use_backslashes(like);
         }
-        Expr::Between(between) => compare(vec![&mut between.expr, &mut between.low, &mut between.high], schema)?,
+        Expr::Between(between) => {
+            // Each limit meets the operand alone.
+            let operand = between.expr.get_type(schema)?;
+            for limit in [&mut between.low, &mut between.high] {
+                if times::text_of(limit).is_some() && matches!(operand, DataType::Date32 | DataType::Timestamp(..)) {
+                    coerce(limit, &operand, schema)?;
+                }
+            }
+            compare(vec![&mut between.expr, &mut between.low, &mut between.high], schema)?
+        }
         Expr::InList(list) => {
             // Several constants take the type of a `real`, where one would not.
             if list.list.len() > 1
@@ -320,7 +336,8 @@ fn chosen_type(types: &[DataType], is_quoted_as: impl Fn(usize, &DataType) -> bo
     if let Some(plain) = plain.filter(|to| is_mixed && (0..types.len()).all(|nth| fits(nth, to))) {
         return Some(plain);
     }
-    common_type(types).or_else(|| times::common_type(types).filter(|common| is_mixed && *common != INTERVAL))
+    let are_differences = known().all(|it| matches!(it, DataType::Duration(_)));
+    common_type(types).or_else(|| times::common_type(types).filter(|_| is_mixed && !are_differences))
 }
 
 /// Whether `expr` is a quoted literal that can be read as this type.
@@ -418,11 +435,15 @@ fn with_types(plan: &Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<Arc
 fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -> Result<()> {
     correlated::check(subquery, true)?;
     let [field] = &subquery.subquery.schema().fields()[..] else { return Ok(()) };
-    let Some(common) = common_type(&[expr.get_type(schema)?, field.data_type().clone()]) else { return Ok(()) };
-    coerce(expr, &common, schema)?;
-    if *field.data_type() != common {
-        let mut operand = Expr::from(subquery.subquery.schema().qualified_field(0));
+    let types = [expr.get_type(schema)?, field.data_type().clone()];
+    let mut operand = Expr::from(subquery.subquery.schema().qualified_field(0));
+    if let Some(common) = common_type(&types) {
+        coerce(expr, &common, schema)?;
         coerce(&mut operand, &common, subquery.subquery.schema().as_ref())?;
+    } else if times::common_type(&types) == Some(INTERVAL) {
+        times::compare(&mut [expr, &mut operand], &types)?;
+    }
+    if operand.try_as_col().is_none() {
         let converted = Projection::try_new(vec![operand.alias("operand")], subquery.subquery.clone())?;
         subquery.subquery = Arc::new(LogicalPlan::Projection(converted));
     }

@@ -16,7 +16,7 @@ use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregate
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, TypeSignature, Volatility, binary_expr, cast, lit,
+    Signature, TypeSignature, Volatility, cast, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, TimezoneInfo};
 use std::sync::{Arc, LazyLock};
@@ -26,8 +26,11 @@ pub(crate) const NEGATE: &str = "negate";
 /// The function that `AT TIME ZONE` is parsed into.
 pub(crate) const TIMEZONE: &str = "timezone";
 
-/// These could forge a number's bytes, add integers as floats, or fill memory that no pool accounts for.
-const WITHHELD: [&str; 12] = [
+/// These could forge a number's bytes, add integers as floats, fill memory that no pool accounts for, or mean
+/// something else in PostgreSQL.
+const WITHHELD: [&str; 14] = [
+    "array_dims",
+    "array_ndims",
     "array_sum",
     "array_product",
     "arrow_cast",
@@ -47,7 +50,7 @@ const CHOOSERS: [&str; 5] = ["coalesce", "nullif", "nvl", "greatest", "least"];
 const CONTAINERS: [&str; 7] = ["make_array", "struct", "named_struct", "get_field", "nvl2", "cardinality", "empty"];
 const LIST_TO_TEXT: &str = "array_to_string";
 /// These read an address, a hash or bytes as bytes. All others get the hex text.
-const BYTE_READERS: [&str; 5] = ["encode", "md5", "sha256", "sha512", "digest"];
+const BYTE_READERS: [&str; 7] = ["encode", "md5", "sha224", "sha256", "sha384", "sha512", "digest"];
 
 /// DataFusion's scalar functions and ours, each deferred.
 pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
@@ -145,19 +148,13 @@ impl Deferred {
                 Ok(if is_real { cast(function.call(args), DataType::Float32) } else { function.call(args) })
             }
             (Self::Zone, _) => times::in_zone(&args, &types),
-            (Self::Function(function), _)
-                if function.name() == "date_part"
-                    && let Some(part) = times::part(function, &args, schema)? =>
-            {
-                Ok(part)
-            }
-            (Self::Function(function), _) => Ok(texts::call(function, adapt(function, args, &types, schema)?)),
+            (Self::Function(function), _) if let Some(call) = times::call(function, &args, &types)? => Ok(call),
+            (Self::Function(function), _) => texts::call(function, adapt(function, args, &types, schema)?, schema),
             (Self::Operation(operation), [_, _]) if let Some(operator) = operator_of(*operation) => {
                 if types.iter().any(DataType::is_floating) {
                     unify(args.iter_mut().collect(), schema)?;
                 }
-                times::widen_dates(&mut args, &types);
-                Ok(binary_expr(args.remove(0), operator, args.remove(0)))
+                times::arithmetic(operator, args, &types)
             }
             _ => invalid!("{} takes exact numbers", self.name()),
         }
@@ -213,9 +210,7 @@ fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Result<Ex
 /// Converts the arguments that `function` would misread.
 fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: &dyn ExprSchema) -> Result<Vec<Expr>> {
     let name = function.name();
-    if name == "to_char" {
-        times::translate_format(&mut args, types)?;
-    } else if CHOOSERS.contains(&name) || name == "make_array" {
+    if CHOOSERS.contains(&name) || name == "make_array" {
         choose_among(args.iter_mut().collect(), schema)?;
     } else if name == LIST_TO_TEXT || !(CONTAINERS.contains(&name) || name.starts_with("array_")) {
         if let Some(nested) = types.iter().find(|data_type| data_type.is_nested() && holds_ours(data_type)) {

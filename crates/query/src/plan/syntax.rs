@@ -3,8 +3,8 @@
 use super::refusals;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Fetch, LimitClause, Query,
-    SetExpr, Statement, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
+    BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Fetch, Interval, LimitClause,
+    Query, SetExpr, Statement, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 use std::ops::ControlFlow;
 
@@ -85,6 +85,8 @@ impl VisitorMut for Preparer<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<QueryError> {
+        let typed = |item: Expr, to: DataType| self.rewrite(cast(item, to));
+        flow(super::lists::spell_out(expr, typed))?;
         let written = std::mem::replace(expr, Expr::value(Value::Null));
         flow(self.rewrite(written).map(|rewritten| *expr = rewritten))
     }
@@ -120,9 +122,27 @@ impl Preparer<'_> {
                 if let (Expr::Value(value), None) = (&mut *interval.value, &interval.leading_field)
                     && let Value::SingleQuotedString(text) = &mut value.value
                 {
-                    *text = crate::exact::written::with_units(text);
+                    *text = crate::exact::interval::respelt(text)?;
                 }
                 Expr::Interval(interval)
+            }
+            // The arguments of a table function are cast by DataFusion alone.
+            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type: INTERVAL, .. }
+                if is_quoted(&expr) =>
+            {
+                self.rewrite(Expr::Interval(Interval {
+                    value: expr,
+                    leading_field: None,
+                    leading_precision: None,
+                    last_field: None,
+                    fractional_seconds_precision: None,
+                }))?
+            }
+            Expr::Function(ref call)
+                if call.name.to_string().eq_ignore_ascii_case("date")
+                    && let [Some(time)] = super::names::arguments(call).collect::<Vec<_>>()[..] =>
+            {
+                cast(time.clone(), DataType::Date)
             }
             Expr::Cast { kind, expr, data_type, array, format } => {
                 let fitting = fitting(&data_type);
@@ -150,6 +170,7 @@ fn cast(expr: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, array: false, format: None }
 }
 
+const INTERVAL: DataType = DataType::Interval { fields: None, precision: None };
 const NUMERIC: DataType = DataType::Numeric(ExactNumberInfo::None);
 
 /// DataFusion would read anything but a 64-bit integer as a float.
@@ -186,6 +207,9 @@ pub(crate) fn exact_number_info(data_type: &DataType) -> Option<&ExactNumberInfo
 fn fitting(data_type: &DataType) -> Option<(&'static str, i128)> {
     use DataType::{Char, CharVarying, Character, CharacterVarying, Varchar};
     if let Char(size) | Character(size) | Varchar(size) | CharVarying(size) | CharacterVarying(size) = data_type {
+        if matches!(data_type, Char(None)) {
+            return Some(("left", 1));
+        }
         let CharacterLength::IntegerLength { length, .. } = (*size)? else { return None };
         return Some(("left", length.into()));
     }

@@ -1,44 +1,19 @@
-//! Operations on times and intervals that DataFusion would answer differently from PostgreSQL.
+//! Operations on dates and times that DataFusion would answer differently from PostgreSQL.
 
-use super::exactness::is_constant;
+use super::formats;
+use super::intervals::{self, is_span};
 use crate::error::invalid;
 use crate::exact::time::{self, Clock, INTERVAL, WALL_TIME, instant_type};
 use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, written::Written};
-use datafusion::arrow::datatypes::DataType::{self, Date32, Duration, Int64, Interval, Timestamp};
-use datafusion::common::{ExprSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, ScalarUDF, cast, lit};
-
-/// PostgreSQL's `to_char` patterns and their `strftime` forms, the longer ones first.
-const PATTERNS: [(&str, &str); 18] = [
-    ("YYYY", "%Y"),
-    ("IYYY", "%G"),
-    ("HH24", "%H"),
-    ("HH12", "%I"),
-    ("DDD", "%j"),
-    ("Mon", "%b"),
-    ("YY", "%y"),
-    ("MM", "%m"),
-    ("DD", "%d"),
-    ("Dy", "%a"),
-    ("IW", "%V"),
-    ("HH", "%I"),
-    ("MI", "%M"),
-    ("SS", "%S"),
-    ("MS", "%3f"),
-    ("US", "%6f"),
-    ("AM", "%p"),
-    ("\"T\"", "T"),
-];
+use datafusion::arrow::datatypes::DataType::{self, Date32, Duration, Int64, Interval, Time64, Timestamp};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, Operator, ScalarUDF, binary_expr, cast, lit};
 
 pub(super) fn text_of(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
 }
 
-fn is_span(data_type: &DataType) -> bool {
-    matches!(data_type, Duration(_) | Interval(_))
-}
-
-fn clock(clock: Clock, expr: Expr) -> Expr {
+pub(super) fn clock(clock: Clock, expr: Expr) -> Expr {
     Exact::Time(clock).call(vec![expr])
 }
 
@@ -61,16 +36,8 @@ pub(super) fn from_seconds(seconds: Expr) -> Expr {
     cast(Exact::Cast(Int64).call(vec![micros]), instant_type())
 }
 
-/// Only comparisons can order intervals by their length. Differences of times have a type that always does.
-pub(super) fn check_ordered<'a>(keys: impl IntoIterator<Item = &'a Expr>, schema: &dyn ExprSchema) -> Result<()> {
-    if keys.into_iter().any(|key| matches!(key.get_type(schema), Ok(Interval(_)))) {
-        return invalid!("these intervals cannot be ordered: use extract(epoch from ...)");
-    }
-    Ok(())
-}
-
 /// A cast that the user wrote, from or to a time.
-pub(super) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
+pub(crate) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
     Ok(match (from, to) {
         _ if from.is_numeric() || to.is_numeric() => {
             return invalid!("times and numbers do not mix: use extract(epoch from ...) or to_timestamp");
@@ -83,20 +50,25 @@ pub(super) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Ex
                 other => clock(Clock::Read(written), other),
             }
         }
-        (Timestamp(..), _) if to.is_string() => clock(Clock::Text, expr),
+        // Arrow would take digits alone for nanoseconds.
+        (_, Time64(_)) if text_of(&expr).is_some_and(|text| !text.contains(':')) => {
+            return invalid!("write a time of day as 17:00");
+        }
+        (Timestamp(..) | Time64(_) | Duration(_) | Interval(_), _) if to.is_string() => clock(Clock::Text, expr),
+        (Duration(_), &INTERVAL) => clock(Clock::Split, expr),
         _ => cast(expr, to.clone()),
     })
 }
 
 /// Writes a time that is joined to text as its cast to text does.
 pub(super) fn as_text(expr: &mut Expr, data_type: &DataType) {
-    if let Timestamp(..) = data_type {
+    if let Timestamp(..) | Time64(_) | Duration(_) | Interval(_) = data_type {
         *expr = clock(Clock::Text, std::mem::take(expr));
     }
 }
 
 /// The type in which values meet, if one of them is a date, a time or an interval.
-pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
+pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
     Some(match types.iter().find(|other| other.is_temporal())? {
         span if is_span(span) => INTERVAL,
         _ if types.iter().any(|other| matches!(other, Timestamp(_, Some(_)))) => instant_type(),
@@ -105,69 +77,118 @@ pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
     })
 }
 
-/// Readies values that are compared. DataFusion would order intervals by months, then days, then the rest.
+/// Readies values that are compared. DataFusion would turn a date into nanoseconds, which end in 2262.
 pub(super) fn compare(exprs: &mut [&mut Expr], types: &[DataType]) -> Result<()> {
     let Some(common) = common_type(types) else { return Ok(()) };
     for (expr, from) in exprs.iter_mut().zip(types) {
-        if from.is_numeric() || text_of(expr).is_some() {
+        if from.is_numeric() || text_of(expr).is_some() || *from == Date32 && matches!(common, Timestamp(..)) {
             **expr = converted(std::mem::take(*expr), from, &common)?;
         }
         if common == INTERVAL && !matches!(expr, Expr::Placeholder(_)) {
-            **expr = clock(Clock::Length { is_compared: true }, std::mem::take(*expr));
+            **expr = intervals::length(std::mem::take(*expr));
         }
     }
     Ok(())
 }
 
-/// A date and an interval add up to a time. DataFusion would drop the hours.
-pub(super) fn widen_dates(args: &mut [Expr], types: &[DataType]) {
-    if types.iter().any(is_span) {
-        for (date, _) in args.iter_mut().zip(types).filter(|(_, data_type)| **data_type == Date32) {
-            *date = cast(std::mem::take(date), WALL_TIME);
-        }
+/// Arithmetic on anything but exact numbers.
+pub(super) fn arithmetic(operator: Operator, mut args: Vec<Expr>, types: &[DataType]) -> Result<Expr> {
+    if let Some(scaled) = intervals::scaled(operator, &args, types)? {
+        return Ok(scaled);
     }
-}
-
-/// `extract`, with its fractions. `None` where DataFusion's own is right.
-pub(super) fn part(function: &ScalarUDF, args: &[Expr], schema: &dyn ExprSchema) -> Result<Option<Expr>> {
-    let (Some(name), [_, time]) = (args.first().and_then(text_of), args) else { return Ok(None) };
-    let (name, from) = (name.trim_matches('\'').to_lowercase(), time.get_type(schema)?);
-    let over = |micros: Expr, unit: i64| {
-        Some(Exact::Apply(Operation::Divide).call(vec![Exact::Cast(NUMERIC).call(vec![micros]), lit(unit)]))
-    };
-    let within_minute = || function.call(vec![lit("microsecond"), time.clone()]);
-    Ok(match (&*name, &from) {
-        ("epoch", _) if is_span(&from) => over(clock(Clock::Length { is_compared: false }, time.clone()), 1_000_000),
-        // A difference of times that meets an interval has all its days turned into hours.
-        ("day" | "days", Interval(_)) if !is_constant(time) => {
-            return invalid!("the days of this interval cannot be extracted: divide its epoch by 86400");
-        }
-        ("day" | "days", _) => None,
-        _ if is_span(&from) => return invalid!("only day and epoch can be extracted from an interval"),
-        ("epoch", Timestamp(..) | Date32) => over(cast(cast(time.clone(), instant_type()), Int64), 1_000_000),
-        ("s" | "sec" | "secs" | "second" | "seconds", _) => over(within_minute(), 1_000_000),
-        ("ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecond" | "milliseconds", _) => {
-            over(within_minute(), 1000)
-        }
-        _ => None,
-    })
-}
-
-/// Lets `to_char` take PostgreSQL's patterns, which it would print as they are.
-pub(super) fn translate_format(args: &mut [Expr], types: &[DataType]) -> Result<()> {
-    let (Some(mut rest), [Timestamp(..) | Date32, _]) = (args.get(1).and_then(text_of), types) else {
-        return invalid!("to_char takes a time or a date, and a literal format");
-    };
-    let mut format = String::new();
-    while let Some(next) = rest.chars().next().filter(|_| !rest.contains('%')) {
-        let literal = rest.get(..1).filter(|_| " -/:.,".contains(next)).map(|mark| (mark, mark));
-        let known = PATTERNS.into_iter().find(|(pattern, _)| rest.starts_with(pattern) && !rest.starts_with("SSSS"));
-        let Some((pattern, translation)) = known.or(literal) else {
-            return invalid!("to_char has no pattern for '{rest:.20}'");
+    for (nth, arg) in args.iter_mut().enumerate() {
+        let to = match (&types[nth], &types[1 - nth]) {
+            // DataFusion would drop the hours.
+            (Date32, Duration(_) | Interval(_)) => WALL_TIME,
+            (Duration(_), Interval(_)) => INTERVAL,
+            (_, Duration(_) | Interval(_)) if text_of(arg).is_some() => INTERVAL,
+            (_, Timestamp(..)) if text_of(arg).is_some() && operator == Operator::Plus => INTERVAL,
+            (_, other @ (Timestamp(..) | Date32)) if text_of(arg).is_some() && operator == Operator::Minus => {
+                other.clone()
+            }
+            _ => continue,
         };
-        format.push_str(translation);
-        rest = &rest[pattern.len()..];
+        *arg = converted(std::mem::take(arg), &types[nth], &to)?;
     }
-    args[1] = lit(format + rest);
-    Ok(())
+    Ok(binary_expr(args.remove(0), operator, args.remove(0)))
+}
+
+/// A call of one of DataFusion's functions on times. `None` where its own is right.
+pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> Result<Option<Expr>> {
+    let as_type = |nth: usize, to: &DataType| converted(args[nth].clone(), &types[nth], to);
+    // A date that stands for a time has a zone, unless it meets a time with none.
+    let time_type = |types| common_type(types).filter(|it| *it == WALL_TIME).unwrap_or_else(instant_type);
+    Ok(Some(match (function.name(), types) {
+        // DataFusion's has no zone, so `AT TIME ZONE` would move it the wrong way.
+        ("now", []) => cast(function.call(Vec::new()), instant_type()),
+        ("date_part", [_, from]) if let Some(unit) = unit_of(&args[0]) => part(function, &unit, args, from)?,
+        ("date_trunc", [_, from @ (Timestamp(..) | Date32), rest @ ..]) => {
+            let unit = unit_of(&args[0]).unwrap_or_default();
+            let singular = unit.strip_suffix('s');
+            let truncated = |time| function.call(vec![singular.map_or_else(|| args[0].clone(), lit), time]);
+            match rest {
+                [] if *from == Date32 => truncated(as_type(1, &instant_type())?),
+                [] => truncated(args[1].clone()),
+                // Within a day PostgreSQL keeps the offset that the time had.
+                [zone] if ["day", "week", "month", "quarter", "year"].contains(&singular.unwrap_or(&unit)) => {
+                    let moved = |time, from| in_zone(&[args[2].clone(), time], &[zone.clone(), from]);
+                    moved(truncated(moved(as_type(1, &instant_type())?, instant_type())?), WALL_TIME)?
+                }
+                _ => return invalid!("with a zone, date_trunc takes day, week, month, quarter or year"),
+            }
+        }
+        ("date_bin", [_, Timestamp(..) | Date32, ..]) => {
+            let to = time_type(&types[1..]);
+            let converted = (0..args.len()).map(|nth| as_type(nth, if nth == 0 { &INTERVAL } else { &to }));
+            function.call(converted.collect::<Result<_>>()?)
+        }
+        ("to_char", _) => match (args.get(1).and_then(text_of), types) {
+            (Some(format), [Timestamp(..) | Date32, _]) => {
+                function.call(vec![args[0].clone(), lit(formats::to_write(format)?)])
+            }
+            _ => return invalid!("to_char takes a time or a date, and a literal format"),
+        },
+        (name @ ("to_date" | "to_timestamp"), [from, _])
+            if let Some(format) = text_of(&args[1]).filter(|format| from.is_string() && !format.contains('%')) =>
+        {
+            let time = clock(Clock::Parse(formats::to_read(format)?), args[0].clone());
+            if name == "to_date" { cast(time, Date32) } else { time }
+        }
+        // The result has the type of the first.
+        ("nullif", [first, _]) if is_span(first) => {
+            Exact::Time(Clock::Unless).call(vec![args[0].clone(), as_type(1, &INTERVAL)?])
+        }
+        ("nullif", [first @ (Date32 | Timestamp(..)), second @ (Date32 | Timestamp(..))]) if first != second => {
+            cast(function.call(vec![as_type(0, &instant_type())?, as_type(1, &instant_type())?]), first.clone())
+        }
+        _ => return Ok(None),
+    }))
+}
+
+/// The `month` of `extract` or `date_trunc`.
+pub(super) fn unit_of(expr: &Expr) -> Option<String> {
+    text_of(expr).map(|unit| unit.trim_matches('\'').to_lowercase())
+}
+
+/// `extract`, with its fractions.
+fn part(function: &ScalarUDF, unit: &str, args: &[Expr], from: &DataType) -> Result<Expr> {
+    let over = |micros: Expr, unit: i64| {
+        Exact::Apply(Operation::Divide).call(vec![Exact::Cast(NUMERIC).call(vec![micros]), lit(unit)])
+    };
+    let time = if is_span(from) { converted(args[1].clone(), from, &INTERVAL)? } else { args[1].clone() };
+    let within_minute = |time| match is_span(from) {
+        true => clock(Clock::WithinMinute, time),
+        false => function.call(vec![lit("microsecond"), time]),
+    };
+    let is_of_span = ["year", "month", "day", "hour", "minute"].contains(&unit.trim_end_matches('s'));
+    Ok(match (unit, from) {
+        ("epoch", _) if is_span(from) => over(clock(Clock::Length { is_compared: false }, time), 1_000_000),
+        ("epoch", Timestamp(..) | Date32) => over(cast(cast(time, instant_type()), Int64), 1_000_000),
+        ("s" | "sec" | "secs" | "second" | "seconds", _) => over(within_minute(time), 1_000_000),
+        ("ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecond" | "milliseconds", _) => {
+            over(within_minute(time), 1000)
+        }
+        _ if is_span(from) && !is_of_span => return invalid!("{unit:.20} cannot be extracted from an interval"),
+        _ => function.call(vec![args[0].clone(), time]),
+    })
 }

@@ -1,6 +1,8 @@
 //! `generate_series` and `range`, with their ends kept where the check of limits can find them.
 
 use crate::error::invalid;
+use crate::exact::time::{INTERVAL, WALL_TIME, instant_type};
+use crate::plan::times::{common_type, converted};
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
 use datafusion::catalog::{Session, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
@@ -20,7 +22,7 @@ impl SeriesFunction {
 
 impl TableFunctionImpl for SeriesFunction {
     fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
-        let mut written = args.exprs().iter().map(in_nanoseconds).collect::<Result<Vec<_>>>()?;
+        let mut written = with_one_type(args.exprs())?;
         if written.iter().any(goes_both_ways) {
             return invalid!("the parts of a series' step must have one sign: subtract from its values instead");
         }
@@ -43,14 +45,20 @@ fn goes_both_ways(step: &Expr) -> bool {
     parts.iter().any(|&part| part < 0) && parts.iter().any(|&part| part > 0)
 }
 
-/// DataFusion's series take times in no other unit.
-fn in_nanoseconds(arg: &Expr) -> Result<Expr> {
-    match arg.as_literal() {
-        Some(time @ ScalarValue::TimestampMicrosecond(_, zone)) => {
-            time.cast_to(&DataType::Timestamp(TimeUnit::Nanosecond, zone.clone())).map(lit)
-        }
-        _ => Ok(arg.clone()),
-    }
+/// A series of dates is one of times with a zone, as in PostgreSQL. DataFusion's take times only in nanoseconds.
+fn with_one_type(args: &[Expr]) -> Result<Vec<Expr>> {
+    let types: Vec<_> = args.iter().filter_map(Expr::as_literal).map(ScalarValue::data_type).collect();
+    let Some(common) = types.get(..2).and_then(common_type).filter(|_| types.len() == args.len()) else {
+        return Ok(args.to_vec());
+    };
+    let (time, zone) = if common == WALL_TIME { (common, None) } else { (instant_type(), Some("UTC".into())) };
+    let in_nanoseconds = DataType::Timestamp(TimeUnit::Nanosecond, zone);
+    let typed = |(nth, arg): (usize, &Expr)| {
+        let (read_as, to) = if nth < 2 { (&time, &in_nanoseconds) } else { (&INTERVAL, &INTERVAL) };
+        let read = converted(arg.clone(), &types[nth], read_as)?;
+        read.as_literal().or(arg.as_literal()).map_or(Ok(arg.clone()), |value| value.cast_to(to).map(lit))
+    };
+    args.iter().enumerate().map(typed).collect()
 }
 
 #[derive(Debug)]

@@ -8,5 +8,6 @@ mod generated;
 mod hex;
 mod numbers;
 mod postgres;
+mod scalars;
 mod scans;
 mod standard;

@@ -191,7 +191,7 @@ async fn times_and_text_follow_postgres() {
             "select extract(second from timestamp '2025-03-01 00:00:01.5'), date_part('epoch', date '1970-01-02')",
             "1.5 86400",
         ),
-        ("select extract(hour from now() - timestamptz '2025-03-01')", "!only day and epoch"),
+        ("select extract(week from now() - timestamptz '2025-03-01')", "!cannot be extracted"),
         ("select count(*) from blocks where time > 1700000000", "!do not mix"),
         (
             "select to_char(timestamp '2025-03-01 14:05', 'YYYY-MM-DD HH24:MI'), to_char(date '2025-03-01', '%Y')",
@@ -292,7 +292,7 @@ async fn mixed_types_and_shadowed_names_follow_postgres() {
         ),
         ("select min(x) from (select '10' x union all select 9) t".into(), "9"),
         ("select date_part('sec', timestamp '2025-03-01 00:00:01.5'), numeric(3, 1) '1.55'".into(), "1.5 1.6"),
-        ("select extract(day from max(time) - min(time) + interval '1 hour') from blocks".into(), "!its epoch"),
+        ("select extract(day from max(time) - min(time) + interval '1 hour') from blocks".into(), "7"),
         (
             "select count(*) over (order by time::date range interval '36 hours' preceding) from blocks".into(),
             "!whole days",

@@ -59,7 +59,12 @@ impl Spelling {
 
 /// The last day that `text` can stand for.
 fn last_day(format: &str, text: &str) -> Option<Date> {
-    let time = strtime::parse(format, text).ok()?;
+    // A quarter cannot be read, so it is taken for a month.
+    let is_quarter = format.contains("%q") && !["%m", "%-m", "%b", "%B"].iter().any(|month| format.contains(month));
+    let mut time = strtime::parse(format.replacen("%q", "%-m", 1), text).ok()?;
+    if is_quarter {
+        time.set_month(time.month().map(|quarter| quarter * 3)).ok()?;
+    }
     match (time.to_date(), time.iso_week_year()) {
         (Ok(date), _) => Some(date),
         (_, Some(year)) => Some(ISOWeekDate::new(year, time.iso_week().unwrap_or(52), Weekday::Sunday).ok()?.date()),
@@ -72,8 +77,9 @@ pub(super) fn has_year(format: &str) -> bool {
 }
 
 fn is_ordered(format: &str) -> bool {
-    let fields = format.replace("%F", "%Y%m%d").replace([' ', '-', '/', ':', '.', 'T'], "");
-    ["%Y%m%d%H%M%S%3f", "%Y%m%d%H%M%S%6f", "%Y%j", "%G%V"].iter().any(|ordered| ordered.starts_with(&fields))
+    let fields = format.replace("%F", "%Y%m%d").replace([' ', '-', '/', ':', '.', '_', 'T', 'Z', 'Q', 'W'], "");
+    let ordered = ["%Y%m%d%H%M%S%3f", "%Y%m%d%H%M%S%6f", "%Y%j", "%Y%q", "%G%V"];
+    !format.contains("%-") && ordered.iter().any(|ordered| ordered.starts_with(&fields))
 }
 
 /// What all text that matches a `LIKE` pattern starts with, if that is enough for a year.

@@ -1,0 +1,267 @@
+//! Regular expressions as PostgreSQL reads and matches them.
+//!
+//! Rust's give other meanings to some escapes and to marks within brackets, and take the first alternative that matches
+//! where PostgreSQL takes the longest.
+
+use super::convert::{convert, strict_cast};
+use crate::{QueryError, error::invalid};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, ListBuilder};
+use datafusion::arrow::array::{StringArray, StringBuilder};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
+use regex_automata::{Anchored, Input, MatchKind, meta::Regex, util::captures::Captures, util::syntax};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Each takes a text, a pattern and flags, and then what is named here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Search {
+    Like,
+    Groups,
+    /// The first group, or the match if the pattern has none.
+    Substring,
+    /// The replacement.
+    Replace,
+    /// The character to start at.
+    Count,
+    /// The character to start at, and which match to find.
+    Position,
+}
+
+impl Search {
+    pub fn result_type(self) -> DataType {
+        match self {
+            Self::Like => DataType::Boolean,
+            Self::Groups => DataType::new_list(DataType::Utf8, true),
+            Self::Substring | Self::Replace => DataType::Utf8,
+            Self::Count | Self::Position => DataType::Int32,
+        }
+    }
+
+    /// An argument with one value has it for all `rows`.
+    pub fn apply(self, args: &[ArrayRef], rows: usize) -> Result<ArrayRef, QueryError> {
+        let (texts, counts) = args.split_at(if self == Self::Replace { 4 } else { 3 });
+        let texts = texts.iter().map(|arg| strict_cast(arg, &DataType::Utf8)).collect::<Result<Vec<_>, _>>()?;
+        let counts = counts.iter().map(|arg| convert(arg, &DataType::Int64)).collect::<Result<Vec<_>, _>>()?;
+        if counts.iter().flat_map(|counts| counts.as_primitive::<Int64Type>()).flatten().any(|count| count < 1) {
+            return invalid!("characters and matches are counted from 1");
+        }
+        let call = Call { search: self, texts, counts, rows };
+        Ok(match self {
+            Self::Like => {
+                Arc::new(BooleanArray::from(call.each(|pattern, row| Some(pattern.first.is_match(call.text(0, row))))?))
+            }
+            Self::Groups => {
+                let mut lists = ListBuilder::new(StringBuilder::new());
+                lists.extend(call.each(|pattern, row| pattern.groups(call.text(0, row)))?);
+                Arc::new(lists.finish())
+            }
+            Self::Substring => {
+                Arc::new(StringArray::from(call.each(|pattern, row| pattern.groups(call.text(0, row))?[0])?))
+            }
+            Self::Replace => Arc::new(StringArray::from(call.each(|pattern, row| {
+                let most = if call.text(2, row).contains('g') { usize::MAX } else { 1 };
+                Some(pattern.replace(call.text(0, row), call.text(3, row), most))
+            })?)),
+            Self::Count | Self::Position => Arc::new(Int32Array::from(call.each(|pattern, row| {
+                let text = call.text(0, row);
+                let mut matches = pattern.matches(text, call.skipped(0, row));
+                let position = |found: Captures| Some(text[..found.get_match()?.start()].chars().count() + 1);
+                Some(match self {
+                    Self::Count => matches.count(),
+                    _ => matches.nth(call.skipped(1, row)).and_then(position).unwrap_or(0),
+                } as i32)
+            })?)),
+        })
+    }
+}
+
+struct Call {
+    search: Search,
+    texts: Vec<ArrayRef>,
+    counts: Vec<ArrayRef>,
+    rows: usize,
+}
+
+impl Call {
+    fn text(&self, nth: usize, row: usize) -> &str {
+        self.texts[nth].as_string::<i32>().value(row % self.texts[nth].len())
+    }
+
+    /// How many come before the one that a count names.
+    fn skipped(&self, nth: usize, row: usize) -> usize {
+        self.counts[nth].as_primitive::<Int64Type>().value(row % self.counts[nth].len()) as usize - 1
+    }
+
+    fn each<T>(&self, result: impl Fn(&Pattern, usize) -> Option<T>) -> Result<Vec<Option<T>>, QueryError> {
+        let mut compiled = None;
+        let one = |row: usize| {
+            if self.texts.iter().chain(&self.counts).any(|arg| arg.is_null(row % arg.len())) {
+                return Ok(None);
+            }
+            let written = (self.text(1, row), self.text(2, row));
+            let pattern = match compiled.take() {
+                Some((last, pattern)) if last == written => pattern,
+                _ => Pattern::new(written.0, written.1, self.search)?,
+            };
+            Ok(result(&compiled.insert((written, pattern)).1, row))
+        };
+        (0..self.rows).map(one).collect()
+    }
+}
+
+struct Pattern {
+    first: Regex,
+    /// Finds the longest match from where `first` found one to start.
+    longest: Option<Regex>,
+}
+
+impl Pattern {
+    fn new(written: &str, flags: &str, search: Search) -> Result<Self, QueryError> {
+        if let Some(flag) =
+            flags.chars().find(|&flag| !("is".contains(flag) || flag == 'g' && search == Search::Replace))
+        {
+            return invalid!("the flag {flag} is not supported here");
+        }
+        let Translation { source, is_greedy, is_lazy } = Translation::of(written)?;
+        if is_greedy && is_lazy && search != Search::Like {
+            return invalid!("a pattern with *? or +? can have no greedy repeat and no |: use a class such as [^,]*");
+        }
+        let build = |kind| -> Result<_, QueryError> {
+            let syntax = syntax::Config::new().dot_matches_new_line(true).case_insensitive(flags.contains('i'));
+            let built = Regex::builder().syntax(syntax).configure(Regex::config().match_kind(kind)).build(&source);
+            built.map_or_else(|_| invalid!("'{written:.100}' is a wrong or unsupported regular expression"), Ok)
+        };
+        let longest = (is_greedy && search != Search::Like).then(|| build(MatchKind::All)).transpose()?;
+        Ok(Self { first: build(MatchKind::LeftmostFirst)?, longest })
+    }
+
+    fn matches(&self, text: &str, skipped_characters: usize) -> impl Iterator<Item = Captures> {
+        let mut next = text.char_indices().map(|(at, _)| at).chain([text.len()]).nth(skipped_characters);
+        std::iter::from_fn(move || {
+            let start = self.first.find(Input::new(text).range(next?..))?.start();
+            let regex = self.longest.as_ref().unwrap_or(&self.first);
+            let mut found = regex.create_captures();
+            regex.search_captures(&Input::new(text).range(start..).anchored(Anchored::Yes), &mut found);
+            let end = found.get_match()?.end();
+            next = if end > start { Some(end) } else { text[end..].chars().next().map(|c| end + c.len_utf8()) };
+            Some(found)
+        })
+    }
+
+    fn groups<'a>(&self, text: &'a str) -> Option<Vec<Option<&'a str>>> {
+        let found = self.matches(text, 0).next()?;
+        let groups = found.iter().skip(usize::from(found.group_len() > 1));
+        Some(groups.map(|group| group.map(|group| &text[group])).collect())
+    }
+
+    fn replace(&self, text: &str, replacement: &str, most: usize) -> String {
+        let (mut out, mut copied) = (String::new(), 0);
+        for found in self.matches(text, 0).take(most) {
+            let Some(whole) = found.get_match() else { break };
+            let group = |nth| found.get_group(nth).map_or("", |group| &text[group]);
+            out.push_str(&text[std::mem::replace(&mut copied, whole.end())..whole.start()]);
+            let mut rest = replacement;
+            while let Some((before, after)) = rest.split_once('\\') {
+                let (inserted, length) = match after.bytes().next() {
+                    Some(digit @ b'1'..=b'9') => (group(usize::from(digit - b'0')), 1),
+                    Some(b'&') => (group(0), 1),
+                    next => ("\\", usize::from(next == Some(b'\\'))),
+                };
+                out.extend([before, inserted]);
+                rest = &after[length..];
+            }
+            out.push_str(rest);
+        }
+        out + &text[copied..]
+    }
+}
+
+/// Patterns for DataFusion's `~`. It turns simple ones into `LIKE`, and gets NULL and backslashes wrong. An empty group
+/// stops it.
+pub(crate) fn for_operator(patterns: &ArrayRef) -> Result<ArrayRef, QueryError> {
+    let patterns = strict_cast(patterns, &DataType::Utf8)?;
+    let one = |pattern| Translation::of(pattern).map(|it| format!("(?s)(){}", it.source));
+    let all = patterns.as_string::<i32>().iter().map(|pattern| pattern.map(one).transpose());
+    Ok(Arc::new(all.collect::<Result<StringArray, _>>()?))
+}
+
+/// A pattern in Rust's syntax.
+#[derive(Default)]
+struct Translation {
+    source: String,
+    is_greedy: bool,
+    is_lazy: bool,
+}
+
+impl Translation {
+    fn of(pattern: &str) -> Result<Self, QueryError> {
+        let (mut out, mut rest, mut is_in_class) = (Self::default(), pattern, false);
+        while let Some(next) = rest.chars().next() {
+            let through = |end: &str| rest.find(end).map_or(rest, |at| &rest[..at + end.len()]);
+            let mut taken = &rest[..next.len_utf8()];
+            let mut written = None;
+            let is_supported = match (next, is_in_class) {
+                ('\\', _) => {
+                    taken = &rest[..rest.ceil_char_boundary(2)];
+                    written = escape(taken);
+                    written.is_some()
+                }
+                ('[', false) => {
+                    taken = ["[^]", "[]", "["].into_iter().find(|start| rest.starts_with(start)).unwrap_or(taken);
+                    is_in_class = true;
+                    true
+                }
+                ('[', true) if rest[1..].starts_with([':', '.', '=']) => {
+                    taken = through(":]");
+                    CLASSES.split(' ').any(|name| taken == format!("[:{name}:]"))
+                }
+                ('[' | '&' | '~', true) => {
+                    out.source.push('\\');
+                    true
+                }
+                (_, true) => {
+                    is_in_class = next != ']';
+                    !rest.starts_with("--")
+                }
+                ('(', false) if rest.starts_with("(?") => {
+                    taken = "(?";
+                    rest[2..].trim_start_matches(['i', 's']).starts_with([':', ')'])
+                }
+                ('*' | '+' | '?' | '{' | '|', false) => {
+                    taken = if next == '{' { through("}") } else { taken };
+                    if next != '|' && rest[taken.len()..].starts_with('?') {
+                        (taken, out.is_lazy) = (&rest[..=taken.len()], true);
+                    } else {
+                        out.is_greedy |= next != '{' || taken.contains(',');
+                    }
+                    next == '|' || !out.source.is_empty()
+                }
+                _ => true,
+            };
+            if !is_supported {
+                return invalid!(r"a regular expression cannot have '{rest:.12}' here. A word's edge is \y");
+            }
+            out.source.push_str(written.unwrap_or(taken));
+            rest = &rest[taken.len()..];
+        }
+        Ok(out)
+    }
+}
+
+const CLASSES: &str = "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit";
+
+/// PostgreSQL's `\b` is a backspace, which few users expect, and its `\x` takes any number of digits.
+fn escape(written: &str) -> Option<&str> {
+    Some(match written[1..].chars().next()? {
+        'y' => r"\b",
+        'Y' => r"\B",
+        'm' => r"\<",
+        'M' => r"\>",
+        'Z' => r"\z",
+        'd' => "[0-9]",
+        'D' => "[^0-9]",
+        '<' | '>' => &written[1..],
+        other if "AsSwWafnrtvuU".contains(other) || !other.is_alphanumeric() => written,
+        _ => return None,
+    })
+}

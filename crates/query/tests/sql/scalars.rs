@@ -1,0 +1,178 @@
+//! Functions on times, intervals, text and lists. Each answer here is the one that PostgreSQL 15 gives.
+
+use crate::fixture::*;
+
+/// Checks expressions whose `«operands»` are constants, which the planner folds, and then columns. Those with a `!` are
+/// refused.
+async fn expect(cases: &[(&str, &str)]) {
+    let mut queries = Vec::new();
+    for &(written, wanted) in cases {
+        let parts: Vec<_> = written.split(['«', '»']).collect();
+        let operands: Vec<_> = parts.iter().copied().skip(1).step_by(2).collect();
+        let named = |(nth, part): (usize, &&str)| {
+            if nth % 2 == 0 { part.to_string() } else { format!("column{}", nth / 2 + 1) }
+        };
+        queries.push((format!("select {}", parts.concat()), wanted));
+        if !operands.is_empty() {
+            let results: String = parts.iter().enumerate().map(named).collect();
+            queries.push((format!("select {results} from (values ({0}), ({0})) t", operands.join(", ")), wanted));
+        }
+    }
+    Cluster::new().await.expect(&queries).await;
+}
+
+#[tokio::test]
+async fn dates_and_times_have_the_zones_that_postgres_gives_them() {
+    expect(&[
+        ("extract(epoch from (now() at time zone 'Asia/Tokyo') - (now() at time zone 'UTC')), now()::text like '%+00'", "32400 true"),
+        ("(date_trunc('month', «date '2024-02-29'») at time zone 'Asia/Tokyo')::text", "2024-02-01 09:00:00"),
+        ("date_trunc('days', «timestamptz '2025-03-30 23:30Z'», 'Europe/London')::text", "2025-03-30 23:00:00+00"),
+        ("date_bin('1 day', «date '2024-02-29'», '2001-01-01 00:00+09')::text", "2024-02-28 15:00:00+00"),
+        ("date_bin('1', «timestamp '2024-12-30 17:04:05.6'», timestamp '2001-01-01')::text", "2024-12-30 17:04:05"),
+        ("g::text from generate_series(date '2025-01-31', '2025-03-31', '1 month') t(g) offset 1", "2025-02-28 00:00:00+00"),
+        ("count(*) from generate_series(timestamp '2025-01-01', timestamp '2025-01-01 00:01:00', '1'::interval)", "61"),
+        ("nullif(«date '2024-02-29'», «timestamptz '2024-02-29 10:00'»), nullif(«date '2024-02-29'», timestamp '2024-02-29')", "2024-02-29 null"),
+        ("«date '2024-02-29'» between '2024-02-29 10:00' and timestamp '2030-01-01'", "true"),
+        ("«date '9999-12-31'» > «timestamptz '2025-01-01'», date(«timestamptz '2025-01-01 23:00-02'»)", "true 2025-01-02"),
+        ("(«timestamp '2025-01-01'» + '1 day')::text, «date '2025-02-01'» - '2025-01-01'", "2025-01-02 00:00:00 31"),
+        ("«time '01:02:03.5'»::text", "01:02:03.5"),
+        ("'1700'::time", "!as 17:00"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn times_are_written_and_read_by_postgres_patterns() {
+    expect(&[
+        (
+            r#"to_char(«date '2025-08-03'», 'YYYY-"Q"Q FMDay, FMDD FMMonth yyyy_mm_dd HH12 PM')"#,
+            "2025-Q3 Sunday, 3 August 2025_08_03 12 AM",
+        ),
+        ("to_char(«date '2025-08-03'», '')", "!no pattern"),
+        ("to_char(«date '2025-08-03'», 'mon')", "!no pattern"),
+        (
+            "to_date(«'03/04/2025'», 'DD/MM/YYYY'), to_date(«'Mar 2025'», 'Mon YYYY'), to_date(«null::text», 'YYYY')",
+            "2025-04-03 2025-03-01 null",
+        ),
+        ("to_timestamp(«'20250331 17:05'», 'YYYYMMDD HH24:MI')::text", "2025-03-31 17:05:00+00"),
+        ("to_date(«'30/02/2025'», 'DD/MM/YYYY')", "!is not a date"),
+        (r#"count(*) from blocks where to_char(time, 'YYYY-"Q"Q') = '2025-Q4'"#, "!past_watermark"),
+        (r#"count(*) from blocks where to_char(time, '"Q"Q YYYY') = 'Q4 2025'"#, "!past_watermark"),
+        (r#"count(*) from blocks where to_char(time, '"Q"Q YYYY') = 'Q3 2025'"#, "0"),
+        ("count(*) from blocks where to_char(time, 'YYYY-FMMM') = '2025-9'", "0"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn intervals_keep_their_months_days_and_time_apart() {
+    expect(&[
+        ("interval '0.33 months'::text, «'1.05 years'»::interval::text", "9 days 21:36:00 1 year 1 mon"),
+        ("«'-1 day +01:30:00.5'»::interval::text, 'in ' || «interval '2 weeks ago'»", "-1 days +01:30:00.5 in -14 days"),
+        ("«'1 2 days'»::interval", "!not an interval"),
+        ("(«timestamp '2025-01-03 01:00'» - «timestamp '2025-01-01'»)::text", "2 days 01:00:00"),
+        ("(«3» * interval '1 month 12 hours')::text, («interval '1 month 1 day'» / 4)::text", "3 mons 36:00:00 7 days 18:00:00"),
+        ("((«timestamp '2025-01-04'» - timestamp '2025-01-01') * «0.5»)::text, «null::int» * interval '1 day'", "1 day 12:00:00 null"),
+        ("«interval '1 day'» / 0", "!divided by zero"),
+        ("extract(day from coalesce(«timestamp '2025-01-03 01:00'» - timestamp '2025-01-01', interval '0'))", "2"),
+        ("extract(hour from «timestamp '2025-01-03 01:00'» - timestamp '2025-01-01' + interval '30 hours')", "31"),
+        ("extract(month from «interval '14 months'»), extract(second from «interval '-61.5 seconds'»)", "2 -1.5"),
+        ("extract(day from «timestamp '2025-01-11'» - timestamp '2025-01-01') / 4", "2.5"),
+        ("nullif(«interval '1 day'», '24 hours'), nullif(«timestamp '2025-01-02'» - timestamp '2025-01-01', interval '1 day')", "null null"),
+        ("count(*) from (values (interval '1 day'), (interval '24 hours')) t(i) where i in (select interval '1 day')", "2"),
+    ])
+    .await;
+}
+
+/// PostgreSQL's sum of 20 and 44 hours is `1 day 40:00:00`.
+#[tokio::test]
+async fn a_total_of_differences_has_a_length_but_no_parts() {
+    let rows = "(select b - timestamp '2025-01-01' as d from (values (timestamp '2025-01-01 20:00'), (timestamp '2025-01-02 20:00')) v(b)) t";
+    let cases = [
+        (
+            format!(
+                "select extract(epoch from sum(d)), extract(day from max(d)), extract(hour from min(d)) from {rows}"
+            ),
+            "230400 1 20",
+        ),
+        (format!("select extract(day from sum(d)) from {rows}"), "!its epoch"),
+        (format!("select extract(day from m) from (select avg(d) over () as m from {rows}) u"), "!its epoch"),
+        (format!("select extract(hour from d + d) from {rows}"), "!its epoch"),
+        (format!("select extract(day from (select sum(d) from {rows}) * 2)"), "!its epoch"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn regular_expressions_match_as_in_postgres() {
+    expect(&[
+        (
+            r"«'a b'» ~ '\ya\y', «'<a>'» ~ «'^\<a\>$'», «'&'» ~ '[a&&b]', «'a]'» ~ '^[[a]]$', «'٣'» ~ '\d'",
+            "true true true true false",
+        ),
+        (r"«'a b'» ~ '\ba\b'", r"!edge is \y"),
+        ("«'a b'» ~ '[[:<:]]a'", "!cannot have"),
+        ("substr(«'ab2'», '2')", "!quoted number"),
+        ("regexp_like(«'a'», 'a', 'm')", "!flag m"),
+        ("regexp_like(«'A'», 'a', 'i'), regexp_like(«'a'», 'a', «null::text»)", "true null"),
+        (r"regexp_match(«'fund-12'», «'fund|fund-\d+'»), regexp_match(«'b'», '(a)?(b)')", r#"["fund-12"] [null,"b"]"#),
+        (r"regexp_replace(«E'a\nb'», 'a.b', 'x'), regexp_replace(«'baac'», 'a*', '-', 'g')", "x -b--c-"),
+        (
+            r"regexp_replace(«'ab'», '(a)', «'$1\10\\1\0\&'»), regexp_replace(«'<é><b>'», '<.*?>', '.', 'g')",
+            r"$1a0\1\0ab ..",
+        ),
+        (r"regexp_replace(«'ab123'», '.*?(\d+)', '\1')", "!no greedy repeat"),
+        ("regexp_count(«'aaa'», '^a', 2), regexp_count(«'baac'», 'a*'), regexp_instr(«'ébcb'», 'b', 1, «2»)", "0 4 4"),
+        (r"substring(«'fund-12'» from '\d+'), substring(«'a1b2'» from 'b(.)'), substring(«'a'» from 'x')", "12 2 null"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn bytes_are_hashed_and_encoded_as_in_postgres() {
+    expect(&[
+        (
+            r"left(encode(sha224(«'\x00'::bytea»), 'hex'), 8), left(encode(sha384(«'\x00'::bytea»), 'hex'), 8)",
+            "fff9292b bec021b4",
+        ),
+        (
+            r"left(encode(sha256('\x00'), 'hex'), 8), encode(«'\x01'::bytea», 'base64'), decode(«'01FF'», 'hex')",
+            "6e340b9c AQ== 0x01ff",
+        ),
+        (r"strpos(encode(sha512(«'\x00'::bytea»), 'base64'), E'\n'), «'abc'»::char", "77 a"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn lists_follow_postgres() {
+    expect(&[
+        ("array_remove(«array[1, 2, 1]», «1»), array_remove(«array[1, null]», «null::bigint»)", "[2] [1]"),
+        ("array_remove(array_remove(«array['a', null, '']», null), ''), array_replace(«array[1, 2, 1]», 1, 9)", r#"["a"] [9,2,9]"#),
+        ("array_length(array_remove(«array[1]», 1), 1), «array[1, null]» @> «array[null::bigint]»", "null false"),
+        (r#"«'b c'» = any('{a,"b c"}'::text[]), «2» = any('{1,2}'), «2» <> all('{1,NULL}'), cardinality('{}'::int[])"#, "true true null 0"),
+        ("array['2025-01-01 01:00+02']::date[], (array['1']::interval[])[1]::text", r#"["2025-01-01"] 00:00:01"#),
+        ("«array['a']» || '{b,c}'", "!for a list"),
+        ("«array[1]» || null", "!for a list"),
+        ("«array[1, 2]»::text", "!cast its items"),
+        ("concat(«array[1, 2]», 'a')", "!cast its items"),
+        ("«array[1.5::float8]»::int[]", "!cast its items"),
+        ("array_to_string(«array[true]», ',')", "!cast its items"),
+        ("array_dims(«array[1, 2]»)", "!invalid"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_rollup_can_group_by_these_functions() {
+    let sql = "select to_char(time, 'YYYY-MM') as month, date_trunc('year', time::date)::text, count(*) from blocks
+        group by rollup (date_trunc('year', time::date), to_char(time, 'YYYY-MM')) order by 1";
+    Cluster::new().await.expect(&[(sql, "2025-12 2025-01-01 00:00:00+00 512")]).await;
+}
+
+#[tokio::test]
+async fn these_functions_run_on_other_nodes_too() {
+    let sql = r"select count(*) from blocks where regexp_replace(hash, '^0x(.).*', '\1') ~ '^[\da-f]$'
+        and extract(day from block * interval '1 day') = block and to_date(to_char(time, 'DD MM YYYY'), 'DD MM YYYY') = date(time)";
+    Cluster::wide().await.expect(&[(sql, "512")]).await;
+}
