@@ -96,3 +96,28 @@ at each link in a chain of full joins with `USING`. The last is now one flat cal
 
 What is left grows as a power of the size, and not by doubling. In an unoptimised build on a busy machine, 100 joins took 5 s,
 160 windows 13 s, and 40 CTEs that each compute and filter a column 5 s. Only a process for each query could stop those.
+
+## Functions on times, text and lists
+
+About 890 more probes went through every scalar function whose name PostgreSQL also has, each over constants and over columns.
+134 of the first 783 differed. About 90 of those are now right or refused, and `docs/sql.md` lists what is left.
+
+| Query | Gave | Now |
+|---|---|---|
+| `now() at time zone 'Asia/Tokyo'`, and the same of `date_trunc` or a series of dates | 18 hours off: the value had no zone | It has one |
+| `extract(day from coalesce(b - a, interval '0'))` | 0: Arrow's cast turns days into hours | The days |
+| `interval '0.33 months'`, `interval '1.05 years'` | 9 days, 12 months | Our own reader |
+| `regexp_match('fund-12', 'fund\|fund-\d+')`, or a group that takes no part | `fund`, a shorter list | Our own matching |
+| `array_remove(array_agg(x), null)`; `array_remove` or `array_replace` of a repeated item | NULL; only the first | All of them |
+| `'a' = any('{a,b}'::text[])` | False | True |
+| `sha224` and `sha384` of bytes | The hash of their hex | That of the bytes |
+
+**A difference of times stays a length.** PostgreSQL adds days and hours apart, so its sum of 20 and 44 hours has one day. Making
+every difference an interval would give that, but DataFusion cannot order intervals, and JSON would spell them in a new way for
+existing programs. So `extract` traces its operand, and refuses the parts of a total.
+
+**The longest match takes a second search.** The first finds where a match starts, and an anchored one that keeps all
+alternatives finds its end. PostgreSQL's rule for sharing a match among groups would need an engine of its own, and is not followed.
+
+**`1 day` and `24 hours` are still two groups.** Grouping by length would need a hidden key under `DISTINCT`, `UNION`, `USING` and
+windows. Differences of times, which are what is grouped in practice, have only a length.
