@@ -121,3 +121,30 @@ alternatives finds its end. PostgreSQL's rule for sharing a match among groups w
 
 **`1 day` and `24 hours` are still two groups.** Grouping by length would need a hidden key under `DISTINCT`, `UNION`, `USING` and
 windows. Differences of times, which are what is grouped in practice, have only a length.
+
+## Numbers, aggregates and frames
+
+About 170 templates, each filled with every type of number, function or frame that fits it, made 9,457 probes. 239 differed. Frames
+and grouping sets were nearly clean, and most faults lay where floats meet other types.
+
+| Query | Gave | Now |
+|---|---|---|
+| `round((0.285::float * 100)::numeric)` | 28: the cast kept 17 digits | 29 |
+| `16777217 = 16777216::real`; `amount::real` of a large amount | True; infinity | False; refused |
+| `stddev(1000000000000000000 + block)` | 409.7 for 105.0 | Exact sums of the values and their squares |
+| `floor(log(3, 243))` | 4 | 5 |
+| `lag(block, 1, 0.5::float)`; a float in a `UNION` with `'7'` | A default of 0; text | Floats |
+| `group by rollup(1)` | Grouped by a constant | By the first result |
+| A grouped `min` of `'Infinity'` | The largest finite float | Refused |
+| A `RANGE` whose end overflows its key's type | Took in the NULL keys | The key is widened |
+| `x # x` for NULL | 0 | NULL |
+
+Refusals came from evaluating too much: a cast before `ORDER BY ... LIMIT`, an aggregate's argument before its `FILTER`, and a cast
+of text beside the condition that guards it. Each now waits. A cast in `WHERE` can still meet rows that a join would drop, as in PostgreSQL.
+
+**Three differences stay because 0.1.0 promised them:** `numeric(p, s)` ignores `p`, a `numeric` has no trailing zeros, and a `sum`
+written under `/` keeps its fraction. Enforcing `p` would only turn right answers into errors, and dropping the fraction would
+silently turn existing shares into 0.
+
+Some differences were PostgreSQL's. It gives `stddev` of large integers no fraction, merges distinct values of `amount / 1e18` by
+rounding them, and finds a correlation of 0.6 with a constant.
