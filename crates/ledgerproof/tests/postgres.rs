@@ -123,6 +123,8 @@ async fn answers_are_exact_and_equal_those_over_http() -> Result<()> {
         .await?;
     assert_eq!(copied.concat(), b"\"0\",0\n");
     assert_eq!(session.rows("SELECT INTERVAL '-25 months 3 days'").await?, ["-2 years -1 mons +3 days"]);
+    let span = "SELECT TIMESTAMP '2020-01-02 12:00' - TIMESTAMP '2020-01-01'";
+    assert_eq!(session.rows(span).await?, ["1 day 12:00:00"]);
     assert!(session.rows(" -- nothing").await?.is_empty() && client.query("", &[]).await?.is_empty());
     let row = client
         .query_one(&format!("SELECT {LARGEST}, -12345.678, CAST('2001-09-09 01:46:40Z' AS timestamptz)"), &[])
@@ -312,6 +314,8 @@ async fn lists_keep_the_type_of_their_items() -> Result<()> {
         ("(SELECT sum(x) / 2 FROM unnest($1::numeric[]) t(x)) = 2.5", Type::UNKNOWN, Text("{5,NULL}"), "true"),
         ("(SELECT count(x / 2) FROM unnest($1::numeric[]) t(x)) = 0", Type::UNKNOWN, Text("{}"), "true"),
         ("(SELECT x FROM unnest($1::bigint[]) t(x)) = 2", Type::FLOAT8_ARRAY, Text("{1.9}"), "true"),
+        ("(SELECT sum(x) FROM unnest($1::int[]) t(x)) = 20001", Type::UNKNOWN, Text(&long), "true"),
+        ("1 = ANY($1::bigint[])", Type::UNKNOWN, Text(&long), "true"),
         ("octet_length($1) = 4", Type::BYTEA, Binary(&[7]), "true"),
         ("'' = ANY($1)", Type::TEXT_ARRAY, Text("{a,,b}"), "22P02"),
         ("1 = ANY($1::int[]::int[]::int[]::int[])", Type::UNKNOWN, Text("{1}"), "54000"),

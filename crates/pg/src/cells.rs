@@ -7,8 +7,8 @@ use bytes::BufMut;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, StringArray};
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, Time64MicrosecondType,
+    TimeUnit, TimestampMicrosecondType,
 };
 use pgwire::api::Type;
 use std::borrow::Cow;
@@ -78,7 +78,7 @@ pub fn cells(column: &ArrayRef, kind: &Type, is_binary: bool) -> Result<BinaryAr
         }
         (&Type::TIME, true) => each::<Time64MicrosecondType>(column, |micros, out| out.put_i64(micros)),
         (&Type::INTERVAL, _) => {
-            each::<IntervalMonthDayNanoType>(column, |span, out| write_interval(span, is_binary, out))
+            Ok(written(query::intervals(column)?.iter(), |span, out| write_interval(span, is_binary, out)))
         }
         (&Type::TIMESTAMPTZ | &Type::TIMESTAMP, _) => timestamps(column, *kind == Type::TIMESTAMPTZ, is_binary),
         _ => Ok(text(column)?.into()),
@@ -117,32 +117,14 @@ fn write_float(value: f64, out: &mut Vec<u8>) {
     out.extend(text.strip_suffix(".0").unwrap_or(&text).replace("inf", "Infinity").bytes());
 }
 
-fn write_interval(
-    IntervalMonthDayNano { months, days, nanoseconds }: IntervalMonthDayNano,
-    is_binary: bool,
-    out: &mut Vec<u8>,
-) {
-    let micros = nanoseconds / 1000;
+fn write_interval(span: IntervalMonthDayNano, is_binary: bool, out: &mut Vec<u8>) {
     if is_binary {
-        out.put_i64(micros);
-        out.put_i32(days);
-        return out.put_i32(months);
+        out.put_i64(span.nanoseconds / 1000);
+        out.put_i32(span.days);
+        out.put_i32(span.months);
+    } else {
+        out.extend(query::postgres_interval(span).bytes());
     }
-    let (mut parts, mut follows_minus) = (Vec::new(), false);
-    let mut plus =
-        |is_negative| if std::mem::replace(&mut follows_minus, is_negative) && !is_negative { "+" } else { "" };
-    for (count, unit) in [(months / 12, "year"), (months % 12, "mon"), (days, "day")] {
-        if count != 0 {
-            parts.push(format!("{}{count} {unit}{}", plus(count < 0), if count == 1 { "" } else { "s" }));
-        }
-    }
-    if micros != 0 || parts.is_empty() {
-        let (sign, seconds) = (if micros < 0 { "-" } else { plus(false) }, micros.abs() / 1_000_000);
-        let fraction = format!(".{:06}", micros.abs() % 1_000_000);
-        let fraction = fraction.trim_end_matches('0').trim_end_matches('.');
-        parts.push(format!("{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60));
-    }
-    out.extend(parts.join(" ").bytes());
 }
 
 /// ISO 8601 has a year 0, and a sign before years outside 0 to 9999. Drivers misread both.

@@ -145,29 +145,6 @@ fn literal(item: &Param, types: &[DataType]) -> Expr {
 /// The items of `{a,"b c",NULL}`.
 pub fn split(text: &str) -> Result<Vec<Option<String>>> {
     let start = &text[..text.floor_char_boundary(100)];
-    items(text).ok_or_else(|| Error::invalid("22P02", format_args!("{start:?} is not an array of one dimension")))
-}
-
-fn items(text: &str) -> Option<Vec<Option<String>>> {
-    let mut rest = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
-    let mut items = Vec::new();
-    while !rest.is_empty() {
-        if let Some(quoted) = rest.strip_prefix('"') {
-            let (mut item, mut chars) = (String::new(), quoted.chars());
-            while let Some(char) = Some(chars.next()?).filter(|&char| char != '"') {
-                item.push(if char == '\\' { chars.next()? } else { char });
-            }
-            items.push(Some(item));
-            rest = chars.as_str().trim_start();
-        } else {
-            let (item, after) = rest.split_at(rest.find([',', '{', '}', '"', '\\']).unwrap_or(rest.len()));
-            let item = Some(item.trim()).filter(|item| !item.is_empty())?;
-            items.push((!item.eq_ignore_ascii_case("null")).then(|| item.to_owned()));
-            rest = after;
-        }
-        if !rest.is_empty() {
-            rest = Some(rest.strip_prefix(',')?.trim_start()).filter(|rest| !rest.is_empty())?;
-        }
-    }
-    Some(items)
+    query::list_items(text)
+        .ok_or_else(|| Error::invalid("22P02", format_args!("{start:?} is not an array of one dimension")))
 }

@@ -140,6 +140,12 @@ pub fn stand_in(query: &mut Statement, parameters: &[Parameter]) {
             let right = lists::uncast(right).0.clone().into();
             *expr = Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right };
         }
+        // The items of a list will be cast one by one, which the engine can do where it cannot cast the whole.
+        Expr::Cast { expr: list, data_type, .. }
+            if lists::item_type(data_type).is_some() && position(lists::uncast(list).0).is_some() =>
+        {
+            **list = lists::uncast(list).0.clone();
+        }
         _ => match position(expr).and_then(|nth| parameters.get(nth)?.kind.as_ref()) {
             Some(&Type::INT2 | &Type::INT4 | &Type::INT8 | &Type::OID) => cast(expr, ast::DataType::BigInt(None)),
             Some(&Type::BOOL) => cast(expr, ast::DataType::Boolean),
@@ -185,18 +191,8 @@ fn from_text(text: &str, kind: &Type) -> Result<Param> {
             Param::Number(text.trim().parse::<i64>().map_err(|_| wrong())?.to_string())
         }
         (&Type::NUMERIC, _) => Param::Number(text.trim().into()),
-        (&Type::INTERVAL, _) => Param::Text(text.split(' ').map(spell_clock).collect::<Vec<_>>().join(" ")),
         _ => Param::Text(text.into()),
     })
-}
-
-/// Drivers write part of an interval as `-1:02:03`, which the engine reads only in words.
-fn spell_clock(part: &str) -> String {
-    let (sign, clock) = part.strip_prefix('-').map_or(("", part.trim_start_matches('+')), |clock| ("-", clock));
-    match clock.split(':').collect::<Vec<_>>()[..] {
-        [hours, minutes, seconds] => format!("{sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds"),
-        _ => part.into(),
-    }
 }
 
 fn from_binary(mut bytes: &[u8], kind: &Type) -> Result<Param> {

@@ -32,6 +32,14 @@ const GROWERS: [&str; 21] = [
     "translate",
 ];
 
+fn is_cast_literal(expr: &Expr) -> bool {
+    match (expr, Exact::of(expr)) {
+        (Expr::Cast(cast), _) => is_cast_literal(&cast.expr),
+        (_, Some((Exact::Cast(_), [inner]))) => is_cast_literal(inner),
+        _ => expr.as_literal().is_some(),
+    }
+}
+
 pub(super) fn limited(expr: Expr, size: Size) -> Expr {
     Exact::Limited(size).call(vec![expr])
 }
@@ -56,7 +64,7 @@ pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprS
         _ => {}
     }
     // A list that is written out is as long as the statement lets it be.
-    let is_written = function.name() == "make_array" && args.iter().all(|arg| arg.as_literal().is_some());
+    let is_written = function.name() == "make_array" && args.iter().all(is_cast_literal);
     let call = match (function.name(), &args[..]) {
         (name, _) if name.starts_with("regexp_") => search(name, &args, &types)?,
         ("substr", [_, from]) if text_of(from).is_some_and(|text| text.trim().parse::<i64>().is_ok()) => {
