@@ -6,8 +6,10 @@ use super::float;
 use super::pattern::with_backslashes;
 use super::regex::{self, Search};
 use super::time::Clock;
+use crate::error::invalid;
 use crate::memory::values::Size;
-use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array};
+use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
@@ -46,6 +48,18 @@ pub(crate) enum Exact {
     RoundFloat,
     /// See [`float::log`].
     Log,
+    /// The item of a list that may have only one.
+    Only,
+}
+
+/// The lists are those of `array_agg`, so each that is not NULL has an item.
+fn only_items(lists: &ArrayRef) -> Result<ArrayRef> {
+    let lists = lists.as_list::<i32>();
+    if (0..lists.len()).any(|row| lists.is_valid(row) && lists.value_length(row) > 1) {
+        return invalid!("a subquery that stands for one value gave more than one row");
+    }
+    let places: Int32Array = (0..lists.len()).map(|row| lists.is_valid(row).then(|| lists.offsets()[row])).collect();
+    Ok(take(lists.values(), &places, None)?)
 }
 
 fn write_type<S: Serializer>(data_type: &DataType, out: S) -> Result<S::Ok, S::Error> {
@@ -80,6 +94,7 @@ impl ScalarUDFImpl for Exact {
             Self::Search(_) => "search",
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
+            Self::Only => "only",
             Self::Varying => "varying",
             Self::Nullable => "nullable",
             Self::NotNegative => "not_negative",
@@ -106,6 +121,8 @@ impl ScalarUDFImpl for Exact {
             Self::Pattern(_) | Self::Regex => DataType::Utf8,
             Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
+            Self::Only if let DataType::List(item) = &args[0] => item.data_type().clone(),
+            Self::Only => return invalid!("{} is not a list", args[0]),
             Self::Log => DataType::Float64,
             Self::Limited(_) | Self::Hidden | Self::Varying | Self::Nullable | Self::Finite | Self::RoundFloat => {
                 args[0].clone()
@@ -142,6 +159,7 @@ impl ScalarUDFImpl for Exact {
                 return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());
             }
             Self::Hidden | Self::Varying | Self::Nullable => args[0].clone(),
+            Self::Only => only_items(&args[0])?,
             Self::NotNegative => {
                 let integers = convert(&args[0], &DataType::Int64)?;
                 Arc::new(integers.as_primitive::<Int64Type>().unary::<_, Int64Type>(|integer| integer.max(0)))

@@ -9,6 +9,13 @@ pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
     let is_logic = |op: &Op| matches!(op, Op::And | Op::Or);
     Ok(match expr {
         Expr::Function(ref call) if let Some(values) = row_of(call) => Expr::Tuple(values),
+        Expr::Nested(row) if matches!(*row, Expr::Tuple(_)) => *row,
+        Expr::Between { ref expr, negated, ref low, ref high }
+            if let [Expr::Tuple(row), Expr::Tuple(low), Expr::Tuple(high)] = [&**expr, &**low, &**high] =>
+        {
+            let within = grouped(compare_rows(row, Op::GtEq, low)?, Op::And, compare_rows(row, Op::LtEq, high)?);
+            if negated { Expr::Nested(not(within).into()) } else { within }
+        }
         Expr::AnyOp { left, compare_op: Op::Eq, right, .. } if matches!(*right, Expr::Array(_)) => {
             in_array(left, *right, false)
         }

@@ -3,13 +3,14 @@
 //! DataFusion makes a join of one by lifting the conditions that name the outer row to its top, and adding their
 //! columns to any grouping on the way. That is right only through certain steps, so all others are refused.
 
+use super::lookups;
 use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
 use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Distinct, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, ident, when,
+    Distinct, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, ident, when,
 };
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use std::sync::Arc;
@@ -41,9 +42,18 @@ pub(super) fn scalar(mut subquery: Subquery) -> Result<Expr> {
         let named = value.alias(results.schema.field(0).name());
         subquery.subquery = Arc::new(LogicalPlanBuilder::from(having.input.clone()).project([named])?.build()?);
     }
-    check(&subquery, false)?;
     // DataFusion forgets that there may be no row.
-    Ok(Exact::Nullable.call(vec![Expr::ScalarSubquery(subquery)]))
+    let value = if is_correlated(&subquery.subquery) { lookups::aggregated(&mut subquery)? } else { Exact::Nullable };
+    check(&subquery, false)?;
+    Ok(value.call(vec![Expr::ScalarSubquery(subquery)]))
+}
+
+/// Makes conditions of the keys of a lateral join, which come from `USING`. DataFusion would drop them.
+pub(super) fn without_keys(join: &mut Join) {
+    let right = if let LogicalPlan::SubqueryAlias(named) = &*join.right { &named.input } else { &join.right };
+    if matches!(**right, LogicalPlan::Subquery(_)) {
+        join.filter = conjunction(join.on.drain(..).map(|(left, right)| left.eq(right)).chain(join.filter.take()));
+    }
 }
 
 fn is_correlated(plan: &LogicalPlan) -> bool {

@@ -6,7 +6,7 @@
 
 use super::functions::Deferred;
 use super::lineage::{self, Scope, Source};
-use super::membership::{Place, with_unknowns};
+use super::membership::{Place, as_result, with_unknowns};
 use super::{correlated, floats, guards, intervals, lists, logic, quotients, refusals, repeats, texts, times, windows};
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
@@ -35,7 +35,7 @@ pub(crate) fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// `outer` has the final inputs of the enclosing queries.
 fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPlan>> {
     let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
-    let plan = plan.map_children(|input| {
+    let plan = super::lookups::below_aggregate(plan)?.map_children(|input| {
         // A lateral subquery sees the left side of its join.
         let input = exact_plan(input, &[left.as_ref().as_slice(), outer].concat())?;
         left = (is_join && left.is_none()).then(|| input.data.clone());
@@ -46,11 +46,13 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     let (schema, scope) = (merge_schema(&inputs), [&inputs, outer].concat());
     let plan = plan.data.map_subqueries(|subquery| subquery.map_children(|it| exact_plan(it, &scope)))?.data;
     let names = NamePreserver::new(&plan);
+    let has_results = matches!(plan, LogicalPlan::Projection(_));
     let exact_part = |part| {
         let mut part = retyped(part, outer);
         quotients::widen_operands(&mut part, &scope, &schema)?;
         intervals::check_extract(&part, &scope, &schema)?;
-        exact_expr(part, &schema).map(Transformed::yes)
+        let part = exact_expr(part, &schema)?;
+        Ok(Transformed::yes(if has_results { as_result(part, &schema)? } else { part }))
     };
     let exact_whole = |expr: Expr| {
         let name = names.save(&expr);
@@ -73,9 +75,16 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
             correlated::on_columns(filter)?
         }
         LogicalPlan::Join(mut join) => {
+            if repeats::is_set_operation(&join) {
+                // An address stays one, though it is compared with topics.
+                let types = chosen_types(&[join.left.clone(), join.right.clone()]);
+                let types: Vec<_> = types.into_iter().map(|chosen| chosen.filter(|to| !is_hex(to))).collect();
+                (join.left, join.right) = (with_types(&join.left, &types)?, with_types(&join.right, &types)?);
+            }
             for (left, right) in &mut join.on {
                 exact_join_keys(left, join.left.schema(), right, join.right.schema())?;
             }
+            correlated::without_keys(&mut join);
             join.filter = join.filter.map(|filter| with_unknowns(filter, Place::Tested, &schema)).transpose()?;
             repeats::counted(join)?
         }
@@ -450,17 +459,22 @@ fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -
     Ok(())
 }
 
-fn exact_union(union: Union) -> Result<LogicalPlan> {
+/// For each column of a set operation, the type that its sides must be converted to, if DataFusion would not find it.
+fn chosen_types(sides: &[Arc<LogicalPlan>]) -> Vec<Option<DataType>> {
     let common = |column| {
-        let types = union.inputs.iter().map(|input| input.schema().field(column).data_type().clone());
+        let types = sides.iter().map(|input| input.schema().field(column).data_type().clone());
         let are_quoted_as = |nth: usize, to: &DataType| {
             let is_quoted = |source: &Source| matches!(source, Source::Computed(expr, _) if is_quoted_as(expr, to));
-            let sources = lineage::of_output(&union.inputs[nth], column);
+            let sources = lineage::of_output(&sides[nth], column);
             !sources.is_empty() && sources.iter().all(is_quoted)
         };
         chosen_type(&types.collect::<Vec<_>>(), are_quoted_as)
     };
-    let types: Vec<_> = (0..union.schema.fields().len()).map(common).collect();
+    (0..sides[0].schema().fields().len()).map(common).collect()
+}
+
+fn exact_union(union: Union) -> Result<LogicalPlan> {
+    let types = chosen_types(&union.inputs);
     let inputs = union.inputs.iter().map(|input| with_types(input, &types)).collect::<Result<_>>()?;
     TypeCoercionRewriter::coerce_union(Union::try_new_with_loose_types(inputs)?)
 }

@@ -51,13 +51,19 @@ impl Terms {
     }
 }
 
+fn is_row(operand: &Expr) -> bool {
+    match operand {
+        Expr::Nested(inner) => is_row(inner),
+        other => matches!(other, Expr::Tuple(_)) || name_of(other).is_some_and(|name| name == "row"),
+    }
+}
+
 /// The terms that `expr` adds to those of its operands.
 fn added_by(expr: &Expr, operands: &[usize]) -> usize {
     let (first, all) = (operands.first().copied().unwrap_or(0), operands.iter().sum::<usize>());
-    let is_row =
-        |operand: &Expr| matches!(operand, Expr::Tuple(_)) || name_of(operand).is_some_and(|name| name == "row");
     match expr {
         Expr::Value(_) | Expr::Tuple(_) => 0,
+        Expr::Between { expr, .. } if is_row(expr) => 1 + all + 2 * first,
         Expr::Between { .. } => 1 + first,
         Expr::BinaryOp { left, .. } if is_row(left) => 1 + all,
         Expr::InList { expr, list, .. } if is_row(expr) => (1 + first) * list.len(),

@@ -1,6 +1,6 @@
 //! The last rewrites of an optimised plan. Each would hide something from the optimiser.
 
-use super::{budget, guards, postponing::postponed};
+use super::{budget, guards, moves, postponing::postponed};
 use crate::exact::number::{Number, POWERS_OF_TEN};
 use crate::exact::{ADDRESS, HASH, NUMERIC, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
 use crate::exact::{arithmetic::Operation, sum::Summing};
@@ -12,8 +12,8 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, utils::merge_sc
 use std::sync::Arc;
 
 pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
-    let quickened =
-        rewritten(postponed(plan.clone())?, &mut |expr, schema| expr.transform_up(|part| quicker(part, schema)))?;
+    let keyed = moves::with_all_keys(postponed(plan.clone())?)?;
+    let quickened = rewritten(keyed, &mut |expr, schema| expr.transform_up(|part| quicker(part, schema)))?;
     budget::shared(rewritten(quickened, &mut |expr, _| guards::guarded(expr))?)
 }
 

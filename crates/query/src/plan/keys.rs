@@ -29,12 +29,18 @@ impl RelationPlanner for ForgetKeys {
         relation: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
+        let planned = |plan| {
+            let plan = forget(super::names::revealed(plan)?)?.data;
+            Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
+        };
         match relation {
             TableFactor::NestedJoin { table_with_joins: inner, alias: None }
                 if inner.joins.is_empty() && !matches!(inner.relation, TableFactor::NestedJoin { .. }) =>
             {
-                let plan = forget(context.plan(inner.relation)?)?.data;
-                Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
+                planned(context.plan(inner.relation)?)
+            }
+            TableFactor::Derived { lateral: true, subquery, alias, sample } => {
+                planned(context.plan(TableFactor::Derived { lateral: false, subquery, alias, sample })?)
             }
             other => Ok(RelationPlanning::Original(Box::new(other))),
         }

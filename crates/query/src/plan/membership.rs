@@ -4,11 +4,13 @@
 //! operand is not a constant. Elsewhere it tests for a match alone, and would return rows that it must not.
 
 use crate::error::invalid;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::{count, max, min};
-use datafusion::logical_expr::expr::{InSubquery, SetComparison, SetQuantifier};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlanBuilder, Operator, Subquery, binary_expr, lit, when};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, binary_expr, ident, lit, when,
+};
 use std::sync::Arc;
 
 /// What a filter does with one part of its condition.
@@ -28,6 +30,47 @@ pub(super) fn with_unknowns(condition: Expr, place: Place, schema: &DFSchema) ->
         Expr::SetComparison(test) => comparison(test, place, schema),
         other => Ok(other),
     }
+}
+
+/// DataFusion has `EXISTS` and `IN` only in filters, so among the results they count the rows that match.
+pub(super) fn as_result(part: Expr, schema: &DFSchema) -> Result<Expr> {
+    let has_rows = |subquery: &Subquery, rows: LogicalPlanBuilder| {
+        let total = rows.aggregate(Vec::<Expr>::new(), [count(lit(1i64))])?.build()?;
+        let (outer_ref_columns, spans) = (total.all_out_ref_exprs(), subquery.spans.clone());
+        let rows = Expr::ScalarSubquery(Subquery { subquery: Arc::new(total), outer_ref_columns, spans });
+        Result::<_>::Ok(rows.gt(lit(0i64)))
+    };
+    match part {
+        Expr::Exists(Exists { subquery, negated }) => {
+            let rows = LogicalPlanBuilder::from(subquery.subquery.clone());
+            let is_correlated = !subquery.subquery.all_out_ref_exprs().is_empty();
+            let is_found = has_rows(&subquery, if is_correlated { rows } else { rows.limit(0, Some(1))? })?;
+            Ok(if negated { !is_found } else { is_found })
+        }
+        Expr::InSubquery(InSubquery { expr, subquery, negated }) if can_be_copied(&expr, &subquery)? => {
+            let from_outside = |part| match part {
+                Expr::Column(column) => {
+                    Ok(Transformed::yes(Expr::OuterReferenceColumn(schema.field_from_column(&column)?.clone(), column)))
+                }
+                other => Ok(Transformed::no(other)),
+            };
+            let item = Expr::from(subquery.subquery.schema().qualified_field(0)).alias("listed item");
+            let is_match = ident("listed item").eq(expr.clone().transform_up(from_outside)?.data);
+            let matches = LogicalPlanBuilder::from(subquery.subquery.clone()).project([item])?.filter(is_match)?;
+            three_valued(has_rows(&subquery, matches)?, negated, *expr, &subquery)
+        }
+        other => Ok(other),
+    }
+}
+
+/// Copies within copies would grow past what the limits on a statement have counted.
+fn can_be_copied(operand: &Expr, subquery: &Subquery) -> Result<bool> {
+    let has_value = |expr: &Expr| expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_))));
+    let walk = subquery.subquery.apply_with_subqueries(|step| match step {
+        LogicalPlan::Projection(_) => step.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop)),
+        _ => Ok(TreeNodeRecursion::Continue),
+    })?;
+    Ok(walk != TreeNodeRecursion::Stop && !has_value(operand)? && !operand.is_volatile())
 }
 
 fn membership(test: InSubquery, place: Place, schema: &DFSchema) -> Result<Expr> {

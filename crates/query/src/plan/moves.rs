@@ -4,8 +4,9 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, binary_expr};
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
+use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerContext, OptimizerRule};
 
 /// DataFusion's filter pushdown, kept above a grand total. It would move a condition that names no column below one, and
 /// the total of no rows would then appear though the condition is false.
@@ -75,4 +76,37 @@ impl OptimizerRule for ReorderPlainJoins {
             EliminateCrossJoin::new().rewrite(plan, config)
         }
     }
+}
+
+/// DataFusion's search for join keys, kept to equalities. A join has one rule for NULL in all its keys, and so
+/// `IS NOT DISTINCT FROM` would lend its rule to an equality that moves in later, or lose it when joins are reordered.
+#[derive(Debug)]
+pub(crate) struct FindEqualKeys;
+
+impl OptimizerRule for FindEqualKeys {
+    fn name(&self) -> &str {
+        "extract_equijoin_predicate"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let LogicalPlan::Join(before) = &plan else { return Ok(Transformed::no(plan)) };
+        let keyed = ExtractEquijoinPredicate::new().rewrite(plan.clone(), config)?;
+        let keeps_rule = matches!(&keyed.data, LogicalPlan::Join(after) if after.null_equality == before.null_equality);
+        Ok(if keeps_rule { keyed } else { Transformed::no(plan) })
+    }
+}
+
+/// Finds the keys that [`FindEqualKeys`] left, once no condition will move again.
+pub(super) fn with_all_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let keyed = |step| match &step {
+        LogicalPlan::Join(join) if join.on.is_empty() && join.filter.is_some() => {
+            ExtractEquijoinPredicate::new().rewrite(step, &OptimizerContext::new())
+        }
+        _ => Ok(Transformed::no(step)),
+    };
+    Ok(plan.transform_up_with_subqueries(keyed)?.data)
 }

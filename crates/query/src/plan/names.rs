@@ -1,10 +1,13 @@
 //! Column names as PostgreSQL gives them. DataFusion's are its own notation, and it refuses two that are alike.
 
+use datafusion::arrow::datatypes::FieldRef;
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::{self as planned, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName,
-    OrderByKind, Query, SelectItem, SetExpr,
+    AccessExpr, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
+    ObjectName, SelectItem, SetExpr, TableAliasColumnDef, TableFactor,
 };
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 /// Stands between the name that a client sees and the number that makes it unique within the plan.
 const SEPARATOR: char = '\u{1f}';
@@ -15,6 +18,51 @@ const BARE_NAMES: [&str; 5] = ["count", "sum", "avg", "min", "max"];
 /// The name that a client sees.
 pub(crate) fn shown(name: &str) -> &str {
     name.split(SEPARATOR).next().unwrap_or(name)
+}
+
+/// An alias that a client sees as `name`, and that hides no column.
+pub(super) fn hidden(name: &str, nth: usize) -> Ident {
+    Ident::with_quote('"', format!("{name}{SEPARATOR}{nth}"))
+}
+
+/// A subquery or CTE, with each result under the name that a client would see, unless several have that name.
+pub(super) fn revealed(relation: LogicalPlan) -> Result<LogicalPlan> {
+    let (schema, mut counts) = (relation.schema().clone(), HashMap::<_, usize>::new());
+    schema.fields().iter().for_each(|field| *counts.entry(shown(field.name())).or_default() += 1);
+    let is_hidden = |name: &str| shown(name) != name && counts[shown(name)] == 1;
+    if !schema.fields().iter().any(|field| is_hidden(field.name())) {
+        return Ok(relation);
+    }
+    let renamed = |rows: LogicalPlan| {
+        let rename = |(column, field): (Column, &FieldRef)| match planned::Expr::from(column.clone()) {
+            result if is_hidden(field.name()) => result.alias_qualified(column.relation, shown(field.name())),
+            result => result,
+        };
+        let results: Vec<_> = rows.schema().columns().into_iter().zip(schema.fields()).map(rename).collect();
+        LogicalPlanBuilder::from(rows).project(results)
+    };
+    match &relation {
+        LogicalPlan::SubqueryAlias(named) => renamed(LogicalPlan::clone(&named.input))?.alias(named.alias.clone())?,
+        _ => renamed(relation)?,
+    }
+    .build()
+}
+
+/// Reads a table function's name in any letter case. The alias of one that gives single values names its column too.
+pub(super) fn name_function(relation: &mut TableFactor) {
+    let alias = match relation {
+        TableFactor::Table { name, alias, args: Some(_), .. } | TableFactor::Function { name, alias, .. } => {
+            let path: Vec<_> = name.0.iter().filter_map(|part| part.as_ident().map(normalized)).collect();
+            let [function] = path.strip_prefix(&["pg_catalog".into()]).unwrap_or(&path) else { return };
+            *name = vec![Ident::new(function)].into();
+            alias.as_mut().filter(|_| function == "generate_series")
+        }
+        TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => alias.as_mut(),
+        _ => None,
+    };
+    if let Some(alias) = alias.filter(|alias| alias.columns.is_empty()) {
+        alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+    }
 }
 
 /// The name that an identifier stands for: in lower case, unless it is quoted.
@@ -28,6 +76,16 @@ pub(super) fn name_of(expr: &Expr) -> Option<String> {
         Expr::CompoundIdentifier(path) => path.last().map(normalized),
         Expr::Function(call) => call.name.0.last()?.as_ident().map(normalized),
         Expr::Cast { expr, .. } | Expr::Nested(expr) => name_of(expr),
+        Expr::Case { else_result, .. } => name_of(else_result.as_ref()?),
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let last = access_chain.iter().rfind(|access| matches!(access, AccessExpr::Dot(_)));
+            name_of(if let Some(AccessExpr::Dot(field)) = last { field } else { root })
+        }
+        Expr::Subquery(query) if let SetExpr::Select(select) = &*query.body => match select.projection.first()? {
+            SelectItem::UnnamedExpr(result) => name_of(result),
+            SelectItem::ExprWithAlias { alias, .. } => Some(normalized(alias)),
+            _ => None,
+        },
         _ => None,
     }
 }
@@ -56,50 +114,8 @@ pub(crate) fn name_columns(items: &mut [SelectItem]) {
         }
         let name = name_of(expr).unwrap_or_else(|| "?column?".into());
         let is_bare = matches!(expr, Expr::Function(_)) && BARE_NAMES.contains(&&*name) && names.insert(name.clone());
-        let alias = Ident::with_quote('"', if is_bare { name } else { format!("{name}{SEPARATOR}{nth}") });
+        let alias = if is_bare { Ident::with_quote('"', name) } else { hidden(&name, nth) };
         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
-    }
-}
-
-/// `ORDER BY (1)` means the first result, as it does without the parentheses.
-pub(super) fn unwrap_keys(query: &mut Query) {
-    if let Some(OrderByKind::Expressions(keys)) = query.order_by.as_mut().map(|order| &mut order.kind) {
-        for key in keys {
-            while let Expr::Nested(inner) = &key.expr {
-                key.expr = Expr::clone(inner);
-            }
-        }
-    }
-}
-
-/// Points sort keys at the results that they mean. A bare name means a result before a column, also one whose alias
-/// [`name_columns`] made up. A key that repeats a result means it too: DataFusion would look for the key's columns
-/// among the results first, and under `DISTINCT` it finds a key only by its name.
-pub(crate) fn name_sort_keys(query: &mut Query) {
-    let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else { return };
-    let OrderByKind::Expressions(keys) = &mut order.kind else { return };
-    let aliased = || {
-        select.projection.iter().filter_map(|item| match item {
-            SelectItem::ExprWithAlias { expr, alias } => Some((expr, alias)),
-            _ => None,
-        })
-    };
-    let is_named = |item: &SelectItem, name: &str| match item {
-        SelectItem::ExprWithAlias { alias, .. } => normalized(alias) == name,
-        SelectItem::UnnamedExpr(column) => name_of(column).is_some_and(|own| own == name),
-        _ => true,
-    };
-    for key in keys {
-        let result = match &key.expr {
-            Expr::Identifier(name) if !select.projection.iter().any(|item| is_named(item, &normalized(name))) => {
-                aliased().find(|(_, alias)| shown(&alias.value) == normalized(name))
-            }
-            Expr::Identifier(_) | Expr::Value(_) => None,
-            written => aliased().find(|(expr, _)| *expr == written),
-        };
-        if let Some((_, alias)) = result {
-            key.expr = Expr::Identifier(alias.clone());
-        }
     }
 }
 

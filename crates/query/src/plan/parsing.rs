@@ -22,6 +22,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
     }
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
     let tokens = tokens.map_err(|error| QueryError::Invalid(error.to_string()))?;
+    let tokens: Vec<_> = tokens.into_iter().flat_map(with_sign_apart).flatten().collect();
     let is_flat = |token: &Token| {
         use Token::*;
         matches!(token, Whitespace(_) | Comma | LParen | RParen | Number(..) | SingleQuotedString(_) | Placeholder(_))
@@ -38,6 +39,19 @@ pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
     let parser = std::thread::Builder::new().stack_size(crate::threads::STACK_BYTES).spawn(|| statements(tokens));
     let parsed = parser.ok().and_then(|parser| parser.join().ok());
     parsed.ok_or_else(|| QueryError::Unavailable("the parser could not run".into()))?
+}
+
+/// The tokenizer takes the `>-` of `x>-1` for one operator.
+fn with_sign_apart(TokenWithSpan { token, span }: TokenWithSpan) -> [Option<TokenWithSpan>; 2] {
+    let comparisons = [Token::Gt, Token::GtEq, Token::Lt, Token::LtEq, Token::Neq, Token::Eq];
+    let comparison = match &token {
+        Token::CustomBinaryOperator(text) if let Some(start) = text.strip_suffix('-') => {
+            comparisons.into_iter().find(|comparison| comparison.to_string() == start)
+        }
+        _ => None,
+    };
+    let parts = if comparison.is_some() { [comparison, Some(Token::Minus)] } else { [Some(token), None] };
+    parts.map(|part| part.map(|token| TokenWithSpan { token, span }))
 }
 
 fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> {

@@ -46,7 +46,7 @@ impl Place<'_> {
         let is_sum = |column: &Column| column.relation.is_none() && column.name.starts_with("sum(");
         match (expr, Exact::of(expr)) {
             (_, Some((Exact::Apply(Round | Trunc | Floor | Ceil | Sign), _))) => Width::Numeric,
-            (_, Some((Exact::Apply(_) | Exact::Nullable, args))) => self.widest(args),
+            (_, Some((Exact::Apply(_) | Exact::Nullable | Exact::Only, args))) => self.widest(args),
             (_, Some((Exact::Cast(to) | Exact::TryCast(to), _))) => of_type(to),
             (Expr::Cast(cast), _) => of_type(cast.field.data_type()),
             (Expr::Literal(ScalarValue::Int64(Some(value)), _), _) if i32::try_from(*value).is_err() => Width::Bigint,
@@ -71,7 +71,7 @@ impl Place<'_> {
         match name {
             "sum" if self.widest(args) == Width::Integer => Width::Bigint,
             "sum" | "date_part" | "factorial" => Width::Numeric,
-            "coalesce" | "nullif" | "greatest" | "least" | "min" | "max" => self.widest(args),
+            "coalesce" | "nullif" | "greatest" | "least" | "min" | "max" | "array_agg" => self.widest(args),
             "lag" | "lead" | "first_value" | "last_value" | "nth_value" => self.widest(args.first()),
             "character_length" | "strpos" | "ascii" | "ntile" => Width::Integer,
             _ => Width::Bigint,

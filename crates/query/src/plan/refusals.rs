@@ -1,6 +1,6 @@
 //! What DataFusion accepts, and then ignores or misreads.
 
-use super::names::{name_of, normalized};
+use super::names::normalized;
 use crate::error::{QueryError, invalid};
 use crate::exact::written;
 use crate::memory::values::MAX_CONSTANT_BYTES;
@@ -10,7 +10,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Interval,
-    Query, SelectItem, TableFactor, TimezoneInfo, UnaryOperator, Value, visit_expressions, visit_relations,
+    Select, SelectItem, TableFactor, TimezoneInfo, UnaryOperator, Value, visit_expressions,
 };
 use std::{collections::HashSet, ops::ControlFlow};
 
@@ -48,13 +48,16 @@ fn is_whole_row(arg: &FunctionArg) -> bool {
     matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)))
 }
 
-/// The parser takes `ISNULL` after a result for its name.
-pub(super) fn check_results(results: &[SelectItem]) -> Result<(), QueryError> {
+pub(super) fn check_select(select: &Select) -> Result<(), QueryError> {
+    if !select.connect_by.is_empty() {
+        return invalid!("CONNECT BY is not supported: use WITH RECURSIVE");
+    }
+    // The parser takes `ISNULL` after a result for its name.
     let is_misread = |item: &SelectItem| match item {
         SelectItem::ExprWithAlias { alias, .. } => alias.quote_style.is_none() && normalized(alias) == "isnull",
         _ => false,
     };
-    if results.iter().any(is_misread) { invalid!("ISNULL is not supported: write IS NULL") } else { Ok(()) }
+    if select.projection.iter().any(is_misread) { invalid!("ISNULL is not supported: write IS NULL") } else { Ok(()) }
 }
 
 pub(super) fn check_relation(relation: &TableFactor) -> Result<(), QueryError> {
@@ -107,28 +110,6 @@ pub(super) fn check_order(sort: &Sort) -> Result<(), QueryError> {
             && expr.try_as_col().is_none_or(|column| column.name != *name)
         {
             return invalid!("{name} in ORDER BY could be the column or the result: name the result differently");
-        }
-    }
-    Ok(())
-}
-
-/// A CTE is run again wherever it is named, so each use would draw other random values.
-pub(super) fn check_ctes(query: &Query) -> Result<(), QueryError> {
-    for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
-        let draws = |expr: &Expr| match (expr, name_of(expr).as_deref()) {
-            (Expr::Function(_), Some("random" | "rand" | "uuid")) => ControlFlow::Break(()),
-            _ => ControlFlow::Continue(()),
-        };
-        if visit_expressions(&cte.query, draws).is_continue() {
-            continue;
-        }
-        let (name, mut uses) = (Some(normalized(&cte.alias.name)), 0);
-        let ControlFlow::Continue(()) = visit_relations(query, |table| {
-            uses += usize::from(table.0.last().and_then(|part| part.as_ident()).map(normalized) == name);
-            ControlFlow::<std::convert::Infallible>::Continue(())
-        });
-        if uses > 1 {
-            return invalid!("{} has random values, so it can be used only once: sample by a hash", cte.alias.name);
         }
     }
     Ok(())

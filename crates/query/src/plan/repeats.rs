@@ -5,14 +5,16 @@ use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, Limit, LogicalPlan, LogicalPlanBuilder, lit};
 use std::sync::Arc;
 
+/// `join` must come straight from the SQL planner, for which only `EXCEPT` and `INTERSECT` match NULL with NULL.
+pub(super) fn is_set_operation(join: &Join) -> bool {
+    join.null_equality == NullEquality::NullEqualsNull
+        && matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftSemi)
+}
+
 /// DataFusion plans `EXCEPT ALL` and `INTERSECT ALL` as an anti-join and a semi-join, in which one row on the right
 /// matches every repeat on the left. Numbering the repeats on each side makes it match one.
-///
-/// `join` must come straight from the SQL planner, for which only set operations match NULL with NULL.
 pub(super) fn counted(mut join: Join) -> Result<LogicalPlan> {
-    let is_set_operation = join.null_equality == NullEquality::NullEqualsNull
-        && matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftSemi);
-    if !is_set_operation || matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) {
+    if !is_set_operation(&join) || matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) {
         return Ok(LogicalPlan::Join(join));
     }
     let columns: Vec<Expr> = join.left.schema().columns().into_iter().map(Expr::Column).collect();

@@ -5,7 +5,7 @@
 use super::correlated::{CheckSimplified, NoCorrelationLeft};
 use super::keys::ForgetKeys;
 use super::logic::SimplifyWithUnknowns;
-use super::moves::{PushFiltersToTotals, ReorderPlainJoins};
+use super::moves::{FindEqualKeys, PushFiltersToTotals, ReorderPlainJoins};
 use crate::fences::{ForgetOrders, Restrain};
 use crate::tables::{count::CountFromLedger, order::ReadInOrder};
 use datafusion::optimizer::{self as logical, OptimizerRule};
@@ -23,7 +23,7 @@ pub(crate) fn logical() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(logical::scalar_subquery_to_join::ScalarSubqueryToJoin::new()),
         Arc::new(logical::decorrelate_lateral_join::DecorrelateLateralJoin::new()),
         Arc::new(NoCorrelationLeft),
-        Arc::new(logical::extract_equijoin_predicate::ExtractEquijoinPredicate::new()),
+        Arc::new(FindEqualKeys),
         Arc::new(ForgetKeys),
         Arc::new(logical::eliminate_duplicated_expr::EliminateDuplicatedExpr::new()),
         Arc::new(logical::eliminate_filter::EliminateFilter::new()),

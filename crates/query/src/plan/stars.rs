@@ -21,7 +21,7 @@ pub(super) fn mark(select: &mut Select) {
     }
 }
 
-fn shares_columns(from: &mut TableWithJoins) -> bool {
+pub(super) fn shares_columns(from: &mut TableWithJoins) -> bool {
     let within = |relation: &mut TableFactor| match relation {
         TableFactor::NestedJoin { table_with_joins, .. } => shares_columns(table_with_joins),
         _ => false,

@@ -49,7 +49,9 @@ impl VisitorMut for Preparer<'_> {
 
     fn pre_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
         super::names::name_columns(&mut select.projection);
-        flow(select.into.is_none().then_some(()).ok_or_else(read_only).and(refusals::check_results(&select.projection)))
+        flow(select.into.is_none().then_some(()).ok_or_else(read_only).and(refusals::check_select(select)))?;
+        select.selection.iter_mut().for_each(super::lookups::rows_as_exists);
+        flow(super::sorting::name_distinct_keys(select))
     }
 
     fn post_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
@@ -58,11 +60,15 @@ impl VisitorMut for Preparer<'_> {
     }
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
-        super::names::unwrap_keys(query);
-        flow(refusals::check_ctes(query).and_then(|()| super::using::resolve(&mut query.body, query.order_by.as_mut())))
+        flow(super::sorting::unwrap_keys(query))?;
+        flow(super::ctes::prepare(query))?;
+        flow(super::using::resolve(&mut query.body, query.order_by.as_mut()))?;
+        super::sorting::uncover_columns(query);
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
+        super::names::name_function(relation);
         flow(super::using::check_nested(relation))
     }
 
@@ -79,7 +85,7 @@ impl VisitorMut for Preparer<'_> {
                 }
             }
         }
-        super::names::name_sort_keys(query);
+        flow(super::sorting::name_keys(query))?;
         widen_values(&mut query.body);
         ControlFlow::Continue(())
     }

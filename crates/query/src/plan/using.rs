@@ -78,6 +78,10 @@ impl Shared {
                     names.iter().filter_map(|name| name.0.last()?.as_ident().cloned()).collect()
                 }
                 JoinConstraint::Natural if side != Side::Inner => return invalid!("an outer join needs ON or USING"),
+                JoinConstraint::Natural if self.has_null_left => {
+                    return invalid!("NATURAL is not supported after a right or full join with USING: write USING");
+                }
+                JoinConstraint::None => return invalid!("a join needs ON or USING, unless it is a CROSS JOIN"),
                 other => {
                     self.replace_in(other);
                     continue;
@@ -224,9 +228,12 @@ fn qualifier(relation: &mut TableFactor) -> Option<Ident> {
     }
 }
 
-/// Refuses the outer joins in parentheses whose shared columns [`resolve`] does not reach.
+/// Refuses the joins in parentheses whose shared columns [`resolve`] does not reach.
 pub(super) fn check_nested(relation: &mut TableFactor) -> Result<(), QueryError> {
-    let TableFactor::NestedJoin { table_with_joins, .. } = relation else { return Ok(()) };
+    let TableFactor::NestedJoin { table_with_joins, alias } = relation else { return Ok(()) };
+    if alias.is_some() && super::stars::shares_columns(table_with_joins) {
+        return invalid!("a join with USING cannot have an alias: make a subquery of it");
+    }
     let mut joins = table_with_joins.joins.iter_mut().filter_map(|join| side_of(&mut join.join_operator));
     if joins.any(|(side, on)| side != Side::Inner && matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural)) {
         return invalid!("an outer join in parentheses needs ON");

@@ -10,4 +10,5 @@ mod numbers;
 mod postgres;
 mod scalars;
 mod scans;
+mod shapes;
 mod standard;

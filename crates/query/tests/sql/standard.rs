@@ -24,7 +24,7 @@ async fn sets_conditions_and_joins_follow_the_standard() {
         ("select b.block, b.* from (select block from blocks) b order by 1".into(), "0 0"),
         ("select count(*) from (values (1)) a(x) join (select * from (values (1), (2)) t(y) where y = 1) b on 1 = y".into(), "1"),
         ("select 1 from funds f where exists (select count(*) from funds where fund > f.fund)".into(), "!correlated"),
-        (format!("select -x as x from {x} order by x + 0"), "!name the result differently"),
+        (format!("select -x as x from {x} order by x + 0"), "0"),
         (
             "with t as (select block, nullif(tx_count, 1) n from blocks) select count(*) from (select a.block, b.n \
              from t a left join t b on a.block = b.block and a.n < 0 where (a.n <> 1 and b.n <> 1) or a.block = 3) z"
@@ -131,7 +131,7 @@ async fn windows_and_sort_keys_are_read_as_written() {
         ),
         (format!("select n::text from {v} order by n desc"), "9"),
         (format!("select n from {v} order by (1)"), "-5"),
-        (format!("select -k k from {v} group by k order by k + 0"), "!name the result"),
+        (format!("select -k k from {v} group by k order by k + 0"), "-1"),
         (format!("select array_agg(n) from (select n from {v} order by n) t"), "!its own ORDER BY"),
         (format!("select row_number() over () from (select n from {v} order by n) t"), "!its own ORDER BY"),
         (format!("select sum(n::float8) over (order by n rows 1 preceding) from {v}"), "!use NUMERIC"),
@@ -301,7 +301,7 @@ async fn mixed_types_and_shadowed_names_follow_postgres() {
         ("select count(g.*) from funds left join gaps g on false".into(), "!whole row"),
         (format!("select k, sum(n) as n from {v} group by k order by sum(n) desc"), "2 30"),
         (format!("select k as n from {v} order by -n"), "!name the result differently"),
-        (format!("select max(n) as n from {v} group by k order by min(n)"), "!name the result differently"),
+        (format!("select max(n) as n from {v} group by k order by min(n)"), "-5"),
         ("select 95 >= all(array['9', '100'])".into(), "!cast its items"),
         ("select 95 >= all(array[9, 100]), '95' >= all(array['9', '100'])".into(), "false true"),
         (format!("select k as m from {v} order by -m"), "3"),

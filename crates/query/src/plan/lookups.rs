@@ -1,0 +1,105 @@
+//! Subqueries that DataFusion cannot plan as they are written, rewritten as ones that it can.
+
+use super::names::hidden;
+use crate::exact::function::Exact;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::functions_aggregate::expr_fn::{array_agg, first_value};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, Subquery, expr_rewriter::NamePreserver, ident, lit,
+};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator as Op, SetExpr, TableAliasColumnDef, TableFactor};
+use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
+use std::sync::Arc;
+
+/// DataFusion takes a correlated value only from an aggregate. So the rows of any other subquery become one here, and
+/// the function that is given makes the value of that aggregate's result.
+pub(super) fn aggregated(subquery: &mut Subquery) -> Result<Exact> {
+    let result = Expr::from(subquery.subquery.schema().qualified_field(0));
+    let (rows, aggregate, value) = match &*subquery.subquery {
+        LogicalPlan::Limit(limit) if limit.skip.is_none() && limit.fetch.as_deref() == Some(&lit(1i64)) => {
+            let sorted = match &*limit.input {
+                LogicalPlan::Projection(kept) if kept.expr == [result.clone()] => &kept.input,
+                _ => &limit.input,
+            };
+            match &**sorted {
+                LogicalPlan::Sort(sort) => (&sort.input, first_value(result, sort.expr.clone()), Exact::Nullable),
+                _ => (&limit.input, first_value(result, Vec::new()), Exact::Nullable),
+            }
+        }
+        rows if is_aggregate(rows) => return Ok(Exact::Nullable),
+        _ => (&subquery.subquery, array_agg(result), Exact::Only),
+    };
+    let total = LogicalPlanBuilder::from(rows.clone()).aggregate(Vec::<Expr>::new(), [aggregate])?;
+    subquery.subquery = Arc::new(total.build()?);
+    Ok(value)
+}
+
+fn is_aggregate(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
+            plan.inputs().into_iter().all(is_aggregate)
+        }
+        other => matches!(other, LogicalPlan::Aggregate(_)),
+    }
+}
+
+/// Works out the subqueries of an aggregate step below it, as results. DataFusion makes no joins for them within it.
+pub(super) fn below_aggregate(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Aggregate(step) = &plan else { return Ok(plan) };
+    let (input, names, mut moved) = (step.input.clone(), NamePreserver::new(&plan), Vec::new());
+    let mut moved_down = |part: Expr| match &part {
+        Expr::ScalarSubquery(value) if value.outer_ref_columns.is_empty() => Ok(Transformed::no(part)),
+        Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_) => {
+            let name = hidden("subquery", moved.len()).value;
+            moved.push(part.alias(&name));
+            Ok(Transformed::yes(ident(name)))
+        }
+        _ => Ok(Transformed::no(part)),
+    };
+    let plan = plan.map_expressions(|expr| {
+        let name = names.save(&expr);
+        match expr {
+            Expr::GroupingSet(_) => Ok(Transformed::no(expr)),
+            _ => Ok(expr.transform_down(&mut moved_down)?.update_data(|expr| name.restore(expr))),
+        }
+    })?;
+    if moved.is_empty() {
+        return Ok(plan.data);
+    }
+    let columns = input.schema().columns().into_iter().map(Expr::Column);
+    let input = LogicalPlanBuilder::from(input).project(columns.chain(moved))?.build()?;
+    Ok(plan.data.map_children(|_| Ok(Transformed::yes(input.clone())))?.data)
+}
+
+/// Makes an `EXISTS` of each `(a, b) IN (select ...)` in a filter, where unknown is as good as false.
+pub(super) fn rows_as_exists(condition: &mut ast::Expr) {
+    match condition {
+        ast::Expr::Nested(inner) => rows_as_exists(inner),
+        ast::Expr::BinaryOp { left, op: Op::And | Op::Or, right } => {
+            [left, right].into_iter().for_each(|side| rows_as_exists(side))
+        }
+        ast::Expr::InSubquery { expr, subquery, negated: false }
+            if let ast::Expr::Tuple(row) = &**expr
+                && let Some(test) = has_row(subquery, row) =>
+        {
+            *condition = test
+        }
+        _ => {}
+    }
+}
+
+fn has_row(rows: &ast::Query, row: &[ast::Expr]) -> Option<ast::Expr> {
+    let outline = Parser::new(&PostgreSqlDialect {}).try_with_sql("exists (select 1 from (select 1) t)");
+    let mut test = outline.ok()?.parse_expr().ok()?;
+    let ast::Expr::Exists { subquery, .. } = &mut test else { return None };
+    let SetExpr::Select(select) = &mut *subquery.body else { return None };
+    let TableFactor::Derived { subquery, alias: Some(alias), .. } = &mut select.from[0].relation else { return None };
+    // No name in `row` can be taken for one of these.
+    let names = (0..row.len()).map(|nth| hidden("", nth));
+    alias.columns = names.clone().map(|name| TableAliasColumnDef { name, data_type: None }).collect();
+    (**subquery, alias.name) = (rows.clone(), hidden("rows", 0));
+    let [left, right] = [names.map(ast::Expr::Identifier).collect(), row.to_vec()].map(ast::Expr::Tuple).map(Box::new);
+    select.selection = Some(ast::Expr::BinaryOp { left, op: Op::Eq, right });
+    Some(test)
+}
