@@ -150,7 +150,7 @@ impl Operation {
             Self::Divide => Ok(divide(&a, &b)),
             Self::Remainder => Ok(a % b),
             Self::Div => Ok(divide_to(&a, &b, 0).0),
-            Self::Power => power(a, small_whole(&b, "an exponent")?),
+            Self::Power => power(a, small_whole(&b, "unless it is DOUBLE PRECISION, an exponent")?),
             Self::Abs => Ok(a.abs()),
             Self::Sign => Ok((a.cmp(&BigDecimal::zero()) as i8).into()),
             Self::Round => rounded(RoundingMode::HalfUp),
@@ -171,7 +171,7 @@ fn small_whole(value: &BigDecimal, what: &str) -> Result<i64, QueryError> {
 fn power(base: BigDecimal, exponent: i64) -> Result<BigDecimal, QueryError> {
     let (digits, places) = base.into_bigint_and_exponent();
     if digits.bits() * exponent.unsigned_abs() > MAX_POWER_BITS || places * exponent.abs() > MAX_PLACES {
-        return invalid!("the power is too long for an exact number");
+        return invalid!("the power is too long for an exact number: cast it to DOUBLE PRECISION");
     }
     let raised = BigDecimal::new(digits.pow(exponent.unsigned_abs() as u32), places * exponent.abs());
     if exponent < 0 { Operation::Divide.on_any(1.into(), raised) } else { Ok(raised) }

@@ -23,7 +23,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     AggregateUDF, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, TryCast, Union,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
+    WindowFrameUnits, WindowFunctionDefinition, cast, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use std::sync::Arc;
@@ -193,6 +193,12 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             }
         }
         Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {}
+        // The simplifier cancels operands that look alike, even if they are NULL.
+        Expr::BinaryExpr(binary) if binary.op == Operator::BitwiseXor => {
+            let wrapped = |operand| Exact::Nullable.call(vec![operand]);
+            *binary.left = wrapped(std::mem::take(&mut binary.left));
+            *binary.right = wrapped(wrapped(std::mem::take(&mut binary.right)));
+        }
         Expr::BinaryExpr(binary) => {
             for operand in
                 [&mut binary.left, &mut binary.right].into_iter().filter(|_| binary.op == Operator::StringConcat)
@@ -247,7 +253,10 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => exact_subquery(expr, subquery, schema)?,
         Expr::ScalarSubquery(subquery) => return correlated::scalar(subquery.clone()),
         Expr::Exists(test) => correlated::check(&test.subquery, true)?,
-        Expr::AggregateFunction(call) => exact_aggregate(&mut call.func, &mut call.params.args, schema)?,
+        Expr::AggregateFunction(call) => {
+            floats::keep_extremes_finite(call, schema)?;
+            exact_aggregate(&mut call.func, &mut call.params.args, schema)?
+        }
         Expr::WindowFunction(call) => exact_window(call, schema)?,
         _ => {}
     }
@@ -265,9 +274,13 @@ fn is_regex(operator: Operator) -> bool {
 }
 
 /// DataFusion would cut a float's fraction off where PostgreSQL rounds, spell it differently, and let it overflow.
+/// Its casts of text to numbers could not be told from those that never fail.
 fn involves_ours(expr: &Expr, to: &DataType, schema: &DFSchema) -> Result<bool> {
     let from = expr.get_type(schema)?;
-    Ok(is_ours(to) || is_ours(&from) || from.is_floating() && (to.is_numeric() || to.is_string()))
+    Ok(is_ours(to)
+        || is_ours(&from)
+        || from.is_floating() && (to.is_numeric() || to.is_string())
+        || from.is_string() && to.is_numeric())
 }
 
 /// A literal is converted now, so that a malformed one is an error even where no row would reach it.
@@ -276,7 +289,7 @@ fn conversion(expr: Expr, to: &DataType, schema: &dyn ExprSchema) -> Result<Expr
     match expr {
         _ if from == *to => Ok(expr),
         _ if to.is_temporal() && !is_ours(&from) => times::converted(expr, &from, to),
-        _ if from.is_string() && (to.is_floating() || *to == DataType::Boolean) => Ok(cast(expr, to.clone())),
+        _ if from.is_string() && *to == DataType::Boolean => Ok(cast(expr, to.clone())),
         _ if !is_possible(&from, to) => invalid!("{from} cannot be cast to {to}"),
         Expr::Literal(value, _) => Ok(lit(ScalarValue::try_from_array(&convert(&value.to_array()?, to)?, 0)?)),
         _ => Ok(Exact::Cast(to.clone()).call(vec![expr])),
@@ -496,14 +509,11 @@ fn exact_window(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
         (WindowFunctionDefinition::WindowUDF(_), [value, _, default]) => choose_among(vec![value, default], schema)?,
         _ => {}
     }
+    windows::widen_range(call, schema)?;
     // DataFusion has no RANGE over bytes. With no offsets, GROUPS is the same frame.
-    let frame = &mut params.window_frame;
-    let first_key = params.order_by.first().map(|sort| sort.expr.get_type(schema)).transpose()?;
+    let frame = &mut call.params.window_frame;
+    let first_key = call.params.order_by.first().map(|sort| sort.expr.get_type(schema)).transpose()?;
     if frame.units == WindowFrameUnits::Range && first_key.is_some_and(|key| is_ours(&key)) {
-        let has_offset = |bound: &WindowFrameBound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow;
-        if has_offset(&frame.start_bound) || has_offset(&frame.end_bound) {
-            return invalid!("a RANGE frame over an exact number, address or hash cannot have an offset");
-        }
         frame.units = WindowFrameUnits::Groups;
     }
     Ok(())

@@ -3,8 +3,8 @@
 use super::times::text_of;
 use crate::exact::{NUMERIC, function::Exact};
 use datafusion::arrow::datatypes::DataType::{self, Boolean, Float32, Float64, Utf8};
-use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, case, cast, lit};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{Expr, ExprSchemable, case, cast, expr::AggregateFunction, lit};
 
 /// Whether a `real` meets another kind of number. An operator then takes both as `double precision`, where DataFusion
 /// would cut an integer to the seven digits of a `real`.
@@ -23,6 +23,16 @@ pub(super) fn align(operands: &mut [Expr], types: &mut [DataType], keeps_real: b
             (*operand, *from) = (cast(std::mem::take(operand), to.clone()), to.clone());
         }
     }
+}
+
+/// The grouped `min` and `max` of DataFusion start from the largest finite float, and misplace NaN.
+pub(super) fn keep_extremes_finite(call: &mut AggregateFunction, schema: &DFSchema) -> Result<()> {
+    if let ("min" | "max", [arg]) = (call.func.name(), &mut call.params.args[..])
+        && arg.get_type(schema)?.is_floating()
+    {
+        *arg = Exact::Finite.call(vec![std::mem::take(arg)]);
+    }
+    Ok(())
 }
 
 /// Spells an operand of `||`.

@@ -2,10 +2,9 @@
 
 use super::logic::is_logic;
 use crate::exact::{ADDRESS, NUMERIC, arithmetic::Operation, function::Exact, time::Clock};
-use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, case, lit, utils::split_binary_owned};
+use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, case, lit, utils::split_binary_owned, when};
 
 /// Whether `expr` divides by a value of the row, converts one to a type that may not hold it, or computes a float.
 pub(super) fn may_fail(expr: &Expr) -> bool {
@@ -15,7 +14,7 @@ pub(super) fn may_fail(expr: &Expr) -> bool {
             (_, Some((Exact::Apply(Divide | Div | Remainder), [_, divisor]))) => {
                 !super::exactness::is_constant(divisor)
             }
-            (_, Some((Exact::Cast(to), _))) => [ADDRESS, NUMERIC, DataType::Float32].contains(to) || to.is_integer(),
+            (_, Some((Exact::Cast(to), _))) => [ADDRESS, NUMERIC].contains(to) || to.is_numeric(),
             (_, Some((Exact::Finite | Exact::Time(Clock::Read(_)), _))) => true,
             _ => false,
         })
@@ -37,7 +36,24 @@ pub(super) fn guarded(expr: Expr) -> Result<Transformed<Expr>> {
     if may_fail(&expr) { expr.transform_down(guard) } else { Ok(Transformed::no(expr)) }
 }
 
-fn guard(expr: Expr) -> Result<Transformed<Expr>> {
+/// Evaluates an aggregate's arguments only for the rows that pass its `FILTER`.
+fn guard_arguments(call: &mut Expr) -> Result<bool> {
+    let (args, filter) = match call {
+        Expr::AggregateFunction(call) => (&mut call.params.args, &call.params.filter),
+        Expr::WindowFunction(call) => (&mut call.params.args, &call.params.filter),
+        _ => return Ok(false),
+    };
+    let Some(filter) = filter.as_deref().filter(|filter| !filter.is_volatile()) else { return Ok(false) };
+    for arg in args.iter_mut().filter(|arg| may_fail(arg)) {
+        *arg = when(filter.clone(), std::mem::take(arg)).end()?;
+    }
+    Ok(true)
+}
+
+fn guard(mut expr: Expr) -> Result<Transformed<Expr>> {
+    if guard_arguments(&mut expr)? {
+        return Ok(Transformed::yes(expr));
+    }
     let operator = match &expr {
         Expr::BinaryExpr(binary) if is_logic(&expr) && may_fail(&expr) => binary.op,
         _ => return Ok(Transformed::no(expr)),

@@ -7,7 +7,7 @@ use super::lineage::{self, Scope, Source};
 use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 
 /// The type that PostgreSQL gives to what is an integer here. Where two meet, the later one stands.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +55,9 @@ impl Place<'_> {
             (Expr::Case(case), _) => {
                 self.widest(case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).map(Box::as_ref))
             }
+            // The days between two dates, or an operation on bits.
+            (Expr::BinaryExpr(binary), _) if binary.op == Operator::Minus => Width::Integer,
+            (Expr::BinaryExpr(binary), _) => self.widest([&*binary.left, &*binary.right]),
             (Expr::Column(column), _) if self.is_operand && is_sum(column) => Width::Numeric,
             (Expr::Column(column) | Expr::OuterReferenceColumn(_, column), _) => {
                 of_sources(lineage::of_column(column, self.scope))
@@ -72,8 +75,12 @@ impl Place<'_> {
             "sum" if self.widest(args) == Width::Integer => Width::Bigint,
             "sum" | "date_part" | "factorial" => Width::Numeric,
             "coalesce" | "nullif" | "greatest" | "least" | "min" | "max" | "array_agg" => self.widest(args),
-            "lag" | "lead" | "first_value" | "last_value" | "nth_value" => self.widest(args.first()),
-            "character_length" | "strpos" | "ascii" | "ntile" => Width::Integer,
+            "gcd" | "lcm" | "bit_and" | "bit_or" | "bit_xor" => self.widest(args),
+            "mode" | "percentile_disc" | "lag" | "lead" | "first_value" | "last_value" | "nth_value" => {
+                self.widest(args.first())
+            }
+            "character_length" | "strpos" | "ascii" | "ntile" | "grouping" => Width::Integer,
+            "octet_length" | "bit_length" | "cardinality" | "array_length" => Width::Integer,
             _ => Width::Bigint,
         }
     }

@@ -6,7 +6,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{AggregateFunctionParams, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+    Expr, ExprSchemable, LogicalPlan, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast,
 };
 use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Select, WindowSpec, WindowType, visit_expressions_mut};
 use std::ops::ControlFlow;
@@ -69,11 +69,6 @@ pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()>
     let (frame, key) = (&call.params.window_frame, call.params.order_by.first());
     let is_by_date = key.is_some_and(|key| matches!(key.expr.get_type(schema), Ok(DataType::Date32)));
     match name {
-        _ if frame.units == WindowFrameUnits::Range
-            && [&frame.start_bound, &frame.end_bound].into_iter().any(is_unfit) =>
-        {
-            invalid!("the offset of a RANGE needs a number or a time to order by, and must be below 2^62")
-        }
         _ if is_by_date && [&frame.start_bound, &frame.end_bound].into_iter().any(has_hours) => {
             invalid!("a RANGE over dates takes whole days: cast them to timestamp")
         }
@@ -89,12 +84,22 @@ pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()>
     }
 }
 
-/// A sum that overflows would take the rows with a NULL key into the frame.
-fn is_unfit(bound: &WindowFrameBound) -> bool {
-    use WindowFrameBound::{Following, Preceding};
-    let (Preceding(offset) | Following(offset)) = bound else { return false };
-    let is_measure = offset.data_type().is_numeric() || offset.data_type().is_temporal();
-    !offset.is_null() && (!is_measure || matches!(offset, ScalarValue::Int64(Some(size)) if *size >= 1 << 62))
+/// Gives a `RANGE` with offsets a key to which they can be added. DataFusion takes a sum that overflows for the end of
+/// the partition, and an offset from text for none.
+pub(super) fn widen_range(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
+    let frame = &call.params.window_frame;
+    let is_offset = |bound: &WindowFrameBound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow;
+    if frame.units != WindowFrameUnits::Range || !(is_offset(&frame.start_bound) || is_offset(&frame.end_bound)) {
+        return Ok(());
+    }
+    for key in &mut call.params.order_by {
+        match key.expr.get_type(schema)? {
+            from if from.is_integer() => key.expr = cast(std::mem::take(&mut key.expr), DataType::Decimal128(38, 0)),
+            from if from.is_numeric() || from.is_temporal() => {}
+            _ => return invalid!("a RANGE with an offset needs an integer, a float or a time to order by"),
+        }
+    }
+    Ok(())
 }
 
 /// DataFusion would drop them when it adds them to a date.

@@ -83,6 +83,7 @@ async fn arithmetic_is_exact_or_fails() {
         ("select row_number() over () - 2 from m", "-1"),
         ("select sum(block) / 2, count(*) / 2, sum(block) - 1 from m", "19.5 1 38"),
         ("select count(*) from generate_series(1, 2 * 3)", "6"),
+        ("select x # x, x # (x # 1) from (select nullif(block, block) x from m)", "null null"),
         ("select 1 << 70", "!lose bits"),
         ("select 7 / 2, -7 / 2, 7.0 / 2, -7.5 % 2, 0.1 + 0.2, 1 / 1024.0", "3 -3 3.5 -1.5 0.3 0.0009765625"),
         (
@@ -222,6 +223,7 @@ async fn floats_are_converted_and_spelt_as_in_postgres() {
         ("select amount::real from m", "!out of range"),
         ("select 1e-300::float::real", "!out of range"),
         ("select floor(log(3, 243)), floor(log(10.0, 1000)), log(block, 1728) from m order by block", "5.0 3.0 3.0"),
+        ("select min(coalesce(nullif(block, block)::float, 'Infinity')) from m group by token", "!no float can hold"),
         ("select log(1, 5)", "!division by zero"),
         ("select lag(block, 1, 0.5::float) over (order by block) from m order by block", "0.5"),
         ("select 100::float union select '7' order by 1", "7.0"),
@@ -285,21 +287,39 @@ async fn grouping_sets_take_positions_and_brackets() {
 }
 
 #[tokio::test]
-async fn a_range_whose_ends_cannot_be_computed_is_refused() {
+async fn a_range_may_reach_past_the_largest_integer() {
+    let count = |key: &str, frame: &str| {
+        format!("select count(*) over (order by {key} range {frame}) from m order by block desc")
+    };
     let cases = over_edges(&[
-        (
-            "select count(*) over (order by nullif(block, 12) range between current row and 9223372036854775807 following) from m",
-            "!2^62",
-        ),
-        ("select count(*) over (order by block::text range 1 preceding) from m", "!a number or a time"),
+        (&count("nullif(block, 12)", "between current row and 9223372036854775807 following"), "1"),
+        (&count("(nullif(block, 12) + 32753)::smallint", "between current row and 5 following"), "1"),
+        (&count("(block + 2147483633)::int desc", "between 9 preceding and 5 preceding"), "0"),
+        (&count("block::text", "1 preceding"), "!a float or a time"),
     ]);
     Cluster::new().await.expect(&cases).await;
 }
 
 #[tokio::test]
-async fn a_row_that_is_not_returned_fails_no_cast() {
+async fn sums_of_small_integers_divide_as_integers() {
+    let over_four = |value: &str| format!("select x / 4 from (select {value} x from m)");
+    let cases = over_edges(&[
+        (&over_four("sum(block_time::date - (block_time - interval '7 days')::date)"), "5"),
+        (&over_four("sum(block::int & 15)"), "9"),
+        (&over_four("sum(block & 15)"), "9.75"),
+        (&over_four("sum(octet_length(block::text))"), "1"),
+        (&over_four("mode() within group (order by round(block + 1))"), "3.25"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn a_row_that_is_left_out_fails_no_query() {
     let cases = over_edges(&[
         ("select amount::bigint from e order by block limit 1", "0"),
+        ("select sum(6 / (block - 12)) filter (where block <> 12) from m group by token", "9"),
+        ("select max(amount::bigint) filter (where amount < 1) over () from e", "0"),
+        ("select count(*) from (values ('1'), ('x')) v(s) where s ~ '^[0-9]+$' and s::int > 0 and s::float > 0", "1"),
         ("select data::numeric from events order by data::text, block limit 1", "0"),
         ("select count(*) > 0 from events where length(data) = 66 and data::numeric > 5", "true"),
     ]);
