@@ -1,5 +1,6 @@
 //! Plans and runs one user's statements at one bound.
 
+use crate::exact::function::Exact;
 use crate::plan::{exactness, finish::finished, limits::Checker, names, narrowing::narrow, size, syntax};
 use crate::scatter::Scattering;
 use crate::tables::{Tables, registries::HoldingsFunction, scan::work};
@@ -10,13 +11,15 @@ use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList, SchemaProvider,
 };
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::{SessionState, context::SQLOptions};
-use datafusion::logical_expr::{LogicalPlan, simplify::SimplifyContext};
+use datafusion::logical_expr::{Expr, LogicalPlan, simplify::SimplifyContext};
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::sql::{parser, sqlparser::ast::Statement};
 use futures::{StreamExt, stream::BoxStream};
 use ledger::User;
+use std::collections::HashMap;
 use std::sync::Arc;
 use tokio::sync::mpsc::Sender;
 use tokio::time::{Instant, timeout_at};
@@ -116,10 +119,11 @@ impl Session {
         let (session, sql) = (self.clone(), sql.into());
         run_on(&self.engine.quick.threads.handle, async move {
             let plan = session.parse(sql, None).await?;
-            let types = plan.get_parameter_types()?;
+            let mut types = plan.get_parameter_types()?;
+            let plan = session.coerce(exactness::make_exact(plan)?)?;
+            widen_parameters(&plan, &mut types)?;
             let count = types.keys().filter_map(|name| name.strip_prefix('$')?.parse::<u16>().ok()).max().unwrap_or(0);
             let parameters = (1..=count).map(|nth| types.get(&format!("${nth}")).cloned().flatten()).collect();
-            let plan = session.coerce(exactness::make_exact(plan)?)?;
             Ok(Description { columns: shown(plan.schema().as_arrow()), parameters })
         })
         .await
@@ -246,6 +250,27 @@ impl Session {
         let planner = Scattering { state, cluster: self.engine.cluster.clone() };
         Ok(planner.plan(narrow(plan, &planner).await?).await?)
     }
+}
+
+/// The planner types a parameter by a first guess at what it meets, which may be an integer where the end has fractions.
+fn widen_parameters(plan: &LogicalPlan, types: &mut HashMap<String, Option<DataType>>) -> Result<(), QueryError> {
+    let mut widen = |expr: &Expr| {
+        let (operand, to) = match (expr, Exact::of(expr)) {
+            (Expr::Cast(cast), _) => (&*cast.expr, cast.field.data_type()),
+            (_, Some((Exact::Cast(to), [operand]))) => (operand, to),
+            _ => return Ok(TreeNodeRecursion::Continue),
+        };
+        if let Expr::Placeholder(parameter) = operand
+            && let Some(Some(from)) = types.get_mut(&parameter.id)
+            && from.is_integer()
+            && (*to == crate::NUMERIC || to.is_floating())
+        {
+            *from = to.clone();
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut widen)))?;
+    Ok(())
 }
 
 /// A row for each line of the plan.

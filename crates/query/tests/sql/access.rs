@@ -170,6 +170,13 @@ async fn statements_are_described_and_then_run_with_parameters() {
     let described = session.describe(sql).await.unwrap();
     assert_eq!(described.columns.field(0).data_type(), &query::NUMERIC);
     assert_eq!(described.parameters[1..3], [Some(query::ADDRESS), Some(query::NUMERIC)]);
+    // asyncpg cuts the fraction off a number that it is told to send as an integer.
+    let ratio = "select token from transfers where block < $1 group by 1 having sum(block) / count(*) > $2
+        and $3 in (select case when block > 0 then block else 0.5 end from blocks)
+        and max(case when block > 0 then block else 0.5::float8 end) > $4";
+    let types: Vec<_> = session.describe(ratio).await.unwrap().parameters;
+    let types: Vec<_> = types.iter().map(|it| it.as_ref().map(query::type_name)).collect();
+    assert_eq!(types, ["bigint", "numeric", "numeric", "double precision"].map(Some));
     let text = |text: &str| Param::Text(text.into());
     let params = |block| {
         vec![
