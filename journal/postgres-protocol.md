@@ -70,6 +70,9 @@ changed after they had been described.
   stands, and an answer that is not described again is held to the last description.
 - In text, a column described as `bigint` could hold `2.5`. pg8000 raised an error in the middle of the answer, and from then
   on gave each query the rows of an earlier one.
+- asyncpg cuts the fraction off a number that it is told to send as an integer. In `sum(x) / count(*) > $1` it was told so,
+  because the planner types a parameter before the quotient becomes exact. Beside a bare `sum` of integers or an `extract` of
+  hours, a parameter is still a `bigint`, as they are.
 - A `bytea` parameter was text, so `md5` and `octet_length` read its hex. Years before 1 were written in ISO 8601's way, and
   node's `pg` made NULL of such a date.
 - Execute's row limit did not hold for `FETCH`. PostgreSQL keeps the unsent rows, so that the cursor ends after the whole

@@ -479,13 +479,13 @@ async fn catalogue_answers_as_postgres_does(session: &Session) -> Result<()> {
         ("SELECT ARRAY(SELECT inhseqno FROM pg_inherits) IS NULL", "f"),
         ("SELECT array_to_string(options, ',') FROM (SELECT ARRAY['a', 'b'] AS options) o, pg_database", "a,b"),
         ("SELECT has_table_privilege('funds', 'SELECT'), has_table_privilege('admin', 'funds', 'INSERT')", "t|f"),
+        ("SELECT bool_and(current_setting(name) IS NOT DISTINCT FROM setting) FROM pg_settings", "t"),
         ("SELECT pg_size_pretty(1024), quote_ident('from'), 'abc'::\"char\"", "1024 bytes|\"from\"|a"),
     ] {
         assert_eq!(session.rows(sql).await?.join(" "), wanted, "{sql}");
     }
     assert!(session.refusal("SELECT (SELECT relname FROM pg_class)").await.contains("more than one row"));
     for unsupported in [
-        "SELECT bool_and(current_setting(name) = setting) FROM pg_settings",
         "SELECT count(DISTINCT to_regclass(table_name)) FROM information_schema.tables",
         "SELECT array_upper(ARRAY[1, 2], 2) FROM pg_database",
         "SELECT set_config('ledgerproof.at', '5', false)",
