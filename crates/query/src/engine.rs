@@ -3,7 +3,7 @@
 use crate::exact::{distinct::CountDistinct, percentile::Percentile, picking::Picking, spread::Spread, sum::Summing};
 use crate::memory::{MERGED_FILES, Pool};
 use crate::plan::functions::{Planner, deferred};
-use crate::plan::{keys::ForgetKeys, rules, stars::SharedFirst};
+use crate::plan::{keys::ForgetKeys, rules, scopes::BareNames, stars::SharedFirst};
 use crate::scatter::Cluster;
 use crate::tables::series::SeriesFunction;
 use crate::threads::{HomeStore, Threads};
@@ -208,7 +208,9 @@ fn exact_state(plain: SessionState) -> SessionState {
         aggregates.retain(|theirs| theirs.name() != function.name());
         aggregates.push(Arc::new(function));
     }
-    let planners = [vec![Arc::new(Planner) as Arc<dyn ExprPlanner>], Defaults::default_expr_planners()].concat();
+    let planners =
+        [vec![Arc::new(BareNames) as Arc<dyn ExprPlanner>, Arc::new(Planner)], Defaults::default_expr_planners()]
+            .concat();
     SessionStateBuilder::new_from_existing(plain)
         .with_scalar_functions(scalars)
         .with_aggregate_functions(aggregates)

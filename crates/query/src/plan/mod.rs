@@ -36,6 +36,7 @@ mod quotients;
 mod refusals;
 mod repeats;
 pub(crate) mod rules;
+pub(crate) mod scopes;
 pub(crate) mod size;
 mod sorting;
 pub(crate) mod stars;

@@ -23,13 +23,19 @@ pub enum Param {
 /// Refuses all but queries, fills in `params` if they are given, and keeps every literal exact.
 pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
     statement
-        .visit(&mut Preparer { params })
+        .visit(&mut Preparer { params, enclosing: 0 })
         .break_value()
         .map_or_else(|| super::windows::check_inherited(statement), Err)
 }
 
 struct Preparer<'a> {
     params: Option<&'a [Param]>,
+    /// The open expressions and lateral subqueries. A query within one can name an outer row.
+    enclosing: usize,
+}
+
+fn is_lateral(relation: &TableFactor) -> bool {
+    matches!(relation, TableFactor::Derived { lateral: true, .. })
 }
 
 fn flow(result: Result<(), QueryError>) -> ControlFlow<QueryError> {
@@ -55,6 +61,9 @@ impl VisitorMut for Preparer<'_> {
     }
 
     fn post_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
+        if self.enclosing > 0 {
+            super::scopes::mark(select);
+        }
         super::stars::mark(select);
         flow(super::groupings::spell_out(select).and_then(|()| super::windows::inherit(select)))
     }
@@ -68,11 +77,13 @@ impl VisitorMut for Preparer<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
+        self.enclosing += usize::from(is_lateral(relation));
         super::names::name_function(relation);
         flow(super::using::check_nested(relation))
     }
 
     fn post_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
+        self.enclosing -= usize::from(is_lateral(relation));
         flow(refusals::check_relation(relation).map(|()| super::keys::mark(relation)))
     }
 
@@ -90,7 +101,13 @@ impl VisitorMut for Preparer<'_> {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<QueryError> {
+        self.enclosing += 1;
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<QueryError> {
+        self.enclosing -= 1;
         let typed = |item: Expr, to: DataType| self.rewrite(cast(item, to));
         flow(super::lists::spell_out(expr, typed))?;
         let written = std::mem::replace(expr, Expr::value(Value::Null));

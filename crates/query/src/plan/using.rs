@@ -3,12 +3,12 @@
 //! DataFusion keeps both sides' columns and picks one for the bare name, without regard to which side an outer join
 //! fills with NULL, and in `WHERE` it calls the name ambiguous. So the name is replaced with what it stands for.
 
-use super::names::{arguments, call, name_of, normalized};
+use super::names::{arguments, call, name_columns, name_of, normalized, shown};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Ident, Join, JoinConstraint, JoinOperator, OrderBy, OrderByKind, Query, ReplaceSelectElement,
-    ReplaceSelectItem, Select, SelectItem, SetExpr, Spanned, TableAlias, TableFactor, TableWithJoins, VisitMut,
-    VisitorMut,
+    BinaryOperator, Distinct, Expr, Ident, Join, JoinConstraint, JoinOperator, OrderBy, OrderByKind, Query,
+    ReplaceSelectElement, ReplaceSelectItem, Select, SelectItem, SetExpr, Spanned, TableAlias, TableFactor,
+    TableWithJoins, VisitMut, VisitorMut,
 };
 use std::{collections::BTreeMap, ops::ControlFlow};
 
@@ -46,25 +46,34 @@ fn resolve_select(select: &mut Select, order: Option<&mut OrderBy>) -> Result<()
     if shared.meanings.is_empty() {
         return Ok(());
     }
-    let is_output = |name: &Ident| {
+    // Results are named after what was written.
+    name_columns(&mut select.projection);
+    let is_alias = |name: &Ident| {
+        let is_named = |alias| shown(&normalized(alias)) == normalized(name);
+        select.projection.iter().any(|item| matches!(item, SelectItem::ExprWithAlias { alias, .. } if is_named(alias)))
+    };
+    let is_column = |name: &Ident| {
         select.projection.iter().any(|item| match item {
-            SelectItem::UnnamedExpr(expr @ (Expr::Identifier(_) | Expr::CompoundIdentifier(_))) => {
-                name_of(expr) == Some(normalized(name))
-            }
-            SelectItem::ExprWithAlias { alias, .. } => normalized(alias) == normalized(name),
+            SelectItem::UnnamedExpr(column) => name_of(column) == Some(normalized(name)),
             other => matches!(other, SelectItem::Wildcard(_)),
         })
     };
     if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order {
         keys.iter_mut()
-            .filter(|key| !matches!(&key.expr, Expr::Identifier(name) if is_output(name)))
+            .filter(|key| !matches!(&key.expr, Expr::Identifier(name) if is_alias(name) || is_column(name)))
+            .for_each(|key| shared.replace_in(key));
+    }
+    let mut distinct = select.distinct.take();
+    if let Some(Distinct::On(keys)) = &mut distinct {
+        keys.iter_mut()
+            .filter(|key| !matches!(key, Expr::Identifier(name) if is_alias(name)))
             .for_each(|key| shared.replace_in(key));
     }
     select.projection.iter_mut().try_for_each(|item| shared.keep_name(item))?;
     // A join's own condition may only use what the joins before it share, and `learn` has seen to that.
     let from = std::mem::take(&mut select.from);
     shared.replace_in(select);
-    select.from = from;
+    (select.from, select.distinct) = (from, distinct);
     Ok(())
 }
 

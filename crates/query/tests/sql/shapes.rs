@@ -39,6 +39,9 @@ async fn joins_by_name_compare_the_right_columns() {
         ("select count(*) from @b full join @a using (k) natural join @c", "!write USING"),
         ("select * from (@a join @b using (k)) j", "!cannot have an alias"),
         ("select count(*) from @a join @b", "!needs ON or USING"),
+        ("select count(*) from (select k::int from @a full join @b using (k)) t natural join @c", "2"),
+        ("select count(*) from (select distinct on (k) w as k from @a full join @b using (k)) t", "4"),
+        ("select k::text from (values (9), (10)) x(k) join (values (9), (10)) y(k) using (k) order by k", "10"),
     ])
     .await;
 }
@@ -132,6 +135,18 @@ async fn exists_and_in_can_be_results_and_in_can_take_a_row() {
         ("select count(*) from @a where (k, v - 13) in (select k, w from @b) or k = 1", "2"),
         ("select count(*) from @a where not (k, v) in (select k, w from @b)", "!invalid"),
         ("select count(*) from events where (block, tx_index) in (select 600, 0)", "!past_watermark"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_name_that_two_tables_of_a_subquery_have_is_not_taken_from_the_outer_row() {
+    expect(&[
+        ("select count(*) from @c where exists (select 1 from @a natural join @b where k = 3)", "!k is ambiguous"),
+        ("select count(*) from @c where exists (select 1 from @a, @b where k = 3)", "!k is ambiguous"),
+        ("select count(*) from @c, lateral (select w from @a, @b where k = 3) l", "!k is ambiguous"),
+        ("select count(*) from @c where exists (select 1 from @a, @b where a.k = c.k and u > w)", "1"),
+        ("select count(*) from @c where exists (select 1 from @a join @b using (k) where k = 3)", "0"),
     ])
     .await;
 }
