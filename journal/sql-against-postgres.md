@@ -96,6 +96,8 @@ at each link in a chain of full joins with `USING`. The last is now one flat cal
 
 What is left grows as a power of the size, and not by doubling. In an unoptimised build on a busy machine, 100 joins took 5 s,
 160 windows 13 s, and 40 CTEs that each compute and filter a column 5 s. Only a process for each query could stop those.
+A check of the deadline between optimiser rules was tried and dropped. One rule took 83% of the planning of 100 joins, and the
+optimiser took only 16% of it for the windows and the CTEs.
 
 ## Functions on times, text and lists
 
@@ -148,3 +150,26 @@ silently turn existing shares into 0.
 
 Some differences were PostgreSQL's. It gives `stddev` of large integers no fraction, merges distinct values of `amount / 1e18` by
 rounding them, and finds a correlation of 0.6 with a constant.
+
+## Joins, subqueries and names
+
+Of 1,163 probes, many written while reading DataFusion's planner against its parser's tree, 43 had another answer. 34 are now right or
+refused, and `docs/sql.md` lists the rest. None of the faults was in scan pruning, ledger counts, ordered scans or top-N.
+
+| Query | Gave | Now |
+|---|---|---|
+| `a.k is not distinct from b.k and c.k = a.k` | One rule for NULL in all of a join's keys, so rows were added or lost | Such keys are found only in the finished plan |
+| `join lateral (...) l using (k)` | The key was dropped | A condition |
+| `distinct on (1)` | One row | By the first result |
+| A union with `LIMIT` in any CTE of a `WITH RECURSIVE` | Every row | The limit |
+| `(select k::int from c) t` within a subquery, or a name that two of its tables have | `k` was the outer row's | The inner `k`; refused |
+| `k::text ... using (k) order by k`; `case ... else k end ... order by k` | Sorted by the column | By the result |
+| `natural join` after a full join with `USING` | Compared with one side | Refused |
+| `x / 2` over `select 1 x except select 2.0` | 0 | 0.5 |
+
+**Made-up names end with their query.** An unnamed result gets a name that hides no column of its own query. Enclosing queries saw
+that name too, and so looked further out for the real one. Each subquery and CTE now shows the names that a client would see.
+
+**A look-up is an aggregate.** DataFusion joins a correlated value only if it comes from an aggregate. `LIMIT 1` becomes
+`first_value`, and any other becomes `array_agg`, whose length is checked after the join. Checking it inside would fail on repeats
+that no outer row asks for, and a second subquery to count them would double the plan at each level of nesting.
