@@ -7,7 +7,7 @@ use super::lineage::{self, Scope, Source};
 use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 
 /// The type that PostgreSQL gives to what is an integer here. Where two meet, the later one stands.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,6 +96,15 @@ fn of_type(data_type: &DataType) -> Width {
 
 fn of_sources(sources: Vec<Source>) -> Width {
     let of_source = |source| match source {
+        // The planner casts each cell to the type of its column.
+        Source::Computed(Expr::Cast(cell), LogicalPlan::Values(_))
+            if matches!(
+                cell.expr.get_type(&DFSchema::empty()),
+                Ok(DataType::Null | DataType::Int16 | DataType::Int32)
+            ) =>
+        {
+            Width::Integer
+        }
         Source::Computed(expr, step) => Place { scope: &step.inputs(), is_operand: false }.width(expr),
         Source::Given(step, index) => of_type(step.schema().field(index).data_type()),
     };

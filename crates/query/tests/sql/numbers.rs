@@ -306,6 +306,8 @@ async fn sums_of_small_integers_divide_as_integers() {
     let cases = over_edges(&[
         (&over_four("sum(block_time::date - (block_time - interval '7 days')::date)"), "5"),
         (&over_four("sum(block::int & 15)"), "9"),
+        (&over_four("(select sum(n) from (values (7), (null), (2::int)) v(n))"), "2"),
+        (&over_four("(select sum(n) from (values (7), (2::bigint)) v(n))"), "2.25"),
         (&over_four("sum(block & 15)"), "9.75"),
         (&over_four("sum(octet_length(block::text))"), "1"),
         (&over_four("mode() within group (order by round(block + 1))"), "3.25"),
