@@ -126,7 +126,7 @@ windows. Differences of times, which are what is grouped in practice, have only 
 
 ## Numbers, aggregates and frames
 
-About 170 templates, each filled with every type of number, function or frame that fits it, made 9,457 probes. 239 differed. Frames
+About 150 templates, each filled with every type of number, function or frame that fits it, made 9,457 probes. 239 differed. Frames
 and grouping sets were nearly clean, and most faults lay where floats meet other types.
 
 | Query | Gave | Now |
@@ -147,6 +147,8 @@ of text beside the condition that guards it. Each now waits. A cast in `WHERE` c
 **Three differences stay because 0.1.0 promised them:** `numeric(p, s)` ignores `p`, a `numeric` has no trailing zeros, and a `sum`
 written under `/` keeps its fraction. Enforcing `p` would only turn right answers into errors, and dropping the fraction would
 silently turn existing shares into 0.
+
+Exact `stddev` has a cost: a query over 3M integers took 4 s of CPU in a test build, and 1 s with a cast to floats.
 
 Some differences were PostgreSQL's. It gives `stddev` of large integers no fraction, merges distinct values of `amount / 1e18` by
 rounding them, and finds a correlation of 0.6 with a constant.
