@@ -1,6 +1,6 @@
 //! The last rewrites of an optimised plan. Each would hide something from the optimiser.
 
-use super::{budget, guards, moves, postponing::postponed};
+use super::{budget, guards, moves, postponing::postponed, repeats};
 use crate::exact::number::{Number, POWERS_OF_TEN};
 use crate::exact::{ADDRESS, HASH, NUMERIC, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
 use crate::exact::{arithmetic::Operation, sum::Summing};
@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
     let keyed = moves::with_all_keys(postponed(plan.clone())?)?;
-    let quickened = rewritten(keyed, &mut |expr, schema| expr.transform_up(|part| quicker(part, schema)))?;
+    let ordered = rewritten(keyed, &mut |expr, schema| expr.transform_up(|part| repeats::each_key_once(part, schema)))?;
+    let quickened = rewritten(ordered, &mut |expr, schema| expr.transform_up(|part| quicker(part, schema)))?;
     budget::shared(rewritten(quickened, &mut |expr, _| guards::guarded(expr))?)
 }
 

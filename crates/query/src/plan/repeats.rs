@@ -1,9 +1,12 @@
 //! Steps at which DataFusion would leave out the wrong rows.
 
-use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, JoinType, NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
-use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, Limit, LogicalPlan, LogicalPlanBuilder, lit};
-use std::sync::Arc;
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, Limit, LogicalPlan, LogicalPlanBuilder, lit,
+};
+use std::{collections::HashSet, sync::Arc};
 
 /// `join` must come straight from the SQL planner, for which only `EXCEPT` and `INTERSECT` match NULL with NULL.
 pub(super) fn is_set_operation(join: &Join) -> bool {
@@ -39,4 +42,19 @@ pub(super) fn keep_order(mut limit: Limit) -> LogicalPlan {
         limit.fetch = Some(Box::new(lit(1i64 << 50)));
     }
     LogicalPlan::Limit(limit)
+}
+
+/// Drops each key of an aggregate's order that repeats an earlier one, which would make `first_value` panic.
+pub(super) fn each_key_once(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let Expr::AggregateFunction(call) = &mut expr else { return Ok(Transformed::no(expr)) };
+    let (keys, mut seen) = (&mut call.params.order_by, HashSet::new());
+    let written = keys.len();
+    let plain = |part| match part {
+        Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
+        Expr::Cast(cast) if cast.expr.get_type(schema)? == *cast.field.data_type() => Ok(Transformed::yes(*cast.expr)),
+        other => Ok(Transformed::no(other)),
+    };
+    keys.retain(|key| key.expr.clone().transform_up(plain).map_or(true, |key| seen.insert(key.data)));
+    let has_changed = keys.len() < written;
+    Ok(Transformed::new_transformed(expr, has_changed))
 }

@@ -52,6 +52,8 @@ async fn keys_mean_the_results_and_columns_that_postgres_takes_them_for() {
         ("select count(*) from (select distinct on (1) k, v from @a) t", "4"),
         ("select distinct on (1) k % 2, v from @a order by 1, 2 desc", "0 null"),
         ("select count(*) from (select distinct on (time) time::date from blocks where block < 9) t", "1"),
+        ("select distinct on (k) k, v from @a order by k, v::bigint desc, v offset 1", "2 null"),
+        ("select distinct on (token) amount from transfers order by token, amount, amount desc", "0"),
         ("select distinct on (2) *, 1 from @a", "!no * before it"),
         ("select case when k > 1 then -k else k end from @a order by k", "-4"),
         ("select (select max(-k) as v from @c where c.k = a.k) from @a order by v", "-1"),
