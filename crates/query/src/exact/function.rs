@@ -3,7 +3,7 @@
 use super::arithmetic::Operation;
 use super::convert::{convert, try_convert};
 use super::float;
-use super::pattern::with_backslashes;
+use super::pattern::{self, with_backslashes};
 use super::regex::{self, Search};
 use super::time::Clock;
 use crate::error::invalid;
@@ -32,6 +32,8 @@ pub(crate) enum Exact {
     /// See [`regex::for_operator`].
     Regex,
     Search(Search),
+    /// See [`pattern::parts`].
+    Part,
     /// Its argument, unless that is too large.
     Limited(Size),
     /// Its argument, which the simplifier then cannot combine with its neighbours.
@@ -92,6 +94,7 @@ impl ScalarUDFImpl for Exact {
             Self::Time(_) => "exact_time",
             Self::Pattern(_) | Self::Regex => "pattern",
             Self::Search(_) => "search",
+            Self::Part => "part",
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
             Self::Only => "only",
@@ -118,7 +121,7 @@ impl ScalarUDFImpl for Exact {
             Self::Apply(operation) => operation.result_type(args),
             Self::Cast(to) | Self::TryCast(to) => to.clone(),
             Self::Time(clock) => clock.result_type(&args[0]),
-            Self::Pattern(_) | Self::Regex => DataType::Utf8,
+            Self::Pattern(_) | Self::Regex | Self::Part => DataType::Utf8,
             Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
             Self::Only if let DataType::List(item) = &args[0] => item.data_type().clone(),
@@ -154,6 +157,7 @@ impl ScalarUDFImpl for Exact {
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,
             Self::Regex => regex::for_operator(&args[0])?,
             Self::Search(search) => search.apply(&args, if is_constant { 1 } else { call.number_rows })?,
+            Self::Part => pattern::parts(&args, if is_constant { 1 } else { call.number_rows })?,
             Self::Limited(size) => size.check(&args[0], is_constant, call.number_rows).map(|()| args[0].clone())?,
             Self::Varying if is_constant => {
                 return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());

@@ -1,9 +1,12 @@
 //! Intervals as PostgreSQL reads, writes and multiplies them. Arrow drops fractions, and reads no `01:30:00`.
 
-use super::{convert::strict_cast, time::INTERVAL};
+use super::convert::{convert, strict_cast};
+use super::{NUMERIC, number, number::Number, numbers, time::INTERVAL};
 use crate::{QueryError, error::invalid};
-use datafusion::arrow::array::{Array, AsArray, IntervalMonthDayNanoArray};
+use bigdecimal::num_bigint::BigInt;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray};
 use datafusion::arrow::datatypes::{DataType, DurationMicrosecondType, IntervalMonthDayNano as Interval, TimeUnit};
+use std::sync::Arc;
 
 const SECOND: i64 = 1_000_000_000;
 const DAY_MICROS: i64 = 86_400_000_000;
@@ -35,6 +38,48 @@ pub fn intervals(column: &dyn Array) -> Result<IntervalMonthDayNanoArray, QueryE
     let split = |micros: i64| Interval::new(0, (micros / DAY_MICROS) as i32, micros % DAY_MICROS * 1000);
     let micros = strict_cast(column, &DataType::Duration(TimeUnit::Microsecond))?;
     Ok(micros.as_primitive::<DurationMicrosecondType>().unary(split))
+}
+
+/// The room that each part of an interval has within one number. No sum of 2^63 of them overflows it.
+const PART_BITS: u32 = 128;
+
+/// Numbers that add up as these values do. DataFusion's sums of intervals wrap.
+pub(super) fn as_terms(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
+    match values.data_type() {
+        DataType::Duration(_) => convert(&strict_cast(values, &DataType::Int64)?, &NUMERIC),
+        DataType::Interval(_) => {
+            let intervals = intervals(values)?;
+            numbers(values.len(), |row, out| {
+                let Interval { months, days, nanoseconds } = intervals.value(row);
+                let term = (((BigInt::from(months) << PART_BITS) + days) << PART_BITS) + nanoseconds;
+                if intervals.is_valid(row) { number::write_decimal(&term.into(), out) } else { Ok(()) }
+            })
+        }
+        _ => convert(values, &NUMERIC),
+    }
+}
+
+/// The reverse of [`as_terms`].
+pub(super) fn from_terms(totals: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
+    let interval = |bytes| {
+        let mut rest = Number::read(bytes)?.to_decimal().with_scale(0).into_bigint_and_exponent().0;
+        let mut next_part = || {
+            let higher: BigInt = (&rest + (BigInt::from(1) << (PART_BITS - 1))) >> PART_BITS;
+            std::mem::replace(&mut rest, higher.clone()) - (higher << PART_BITS)
+        };
+        match (next_part().try_into(), next_part().try_into(), next_part().try_into()) {
+            (Ok(nanoseconds), Ok(days), Ok(months)) => Ok(Interval::new(months, days, nanoseconds)),
+            _ => invalid!("an interval is too long"),
+        }
+    };
+    match to {
+        DataType::Duration(_) => strict_cast(&convert(totals, &DataType::Int64)?, to),
+        DataType::Interval(_) => {
+            let all = totals.as_binary::<i64>().iter().map(|bytes| bytes.map(interval).transpose());
+            Ok(Arc::new(all.collect::<Result<IntervalMonthDayNanoArray, QueryError>>()?))
+        }
+        _ => convert(totals, to),
+    }
 }
 
 /// An interval as PostgreSQL writes it, such as `1 mon 2 days 03:00:00`.

@@ -1,9 +1,9 @@
-//! `LIKE` with another escape character than the backslash, which is the only one that Arrow knows.
+//! `LIKE` with another escape character than the backslash, which is the only one that Arrow knows, and `split_part`.
 
 use super::convert::strict_cast;
 use crate::{QueryError, error::invalid};
-use datafusion::arrow::array::{ArrayRef, AsArray, StringArray};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use std::sync::Arc;
 
 /// `LIKE` patterns that use `escape`, as ones that use a backslash.
@@ -24,4 +24,28 @@ pub(crate) fn with_backslashes(patterns: &ArrayRef, escape: char) -> Result<Arra
     let patterns = strict_cast(patterns, &DataType::Utf8)?;
     let rewritten = patterns.as_string::<i32>().iter().map(|pattern| pattern.map(rewrite).transpose());
     Ok(Arc::new(rewritten.collect::<Result<StringArray, QueryError>>()?))
+}
+
+/// `split_part`, of which an argument with one value has it for all `rows`. For a negative count DataFusion's looks for
+/// separators from the end, and finds others where they overlap.
+pub(crate) fn parts(args: &[ArrayRef], rows: usize) -> Result<ArrayRef, QueryError> {
+    let texts = [strict_cast(&args[0], &DataType::Utf8)?, strict_cast(&args[1], &DataType::Utf8)?];
+    let counts = strict_cast(&args[2], &DataType::Int64)?;
+    let part = |row: usize| {
+        if args.iter().any(|arg| arg.is_null(row % arg.len())) {
+            return Ok(None);
+        }
+        let [text, separator] = texts.each_ref().map(|arg| arg.as_string::<i32>().value(row % arg.len()));
+        let part = match counts.as_primitive::<Int64Type>().value(row % counts.len()) {
+            0 => return invalid!("parts are counted from 1, or back from -1"),
+            count if separator.is_empty() => Some(text).filter(|_| count.unsigned_abs() == 1),
+            count @ 1.. => text.split(separator).nth(count as usize - 1),
+            count => {
+                let nth = text.split(separator).count().checked_add_signed(count as isize);
+                nth.and_then(|nth| text.split(separator).nth(nth))
+            }
+        };
+        Ok(Some(part.unwrap_or("")))
+    };
+    Ok(Arc::new((0..rows).map(part).collect::<Result<StringArray, QueryError>>()?))
 }

@@ -4,13 +4,19 @@
 //! where PostgreSQL takes the longest.
 
 use super::convert::{convert, strict_cast};
-use crate::{QueryError, error::invalid};
+use crate::{QueryError, error::invalid, memory::values::MAX_BATCH_BYTES};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, ListBuilder};
 use datafusion::arrow::array::{StringArray, StringBuilder};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use regex_automata::{Anchored, Input, MatchKind, meta::Regex, util::captures::Captures, util::syntax};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{cell::Cell, sync::Arc};
+
+/// A search keeps the place of each group for each state of the pattern.
+const MAX_GROUPS: usize = 64;
+/// That of a whole query, which cannot interrupt a batch. Some patterns read the rest of the text for every match.
+const TIME_LIMIT: Duration = Duration::from_secs(600);
 
 /// Each takes a text, a pattern and flags, and then what is named here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,13 +45,17 @@ impl Search {
 
     /// An argument with one value has it for all `rows`.
     pub fn apply(self, args: &[ArrayRef], rows: usize) -> Result<ArrayRef, QueryError> {
+        self.within(Budget::new(TIME_LIMIT), args, rows)
+    }
+
+    fn within(self, budget: Budget, args: &[ArrayRef], rows: usize) -> Result<ArrayRef, QueryError> {
         let (texts, counts) = args.split_at(if self == Self::Replace { 4 } else { 3 });
         let texts = texts.iter().map(|arg| strict_cast(arg, &DataType::Utf8)).collect::<Result<Vec<_>, _>>()?;
         let counts = counts.iter().map(|arg| convert(arg, &DataType::Int64)).collect::<Result<Vec<_>, _>>()?;
         if counts.iter().flat_map(|counts| counts.as_primitive::<Int64Type>()).flatten().any(|count| count < 1) {
             return invalid!("characters and matches are counted from 1");
         }
-        let call = Call { search: self, texts, counts, rows };
+        let call = Call { search: self, texts, counts, rows, budget };
         Ok(match self {
             Self::Like => {
                 Arc::new(BooleanArray::from(call.each(|pattern, row| Some(pattern.first.is_match(call.text(0, row))))?))
@@ -80,6 +90,27 @@ struct Call {
     texts: Vec<ArrayRef>,
     counts: Vec<ArrayRef>,
     rows: usize,
+    budget: Budget,
+}
+
+/// What one batch may take. A search gives up once it is spent, and the batch then fails.
+struct Budget {
+    deadline: Instant,
+    built_bytes: Cell<usize>,
+}
+
+impl Budget {
+    fn new(time: Duration) -> Self {
+        Self { deadline: Instant::now() + time, built_bytes: Cell::new(0) }
+    }
+
+    fn spend(&self, bytes: usize) {
+        self.built_bytes.update(|built| built + bytes);
+    }
+
+    fn is_spent(&self) -> bool {
+        self.built_bytes.get() > MAX_BATCH_BYTES || Instant::now() >= self.deadline
+    }
 }
 
 impl Call {
@@ -101,28 +132,35 @@ impl Call {
             let written = (self.text(1, row), self.text(2, row));
             let pattern = match compiled.take() {
                 Some((last, pattern)) if last == written => pattern,
-                _ => Pattern::new(written.0, written.1, self.search)?,
+                _ => Pattern::new(written.0, written.1, self.search, &self.budget)?,
             };
-            Ok(result(&compiled.insert((written, pattern)).1, row))
+            let result = result(&compiled.insert((written, pattern)).1, row);
+            if self.budget.is_spent() {
+                return Err(QueryError::Limit(
+                    "the matches of a regular expression take too much memory or time".into(),
+                ));
+            }
+            Ok(result)
         };
         (0..self.rows).map(one).collect()
     }
 }
 
-struct Pattern {
+struct Pattern<'a> {
     first: Regex,
     /// Finds the longest match from where `first` found one to start.
     longest: Option<Regex>,
+    budget: &'a Budget,
 }
 
-impl Pattern {
-    fn new(written: &str, flags: &str, search: Search) -> Result<Self, QueryError> {
+impl<'b> Pattern<'b> {
+    fn new(written: &str, flags: &str, search: Search, budget: &'b Budget) -> Result<Self, QueryError> {
         if let Some(flag) =
             flags.chars().find(|&flag| !("is".contains(flag) || flag == 'g' && search == Search::Replace))
         {
             return invalid!("the flag {flag} is not supported here");
         }
-        let Translation { source, is_greedy, is_lazy } = Translation::of(written)?;
+        let Translation { source, is_greedy, is_lazy, .. } = Translation::of(written)?;
         if is_greedy && is_lazy && search != Search::Like {
             return invalid!("a pattern with *? or +? can have no greedy repeat and no |: use a class such as [^,]*");
         }
@@ -132,13 +170,14 @@ impl Pattern {
             built.map_or_else(|_| invalid!("'{written:.100}' is a wrong or unsupported regular expression"), Ok)
         };
         let longest = (is_greedy && search != Search::Like).then(|| build(MatchKind::All)).transpose()?;
-        Ok(Self { first: build(MatchKind::LeftmostFirst)?, longest })
+        Ok(Self { first: build(MatchKind::LeftmostFirst)?, longest, budget })
     }
 
     fn matches(&self, text: &str, skipped_characters: usize) -> impl Iterator<Item = Captures> {
         let mut next = text.char_indices().map(|(at, _)| at).chain([text.len()]).nth(skipped_characters);
         std::iter::from_fn(move || {
-            let start = self.first.find(Input::new(text).range(next?..))?.start();
+            let from = next.filter(|_| !self.budget.is_spent())?;
+            let start = self.first.find(Input::new(text).range(from..))?.start();
             let regex = self.longest.as_ref().unwrap_or(&self.first);
             let mut found = regex.create_captures();
             regex.search_captures(&Input::new(text).range(start..).anchored(Anchored::Yes), &mut found);
@@ -151,6 +190,7 @@ impl Pattern {
     fn groups<'a>(&self, text: &'a str) -> Option<Vec<Option<&'a str>>> {
         let found = self.matches(text, 0).next()?;
         let groups = found.iter().skip(usize::from(found.group_len() > 1));
+        let groups = groups.inspect(|group| self.budget.spend(group.map_or(0, |group| group.len())));
         Some(groups.map(|group| group.map(|group| &text[group])).collect())
     }
 
@@ -160,7 +200,7 @@ impl Pattern {
             let Some(whole) = found.get_match() else { break };
             let group = |nth| found.get_group(nth).map_or("", |group| &text[group]);
             out.push_str(&text[std::mem::replace(&mut copied, whole.end())..whole.start()]);
-            let mut rest = replacement;
+            let (mut rest, length_before) = (replacement, out.len());
             while let Some((before, after)) = rest.split_once('\\') {
                 let (inserted, length) = match after.bytes().next() {
                     Some(digit @ b'1'..=b'9') => (group(usize::from(digit - b'0')), 1),
@@ -171,6 +211,7 @@ impl Pattern {
                 rest = &after[length..];
             }
             out.push_str(rest);
+            self.budget.spend(out.len() - length_before);
         }
         out + &text[copied..]
     }
@@ -191,6 +232,7 @@ struct Translation {
     source: String,
     is_greedy: bool,
     is_lazy: bool,
+    groups: usize,
 }
 
 impl Translation {
@@ -227,6 +269,14 @@ impl Translation {
                     taken = "(?";
                     rest[2..].trim_start_matches(['i', 's']).starts_with([':', ')'])
                 }
+                ('(', false) if out.groups == MAX_GROUPS => {
+                    return Err(QueryError::Limit(format!("a regular expression may have {MAX_GROUPS} groups")));
+                }
+                ('(', false) => {
+                    out.groups += 1;
+                    true
+                }
+                ('{', false) if through("}").contains(|c: char| !c.is_ascii_digit() && !"{,}".contains(c)) => false,
                 ('*' | '+' | '?' | '{' | '|', false) => {
                     taken = if next == '{' { through("}") } else { taken };
                     if next != '|' && rest[taken.len()..].starts_with('?') {
@@ -264,4 +314,20 @@ fn escape(written: &str) -> Option<&str> {
         other if "AsSwWafnrtvuU".contains(other) || !other.is_alphanumeric() => written,
         _ => return None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use datafusion::arrow::array::Int64Array;
+
+    #[test]
+    fn a_search_ends_with_its_time() {
+        let text = |text| Arc::new(StringArray::from(vec![text])) as ArrayRef;
+        let args = [text("aaa"), text("a"), text(""), Arc::new(Int64Array::from(vec![1]))];
+        let spent = Budget::new(Duration::ZERO);
+        assert_eq!(Pattern::new("a", "", Search::Count, &spent).unwrap().matches("aaa", 0).count(), 0);
+        assert!(matches!(Search::Count.within(spent, &args, 1), Err(QueryError::Limit(_))));
+        assert!(Search::Count.apply(&args, 1).is_ok());
+    }
 }

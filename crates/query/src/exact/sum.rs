@@ -1,11 +1,11 @@
 //! `sum` and `avg` that never wrap or round: plain, grouped, distinct and over windows.
 
 use super::arithmetic::divide;
-use super::convert::convert;
 use super::function::AS_GIVEN;
+use super::interval::{as_terms, from_terms};
 use super::number::{self, Number};
 use super::spread::Spread;
-use super::{NUMERIC, numbers, passing};
+use super::{NUMERIC, numbers, passing, time::INTERVAL};
 use crate::{QueryError, error::invalid};
 use alloy_primitives::Uint;
 use bigdecimal::{BigDecimal, num_bigint::BigInt};
@@ -56,14 +56,15 @@ impl AggregateUDFImpl for Summing {
     }
 
     /// A sum of integers is a count, and stays an integer, and their spread is rounded to a float. The planner hands
-    /// floats and intervals to DataFusion.
+    /// floats to DataFusion.
     fn return_type(&self, args: &[DataType]) -> Result<DataType> {
         match args {
             [arg] if arg.is_integer() && *self == Self::Sum => Ok(DataType::Int64),
             [arg] if arg.is_integer() && matches!(self, Self::Spread(_)) => Ok(DataType::Float64),
             [arg] if *arg == NUMERIC || arg.is_integer() || arg.is_decimal() || arg.is_null() => Ok(NUMERIC),
             [arg] if arg.is_floating() => Ok(DataType::Float64),
-            [arg @ (DataType::Duration(_) | DataType::Interval(_))] => Ok(arg.clone()),
+            [arg @ DataType::Duration(_)] if matches!(self, Self::Sum | Self::Average) => Ok(arg.clone()),
+            [DataType::Interval(_)] if *self == Self::Sum => Ok(INTERVAL),
             _ => invalid!("{} takes one number", self.name()),
         }
     }
@@ -106,7 +107,7 @@ impl AggregateUDFImpl for Summing {
 }
 
 impl Summing {
-    /// DataFusion's own, for floats and intervals.
+    /// DataFusion's own, for floats.
     pub fn inexact(self) -> Arc<AggregateUDF> {
         match self {
             Self::Sum | Self::Shifted(_) => sum_udaf(),
@@ -129,7 +130,7 @@ struct Output {
 impl Output {
     fn of(&self, totals: &[Total]) -> Result<ArrayRef> {
         let results = numbers(totals.len(), |row, out| totals[row].write(self.summing, out))?;
-        Ok(convert(&results, &self.data_type)?)
+        Ok(from_terms(&results, &self.data_type)?)
     }
 }
 
@@ -213,7 +214,7 @@ pub(super) fn merge(state: &[ArrayRef], totals: &mut [Total], groups: impl Itera
 }
 
 fn operands(values: &ArrayRef, filter: Option<&BooleanArray>) -> Result<ArrayRef> {
-    Ok(passing(&convert(values, &NUMERIC)?, filter)?)
+    Ok(passing(&as_terms(values)?, filter)?)
 }
 
 struct Grouped {
@@ -271,7 +272,7 @@ struct Running {
 
 impl Running {
     fn add(&mut self, values: &ArrayRef, step: i64) -> Result<()> {
-        let values = convert(values, &NUMERIC)?;
+        let values = as_terms(values)?;
         let values = values.as_binary();
         let Some(seen) = &mut self.seen else {
             return Ok((0..values.len()).try_for_each(|row| self.total.add_row(values, row, step))?);

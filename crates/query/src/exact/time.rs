@@ -1,7 +1,7 @@
 //! Times and intervals as PostgreSQL treats them.
 
 use super::interval::{intervals, postgres_interval, scaled};
-use super::{convert::strict_cast, written::Written};
+use super::{convert::strict_cast, written::EPOCH, written::Written};
 use crate::{QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringArray};
 use datafusion::arrow::compute::{kernels::cmp::eq, nullif, try_binary};
@@ -130,7 +130,9 @@ fn parse(format: &str, text: &str) -> Result<i64, QueryError> {
         let time = strtime::parse(format, text.trim()).ok()?;
         let [hour, minute, second] = [time.hour(), time.minute(), time.second()].map(Option::unwrap_or_default);
         let date = jiff::civil::Date::new(time.year()?, time.month().unwrap_or(1), time.day().unwrap_or(1)).ok()?;
-        Some(Offset::UTC.to_timestamp(date.at(hour, minute, second, 0)).ok()?.as_microsecond())
+        // A separator would be read as the year's sign, and a leap second as the second before it.
+        let is_plain = date.year() > 0 && !text.contains(":60");
+        is_plain.then(|| date.at(hour, minute, second, 0).duration_since(EPOCH).as_micros() as i64)
     };
     micros().map_or_else(|| invalid!("'{text:.100}' is not a date with a year in the format that was given"), Ok)
 }

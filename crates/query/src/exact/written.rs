@@ -5,14 +5,14 @@ use super::convert::strict_cast;
 use super::time::{INTERVAL, WALL_TIME, instant_type, zone};
 use crate::{QueryError, error::invalid};
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::{DateTimeParser, Pieces};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-const EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
+pub(super) const EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
 
 /// What text is read as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,11 +22,14 @@ pub(crate) enum Written {
     /// The only one for which a zone in the text counts.
     Instant,
     Interval,
+    TimeOfDay,
 }
 
 impl Written {
     pub fn of(data_type: &DataType) -> Option<Self> {
-        [Self::Date, Self::WallTime, Self::Instant, Self::Interval].into_iter().find(|it| it.data_type() == *data_type)
+        [Self::Date, Self::WallTime, Self::Instant, Self::Interval, Self::TimeOfDay]
+            .into_iter()
+            .find(|it| it.data_type() == *data_type)
     }
 
     pub fn data_type(self) -> DataType {
@@ -35,11 +38,19 @@ impl Written {
             Self::WallTime => WALL_TIME,
             Self::Instant => instant_type(),
             Self::Interval => INTERVAL,
+            Self::TimeOfDay => DataType::Time64(TimeUnit::Nanosecond),
         }
     }
 
     pub fn read(self, texts: &ArrayRef) -> Result<ArrayRef, QueryError> {
         let texts = strict_cast(texts, &DataType::Utf8)?;
+        if self == Self::TimeOfDay {
+            // Arrow would take digits alone for nanoseconds, and a leap second for midnight.
+            if texts.as_string::<i32>().iter().flatten().any(|text| !text.contains(':') || text.contains(":60")) {
+                return invalid!("write a time of day as 17:00");
+            }
+            return strict_cast(&texts, &self.data_type());
+        }
         let texts = texts.as_string::<i32>().iter();
         if self == Self::Interval {
             let intervals = texts.map(|text| text.map(super::interval::read).transpose());

@@ -25,7 +25,7 @@ const MAX_INSERTION_BYTES: usize = 64;
 const MAX_VALUE_BYTES: usize = 1 << 20;
 /// A constant may be repeated for each row of a batch.
 pub(crate) const MAX_CONSTANT_BYTES: usize = 64 << 10;
-const MAX_BATCH_BYTES: usize = 64 << 20;
+pub(crate) const MAX_BATCH_BYTES: usize = 64 << 20;
 
 impl Size {
     /// A constant comes as one value, though it stands for `rows`.

@@ -104,6 +104,8 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     let check_node = |node: &LogicalPlan| {
         let schema = merge_schema(&node.inputs());
         windows::check_order_is_stated(node)?;
+        intervals::check_keys(node, &schema)?;
+        lists::check_unnest(node)?;
         if let LogicalPlan::Sort(sort) = node {
             intervals::check_ordered(sort.expr.iter().map(|key| &key.expr), &schema)?;
         }
@@ -124,6 +126,7 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
             })
         })
     };
+    lists::check_results(plan)?;
     plan.apply_with_subqueries(check_node).map(drop)
 }
 
@@ -494,8 +497,7 @@ fn exact_union(union: Union) -> Result<LogicalPlan> {
 
 fn exact_aggregate(function: &mut Arc<AggregateUDF>, args: &mut [Expr], schema: &DFSchema) -> Result<()> {
     let (Some(summing), [arg]) = (function.inner().downcast_ref::<Summing>(), args) else { return Ok(()) };
-    let data_type = arg.get_type(schema)?;
-    if data_type.is_floating() || data_type.is_temporal() {
+    if arg.get_type(schema)?.is_floating() {
         *function = summing.inexact();
     }
     Ok(())

@@ -10,7 +10,8 @@ use crate::exact::{function::Exact, time::Clock, time::INTERVAL};
 use datafusion::arrow::datatypes::DataType::{self, Duration, Float64, Interval};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator, utils::merge_schema};
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator};
 
 pub(super) fn is_span(data_type: &DataType) -> bool {
     matches!(data_type, Duration(_) | Interval(_))
@@ -27,6 +28,37 @@ pub(super) fn check_ordered<'a>(keys: impl IntoIterator<Item = &'a Expr>, schema
         return invalid!("these intervals cannot be ordered: use extract(epoch from ...)");
     }
     Ok(())
+}
+
+/// Refuses intervals as keys that rows are matched by, since `1 day` would not match `24 hours`.
+pub(super) fn check_keys(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
+    let is_interval = |key: &Expr| matches!(key.get_type(schema), Ok(Interval(_)));
+    let has_key = |part: &Expr| {
+        Ok(match part {
+            Expr::AggregateFunction(call) => call.params.distinct && call.params.args.iter().any(is_interval),
+            Expr::WindowFunction(call) => {
+                let distinct = call.params.args.iter().filter(|_| call.params.distinct);
+                distinct.chain(&call.params.partition_by).any(is_interval)
+            }
+            _ => false,
+        })
+    };
+    let in_calls = |calls: &[Expr]| calls.iter().any(|call| call.exists(has_key).unwrap_or(true));
+    let is_found = match step {
+        LogicalPlan::Aggregate(step) => {
+            grouping_set_to_exprlist(&step.group_expr)?.into_iter().any(is_interval) || in_calls(&step.aggr_expr)
+        }
+        LogicalPlan::Window(step) => in_calls(&step.window_expr),
+        LogicalPlan::Distinct(Distinct::On(step)) => step.on_expr.iter().any(is_interval),
+        LogicalPlan::Distinct(_) => schema.fields().iter().any(|field| matches!(field.data_type(), Interval(_))),
+        LogicalPlan::Join(join) => join.on.iter().any(|(left, _)| is_interval(left)),
+        _ => false,
+    };
+    if is_found {
+        invalid!("these intervals cannot be grouped or matched: use extract(epoch from ...)")
+    } else {
+        Ok(())
+    }
 }
 
 /// An interval multiplied or divided by a number, if that is what the operands are.

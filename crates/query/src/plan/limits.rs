@@ -6,9 +6,9 @@
 mod spelling;
 
 use super::lineage::{self, Scope, Source};
-use super::{exactness::is_constant, times::text_of};
+use super::{exactness::is_constant, times::text_of, times::unit_of};
 use crate::QueryError;
-use crate::exact::{arithmetic::Operation, function::Exact};
+use crate::exact::{arithmetic::Operation, function::Exact, time::Clock};
 use crate::tables::{chain::ChainTable, series::Series};
 use corvid::{Height, Millis};
 use datafusion::arrow::datatypes::DataType;
@@ -26,6 +26,8 @@ use spelling::Spelling;
 const FAR: i64 = 1 << 40;
 /// The most alternatives traced through one expression, since those of its operands multiply.
 const MAX_COMBINATIONS: usize = 4096;
+/// These give values of their first argument. A correlated lookup is planned as one of the last two.
+const PICKERS: [&str; 6] = ["min", "max", "mode", "percentile_disc", "first_value", "array_agg"];
 
 /// The last block that is certified, and its time.
 #[derive(Clone, Copy)]
@@ -153,9 +155,8 @@ impl Checker {
             return false;
         }
         if let Some(spelling) = Spelling::of(&probes[1], |part| self.fold(part.clone())) {
-            let is_past = |constant: &Expr| {
-                text_of(&self.fold(constant.clone())).is_some_and(|text| spelling.is_past(text, self.horizon))
-            };
+            let is_past =
+                |constant: &Expr| text_of(&self.fold(constant.clone())).is_some_and(|text| spelling.is_past(text));
             return matches!(operator, Eq | IsNotDistinctFrom) && constants.any(is_past);
         }
         let [last, next, far] = probes.each_ref().map(|probe| self.fold(probe.clone()));
@@ -202,9 +203,10 @@ impl Checker {
                 self.of_sources(lineage::of_column(column, scope))
             }
             Expr::ScalarSubquery(subquery) => self.column(&subquery.subquery, 0),
-            Expr::AggregateFunction(call) if matches!(call.func.name(), "min" | "max") => {
-                call.params.args.iter().flat_map(|arg| self.origins(arg, scope)).collect()
+            Expr::AggregateFunction(call) if PICKERS.contains(&call.func.name()) => {
+                call.params.args.iter().take(1).flat_map(|arg| self.origins(arg, scope)).collect()
             }
+            _ if let Some((Exact::Only, [list])) = Exact::of(expr) => self.origins(list, scope),
             Expr::BinaryExpr(_) | Expr::Cast(_) | Expr::TryCast(_) | Expr::ScalarFunction(_) => {
                 self.computed(expr, scope)
             }
@@ -316,16 +318,20 @@ fn is_steady(expr: &Expr, nth: usize) -> bool {
         (_, Some((Exact::Apply(Add | Subtract | Multiply), _))) => true,
         (_, Some((Exact::Apply(Divide | Div | Round | Trunc | Floor | Ceil | Abs), _))) => nth == 0,
         (_, Some((Exact::Cast(to) | Exact::TryCast(to), _))) => keeps_order(to),
+        (_, Some((Exact::Time(Clock::WithinMinute), _))) => false,
         (_, Some((Exact::Time(_) | Exact::Nullable | Exact::Finite | Exact::RoundFloat, _))) => true,
         (Expr::Cast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::TryCast(cast), _) => keeps_order(cast.field.data_type()),
         (Expr::BinaryExpr(binary), _) => matches!(binary.op, Operator::Plus | Operator::Minus | Operator::Multiply),
         (Expr::ScalarFunction(call), _) => match (call.name(), &call.args[..]) {
-            ("date_part", [part, _]) => text_of(part)
-                .is_some_and(|part| ["year", "isoyear"].contains(&&*part.trim_matches('\'').to_lowercase())),
+            // A difference of times has no larger part than its days.
+            ("date_part", [part, of]) if matches!(Exact::of(of), Some((Exact::Time(Clock::Split), _))) => {
+                unit_of(part).is_some_and(|part| ["day", "days"].contains(&&*part))
+            }
+            ("date_part", [part, _]) => unit_of(part).is_some_and(|part| ["year", "isoyear"].contains(&&*part)),
             ("to_char", [_, format]) => text_of(format).is_some_and(spelling::has_year),
             ("substr", [_, start, ..]) => nth == 0 && *start == lit(1i64),
-            ("left" | "make_date", _) => nth == 0,
+            ("left" | "make_date" | "nullif", _) => nth == 0,
             (name, _) => {
                 matches!(name, "date_trunc" | "date_bin" | "to_unixtime" | "to_date" | "to_local_time" | "coalesce")
             }

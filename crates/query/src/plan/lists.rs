@@ -3,10 +3,10 @@
 use super::times::text_of;
 use crate::{QueryError, error::invalid, exact::function::Exact};
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, ScalarValue, tree_node::TreeNode};
+use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, tree_node::TreeNode};
 use datafusion::functions::core::expr_fn::nullif;
 use datafusion::functions_nested::expr_fn::{array_compact, array_remove_all, array_replace_all};
-use datafusion::logical_expr::{Expr, ExprSchemable, ScalarUDF, cast, expr::ScalarFunction, lit, when};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF, cast, expr::ScalarFunction, lit, when};
 use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, Value};
 
 /// A list's type is copied to each item.
@@ -162,4 +162,30 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
     } else {
         Ok(())
     }
+}
+
+/// PostgreSQL's `unnest` gives the items of all dimensions, and DataFusion's those of the first.
+pub(super) fn check_unnest(step: &LogicalPlan) -> Result<()> {
+    let LogicalPlan::Unnest(unnest) = step else { return Ok(()) };
+    for (_, list) in &unnest.list_type_columns {
+        if let DataType::List(_) = unnest.schema.field_from_column(&list.output_column)?.data_type() {
+            return invalid!("unnest cannot take an array of arrays: write unnest(flatten(...))");
+        }
+    }
+    Ok(())
+}
+
+/// A row, whose fields DataFusion names `c0` and so on, would not be written as PostgreSQL's `(1,2)`.
+pub(super) fn check_results(plan: &LogicalPlan) -> Result<()> {
+    fn has_row(data_type: &DataType) -> bool {
+        match data_type {
+            DataType::List(item) => has_row(item.data_type()),
+            DataType::Struct(fields) => fields.first().is_some_and(|field| field.name() == "c0"),
+            _ => false,
+        }
+    }
+    if plan.schema().fields().iter().any(|result| has_row(result.data_type())) {
+        return invalid!("a result cannot hold a row such as (a, b): select its values, or use named_struct");
+    }
+    Ok(())
 }

@@ -22,6 +22,15 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
         {
             invalid!("-a ^ b is ambiguous: write (-a) ^ b or -(a ^ b)")
         }
+        Expr::BinaryOp { op, right, .. }
+            if matches!(**right, Expr::BinaryOp { op: BinaryOperator::StringConcat, .. })
+                && op.to_string().contains('~') =>
+        {
+            invalid!("PostgreSQL would apply {op} before ||: put the pattern in parentheses")
+        }
+        Expr::Subquery(query) if query.body.as_select().is_some_and(|select| select.projection.is_empty()) => {
+            invalid!("a subquery that stands for a value needs a result")
+        }
         Expr::Function(Function { args: FunctionArguments::List(list), .. }) if list.args.iter().any(is_whole_row) => {
             invalid!("a function cannot take a table's whole row: name a column")
         }

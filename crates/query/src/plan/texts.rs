@@ -57,7 +57,7 @@ pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprS
         }
         // PostgreSQL's take bytes, and so read a literal as bytes.
         ("sha224" | "sha256" | "sha384" | "sha512" | "encode", [bytes, ..])
-            if text_of(bytes).is_some_and(|text| text.starts_with(r"\x")) =>
+            if text_of(bytes).is_some_and(|text| text.contains('\\')) =>
         {
             *bytes = Exact::Cast(DataType::Binary).call(vec![std::mem::take(bytes)])
         }
@@ -75,6 +75,9 @@ pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprS
         ("array_to_string", [_, ..]) if matches!(&types[0], DataType::List(item) if *item.data_type() == DataType::Boolean) =>
         {
             return invalid!("array_to_string cannot spell truth values: cast its items to text first");
+        }
+        ("split_part", [_, _, _]) if types[..2].iter().all(DataType::is_string) && types[2].is_integer() => {
+            Exact::Part.call(args)
         }
         ("substr", [_, _]) if types[1].is_string() => search("substring", &args, &types)?,
         // PostgreSQL pads it, and ends a line after 76 characters.

@@ -50,10 +50,6 @@ pub(crate) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Ex
                 other => clock(Clock::Read(written), other),
             }
         }
-        // Arrow would take digits alone for nanoseconds.
-        (_, Time64(_)) if text_of(&expr).is_some_and(|text| !text.contains(':')) => {
-            return invalid!("write a time of day as 17:00");
-        }
         (Timestamp(..) | Time64(_) | Duration(_) | Interval(_), _) if to.is_string() => clock(Clock::Text, expr),
         (Duration(_), &INTERVAL) => clock(Clock::Split, expr),
         _ => cast(expr, to.clone()),
@@ -81,7 +77,8 @@ pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
 pub(super) fn compare(exprs: &mut [&mut Expr], types: &[DataType]) -> Result<()> {
     let Some(common) = common_type(types) else { return Ok(()) };
     for (expr, from) in exprs.iter_mut().zip(types) {
-        if from.is_numeric() || text_of(expr).is_some() || *from == Date32 && matches!(common, Timestamp(..)) {
+        let is_text = text_of(expr).is_some() || from.is_string() && matches!(common, Time64(_));
+        if from.is_numeric() || is_text || *from == Date32 && matches!(common, Timestamp(..)) {
             **expr = converted(std::mem::take(*expr), from, &common)?;
         }
         if common == INTERVAL && !matches!(expr, Expr::Placeholder(_)) {

@@ -84,6 +84,10 @@ async fn limits_past_the_watermark_are_refused_in_every_form() {
         "blocks join (values (N)) v(block) using (block)",
         "blocks b left join gaps g on g.block = b.block and b.block <= N",
         "gaps where exists (select 1 from blocks where blocks.block = N)",
+        "blocks where block <= (select last from (values (1, N)) p(k, last) where k = committed_events)",
+        "blocks where block <= (select last from (values (1, N)) p(k, last) where k = committed_events limit 1)",
+        "(select 1 from blocks having percentile_disc(0.5) within group (order by block) <= N)",
+        "blocks where nullif(block, 0) <= N",
         "blocks b where exists (select 1 from blocks c where c.block = b.block and b.block <= N)",
     ];
     let on_times = [
@@ -92,6 +96,7 @@ async fn limits_past_the_watermark_are_refused_in_every_form() {
         "blocks where time between '2001-01-01' and 'N'",
         "blocks where time + interval '1 day' <= 'N'::timestamp + interval '1 day'",
         "transfers where block_time = 'N'",
+        "transfers t where (select time from blocks b where b.block = t.block) <= 'N'",
         "transfers join blocks using (block) where 'N' >= time",
     ];
     let within = |form: &str, limit: String, wanted: &'static str| {
@@ -123,6 +128,14 @@ async fn limits_past_the_watermark_are_refused_in_every_form() {
         ("blocks where to_char(time, 'DD/MM/YYYY') = '01/01/2026'", "!past_watermark"),
         ("blocks where to_char(time, 'DD/MM/YYYY') in ('31/01/2025', '23/12/2025')", "true"),
         ("blocks where to_char(time, 'IYYY-IW') = '2026-01'", "!past_watermark"),
+        (r#"blocks where to_char(time, '"FY"YYYY"M"MM') <= 'FY2025M12'"#, "!past_watermark"),
+        (r#"blocks where to_char(time, '"FY"YYYY"M"MM') <= 'FY2025M11'"#, "true"),
+        ("blocks where to_char(time, 'YYMM') <= '2512'", "!past_watermark"),
+        ("blocks where to_char(time - interval '1 day', 'DD/MM/YYYY') = '28/12/2025'", "!past_watermark"),
+        ("blocks where to_char(time at time zone 'Asia/Tokyo', 'DD/MM/YYYY') = '29/12/2025'", "true"),
+        ("blocks where extract(day from time - timestamptz '2025-12-01') <= 28", "!past_watermark"),
+        ("blocks where extract(day from time - timestamptz '2025-12-01') < 28", "true"),
+        ("blocks where extract(second from time - timestamptz '2025-12-01 00:00:25') < 60", "true"),
         ("blocks where block::text < '9' and block::text like '9999%' or left(block::text, 1) = '9'", "true"),
         (
             "blocks join generate_series(date '2025-12-01', date '2025-12-31', interval '1 day') t(d) on time::date = d",

@@ -176,3 +176,91 @@ async fn these_functions_run_on_other_nodes_too() {
         and extract(day from block * interval '1 day') = block and to_date(to_char(time, 'DD MM YYYY'), 'DD MM YYYY') = date(time)";
     Cluster::wide().await.expect(&[(sql, "512")]).await;
 }
+
+#[tokio::test]
+async fn odd_operands_give_postgres_answer_or_none() {
+    expect(&[
+        ("«'1700'»::time", "!as 17:00"),
+        ("«'1700'» = time '17:00'", "!as 17:00"),
+        ("«'23:59:60'»::time", "!as 17:00"),
+        ("«'5:03:02.5'»::time::text, «null::text»::time", "05:03:02.5 null"),
+        ("to_date(«'9999-12-31'», 'YYYY-MM-DD')::text", "9999-12-31"),
+        ("to_date(«'03 -2025'», 'MM YYYY')", "!is not a date"),
+        ("to_timestamp(«'2025 23:59:60'», 'YYYY HH24:MI:SS')", "!is not a date"),
+        ("split_part(«'a,,,b'», «',,'», «-1»), split_part(«'aaa'», 'aa', -1), split_part(«'a,b'», ',', «2»)", ",b a b"),
+        (
+            "split_part(«'a,b'», «''», -1), split_part(«'a,b'», ',', -3) = '', split_part(«null::text», ',', -1)",
+            "a,b true null",
+        ),
+        ("split_part(«'a,b'», ',', «0»)", "!counted from 1"),
+        ("«'ab'» ~ 'a' || 'b'", "!in parentheses"),
+        ("«'ab'» ~~ 'a' || '%'", "!in parentheses"),
+        ("«'ab'» ~ ('a' || 'b'), 'a' || 'b' ~ 'ab', «'ab'» like 'a' || '%'", "true true true"),
+        ("«'aa'» ~ '^a{ 2}$'", "!cannot have"),
+        (r"sha256('\141')", "!hex digits"),
+        ("row(«1», 2)", "!a result cannot hold a row"),
+        ("array_agg((«1», 2))", "!a result cannot hold a row"),
+        ("count(distinct («1», 2))", "1"),
+        ("unnest(array[array[«1», 2], array[3, 4]])", "!array of arrays"),
+        ("(select from blocks)", "!needs a result"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn intervals_of_one_length_are_never_told_apart() {
+    let days = "(values (interval '1 day'), (interval '24 hours')) t(x)";
+    let cases = [
+        format!("select count(distinct x) from {days}"),
+        format!("select count(*) from {days} group by x"),
+        format!("select count(*) from {days} group by rollup (x)"),
+        format!("select distinct x from {days}"),
+        format!("select distinct on (x) 1 from {days}"),
+        format!("select count(*) over (partition by x) from {days}"),
+        format!("select 1 from {days} join (select interval '1 day' x) u using (x)"),
+        format!("select x from {days} except all select interval '1 day'"),
+    ];
+    let cluster = Cluster::new().await;
+    cluster.expect(&cases.map(|sql| (sql, "!cannot be grouped"))).await;
+    cluster.expect(&[("select count(distinct time - time) from blocks", "1")]).await;
+}
+
+#[tokio::test]
+async fn totals_of_intervals_never_wrap() {
+    let since = "(date_trunc('year', time) - timestamptz '0001-01-01')";
+    let cases = [
+        (format!("select avg({since})::text, avg(distinct {since})::text from blocks"), "739251 days 739251 days"),
+        (format!("select avg({since})::text from blocks group by block % 2"), "739251 days"),
+        (format!("select sum({since}) from blocks"), "!does not fit"),
+        ("select sum(interval '2000000 hours') from blocks".into(), "!too long"),
+        ("select sum(interval '2000000000 days') over () from blocks".into(), "!too long"),
+        (
+            "select sum(interval '1 mon -1 day' - block * interval '1 second')::text from blocks where block % 2 = 0"
+                .into(),
+            "21 years 4 mons -256 days -18:08:00",
+        ),
+        ("select sum(interval '1 day'), avg(time - time) from blocks where committed_events < 0".into(), "null null"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn regular_expressions_stop_before_they_fill_the_memory() {
+    // The text has 256 KiB.
+    let over = |results: String, rows: u64| {
+        let text = "replace(lpad(block::text, 4096, 'a'), 'a', lpad('', 64, 'a'))";
+        format!("select count({results}) from (select {text} t from blocks where block < {rows}) q")
+    };
+    let nested = |depth| format!("regexp_match(t, '^{}.{}')", "(".repeat(depth), ")".repeat(depth));
+    let cases = [
+        (over(nested(64), 1), "1"),
+        (over(nested(65), 1), "!may have 64 groups"),
+        (over(format!("regexp_replace(t, '.*', '{}')", r"\&".repeat(32)), 16), "!matches of a regular expression"),
+        (
+            over(format!("regexp_match(t, '{}.*{}')", "(".repeat(60), ")".repeat(60)), 8),
+            "!matches of a regular expression",
+        ),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}

@@ -1,20 +1,19 @@
 //! Blocks and times as text that does not order as they do. A constant that is compared with it is read back instead.
 
-use super::Horizon;
 use crate::exact::function::Exact;
 use crate::plan::times::text_of;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::{Cast, Expr, TryCast};
-use jiff::{civil::Date, civil::ISOWeekDate, civil::Weekday, fmt::strtime, tz::TimeZone};
+use datafusion::logical_expr::{Cast, Expr, TryCast, lit};
+use jiff::{civil::Date, civil::ISOWeekDate, civil::Weekday, fmt::strtime};
 
 pub(super) enum Spelling {
     /// The digits of a whole number, which is this one just past the horizon.
     Digits(i64),
     /// A part of those digits, which sets no limit.
     SomeDigits,
-    /// A time in a `strftime` format.
-    Time(String),
+    /// A time in a `strftime` format, which is on this day just past the horizon.
+    Time(String, Date),
 }
 
 impl Spelling {
@@ -36,7 +35,9 @@ impl Spelling {
         match value {
             _ if !fold(value).as_literal()?.data_type().is_string() => None,
             Expr::ScalarFunction(call) if call.name() == "to_char" => {
-                call.args.get(1).and_then(text_of).filter(|format| !is_ordered(format)).map(|it| Self::Time(it.into()))
+                let format = call.args.get(1).and_then(text_of).filter(|format| !is_ordered(format))?;
+                let today = fold(&call.func.call(vec![call.args[0].clone(), lit("%F")]));
+                Some(Self::Time(format.into(), text_of(&today)?.parse().ok()?))
             }
             _ if let Some(Some(next)) = digits(value) => Some(Self::Digits(next)),
             _ => value.exists(|part| Ok(digits(part).is_some())).ok()?.then_some(Self::SomeDigits),
@@ -44,15 +45,11 @@ impl Spelling {
     }
 
     /// Whether something past the horizon is spelt as `text`.
-    pub fn is_past(&self, text: &str, horizon: Horizon) -> bool {
+    pub fn is_past(&self, text: &str) -> bool {
         match self {
             Self::Digits(next) => text.parse::<i128>().is_ok_and(|number| number >= i128::from(*next)),
             Self::SomeDigits => false,
-            Self::Time(format) => {
-                let today =
-                    crate::bound::timestamp(horizon.time + 1).map(|time| TimeZone::UTC.to_datetime(time).date());
-                last_day(format, text).zip(today).is_some_and(|(last, today)| last >= today)
-            }
+            Self::Time(format, today) => last_day(format, text).is_some_and(|last| last >= *today),
         }
     }
 }
@@ -77,9 +74,9 @@ pub(super) fn has_year(format: &str) -> bool {
 }
 
 fn is_ordered(format: &str) -> bool {
-    let fields = format.replace("%F", "%Y%m%d").replace([' ', '-', '/', ':', '.', '_', 'T', 'Z', 'Q', 'W'], "");
-    let ordered = ["%Y%m%d%H%M%S%3f", "%Y%m%d%H%M%S%6f", "%Y%j", "%Y%q", "%G%V"];
-    !format.contains("%-") && ordered.iter().any(|ordered| ordered.starts_with(&fields))
+    let format = format.replace("%F", "%Y%m%d").replace("%y", "%Y");
+    let fields: String = format.split('%').skip(1).filter_map(|field| field.chars().next()).collect();
+    ["YmdHMS3", "YmdHMS6", "Yj", "Yq", "GV"].iter().any(|ordered| ordered.starts_with(&fields))
 }
 
 /// What all text that matches a `LIKE` pattern starts with, if that is enough for a year.
