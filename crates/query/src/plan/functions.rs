@@ -47,7 +47,8 @@ const WITHHELD: [&str; 14] = [
 /// These pick one of their arguments, so all must have one type.
 const CHOOSERS: [&str; 5] = ["coalesce", "nullif", "nvl", "greatest", "least"];
 /// These hold or move values without reading them, as do those that start with `array_`, but for [`LIST_TO_TEXT`].
-const CONTAINERS: [&str; 7] = ["make_array", "struct", "named_struct", "get_field", "nvl2", "cardinality", "empty"];
+const CONTAINERS: [&str; 8] =
+    ["make_array", "flatten", "struct", "named_struct", "get_field", "nvl2", "cardinality", "empty"];
 const LIST_TO_TEXT: &str = "array_to_string";
 /// These read an address, a hash or bytes as bytes. All others get the hex text.
 const BYTE_READERS: [&str; 7] = ["encode", "md5", "sha224", "sha256", "sha384", "sha512", "digest"];

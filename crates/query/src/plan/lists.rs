@@ -4,13 +4,15 @@ use super::times::text_of;
 use crate::{QueryError, error::invalid, exact::function::Exact};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, tree_node::TreeNode};
-use datafusion::functions::core::expr_fn::nullif;
+use datafusion::functions::core::{expr_fn::nullif, named_struct};
 use datafusion::functions_nested::expr_fn::{array_compact, array_remove_all, array_replace_all};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF, cast, expr::ScalarFunction, lit, when};
 use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, Value};
 
 /// A list's type is copied to each item.
 const MAX_TYPE_BYTES: usize = 64;
+/// Tells the fields of `(a, b)` from those of `struct(a, b)`.
+const ROW_FIELD: &str = "row field ";
 
 /// Reads `'{a,b}'` where it stands for a list, and casts a list of quoted items one by one. DataFusion would take the
 /// whole text for one item, and read the items in its own way.
@@ -122,6 +124,10 @@ pub(super) fn mend_operator(call: &mut ScalarFunction) -> Result<()> {
                 *nth = Exact::NotNegative.call(vec![std::mem::take(nth)]);
             }
         }
+        ("struct", values) => {
+            let named = |(nth, value): (usize, &mut Expr)| [lit(format!("{ROW_FIELD}{nth}")), std::mem::take(value)];
+            *call = ScalarFunction::new_udf(named_struct(), values.iter_mut().enumerate().flat_map(named).collect());
+        }
         // For `@>`, no list holds NULL.
         ("array_has_all", [list, _]) => *list = array_compact(std::mem::take(list)),
         ("array_append", [_, item]) | ("array_prepend", [item, _])
@@ -175,12 +181,12 @@ pub(super) fn check_unnest(step: &LogicalPlan) -> Result<()> {
     Ok(())
 }
 
-/// A row, whose fields DataFusion names `c0` and so on, would not be written as PostgreSQL's `(1,2)`.
+/// A row would not be written as PostgreSQL's `(1,2)`.
 pub(super) fn check_results(plan: &LogicalPlan) -> Result<()> {
     fn has_row(data_type: &DataType) -> bool {
         match data_type {
             DataType::List(item) => has_row(item.data_type()),
-            DataType::Struct(fields) => fields.first().is_some_and(|field| field.name() == "c0"),
+            DataType::Struct(fields) => fields.first().is_some_and(|field| field.name().starts_with(ROW_FIELD)),
             _ => false,
         }
     }

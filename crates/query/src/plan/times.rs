@@ -151,6 +151,9 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
             let time = clock(Clock::Parse(formats::to_read(format)?), args[0].clone());
             if name == "to_date" { cast(time, Date32) } else { time }
         }
+        ("to_timestamp", [_, _]) if text_of(&args[1]).is_some_and(|it| it.contains("%H") && !it.contains("%M")) => {
+            return invalid!("an hour with no minutes would be dropped: write the format with HH24");
+        }
         // The result has the type of the first.
         ("nullif", [first, _]) if is_span(first) => {
             Exact::Time(Clock::Unless).call(vec![args[0].clone(), as_type(1, &INTERVAL)?])

@@ -202,6 +202,9 @@ async fn odd_operands_give_postgres_answer_or_none() {
         ("array_agg((«1», 2))", "!a result cannot hold a row"),
         ("count(distinct («1», 2))", "1"),
         ("unnest(array[array[«1», 2], array[3, 4]])", "!array of arrays"),
+        ("unnest(flatten(array[array[«1.5»], array[3.5]]))", "1.5"),
+        ("struct(«1», 2)", r#"{"c0":1,"c1":2}"#),
+        ("to_timestamp(«'2025-01-02 03'», '%Y-%m-%d %H')", "!with HH24"),
         ("(select from blocks)", "!needs a result"),
     ])
     .await;
