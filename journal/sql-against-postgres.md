@@ -178,3 +178,20 @@ that no outer row asks for, and a second subquery to count them would double the
 
 2,000 random queries of these new forms gave no wrong answer. One made `first_value` panic, as a repeated sort key had always done
 under `DISTINCT ON`.
+
+## A second reading
+
+About 530 probes were written from the code above, and asked on one node and scattered. Look-ups, `EXISTS` and `IN` among the results,
+sort keys, CTEs, statistics and scan pruning gave no wrong answer. The faults were at their edges.
+
+| Query | Gave | Now |
+|---|---|---|
+| `avg(time - t0)` | DataFusion's total wraps at 107 million days, which is a million rows of 107 days | An exact total |
+| `sum(n * interval '1 hour')` | Wrapped at 292 years | An error |
+| A limit past W that a look-up gives or is compared with | Answered: the check did not follow the aggregate that a look-up becomes | Refused |
+| `to_char(time at time zone ..., 'DD/MM/YYYY') = ...` | Judged by the day in UTC | By the day that is written |
+| `regexp_replace`, `regexp_match` | Built up to 64 times a batch before its size was checked | Stop at the limit |
+| `regexp_replace(t, 'a\|a.*b', '', 'g')` | Quadratic and beyond the time limit's reach: 22 s for 32 KB in a test build | Ends after 10 minutes |
+
+An interval is summed as one number with 128 bits for each part, so that it needs no accumulator of its own. Grouping by intervals is
+refused, as ordering by them is: a right answer would group by the length and carry one of the values through every kind of step.
