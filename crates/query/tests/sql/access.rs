@@ -62,6 +62,11 @@ async fn a_limited_user_sees_only_their_funds_and_their_own_books() {
         ask("select b.amount - h.amount from books b join holdings('alpha') h using (token)").await,
         Ok(json!([["1"]]))
     );
+    let lookups = "select (select fund from funds where wallet = recipient), recipient in (select wallet from funds), \
+        exists (select 1 from funds where wallet = recipient), (select fund from funds where wallet = sender limit 1)";
+    let to_bob = format!("{lookups} from transfers where token = '{EDGE}' and block = 10");
+    assert_eq!(ask(&to_bob).await, Ok(json!([[null, false, false, "alpha"]])));
+    assert_eq!(ask("select exists (select 1 from holdings('beta'))").await.unwrap_err().code(), "forbidden");
     assert_eq!(ask("select * from holdings('beta')").await.unwrap_err().code(), "forbidden");
     assert_eq!(cluster.outcome("select * from books", Ask::default()).await, "invalid");
 }
