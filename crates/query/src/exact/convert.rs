@@ -35,6 +35,8 @@ pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Query
         to_numbers(array)
     } else if is_hex(to) {
         to_bytes(array, to)
+    } else if to.is_floating() && from.is_string() {
+        float::read(array, to)
     } else if to.is_numeric() && from.is_string() {
         strict_cast(array, to)
     } else if to.is_integer() && from.is_floating() {

@@ -31,6 +31,19 @@ pub(crate) fn fitted(numbers: &ArrayRef, to: &DataType) -> Result<ArrayRef, Quer
     Ok(floats)
 }
 
+/// Text as floats. Digits that are out of range fail, and zero and NaN lose their signs, by which Arrow would order them.
+pub(crate) fn read(texts: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
+    let (floats, texts) = (strict_cast(texts, to)?, strict_cast(texts, &DataType::Utf8View)?);
+    let is_lost = |(text, value): (&str, f64)| {
+        let mut mantissa = text.chars().take_while(|it| !matches!(it, 'e' | 'E'));
+        (value == 0.0 || value.is_infinite()) && mantissa.any(|it| matches!(it, '1'..='9'))
+    };
+    if texts.as_string_view().iter().flatten().zip(doubles(&floats)?.iter().flatten()).any(is_lost) {
+        return invalid!("a number is out of range for a float: use NUMERIC");
+    }
+    each(&floats, |value| Ok(if value.is_nan() { f64::NAN } else { value + 0.0 }))
+}
+
 /// A power of the base has a whole logarithm, which the quotient of two others can miss.
 pub(crate) fn log(bases: &ArrayRef, values: &ArrayRef, rows: usize) -> Result<ArrayRef, QueryError> {
     let (bases, values) = (doubles(bases)?, doubles(values)?);

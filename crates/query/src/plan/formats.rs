@@ -26,9 +26,14 @@ const ONLY_WRITTEN: [(&str, &str); 17] = [
     ("Q", "%q"),
 ];
 
+/// Whether a format is `strftime`'s. A `%` in quotes could be text in one of PostgreSQL's.
+pub(super) fn is_strftime(format: &str) -> bool {
+    format.split('"').step_by(2).any(|unquoted| unquoted.contains('%'))
+}
+
 /// For `to_char`, which takes a `strftime` format too.
 pub(super) fn to_write(format: &str) -> Result<String> {
-    if format.contains('%') {
+    if is_strftime(format) {
         return Ok(format.into());
     }
     translated(format, &[&READ[..], &ONLY_WRITTEN].concat())
@@ -51,7 +56,7 @@ fn translated(mut rest: &str, patterns: &[(&str, &str)]) -> Result<String> {
         let is_seconds_of_day = rest.starts_with("SSSS") || rest.starts_with("ssss");
         let (translation, length) = match (known, rest.strip_prefix('"').and_then(|quoted| quoted.split_once('"'))) {
             (Some((pattern, translation)), _) if !is_seconds_of_day => (*translation, pattern.len()),
-            (_, Some((quoted, _))) if !quoted.contains('\\') => (quoted, quoted.len() + 2),
+            (_, Some((quoted, _))) if !quoted.contains(['\\', '%']) => (quoted, quoted.len() + 2),
             _ if rest.starts_with([' ', '-', '/', ':', '.', ',', '_']) => (&rest[..1], 1),
             _ => return invalid!("there is no pattern for '{rest:.20}'"),
         };

@@ -146,7 +146,8 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
             _ => return invalid!("to_char takes a time or a date, and a literal format"),
         },
         (name @ ("to_date" | "to_timestamp"), [from, _])
-            if let Some(format) = text_of(&args[1]).filter(|format| from.is_string() && !format.contains('%')) =>
+            if let Some(format) =
+                text_of(&args[1]).filter(|format| from.is_string() && !formats::is_strftime(format)) =>
         {
             let time = clock(Clock::Parse(formats::to_read(format)?), args[0].clone());
             if name == "to_date" { cast(time, Date32) } else { time }

@@ -50,6 +50,8 @@ async fn times_are_written_and_read_by_postgres_patterns() {
         ),
         ("to_char(«date '2025-08-03'», '')", "!no pattern"),
         ("to_char(«date '2025-08-03'», 'mon')", "!no pattern"),
+        (r#"to_char(«date '2025-08-03'», 'YYYY "%d"')"#, "!no pattern"),
+        (r#"to_char(«date '2025-08-03'», '%Y "%d"')"#, r#"2025 "03""#),
         (
             "to_date(«'03/04/2025'», 'DD/MM/YYYY'), to_date(«'Mar 2025'», 'Mon YYYY'), to_date(«null::text», 'YYYY')",
             "2025-04-03 2025-03-01 null",
