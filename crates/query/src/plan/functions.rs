@@ -3,7 +3,8 @@
 //! The planner's idea of a type is provisional: it gives a CASE or a UNION the type of its first branch. So functions
 //! and operators are only noted here, and [`super::exactness`] picks their final form.
 
-use super::exactness::{choose_among, coerce, holds_ours, is_constant, unify};
+use super::coercion::{self, choose_among, coerce, is_constant, unify};
+use super::exactness::holds_ours;
 use super::{floats, texts, times};
 use crate::error::invalid;
 use crate::exact::arithmetic::Operation;
@@ -308,10 +309,10 @@ impl ExprPlanner for Planner {
                 if raw.left.get_type(schema).is_ok() && raw.right.get_type(schema).is_ok() {
                     match raw.op {
                         Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship => {
-                            super::exactness::compare(vec![&mut raw.left, &mut raw.right], schema)?
+                            coercion::compare(vec![&mut raw.left, &mut raw.right], schema)?
                         }
                         PGExp => {}
-                        _ => super::exactness::as_text(vec![&mut raw.left, &mut raw.right], schema)?,
+                        _ => coercion::as_text(vec![&mut raw.left, &mut raw.right], schema)?,
                     }
                 }
                 return Ok(PlannerResult::Original(raw));

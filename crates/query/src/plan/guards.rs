@@ -11,9 +11,7 @@ pub(super) fn may_fail(expr: &Expr) -> bool {
     use Operation::{Div, Divide, Remainder};
     let fails = |expr: &Expr| {
         Ok(match (expr, Exact::of(expr)) {
-            (_, Some((Exact::Apply(Divide | Div | Remainder), [_, divisor]))) => {
-                !super::exactness::is_constant(divisor)
-            }
+            (_, Some((Exact::Apply(Divide | Div | Remainder), [_, divisor]))) => !super::coercion::is_constant(divisor),
             (_, Some((Exact::Cast(to), _))) => [ADDRESS, NUMERIC].contains(to) || to.is_numeric(),
             (_, Some((Exact::Finite | Exact::Time(Clock::Read(_)), _))) => true,
             _ => false,

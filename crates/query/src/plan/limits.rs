@@ -6,7 +6,7 @@
 mod spelling;
 
 use super::lineage::{self, Scope, Source};
-use super::{exactness::is_constant, times::text_of, times::unit_of};
+use super::{coercion::is_constant, times::text_of, times::unit_of};
 use crate::QueryError;
 use crate::exact::{arithmetic::Operation, function::Exact, time::Clock};
 use crate::tables::{chain::ChainTable, series::Series};
@@ -188,7 +188,7 @@ impl Checker {
             return Some(a <= b);
         }
         let (mut left, mut right) = (left.clone(), right.clone());
-        super::exactness::compare(vec![&mut left, &mut right], &DFSchema::empty()).ok()?;
+        super::coercion::compare(vec![&mut left, &mut right], &DFSchema::empty()).ok()?;
         match self.fold(binary_expr(left, operator, right)) {
             Expr::Literal(ScalarValue::Boolean(holds), _) => holds,
             _ => None,
