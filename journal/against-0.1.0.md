@@ -1,6 +1,6 @@
 # Against 0.1.0, and the baseline again
 
-Two freshly started virtual machines that ran nothing else, one for each section, on shared hosts: 32 AMD EPYC cores (family 25, model 1)
+Freshly started virtual machines that ran nothing else, one for each section, on shared hosts: 32 AMD EPYC cores (family 25, model 1)
 and Linux 6.18 on ext4. Nodes, Corvid and the harness all ran there, so no network is in these figures, nor the packed codec. The
 newer commit's harness drove both versions through `--binary`, in turn and with no warm-up. The profiles are in
 `benchmarks/profiles`, and nothing was tuned on them or on the seeds. Every run is listed, and every answer was right.
@@ -68,6 +68,29 @@ A third machine, with seed 81811 and 6 to 55 s of waiting for the host in each r
 
 Neither the shorter cold tail nor the slower largest fund repeated, so both were probably noise. A small answer takes about half a
 millisecond longer. We put that down to the query log's second copy, and did not measure it apart.
+
+## 08b1a6f against 0.1.0
+
+After the last large changes to SQL, to see whether planning had become slower. Each run is a backfill of `uneven.toml` on seed 91901,
+then the queries on seed 91902. The cores waited for the host 26 to 47 s in each of 0.1.0's runs and 14 to 17 s in the others, which favours the new one.
+
+| | 0.1.0 | 08b1a6f |
+|---|---|---|
+| Thousand events per CPU-second | 571, 625, 655 | 716, 763, 715 |
+| Seconds | 17.8, 15.0, 15.5 | 11.2, 15.4, 13.6 |
+| Memory, MiB | 4,772, 4,746, 4,595 | 5,119, 4,950, 4,827 |
+| Holdings at 300 a second, p99 in ms: first questions | 38.1, 44.4, 12.1 | 9.4, 24.2, 23.9 |
+| Warm | 12.0, 8.6, 7.1 | 8.3, 10.2, **26.0** |
+| Cold | 51.4, 27.8, 18.3 | 32.6, 9.5, 12.5 |
+| The largest fund, 17,591 tokens: p50 | 11.8, 13.3, 11.8 | 12.8, 11.5, 12.2 |
+| All funds reconciled | 300, 270, 290 | 260, 260, 240 |
+| Over HTTP: holdings of a typical fund | 1.4, 2.2, 2.0 | 1.7, 1.8, 1.5 |
+| Count of all events | 3.3, 3.3, 4.1 | 3.3, 2.3, 3.1 |
+| One block's events | 9.4, 9.1, 9.9 | 6.1, 6.3, 6.6 |
+| One token's transfers | 115, 97, 122 | 115, 107, 106 |
+| The ten busiest tokens, with sums | 1,277, 1,322, 1,279 | 454, 439, 459 |
+
+Small SQL queries are no slower. The warm p99 has now been worse than 0.1.0's at the median on two machines, and we have not found out why.
 
 ## 46c53e9 against the baseline (27c70d9)
 
