@@ -8,11 +8,12 @@
 
 use crate::operations::{cli, cli_as, start_nodes, text};
 use crate::world::Turn;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use harness::chain::Chain;
 use harness::cluster::Manifest;
 use harness::process::run;
 use harness::wait::until;
+use jiff::Timestamp;
 use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -77,6 +78,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
             let config = dir.join(format!("{}.toml", node.name));
             fs::write(&config, fs::read_to_string(&config)?.replacen("cluster = ", "# cluster = ", 1))?;
         }
+        let started = Timestamp::now();
         let _running = start_nodes(site, &manifest, 0)?;
 
         let then: Value = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
@@ -89,9 +91,20 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         until_indexed(&manifest, token).await?;
         assert_eq!(cli_as(&manifest, token, &["check"]).await?["clean"], true);
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
-        assert_eq!(log["entries"][0], then["first_log_entry"]);
+        assert_eq!(first_stored_entry(&log, started)?, &then["first_log_entry"]);
     }
     Ok(())
+}
+
+/// Passes over the entries of this run, which come first if this machine's clock is behind the archive's.
+fn first_stored_entry(log: &Value, started: Timestamp) -> Result<&Value> {
+    let this_run = started..=Timestamp::now();
+    for entry in log["entries"].as_array().context("entries")? {
+        if !this_run.contains(&entry["time"].as_str().context("a time")?.parse::<Timestamp>()?) {
+            return Ok(entry);
+        }
+    }
+    bail!("the log has no stored entry")
 }
 
 async fn until_indexed(manifest: &Manifest, token: &str) -> Result<()> {
