@@ -302,6 +302,7 @@ async fn mixed_types_and_shadowed_names_follow_postgres() {
         (format!("select k, sum(n) as n from {v} group by k order by sum(n) desc"), "2 30"),
         (format!("select k as n from {v} order by -n"), "!name the result differently"),
         (format!("select max(n) as n from {v} group by k order by min(n)"), "-5"),
+        ("select max(n) as n from (values (1, 9), (1, 11), (2, 10)) v(k, n) group by k order by min(n)".into(), "11"),
         ("select 95 >= all(array['9', '100'])".into(), "!cast its items"),
         ("select 95 >= all(array[9, 100]), '95' >= all(array['9', '100'])".into(), "false true"),
         (format!("select k as m from {v} order by -m"), "3"),
