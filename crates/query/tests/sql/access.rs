@@ -109,7 +109,7 @@ fn chained(step: &str, steps: usize) -> String {
     format!("with t0 as (select block x from blocks){ctes} select count(*) from t{steps} where x < 0")
 }
 
-/// Each of these overflowed a stack, or would have kept a thread busy for years.
+/// Without a limit, each of these would overflow a stack or keep a thread busy for years.
 #[tokio::test]
 async fn deep_nesting_is_refused_or_answered_at_once() {
     let select = |form, times, core| format!("select {} from blocks where block = 3", nested(form, times, core));
