@@ -92,6 +92,18 @@ then the queries on seed 91902. The cores waited for the host 26 to 47 s in each
 
 Small SQL queries are no slower. The warm p99 has now been worse than 0.1.0's at the median on two machines, and we have not found out why.
 
+### The ledger alone, at 7d5e36a
+
+`cargo bench -p consensus`, each version with its own copy of the benchmark. The cores waited 50 s for the host in the last run, and under 1 s in the rest.
+
+| | 0.1.0 | 7d5e36a |
+|---|---|---|
+| Commits a second, first tenth | 2,065, 1,960, 2,089 | 2,500, 2,435, 2,354 |
+| Last tenth | 1,937, 1,836, 1,913 | 2,127, 2,104, **1,617** |
+| Their p99, ms | 38.5, 16.9, 24.7 | 13.2, 13.2, 31.6 |
+| A total restart, s | 1.6, 1.3, 1.2 | 1.2, 1.2, 1.4 |
+| A wiped member votes again, s | 2.6, 2.7, 2.7 | 3.1, 2.8, 3.0 |
+
 ## 46c53e9 against the baseline (27c70d9)
 
 `harness backfill --profile uneven.toml --seed 60601`:
