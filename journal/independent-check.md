@@ -238,3 +238,42 @@ that had not caught up. That was not confirmed.
 
 **The new check of keys was too lenient at first.** A review saw that after one rotation nothing tied any key to `cluster.json`. Every listing
 must now have that key. The runs above were judged before that.
+
+## The release's last commit
+
+Every run is of 8131ad9, on a new seed, and was made once. None broke a promise in the guarantees' table. No node panicked on the separate
+machines or under `checker run`.
+
+| Run | Nodes | Seed | Faults | Requests | Worst lag: healthy, one node failing | Serving after a total restart |
+|---|---|---|---|---|---|---|
+| Separate machines, 1.2M events | 7 | 81001 | 18 | 36,413, and 25,102 by the harness | 0.06 s of 13, 0.40 s of 25 | 0.61 s of 3 |
+| `checker run` | 5 | 81002 | 53 | 14,207 | | |
+| The same on `long-history.toml`, with that seed for its chain too | 16 | 81003 | 75 | 12,655 | | |
+| The 13 long scenarios, at load averages of 12 to 91 on 32 cores | 3 to 16 | 81,000 added | 339 | 166,606 | 0.06 s of 28, 1.31 s of 279 | 2.21 s of 10 |
+
+The separate machines had four cores each, TLS and three zones. Power failed on the leader twice, on three nodes at once, and on all three
+times, once 1 s into a restart. There were two pauses of 20 s, two- and three-way partitions, one-way ones in each direction, and four
+30-block forks. The leader's machine was destroyed and replaced. Three events were withheld, and exactly those were listed.
+`ledgerproof check` was clean at the end.
+
+**The upgrade mends what 0.1.0 miscounted.** That cluster began on 0.1.0, and got three ABIs while a 32 Mbit/s link to the chain kept its
+ranges in flight. Then 658 of 720 holdings answers had wrong undecoded counts or marks. The upgrade had two more total power losses, on disks held to
+300 operations a second: one 1 s after the start, and one with the index half rebuilt. All 623 answers after it were right. They were
+judged before the checker's own ABIs could rewrite the index. In a rehearsal on a build from before the fix, the counts stayed wrong.
+
+The README's steps worked with a binary from `cargo install --git`, through `verify` with the demo stopped, and with `--replay`.
+
+### What it found
+
+**With one fund named, `not_in_books` is empty.** So `verify` said "Registered funds that it omits: 0" of the README's books, which omit 1,199.
+With no fund named the count is right. The manual did not give that exception.
+
+**Warnings of absent copies need no restart.** Seven came about 4 s after the three-way partition healed, and no client saw a gap then.
+The cause is still not confirmed.
+
+**The table of promises lacked nine** that other pages make. Each already had a test.
+
+### Not covered
+
+Restores, new TLS credentials, wrong clocks and heavy writing were not repeated on separate machines. The checker's SQL is a fixed set
+of queries, so it says little about the constructs that were mended last.
