@@ -75,10 +75,12 @@ fn beyond_replay(report: &Report) -> Vec<String> {
     }
     if let Answer::Reconciliation { books_sha256, not_in_books, .. } = &report.answer {
         attested.push(format!(
-            "The listed books come from the file whose SHA-256 is {books_sha256:x}. Registered funds \
-             that it omits: {}.",
-            not_in_books.len()
+            "The listed books come from the file whose SHA-256 is {books_sha256:x}. Only the listed funds were compared."
         ));
+        // The list lacks the funds that its user could not see, and is empty if one fund was asked about.
+        if !not_in_books.is_empty() {
+            attested.push(format!("Registered funds that the file omits: at least {}.", not_in_books.len()));
+        }
     }
     attested.push(format!(
         "The decoder version is {decoder_version}. Events that none of its ABIs explains are in no balance. \

@@ -2,10 +2,10 @@
 
 use crate::forgeries::{changed, reformatted, signed_again};
 use crate::log::{Log, headers};
-use crate::world::{BLOCKS, SECRET, WORLD, file, holdings};
+use crate::world::{BLOCKS, SECRET, WORLD, file, holdings, reconciliation};
 use alloy_primitives::b256;
 use corvid::B256;
-use evidence::{Draft, Keys, MAX_FILE_BYTES, Signed, check_one_log, verify};
+use evidence::{Answer, Draft, Keys, MAX_FILE_BYTES, Signed, check_one_log, verify};
 use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
 use std::sync::LazyLock;
@@ -135,6 +135,17 @@ fn the_page_shows_text_as_text_and_fetches_nothing() {
         assert!(page.contains(&signed.digest().to_string()) && page.contains("Only attested"));
         assert_eq!(page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"), nth < 3);
     }
+}
+
+#[test]
+fn a_verdict_never_says_that_the_books_omit_no_fund() {
+    let attested = |answer| accepted(&file(WORLD.certificate(answer))).verdict(None).attested.concat();
+    assert!(attested(reconciliation()).contains("omits: at least 1."));
+    let mut of_one_fund = reconciliation();
+    let Answer::Reconciliation { not_in_books, .. } = &mut of_one_fund else { unreachable!() };
+    not_in_books.clear();
+    let attested = attested(of_one_fund);
+    assert!(attested.contains("Only the listed funds were compared") && !attested.contains("omits"));
 }
 
 #[test]

@@ -187,8 +187,11 @@ fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Res
 fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {
     let [breaks, absent] = ["breaks", "not_in_books"].map(|list| reply[list].as_array().map_or(0, Vec::len));
     let (funds, matched) = (&reply["funds"], &reply["matched"]);
-    let totals =
-        format!("Funds: {funds}. Matched: {matched}. Breaks: {breaks}. Registered funds not in the books: {absent}.");
+    let mut totals = format!("Funds: {funds}. Matched: {matched}. Breaks: {breaks}.");
+    // An empty list does not mean that the books are whole: one fund may have been asked about.
+    if absent > 0 {
+        totals += &format!(" Registered funds not in the books: {absent}.");
+    }
     let columns = "fund token kind books chain difference symbol undecoded";
     let printed = print_answer(format, reply, "breaks", columns).and_then(|()| format.remark(&totals));
     // A closed pipe must not turn a break into a success.

@@ -74,6 +74,10 @@ async fn an_analyst_sees_only_their_funds_until_revoked_and_is_logged() -> Resul
     let certificate = world.turn.site.dir.join("certificate.json");
     auditor(&["certify", "--books", text(&own_books), "--out", text(&certificate)]).await?;
     assert!(!std::fs::read_to_string(&certificate)?.contains(&funds[1]));
+    let omitted = format!("not in the books: {}.", funds.len() - 1);
+    assert_refused(cli(admin, &["reconcile", text(&own_books)]).await, &omitted);
+    let of_one_fund = cli(admin, &["reconcile", text(&own_books), "--fund", &funds[0]]).await.unwrap_err().to_string();
+    assert!(of_one_fund.contains("Breaks") && !of_one_fund.contains("not in the books"), "{of_one_fund}");
     for forbidden in [
         &["holdings", &funds[1]][..],
         &["statement", &funds[1]],
