@@ -241,7 +241,7 @@ must now have that key. The runs above were judged before that.
 
 ## The release's last commit
 
-Every run is of 8131ad9, on a new seed, and was made once. None broke a promise in the guarantees' table. No node panicked on the separate
+Every run in this table is of 8131ad9, on a new seed, and was made once. None broke a promise in the guarantees' table. No node panicked on the separate
 machines or under `checker run`.
 
 | Run | Nodes | Seed | Faults | Requests | Worst lag: healthy, one node failing | Serving after a total restart |
@@ -266,14 +266,34 @@ The README's steps worked with a binary from `cargo install --git`, through `ver
 ### What it found
 
 **With one fund named, `not_in_books` is empty.** So `verify` said "Registered funds that it omits: 0" of the README's books, which omit 1,199.
-With no fund named the count is right. The manual did not give that exception.
+With no fund named the count is right. The manual did not give that exception. Since 4fcd6be, `reconcile` and `verify` give no count
+where the list is empty. A demo confirmed that for an admin and for an analyst limited to one fund, each with and without a named fund.
 
 **Warnings of absent copies need no restart.** Seven came about 4 s after the three-way partition healed, and no client saw a gap then.
 The cause is still not confirmed.
 
-**The table of promises lacked nine** that other pages make. Each already had a test.
+**The table of promises lacked nine** that other pages make. Each already had a test. On reading those, three showed only part of
+their promise, so those rows name one more. `a_read_that_overtakes_the_first_registration` lies in the product's source, and was not read.
+
+### The repeat on 4fcd6be
+
+Each run was made once. Both kept every promise, and no node panicked.
+
+| Run | Nodes | Seed | Faults | Requests | Worst lag: healthy, one node failing | Serving after a total restart |
+|---|---|---|---|---|---|---|
+| Separate machines as above, 1.1M events, after backfill | 7 | 82001 | 14 | 25,720, and 18,102 by the harness | 0.07 s of 9, 0.89 s of 13 | 1.06 s of 2 |
+| `checker run` | 5 | 82002 | 50 | 14,087 | | |
+
+Power failed on one node, on a zone of three, and twice on all, once with clocks a day ahead and an hour behind. The tip's owner and the
+leader were each paused for over 20 s. There were three partitions, two of them one-way, three 30-block forks and two withheld events.
+One warning of an absent copy came while the zone was down.
+
+**The harness's first verdict broke `ExactGaps`, through a mistake in my list of faults.** It named three withheld events, and JSON-RPC
+showed that the third's transaction has none. All 63 replies with a gap listed exactly the other two. The list also lacked the hold itself, so a
+wait of 6.59 s for the release counted as healthy lag. The same record passed with both corrected, and failed with either one or no event
+declared. The testing page now shows the declaration.
 
 ### Not covered
 
-Restores, new TLS credentials, wrong clocks and heavy writing were not repeated on separate machines. The checker's SQL is a fixed set
+Restores, new TLS credentials and heavy writing were not repeated on separate machines. The checker's SQL is a fixed set
 of queries, so it says little about the constructs that were mended last.
