@@ -73,12 +73,10 @@ impl VisitorMut for OtherLists<'_> {
             && !types.is_empty()
         {
             let types = distinct_casts(types).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
-            let array = |items: &[Param]| {
-                Expr::Array(Array { elem: items.iter().map(|item| literal(item, &types)).collect(), named: true })
-            };
+            let listed = |items: &[Param]| array(items.iter().map(|item| literal(item, &types)).collect());
             *expr = match items[..] {
-                [] => functions::expand("array_slice($1, 2, 1)", Some(array(&[Param::Null]))),
-                _ => array(items),
+                [] => functions::expand("array_slice($1, 2, 1)", Some(listed(&[Param::Null]))),
+                _ => listed(items),
             };
         }
         ControlFlow::Continue(())
@@ -118,7 +116,11 @@ fn spelled_out(written: &Expr, operator: &BinaryOperator, params: &[Param]) -> R
         return Err(Error::invalid("42P18", format_args!("a list after {operator} needs a type, such as ::bigint[]")));
     }
     let elem = items.iter().map(|item| typed(item, &types)).collect();
-    Ok(Some(Expr::Array(Array { elem, named: true })))
+    Ok(Some(array(elem)))
+}
+
+pub fn array(elem: Vec<Expr>) -> Expr {
+    Expr::Array(Array { elem, named: true })
 }
 
 /// An item to compare with. A whole number stays an integer, which a scan can use.

@@ -183,13 +183,12 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     // A fragment names its aggregates, and the later of two with one name stands.
-    let ours = [Arc::new(CountDistinct.into()), Arc::new(Percentile.into())];
-    let ours = [ours, [Picking::Percentile, Picking::Mode].map(|picking| Arc::new(picking.into()))].concat();
+    let ours = [CountDistinct.into(), Percentile.into(), Picking::Percentile.into(), Picking::Mode.into()];
     Ok(SessionStateBuilder::new()
         .with_config(session)
         .with_runtime_env(runtime.build_arc()?)
         .with_scalar_functions(Defaults::default_scalar_functions())
-        .with_aggregate_functions([Defaults::default_aggregate_functions(), ours].concat())
+        .with_aggregate_functions([Defaults::default_aggregate_functions(), ours.map(Arc::new).into()].concat())
         .with_window_functions(Defaults::default_window_functions())
         .with_table_function_list(Defaults::default_table_functions().into_iter().map(SeriesFunction::around).collect())
         .build())

@@ -2,13 +2,13 @@
 
 use super::{SCHEMA, asyncpg, empty, functions, lookup};
 use crate::error::{Error, Result};
+use crate::lists::array;
 use crate::params::{cast, quoted};
 use crate::server::Seat;
 use crate::settings::Settings;
 use datafusion::sql::sqlparser::ast::{
-    Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    ObjectName, Query, Select, SelectItem, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, Visitor,
-    VisitorMut,
+    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName,
+    Query, Select, SelectItem, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, Visitor, VisitorMut,
 };
 use query::normalized;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -236,10 +236,6 @@ impl Rewriter<'_> {
             _ => return Ok(given.cloned()),
         }))
     }
-}
-
-fn array(elem: Vec<Expr>) -> Expr {
-    Expr::Array(Array { elem, named: true })
 }
 
 fn is_written(expr: &Expr) -> bool {

@@ -143,11 +143,12 @@ impl ScalarUDFImpl for Exact {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let is_constant = call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
+        let rows = if is_constant { 1 } else { call.number_rows };
         // The others take one value for a whole column.
-        let rows = if !is_constant && matches!(self, Self::Time(_)) { call.number_rows } else { 1 };
+        let copies = if matches!(self, Self::Time(_)) { rows } else { 1 };
         let array = |arg| match arg {
             ColumnarValue::Array(array) => Ok(array),
-            ColumnarValue::Scalar(value) => value.to_array_of_size(rows),
+            ColumnarValue::Scalar(value) => value.to_array_of_size(copies),
         };
         let args = call.args.into_iter().map(array).collect::<Result<Vec<ArrayRef>>>()?;
         let result = match self {
@@ -156,8 +157,8 @@ impl ScalarUDFImpl for Exact {
             Self::Time(clock) => clock.apply(&args)?,
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,
             Self::Regex => regex::for_operator(&args[0])?,
-            Self::Search(search) => search.apply(&args, if is_constant { 1 } else { call.number_rows })?,
-            Self::Part => pattern::parts(&args, if is_constant { 1 } else { call.number_rows })?,
+            Self::Search(search) => search.apply(&args, rows)?,
+            Self::Part => pattern::parts(&args, rows)?,
             Self::Limited(size) => size.check(&args[0], is_constant, call.number_rows).map(|()| args[0].clone())?,
             Self::Varying if is_constant => {
                 return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());
@@ -170,10 +171,10 @@ impl ScalarUDFImpl for Exact {
             }
             Self::Finite => float::finite(&args[0])?,
             Self::RoundFloat => float::round(&args[0])?,
-            Self::Log => float::log(&args[0], &args[1], if is_constant { 1 } else { call.number_rows })?,
+            Self::Log => float::log(&args[0], &args[1], rows)?,
             Self::Apply(operation) => {
                 let right = args.get(1).cloned().unwrap_or_else(|| Arc::new(Int64Array::from(vec![0])));
-                operation.apply(&args[0], &right, if is_constant { 1 } else { call.number_rows })?
+                operation.apply(&args[0], &right, rows)?
             }
         };
         Ok(if is_constant { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })

@@ -1,7 +1,8 @@
 //! Intervals as PostgreSQL reads, writes and multiplies them. Arrow drops fractions, and reads no `01:30:00`.
 
 use super::convert::{convert, strict_cast};
-use super::{NUMERIC, number, number::Number, numbers, time::INTERVAL};
+use super::time::{DAY_MICROS, INTERVAL};
+use super::{NUMERIC, number, number::Number, numbers};
 use crate::{QueryError, error::invalid};
 use bigdecimal::num_bigint::BigInt;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray};
@@ -9,7 +10,6 @@ use datafusion::arrow::datatypes::{DataType, DurationMicrosecondType, IntervalMo
 use std::sync::Arc;
 
 const SECOND: i64 = 1_000_000_000;
-const DAY_MICROS: i64 = 86_400_000_000;
 
 const fn of_time(nanoseconds: i64) -> Interval {
     Interval::new(0, 0, nanoseconds)

@@ -14,9 +14,9 @@ use jiff::{Timestamp, fmt::strtime, tz::Offset, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 use std::{fmt::Display, sync::Arc};
 
-const DAY_MICROS: i128 = 86_400_000_000;
+pub(super) const DAY_MICROS: i64 = 86_400_000_000;
 /// What a year has beyond twelve months of 30 days.
-const YEAR_REST_MICROS: i128 = DAY_MICROS * 21 / 4;
+const YEAR_REST_MICROS: i128 = DAY_MICROS as i128 * 21 / 4;
 
 /// A reading of a clock, in no zone.
 pub(crate) const WALL_TIME: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -104,7 +104,7 @@ impl Clock {
             Self::Unless => return Ok(nullif(values, &eq(&lengths(values, true)?, &lengths(&args[1], true)?)?)?),
             Self::Read(written) => return written.read(values),
             Self::Day => {
-                let day = |micros: i64| micros.div_euclid(DAY_MICROS as i64) as i32;
+                let day = |micros: i64| micros.div_euclid(DAY_MICROS) as i32;
                 return Ok(Arc::new(values.as_primitive::<TimestampMicrosecondType>().unary::<_, Date32Type>(day)));
             }
             Self::Text => return Ok(Arc::new(texts(values)?)),
@@ -169,6 +169,6 @@ fn length(interval: IntervalMonthDayNano, is_compared: bool) -> Result<i64, Quer
     let months = i128::from(interval.months);
     let years = if is_compared { 0 } else { months / 12 };
     let days = months * 30 + i128::from(interval.days);
-    let micros = days * DAY_MICROS + years * YEAR_REST_MICROS + i128::from(interval.nanoseconds / 1000);
+    let micros = days * i128::from(DAY_MICROS) + years * YEAR_REST_MICROS + i128::from(interval.nanoseconds / 1000);
     i64::try_from(micros).map_err(|_| QueryError::Invalid("an interval is too long".into()))
 }

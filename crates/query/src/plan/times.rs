@@ -50,15 +50,20 @@ pub(crate) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Ex
                 other => clock(Clock::Read(written), other),
             }
         }
-        (Timestamp(..) | Time64(_) | Duration(_) | Interval(_), _) if to.is_string() => clock(Clock::Text, expr),
+        _ if to.is_string() && has_own_text(from) => clock(Clock::Text, expr),
         (Duration(_), &INTERVAL) => clock(Clock::Split, expr),
         _ => cast(expr, to.clone()),
     })
 }
 
+/// Whether DataFusion would spell this type differently from PostgreSQL.
+fn has_own_text(data_type: &DataType) -> bool {
+    matches!(data_type, Timestamp(..) | Time64(_)) || is_span(data_type)
+}
+
 /// Writes a time that is joined to text as its cast to text does.
 pub(super) fn as_text(expr: &mut Expr, data_type: &DataType) {
-    if let Timestamp(..) | Time64(_) | Duration(_) | Interval(_) = data_type {
+    if has_own_text(data_type) {
         *expr = clock(Clock::Text, std::mem::take(expr));
     }
 }
