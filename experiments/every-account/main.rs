@@ -11,7 +11,7 @@ use bytes::Bytes;
 use corvid::{Height, Span};
 use corvid_sim::{Profile, Simulator};
 use cpu_time::{ProcessTime, ThreadTime};
-use holdings::{AsOf, Config, Holdings, Subject, import};
+use holdings::{AsOf, Config, Holdings, Subject};
 use ledger::{Command, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Roles, Segment, State, Task, Work};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
@@ -180,7 +180,12 @@ async fn found(sim: &Simulator, spans: &[Span]) -> Result<Arc<dyn Ledger>> {
     let ledger = LocalLedger::new(node("a", true));
     ledger.join(node("b", false));
     let mut genesis = Genesis { chain: sim.chain(), ..Genesis::default() };
-    genesis.funds.import(import::funds(sim.funds_csv().as_bytes())?);
+    let mut funds = BTreeMap::<String, Vec<_>>::new();
+    for row in csv::Reader::from_reader(sim.funds_csv().as_bytes()).deserialize() {
+        let (fund, wallet, from_block, to_block): (String, String, _, _) = row?;
+        funds.entry(fund).or_default().push(ledger::Ownership { wallet: wallet.parse()?, from_block, to_block });
+    }
+    genesis.funds.import(funds);
     sim.abis().into_iter().for_each(|(name, json)| _ = genesis.decoders.add(ledger::Abi { name, json: json.into() }));
     ledger.apply(Command::Found(Box::new(genesis)))?;
     let (checkpoints, cuts) =

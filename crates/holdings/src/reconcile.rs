@@ -6,11 +6,12 @@ use crate::keepers;
 use crate::section::rank;
 use crate::service::label;
 use crate::totals::Totals;
-use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Reconciliation, Subject, import::Books};
+use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Reconciliation, Subject};
 use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
 use ledger::State;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use store::blocking;
 
@@ -19,6 +20,13 @@ const FUNDS_PER_BATCH: usize = 24;
 
 /// Batches under way at once: one for each keeper, within these limits on this node's memory.
 const BATCHES_AT_ONCE: RangeInclusive<usize> = 8..=64;
+
+/// A client's own record of what each fund holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Books {
+    /// By fund. A fund's balances are in token order, and no token is there twice.
+    pub funds: BTreeMap<String, Vec<(Address, Amount)>>,
+}
 
 /// One fund's comparison.
 #[derive(Default)]

@@ -4,8 +4,8 @@ use crate::world::{Layout, World};
 use crate::{holdings_of, ready};
 use alloy_primitives::{Address, U256, keccak256};
 use corvid::{Height, Span};
-use holdings::{AsOf, BreakKind, Cursor, HoldingsError, Subject, import};
-use ledger::{Command, FundsVersion};
+use holdings::{AsOf, Books, BreakKind, Cursor, HoldingsError, Subject};
+use ledger::{Command, FundsVersion, Ownership, Token};
 use serde_json::json;
 
 const TOKEN: Address = Address::repeat_byte(0xaa);
@@ -24,6 +24,10 @@ fn transfer(block: Height, token: Address, sender: Address, recipient: Address, 
     event(block, token, sender, recipient, format!("{amount:#066x}"))
 }
 
+fn owns(wallet: Address, from_block: Height, to_block: Option<Height>) -> Ownership {
+    Ownership { wallet, from_block, to_block }
+}
+
 /// Fund `oak` owns `ONE` until block 40, and `TWO` from block 20.
 async fn oak() -> World {
     let events = [
@@ -37,12 +41,10 @@ async fn oak() -> World {
         transfer(60, OTHER_TOKEN, STRANGER, TWO, U256::MAX),
     ];
     let mut world = World::new(1, &events.concat(), true).await;
-    let funds = import::funds(
-        format!("fund,wallet,from_block,to_block\noak,{ONE},0,40\noak,{TWO},20,\nyew,{ONE},40,").as_bytes(),
-    );
-    world.ledger.apply(Command::ImportFunds(funds.unwrap())).unwrap();
-    let tokens = import::tokens(format!("token,symbol,decimals\n{TOKEN},OAK,2").as_bytes());
-    world.ledger.apply(Command::ImportTokens(tokens.unwrap())).unwrap();
+    let funds =
+        [("oak".into(), vec![owns(ONE, 0, Some(40)), owns(TWO, 20, None)]), ("yew".into(), vec![owns(ONE, 40, None)])];
+    world.ledger.apply(Command::ImportFunds(funds.into())).unwrap();
+    world.ledger.apply(Command::ImportTokens(vec![(TOKEN, Token { symbol: "OAK".into(), decimals: 2 })])).unwrap();
     world.backfill(10).await;
     world.until_folded().await;
     world
@@ -79,7 +81,7 @@ async fn small_questions_are_answered_at_the_first_try() {
             node.holdings(&as_of, &Subject::Wallet(STRANGER)).await.map(drop),
             node.statement(&as_of, &fund("oak"), 8).await.map(drop),
             node.movements(&as_of, &Cursor::first(&as_of, fund("oak"), 0, None), 1).await.map(drop),
-            node.reconcile(&as_of, import::Books { funds: [("yew".into(), Vec::new())].into() }).await.map(drop),
+            node.reconcile(&as_of, Books { funds: [("yew".into(), Vec::new())].into() }).await.map(drop),
         ];
         if !answers.iter().any(|answer| matches!(answer, Err(HoldingsError::NotReady(_)))) {
             return answers.into_iter().for_each(Result::unwrap);
@@ -118,9 +120,11 @@ async fn an_answer_is_qualified_from_the_block_of_an_undecoded_event() {
 async fn reconciliation_lists_every_break() {
     let world = oak().await;
     let (node, as_of) = (&world.nodes[1], at(&world, 600));
-    let books = |rows: String| import::books(format!("fund,token,amount\n{rows}").as_bytes()).unwrap();
-    let rows = format!("oak,{TOKEN},34\noak,{ONE},7\noak,{TWO},0\n");
-    let report = ready(async || node.reconcile(&as_of, books(rows.clone())).await).await;
+    let books = |fund: &str, rows: &[(Address, u64)]| Books {
+        funds: [(fund.into(), rows.iter().map(|&(token, amount)| (token, U256::from(amount).into())).collect())].into(),
+    };
+    let rows = [(ONE, 7), (TWO, 0), (TOKEN, 34)];
+    let report = ready(async || node.reconcile(&as_of, books("oak", &rows)).await).await;
     let breaks: Vec<_> = report.breaks.iter().map(|row| (row.token, row.kind, row.difference.to_string())).collect();
     let expected = [
         (ONE, BreakKind::OnlyInBooks, "7".into()),
@@ -129,11 +133,9 @@ async fn reconciliation_lists_every_break() {
     ];
     assert_eq!((&breaks[..], report.matched, report.not_in_books), (&expected[..], 1, vec!["yew".to_owned()]));
 
-    let only_yew =
-        ready(async || node.reconcile(&as_of, import::Books { funds: [("yew".into(), Vec::new())].into() }).await)
-            .await;
+    let only_yew = ready(async || node.reconcile(&as_of, books("yew", &[])).await).await;
     assert_eq!(only_yew.breaks.iter().map(|row| row.chain.to_string()).collect::<Vec<_>>(), ["65"]);
-    let unknown = node.reconcile(&as_of, books(format!("ash,{TOKEN},1"))).await;
+    let unknown = node.reconcile(&as_of, books("ash", &[(TOKEN, 1)])).await;
     assert_eq!(unknown, Err(HoldingsError::UnknownFund { name: "ash".into(), version: FundsVersion(1) }));
 }
 
@@ -200,10 +202,7 @@ async fn lost_events_fail_an_answer_that_needs_them_and_never_shorten_it() {
 async fn blocks_that_cannot_be_read_fail_only_the_questions_that_reach_them() {
     let events = [transfer(5, TOKEN, STRANGER, ONE, U256::from(9)), event(70, TOKEN, STRANGER, TWO, "0x01".into())];
     let mut world = World::new(1, &events.concat(), false).await;
-    world
-        .ledger
-        .apply(Command::ImportFunds(import::funds(format!("fund,wallet\noak,{ONE}").as_bytes()).unwrap()))
-        .unwrap();
+    world.ledger.apply(Command::ImportFunds([("oak".into(), vec![owns(ONE, 0, None)])].into())).unwrap();
     // Reads are held back, so that no node learns of the undecoded events there before they are lost.
     let store = world.store.clone();
     let stalled = store.gate.write().await;
@@ -281,7 +280,7 @@ async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
     let events = [transfer(70, TOKEN, STRANGER, ONE, U256::from(9)), event(80, TOKEN, STRANGER, ONE, "0x01".into())];
     for (folds, layout) in [(true, Layout::Even), (true, Layout::Uneven), (false, Layout::Even)] {
         let mut world = World::of_layout(1, &events.concat(), folds, layout).await;
-        let funds = import::funds(format!("fund,wallet\noak,{ONE}").as_bytes()).unwrap();
+        let funds = [("oak".into(), vec![owns(ONE, 0, None)])].into();
         world.ledger.apply(Command::ImportFunds(funds)).unwrap();
         let (span, ranges) = (Span::new(64, 128), world.open_ranges(66));
         world.store_range(span).await;

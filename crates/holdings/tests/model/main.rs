@@ -8,7 +8,7 @@ mod world;
 
 use alloy_primitives::Address;
 use corvid::{Block, Height, Span};
-use holdings::{Amount, AsOf, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded, import::Books};
+use holdings::{Amount, AsOf, Books, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded};
 use ledger::{Abi, Command, DecoderVersion, FileId, FundsVersion, Ownership, View};
 use naive::{Naive, Row, Skipped, Transfer};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};

@@ -115,7 +115,7 @@ async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload
 }
 
 fn books_table(file: &[u8]) -> Result<Extra> {
-    let books = holdings::import::books(file)?;
+    let books = import::books(file)?;
     let lines = books.funds.iter().flat_map(|(fund, balances)| {
         balances.iter().map(move |(token, amount)| (fund.clone(), *token, amount.to_string()))
     });

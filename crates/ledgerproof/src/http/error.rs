@@ -118,8 +118,8 @@ impl From<HoldingsError> for ApiError {
     }
 }
 
-impl From<holdings::import::ImportError> for ApiError {
-    fn from(error: holdings::import::ImportError) -> Self {
+impl From<import::ImportError> for ApiError {
+    fn from(error: import::ImportError) -> Self {
         Self::invalid(error)
     }
 }

@@ -5,7 +5,7 @@ use super::request::Caller;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use corvid::{Address, Height};
-use holdings::{Cursor, Reconciliation, Subject, import::Books};
+use holdings::{Books, Cursor, Reconciliation, Subject};
 use ledger::{DecoderVersion, FundsVersion};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
@@ -82,7 +82,7 @@ impl Question {
 
     /// The books in `file` of the fund that is asked about, or else of all.
     pub fn books(&self, file: &[u8]) -> Result<Books> {
-        let mut books = block_in_place(|| holdings::import::books(file))?;
+        let mut books = block_in_place(|| import::books(file))?;
         if let Some(fund) = &self.fund {
             books.funds = [(fund.clone(), books.funds.remove(fund).unwrap_or_default())].into();
         }

@@ -64,7 +64,7 @@ async fn import_funds(
     _: Params<NoParams>,
     Upload(admin, file): Upload<Admin>,
 ) -> Result<Json<FundsImported>> {
-    let import = block_in_place(|| holdings::import::funds_beside(&file, &admin.0.view.funds))?;
+    let import = block_in_place(|| import::funds_beside(&file, &admin.0.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
     let outcome = change(&node, &admin, with_file("import funds", &file), Command::ImportFunds(import)).await?;
     let Outcome::Funds(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
@@ -86,7 +86,7 @@ async fn import_tokens(
     _: Params<NoParams>,
     Upload(admin, file): Upload<Admin>,
 ) -> Result<Json<TokensImported>> {
-    let import = block_in_place(|| holdings::import::tokens(&file))?;
+    let import = block_in_place(|| import::tokens(&file))?;
     let tokens = import.len();
     change(&node, &admin, with_file("import tokens", &file), Command::ImportTokens(import)).await?;
     Ok(Json(TokensImported { tokens }))

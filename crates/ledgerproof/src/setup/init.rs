@@ -43,10 +43,10 @@ impl Registries {
         let mut genesis = Genesis { chain, ..Genesis::default() };
         genesis.access.rotate_key(B256::new(rand::random()));
         if let Some(path) = &self.funds {
-            genesis.funds.import(holdings::import::funds(&read(path)?).with_context(|| path.display().to_string())?);
+            genesis.funds.import(import::funds(&read(path)?).with_context(|| path.display().to_string())?);
         }
         if let Some(path) = &self.tokens {
-            genesis.tokens.extend(holdings::import::tokens(&read(path)?).with_context(|| path.display().to_string())?);
+            genesis.tokens.extend(import::tokens(&read(path)?).with_context(|| path.display().to_string())?);
         }
         for path in &self.abis {
             let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();

@@ -5,7 +5,7 @@ use corvid::B256;
 use evidence::{
     Amount, Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, MAX_NUMBER, Report, Undecoded, Wallet,
 };
-use holdings::{Balances, Reconciliation, Statement, Subject, import::Books};
+use holdings::{Balances, Books, Reconciliation, Statement, Subject};
 use query::Bound;
 use sha2::{Digest, Sha256};
 

@@ -3,9 +3,9 @@
 mod cell;
 mod sheet;
 
-use crate::{Amount, section::rank};
 use corvid::Address;
 use foldhash::HashMap;
+use holdings::{Amount, Books};
 use ledger::{Funds, Ownership, Token};
 use sheet::{Column, read_rows};
 use std::collections::BTreeMap;
@@ -18,13 +18,6 @@ pub struct ImportError {
     /// Counted from 1, as an editor shows it.
     pub line: u64,
     pub cause: String,
-}
-
-/// A client's own record of what each fund holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Books {
-    /// By fund. A fund's balances are in token order, and no token is there twice.
-    pub funds: BTreeMap<String, Vec<(Address, Amount)>>,
 }
 
 /// Reads `fund`, `wallet` and optionally `from_block` and `to_block`, for [`ledger::Command::ImportFunds`].
@@ -81,7 +74,7 @@ pub fn books(bytes: &[u8]) -> Result<Books, ImportError> {
     })?;
     let mut books = Books::default();
     for (fund, mut rows) in BTreeMap::from_iter(rows) {
-        rows.sort_unstable_by_key(|(token, line, _)| (rank(token), *line));
+        rows.sort_unstable_by_key(|(token, line, _)| (*token, *line));
         if let Some([(token, first, _), (_, line, _)]) = rows.array_windows().find(|[a, b]| a.0 == b.0) {
             let cause = format!("{fund} has token {token:#x} on line {first} too: give one total for each token");
             return Err(ImportError { line: *line, cause });

@@ -1,6 +1,6 @@
 //! Files as people save them.
 
-use holdings::import::{self, ImportError};
+use import::ImportError;
 
 const WALLET: &str = "0x5aaeb6053f3e94c9b9a09f33669435e7ef1beaed";
 const CHECKSUMMED: &str = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";

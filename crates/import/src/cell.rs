@@ -1,7 +1,7 @@
 //! Reads single values. Each complaint completes a sentence that starts with the column and the value.
 
-use crate::Amount;
 use corvid::{Address, Height};
+use holdings::Amount;
 use std::borrow::Cow;
 
 /// The longest name of a fund or symbol, in bytes. Names are kept in every node's memory.
