@@ -124,10 +124,11 @@ async fn ask(
     for _ in 0..QUERIES {
         let rank =
             if rng.random() { [0, 3, 20, 100, 600][rng.random_range(0..5)] } else { rng.random_range(0..funds.len()) };
-        let ((name, stakes), segment) = (funds[rank % funds.len()], rng.random_range(0..spans.len()));
+        let ((name, stakes), segment) = (funds[rank % funds.len()].clone(), rng.random_range(0..spans.len()));
         let block = rng.random_range(spans[segment].heights());
         let as_of = AsOf {
             view: view.clone(),
+            tokens: view.tokens.version,
             block,
             block_hash: Default::default(),
             funds: view.funds.version,

@@ -61,14 +61,8 @@ impl Ledger for Consensus {
     async fn confirmed_view(&self) -> Result<View, LedgerError> {
         let (reader, revision) = oneshot::channel();
         self.readers.send(reader).ok();
-        let confirmed = async {
-            let mut view = self.post.replica.reach(revision.await.ok()?).await;
-            // Just after an upgrade, a read may overtake the registration that vets the index.
-            while !view.index_is_vetted {
-                view = self.view_after(view.revision).await;
-            }
-            Some(view)
-        };
+        // After an upgrade, a leader has no view to name until the first node has registered.
+        let confirmed = async { Some(self.post.replica.reach(revision.await.ok()?.max(Revision(1))).await) };
         timeout(READ_PATIENCE, confirmed).await.ok().flatten().ok_or_else(|| self.unavailable())
     }
 
@@ -225,9 +219,9 @@ mod tests {
 
         let mut read = consensus.confirmed_view();
         assert!((&mut read).now_or_never().is_none());
-        queue.try_recv().unwrap().send(commit(1, Command::RegisterWithoutVetting(node.clone()))).unwrap();
+        queue.try_recv().unwrap().send(Revision(0)).unwrap();
         assert!((&mut read).now_or_never().is_none());
-        let vetted = commit(2, Command::Register(node));
-        assert_eq!(read.await.unwrap().revision, vetted);
+        let registered = commit(1, Command::Register(node));
+        assert_eq!(read.await.unwrap().revision, registered);
     }
 }

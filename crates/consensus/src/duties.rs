@@ -210,6 +210,5 @@ async fn until_changed(raft: &Raft, known: &Option<Lead>) -> Result<(), Fatal<Ty
 
 /// Makes a request with a new ID.
 pub fn encode(command: Command) -> Encoded {
-    let request = Request { id: rand::random(), command };
-    Encoded(postcard::to_stdvec(&request).expect("the ledger's types always encode").into())
+    Encoded(Request { id: rand::random(), command }.encode().into())
 }

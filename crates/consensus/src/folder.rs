@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// The layout of the folder and the encoding of everything in it, the ledger's state and requests included.
-const FORMAT_VERSION: &str = "2";
+const FORMAT_VERSION: &str = "3";
 
-/// It only lacks the last commands and the last fields of the state, so marking it anew is the whole migration.
-const EARLIER_VERSION: &str = "1";
+/// Their snapshots and requests are read as they are (`ledger::stored`), so marking them anew is the whole migration.
+const EARLIER_VERSIONS: [&str; 2] = ["1", "2"];
 
 /// The version is in the name of an empty file, where no flipped bit can turn it into another.
 const FORMAT_PREFIX: &str = "format-";
@@ -61,7 +61,7 @@ impl Folder {
             let entry = entry.map_err(failed)?;
             match entry.file_name().to_string_lossy().strip_prefix(FORMAT_PREFIX) {
                 Some(FORMAT_VERSION) => return Ok(folder),
-                Some(EARLIER_VERSION) => {
+                Some(found) if EARLIER_VERSIONS.contains(&found) => {
                     fs::rename(entry.path(), dir.join(mark)).and_then(|()| durable::sync_dir(dir)).map_err(failed)?;
                     return Ok(folder);
                 }
@@ -127,8 +127,13 @@ pub fn seal(value: &impl Serialize) -> Vec<u8> {
 
 /// Checks what [`seal`] made and decodes it. `T` may also be the first part of a sealed tuple.
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(checked(sealed)?).map_err(io::Error::other)
+}
+
+/// The encoded value in what [`seal`] made.
+pub fn checked(sealed: &[u8]) -> io::Result<&[u8]> {
     match sealed.split_last_chunk() {
-        Some((bytes, hash)) if blake3::hash(bytes) == *hash => postcard::from_bytes(bytes).map_err(io::Error::other),
+        Some((bytes, hash)) if blake3::hash(bytes) == *hash => Ok(bytes),
         _ => Err(damage("a checksum does not match")),
     }
 }

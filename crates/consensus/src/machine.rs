@@ -1,11 +1,11 @@
 //! Raft's state machine: the ledger's state, and its snapshot on disk.
 
-use crate::folder::{seal, unseal};
+use crate::folder::{checked, seal, unseal};
 use crate::replica::{self, Replica};
 use crate::types::{LogId, SnapshotMeta, Types};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use ledger::State;
+use ledger::stored::Versioned;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, StoredMembership};
@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 
 pub type Snapshot = SnapshotOf<Types, Contents>;
 
-/// A sealed `(SnapshotMeta, State)`, the same on disk and on the wire.
+/// A sealed `(SnapshotMeta, Versioned)`, the same on disk and on the wire.
 pub enum Contents {
     /// In the file, which is read only when it can be sent. Raft asks for it again and again while a member is dead.
     Saved,
@@ -64,7 +64,7 @@ impl SnapshotFile {
 #[derive(Clone)]
 pub struct Machine {
     applied: SnapshotMeta,
-    state: State,
+    state: Versioned,
     pub snapshot: Arc<SnapshotFile>,
     replica: Arc<Replica>,
 }
@@ -73,10 +73,10 @@ impl Machine {
     /// Loads the snapshot in `dir`, if there is one.
     pub fn open(dir: &Path, replica: Arc<Replica>) -> io::Result<Self> {
         let snapshot = SnapshotFile { path: dir.join("snapshot"), meta: Mutex::default(), unsaved: Mutex::default() };
-        let (applied, state): (SnapshotMeta, State) =
-            if snapshot.path.try_exists()? { unseal(&snapshot.read()?)? } else { Default::default() };
+        let (applied, state) =
+            if snapshot.path.try_exists()? { decode(&snapshot.read()?)? } else { Default::default() };
         *snapshot.meta.lock() = applied.clone();
-        replica.publish(&state, &[]);
+        state.current().inspect(|state| replica.publish(state, &[]));
         Ok(Self { applied, state, snapshot: Arc::new(snapshot), replica })
     }
 }
@@ -109,7 +109,7 @@ impl RaftStateMachine<Types> for Machine {
         for (responder, is_request) in responders {
             let result = if is_request { results.next() } else { None };
             if let Some(responder) = responder {
-                responder.send(result.map(|result| (result, self.state.revision)));
+                responder.send(result.map(|result| (result, self.state.revision())));
             }
         }
         Ok(())
@@ -123,9 +123,9 @@ impl RaftStateMachine<Types> for Machine {
         let Contents::Received(sealed) = contents else { unreachable!("only a leader's snapshot is installed") };
         let mut next = self.clone();
         let install = move || {
-            (next.applied, next.state) = unseal(&sealed)?;
+            (next.applied, next.state) = decode(&sealed)?;
             next.snapshot.save(&next.applied, &sealed)?;
-            next.replica.publish(&next.state, &[]);
+            next.state.current().inspect(|state| next.replica.publish(state, &[]));
             io::Result::Ok(next)
         };
         let replaced = std::mem::replace(self, spawn_blocking(install).await??);
@@ -153,6 +153,11 @@ impl RaftSnapshotBuilder<Types> for Machine {
         };
         spawn_blocking(build).await?
     }
+}
+
+fn decode(sealed: &[u8]) -> io::Result<(SnapshotMeta, Versioned)> {
+    let (meta, state) = postcard::take_from_bytes(checked(sealed)?).map_err(io::Error::other)?;
+    Ok((meta, Versioned::decode(state).map_err(io::Error::other)?))
 }
 
 /// Verifies a snapshot's bytes without decoding its state.

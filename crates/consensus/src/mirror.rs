@@ -3,7 +3,7 @@
 use crate::feed::{Asks, Ending, Follow};
 use crate::{Consensus, replica};
 use futures::StreamExt;
-use ledger::State;
+use ledger::{State, stored::Versioned};
 use rand::seq::SliceRandom;
 use std::{error::Error, sync::Arc, time::Duration};
 use tokio::task::spawn_blocking;
@@ -81,9 +81,9 @@ impl Mirror {
 
     async fn try_follow(&mut self, address: &str, asks: Asks) -> Result<Option<String>, Box<dyn Error + Send + Sync>> {
         let post = self.consensus.post.clone();
-        let mut state = State::clone(&post.replica.view());
+        let mut state = Versioned::from(State::clone(&post.replica.view()));
         let own = self.takes_referrals.then(|| post.node.address.clone());
-        let follow = Follow { seen: state.revision, asks, address: own };
+        let follow = Follow { seen: state.revision(), asks, address: own };
         let mut pieces = post.peers.stream(address, &follow, 2 * MAX_PATIENCE);
         let (began, mut whole, mut relay) = (Instant::now(), Vec::new(), None);
         while self.is_needed() {
@@ -104,10 +104,10 @@ impl Mirror {
                 Ending::Snapshot => {
                     let (replica, whole) = (post.replica.clone(), std::mem::take(&mut whole));
                     let install = move || postcard::from_bytes(&whole).inspect(|state| replica.publish(state, &[]));
-                    state = spawn_blocking(install).await??;
+                    state = spawn_blocking(install).await??.into();
                 }
             }
-            self.takes_referrals |= state.revision > follow.seen && relay.is_none();
+            self.takes_referrals |= state.revision() > follow.seen && relay.is_none();
         }
         Ok(relay)
     }

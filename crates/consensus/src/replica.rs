@@ -1,10 +1,9 @@
 //! This node's newest state, whether Raft or the feed brought it, and the requests that led up to it.
 
 use crate::types::Encoded;
-use ledger::{Outcome, Refusal, Request, Revision, State, View};
+use ledger::{Outcome, Refusal, Revision, State, View, stored::Versioned};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Weak};
 use std::{io, ops::Range};
 use tokio::sync::watch;
@@ -103,23 +102,21 @@ impl History {
 /// Applies committed requests to `state` and publishes it, off the async threads. Members and mirrors both use this.
 pub async fn advance(
     replica: &Arc<Replica>,
-    state: &mut State,
+    state: &mut Versioned,
     requests: Vec<Encoded>,
 ) -> io::Result<Vec<Result<Outcome, Refusal>>> {
     let (replica, mut next) = (replica.clone(), std::mem::take(state));
     let work = move || {
-        let decoded = requests.iter().map(|request| postcard::from_bytes(&request.0));
-        let results: postcard::Result<Vec<_>> = decoded.map(|request| Ok(apply(&mut next, request?))).collect();
-        results.inspect(|_| replica.publish(&next, &requests)).map(|results| (next, results))
+        let (mut results, mut outdated) = (Vec::new(), 0);
+        for request in &requests {
+            results.push(next.apply(&request.0).map_err(io::Error::other)?);
+            // A mirror has no state to apply an earlier version's requests to, so it is not offered them.
+            outdated += usize::from(next.current().is_none());
+        }
+        next.current().inspect(|state| replica.publish(state, &requests[outdated..]));
+        io::Result::Ok((next, results))
     };
-    let (next, results) = tokio::task::spawn_blocking(work).await?.map_err(io::Error::other)?;
+    let (next, results) = tokio::task::spawn_blocking(work).await??;
     *state = next;
     Ok(results)
-}
-
-/// A request that trips one of the ledger's assertions does so on every node and at every replay. It is refused
-/// rather than left to stop them all for good. [`State::apply`] works on a copy, so nothing of it remains.
-fn apply(state: &mut State, request: Request) -> Result<Outcome, Refusal> {
-    catch_unwind(AssertUnwindSafe(|| state.apply(request)))
-        .unwrap_or_else(|_| Err(Refusal::Invalid("the request would break one of the ledger's invariants".into())))
 }

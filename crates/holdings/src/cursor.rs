@@ -3,11 +3,11 @@
 use crate::{AsOf, HoldingsError, Subject};
 use alloy_primitives::hex;
 use corvid::{Address, B256, Height};
-use ledger::{DecoderVersion, FundsVersion};
+use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// Bytes of a hash after the fields, so that a cursor that was cut or mistyped is refused.
 const CHECK_BYTES: usize = 4;
@@ -19,6 +19,7 @@ pub struct Cursor {
     pub block: Height,
     pub block_hash: B256,
     pub funds: FundsVersion,
+    pub tokens: TokensVersion,
     pub decoder: DecoderVersion,
     pub token: Option<Address>,
     /// The block that the page starts in.
@@ -30,14 +31,14 @@ pub struct Cursor {
 impl Cursor {
     /// The start of the movements from `from_block` through the bound, of one token or all.
     pub fn first(as_of: &AsOf, subject: Subject, from_block: Height, token: Option<Address>) -> Self {
-        let AsOf { block, block_hash, funds, decoder, .. } = *as_of;
-        Self { subject, block, block_hash, funds, decoder, token, from_block, skip: 0 }
+        let AsOf { block, block_hash, funds, tokens, decoder, .. } = *as_of;
+        Self { subject, block, block_hash, funds, tokens, decoder, token, from_block, skip: 0 }
     }
 
     /// Refuses a bound other than the one that the earlier pages had.
     pub(crate) fn check(&self, as_of: &AsOf) -> Result<(), HoldingsError> {
-        if (self.block, self.block_hash, self.funds, self.decoder)
-            != (as_of.block, as_of.block_hash, as_of.funds, as_of.decoder)
+        if (self.block, self.block_hash, self.funds, self.tokens, self.decoder)
+            != (as_of.block, as_of.block_hash, as_of.funds, as_of.tokens, as_of.decoder)
         {
             let complaint = format!(
                 "the cursor is for block {} with hash {}, which a fork has replaced, or for other versions: \
@@ -82,6 +83,7 @@ mod tests {
             block: 9000,
             block_hash: B256::repeat_byte(1),
             funds: FundsVersion(2),
+            tokens: TokensVersion(7),
             decoder: DecoderVersion(3),
             token: Some(Address::repeat_byte(4)),
             from_block: 500,

@@ -29,8 +29,8 @@ impl Name {
             Subject::Fund(_) if version > funds.version => {
                 Err(HoldingsError::Invalid(format!("the fund list has no version {version} yet")))
             }
-            Subject::Fund(name) => match funds.get(name, version) {
-                Some((since, _)) => Ok(Name::Fund { name: name.clone(), since }),
+            Subject::Fund(name) => match funds.since(name, version) {
+                Some(since) => Ok(Name::Fund { name: name.clone(), since }),
                 None => Err(HoldingsError::UnknownFund { name: name.clone(), version }),
             },
         }
@@ -38,10 +38,7 @@ impl Name {
 
     /// The members of a cohort. [`Name::Emitters`] counts as dating from version 0.
     pub fn members<'a>(cohort: &'a Cohort, funds: &'a Funds) -> impl Iterator<Item = Name> + 'a {
-        let current = funds.iter(cohort.at).filter_map(|(name, _)| {
-            let (since, _) = funds.get(name, cohort.at)?;
-            Some(Name::Fund { name: name.to_owned(), since })
-        });
+        let current = funds.names(cohort.at).map(|(name, since)| Name::Fund { name: name.to_owned(), since });
         current.chain([Name::Emitters]).filter(|name| name.is_in(cohort, funds))
     }
 
@@ -57,9 +54,7 @@ impl Name {
 
     pub fn is_in(&self, cohort: &Cohort, funds: &Funds) -> bool {
         match self {
-            Name::Fund { name, since } => {
-                cohort.since.contains(since) && funds.get(name, cohort.at).is_some_and(|(then, _)| then == *since)
-            }
+            Name::Fund { name, since } => cohort.since.contains(since) && funds.since(name, cohort.at) == Some(*since),
             Name::Wallet(_) => false,
             Name::Emitters => cohort.since.contains(&FundsVersion(0)),
         }
@@ -93,7 +88,7 @@ impl Definition {
     /// `None` if this registry does not have the fund's version yet.
     pub fn new(name: Name, funds: &Funds) -> Option<Self> {
         let stakes = match &name {
-            Name::Fund { name, since } => united(funds.get(name, *since).filter(|(then, _)| then == since)?.1),
+            Name::Fund { name, since } => united(&funds.get(name, *since).filter(|(then, _)| then == since)?.1),
             Name::Wallet(wallet) => vec![Ownership { wallet: *wallet, from_block: 0, to_block: None }],
             Name::Emitters => Vec::new(),
         };

@@ -99,7 +99,7 @@ impl Holdings {
         };
         rows.truncate(wanted - 1);
         let mut movements = rows.split_off(skip.min(rows.len()));
-        movements.iter_mut().for_each(|row| row.label = label(&as_of.view, &row.token));
+        movements.iter_mut().for_each(|row| row.label = label(as_of, &row.token));
 
         let pieces = self.pieces_below(as_of, &definition, as_of.block + 1).await?;
         let block = as_of.block;

@@ -1,7 +1,7 @@
 //! What can be asked, and why there may be no answer.
 
 use corvid::{Address, B256, Height};
-use ledger::{DecoderVersion, FundsVersion, View};
+use ledger::{DecoderVersion, FundsVersion, TokensVersion, View};
 use serde::{Deserialize, Serialize};
 
 /// The bound of a question. The caller has decided whether `block` is certified or provisional.
@@ -12,6 +12,7 @@ pub struct AsOf {
     pub block: Height,
     pub block_hash: B256,
     pub funds: FundsVersion,
+    pub tokens: TokensVersion,
     pub decoder: DecoderVersion,
 }
 

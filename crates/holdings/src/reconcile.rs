@@ -10,7 +10,6 @@ use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Reconciliat
 use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
-use ledger::State;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use store::blocking;
@@ -51,11 +50,11 @@ impl Holdings {
         let funds = definitions.into_iter().zip(books.funds).sorted_unstable_by_key(|(definition, _)| definition.key);
         let batches: Vec<(Vec<_>, Vec<_>)> = funds.chunks(FUNDS_PER_BATCH).into_iter().map(Iterator::unzip).collect();
         let compare_batch = |(definitions, books): (Vec<_>, Vec<(String, Vec<_>)>)| {
-            let (view, block, emitted) = (as_of.view.clone(), as_of.block, emitted.clone());
+            let (as_of, block, emitted) = (as_of.clone(), as_of.block, emitted.clone());
             async move {
-                let pieces = self.openings.pieces(as_of, &definitions, block + 1).await?;
+                let pieces = self.openings.pieces(&as_of, &definitions, block + 1).await?;
                 let compare = move |(pieces, (fund, books)): (Vec<_>, (String, Vec<_>))| {
-                    let compared = compare(&view, &emitted, &fund, &books, Totals::at(&pieces, block)?);
+                    let compared = compare(&as_of, &emitted, &fund, &books, Totals::at(&pieces, block)?);
                     Ok::<_, HoldingsError>((fund, compared))
                 };
                 blocking(|| pieces.into_iter().zip(books).map(compare).collect::<Result<Vec<_>, _>>()).await
@@ -69,7 +68,7 @@ impl Holdings {
     }
 }
 
-fn compare(view: &State, emitted: &Emitted, fund: &str, books: &[(Address, Amount)], chain: Totals) -> Compared {
+fn compare(as_of: &AsOf, emitted: &Emitted, fund: &str, books: &[(Address, Amount)], chain: Totals) -> Compared {
     let mut compared = Compared { undecoded_events: chain.undecoded_events, ..Compared::default() };
     for pair in books.iter().copied().merge_join_by(chain.balances, |books, chain| rank(&books.0).cmp(&rank(&chain.0)))
     {
@@ -83,7 +82,7 @@ fn compare(view: &State, emitted: &Emitted, fund: &str, books: &[(Address, Amoun
         if books == chain {
             compared.matched += 1;
         } else {
-            let (fund, difference, label) = (fund.to_owned(), books - chain, label(view, &token));
+            let (fund, difference, label) = (fund.to_owned(), books - chain, label(as_of, &token));
             compared.breaks.push(Break { fund, token, kind, books, chain, difference, label, undecoded });
         }
     }

@@ -94,7 +94,7 @@ pub fn versions(view: &State) -> (FundsVersion, DecoderVersion) {
 
 /// The oldest version of the registry that lacks few enough of today's funds.
 pub fn oldest_to_patch(funds: &Funds) -> FundsVersion {
-    let dates = funds.iter(funds.version).filter_map(|(name, _)| Some(funds.get(name, funds.version)?.0));
+    let dates = funds.names(funds.version).map(|(_, since)| since);
     let dates: Vec<FundsVersion> = dates.sorted_unstable().collect();
     dates.iter().nth_back(TOO_MANY_TO_PATCH.max(dates.len() / 2) - 1).copied().unwrap_or_default()
 }

@@ -14,7 +14,7 @@ use crate::section::{self, Piece};
 use crate::totals::{self, Totals};
 use crate::{AsOf, Balances, Holding, HoldingsError, Label, Statement, Subject, Undecoded};
 use corvid::{Address, Height, Span};
-use ledger::{Ledger, State};
+use ledger::Ledger;
 use std::{sync::Arc, time::Duration};
 use store::{Store, blocking};
 
@@ -107,11 +107,15 @@ impl Holdings {
         let definition = self.definition(as_of, subject).await?;
         let pieces = self.pieces_below(as_of, &definition, as_of.block + 1);
         let (pieces, emitted) = futures::try_join!(pieces, self.emitters.at(as_of))?;
-        let (view, block) = (as_of.view.clone(), as_of.block);
+        let (as_of, block) = (as_of.clone(), as_of.block);
         let answer = move |pieces: &[Piece]| {
             let totals = Totals::at(pieces, block)?;
-            let holding =
-                |(token, amount)| Holding { token, amount, label: label(&view, &token), undecoded: emitted.by(&token) };
+            let holding = |(token, amount)| Holding {
+                token,
+                amount,
+                label: label(&as_of, &token),
+                undecoded: emitted.by(&token),
+            };
             let holdings: Vec<Holding> = totals.balances.into_iter().map(holding).collect();
             let tokens = holdings.iter().filter(|holding| holding.undecoded).count() as u64;
             Ok(Balances { holdings, undecoded: Undecoded { wallet_events: totals.undecoded_events, tokens } })
@@ -134,12 +138,12 @@ impl Holdings {
             self.emitters.at(as_of),
         )?;
         pieces.extend(period);
-        let (view, block) = (as_of.view.clone(), as_of.block);
+        let (as_of, block) = (as_of.clone(), as_of.block);
         blocking(move || {
             let (mut lines, wallet_events) = totals::roll_forward(&pieces, from_block, block)?;
             lines
                 .iter_mut()
-                .for_each(|line| (line.label, line.undecoded) = (label(&view, &line.token), emitted.by(&line.token)));
+                .for_each(|line| (line.label, line.undecoded) = (label(&as_of, &line.token), emitted.by(&line.token)));
             let tokens = lines.iter().filter(|line| line.undecoded).count() as u64;
             Ok(Statement { from_block, lines, undecoded: Undecoded { wallet_events, tokens } })
         })
@@ -172,7 +176,7 @@ impl Holdings {
     }
 }
 
-pub(crate) fn label(view: &State, token: &Address) -> Label {
+pub(crate) fn label(as_of: &AsOf, token: &Address) -> Label {
     let label = |token: &ledger::Token| Label { symbol: Some(token.symbol.clone()), decimals: Some(token.decimals) };
-    view.tokens.get(token).map(label).unwrap_or_default()
+    as_of.view.tokens.get(token, as_of.tokens).map(label).unwrap_or_default()
 }

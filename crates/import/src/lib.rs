@@ -89,7 +89,8 @@ pub fn tokens(bytes: &[u8]) -> Result<Vec<(Address, Token)>, ImportError> {
     let mut tokens = BTreeMap::new();
     read_rows(bytes, ["token", "symbol", "decimals"].map(Column::Required), |_, [token, symbol, decimals]| {
         let address = token.parse(cell::address)?;
-        let token = Token { symbol: symbol.parse(cell::name)?.to_owned(), decimals: decimals.parse(cell::decimals)? };
+        let (symbol, decimals) = (symbol.parse(cell::name)?.to_owned(), decimals.parse(cell::decimals)?);
+        let token = Token { symbol, decimals, rule: Default::default() };
         match tokens.insert(address, token.clone()) {
             Some(other) if other != token => Err(format!("an earlier line describes {address:#x} differently")),
             _ => Ok(()),

@@ -3,10 +3,10 @@
 use crate::index::IndexWork;
 use crate::{
     Abi, Access, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileId, Funds, FundsVersion, Gap, Health,
-    Incarnation, Lease, NodeInfo, NodeName, Ownership, Replica, Revision, Segment, Task, Token, User,
+    Incarnation, Lease, NodeInfo, NodeName, Ownership, Replica, Revision, Segment, Task, Token, Tokens, TokensVersion,
+    User,
 };
 use corvid::{Address, B256, Chain, Checkpoint, Height, Span};
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -17,14 +17,14 @@ pub struct Request {
     pub command: Command,
 }
 
-/// Stored logs are replayed, so a variant keeps its place, its fields and its effect. New ones go last.
+/// Stored logs are replayed, so any change to a released command needs a new format in [`crate::stored`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Gives a new ledger its chain and registries. Does nothing to one that has the same chain already.
     Found(Box<Genesis>),
 
-    /// [`Command::Register`] as the logs of 0.1.0 have it, which vets nothing. No node sends it.
-    RegisterWithoutVetting(NodeInfo),
+    /// Starts a node's new incarnation, and ends the leases of its last.
+    Register(NodeInfo),
     SetHealth {
         node: NodeName,
         incarnation: Incarnation,
@@ -88,9 +88,6 @@ pub enum Command {
         span: Span,
         file: Option<FileId>,
     },
-    /// Starts a node's new incarnation, and ends the leases of its last. The first also vets the index: see
-    /// [`crate::State::index_is_vetted`].
-    Register(NodeInfo),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.
@@ -99,7 +96,7 @@ pub struct Genesis {
     pub chain: Chain,
     pub access: Access,
     pub funds: Funds,
-    pub tokens: OrdMap<Address, Token>,
+    pub tokens: Tokens,
     pub decoders: Decoders,
     /// The highest W that an earlier cluster issued. Nothing is answered until W is there again.
     pub issued: Option<Checkpoint>,
@@ -150,6 +147,7 @@ pub enum Outcome {
     Registered(Incarnation),
     Granted(Lease),
     Funds(FundsVersion),
+    Tokens(TokensVersion),
     Decoder(DecoderVersion),
 }
 

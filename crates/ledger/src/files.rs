@@ -37,7 +37,7 @@ impl File {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Files {
-    by_id: OrdMap<FileId, File>,
+    pub(crate) by_id: OrdMap<FileId, File>,
     /// The size of one copy of everything.
     pub bytes: u64,
     /// The last revision that took a copy off the list.

@@ -20,7 +20,7 @@ pub struct Fork {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Forks(Vector<Fork>);
+pub struct Forks(pub(crate) Vector<Fork>);
 
 impl Forks {
     /// Newest first.

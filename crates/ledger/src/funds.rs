@@ -1,8 +1,8 @@
-//! The versioned registry of which fund owns which wallet, and the list of token names.
+//! The versioned registry of which fund owns which wallet.
 
-use crate::FundsVersion;
-use corvid::{Address, Height};
-use imbl::OrdMap;
+use crate::{FundsVersion, digest::digest};
+use corvid::{Address, B256, Height};
+use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -21,43 +21,110 @@ impl Ownership {
     }
 }
 
-/// How a token is displayed. It never enters a sum.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Token {
-    pub symbol: String,
-    pub decimals: u8,
+/// What one version did to a fund.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Change {
+    added: Vec<Ownership>,
+    removed: Vec<Ownership>,
 }
 
-/// Each definition that a fund has had, under the version that brought it.
-type Definitions = OrdMap<FundsVersion, Arc<[Ownership]>>;
+/// The newest definition is kept whole, and an earlier one is made by undoing the changes since.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Fund {
+    wallets: Arc<[Ownership]>,
+    digest: B256,
+    /// The first is never undone, and so is left empty.
+    changes: OrdMap<FundsVersion, Arc<Change>>,
+}
+
+impl Fund {
+    fn since(&self, version: FundsVersion) -> Option<FundsVersion> {
+        self.changes.get_prev(&version).map(|(since, _)| *since)
+    }
+
+    fn at(&self, version: FundsVersion) -> Option<(FundsVersion, Arc<[Ownership]>)> {
+        let since = self.since(version)?;
+        let mut was_there = BTreeMap::new();
+        for (_, change) in self.changes.range(since.next()..).rev() {
+            was_there.extend(change.added.iter().map(|row| (row, false)));
+            was_there.extend(change.removed.iter().map(|row| (row, true)));
+        }
+        if was_there.is_empty() {
+            return Some((since, self.wallets.clone()));
+        }
+        let mut wallets: Vec<Ownership> =
+            self.wallets.iter().filter(|row| !was_there.contains_key(row)).copied().collect();
+        wallets.extend(was_there.into_iter().filter_map(|(row, was_there)| was_there.then_some(row)));
+        wallets.sort();
+        Some((since, wallets.into()))
+    }
+}
+
+/// The rows of `these` that are not among `those`. Both are sorted.
+fn without(these: &[Ownership], those: &[Ownership]) -> Vec<Ownership> {
+    let mut those = those.iter().peekable();
+    let is_absent = |row: &&Ownership| {
+        while those.next_if(|other| other < row).is_some() {}
+        those.peek() != Some(row)
+    };
+    these.iter().filter(is_absent).copied().collect()
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Funds {
-    by_name: OrdMap<String, Definitions>,
+    by_name: OrdMap<String, Fund>,
+    /// From version 1 on.
+    digests: Vector<B256>,
     pub version: FundsVersion,
 }
 
 impl Funds {
-    /// A fund's wallets in `version`, sorted, with the version that last changed them.
-    pub fn get(&self, name: &str, version: FundsVersion) -> Option<(FundsVersion, &Arc<[Ownership]>)> {
-        self.by_name.get(name)?.get_prev(&version).map(|(since, wallets)| (*since, wallets))
+    /// A fund's wallets in `version`, sorted, with the version that last changed them. A definition that has since been
+    /// replaced costs a pass over the fund.
+    pub fn get(&self, name: &str, version: FundsVersion) -> Option<(FundsVersion, Arc<[Ownership]>)> {
+        self.by_name.get(name)?.at(version)
+    }
+
+    /// The first part of [`Self::get`], which is always cheap.
+    pub fn since(&self, name: &str, version: FundsVersion) -> Option<FundsVersion> {
+        self.by_name.get(name)?.since(version)
     }
 
     /// Every fund in `version`, by name.
-    pub fn iter(&self, version: FundsVersion) -> impl Iterator<Item = (&str, &Arc<[Ownership]>)> {
-        self.by_name.iter().filter_map(move |(name, all)| Some((name.as_str(), all.get_prev(&version)?.1)))
+    pub fn iter(&self, version: FundsVersion) -> impl Iterator<Item = (&str, Arc<[Ownership]>)> {
+        self.by_name.iter().filter_map(move |(name, fund)| Some((name.as_str(), fund.at(version)?.1)))
+    }
+
+    /// The names that [`Self::iter`] gives, each with its [`Self::since`].
+    pub fn names(&self, version: FundsVersion) -> impl Iterator<Item = (&str, FundsVersion)> {
+        self.by_name.iter().filter_map(move |(name, fund)| Some((name.as_str(), fund.since(version)?)))
+    }
+
+    /// Equal lists have equal digests, however they came about. That of the empty list is zero.
+    pub fn digest(&self, version: FundsVersion) -> B256 {
+        version.0.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth as usize])
     }
 
     /// Redefines the funds named, and leaves the others. An import that changes nothing makes no version.
     pub fn import(&mut self, funds: BTreeMap<String, Vec<Ownership>>) -> FundsVersion {
-        let (before, after) = (self.version, self.version.next());
+        let after = self.version.next();
         for (name, mut wallets) in funds {
             wallets.sort_unstable();
             wallets.dedup();
-            if self.get(&name, before).is_none_or(|(_, known)| **known != *wallets) {
-                self.by_name.entry(name).or_default().insert(after, wallets.into());
-                self.version = after;
-            }
+            let (change, changes) = match self.by_name.get(&name) {
+                None => Default::default(),
+                Some(fund) if *fund.wallets == *wallets => continue,
+                Some(Fund { wallets: known, changes, .. }) => {
+                    (Change { added: without(&wallets, known), removed: without(known, &wallets) }, changes.clone())
+                }
+            };
+            let (digest, changes) = (digest(&wallets), changes.update(after, Arc::new(change)));
+            self.by_name.insert(name, Fund { wallets: wallets.into(), digest, changes });
+            self.version = after;
+        }
+        if self.version == after {
+            let funds: Vec<_> = self.by_name.iter().map(|(name, fund)| (name, fund.digest)).collect();
+            self.digests.push_back(digest(&funds));
         }
         self.version
     }

@@ -44,6 +44,10 @@ counter!(
     FundsVersion
 );
 counter!(
+    /// A state of the token list. Version 0 is empty, and each import makes the next.
+    TokensVersion
+);
+counter!(
     /// How often part of the holdings index has been discarded. What was worked out from an earlier edition may be wrong.
     IndexEdition
 );

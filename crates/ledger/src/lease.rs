@@ -45,7 +45,7 @@ pub struct Lease {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Leases {
     live: OrdMap<Epoch, Lease>,
-    last_epoch: Epoch,
+    pub(crate) last_epoch: Epoch,
     /// How many commits were refused because their lease had ended.
     pub fenced_commits: u64,
 }

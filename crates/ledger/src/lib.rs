@@ -8,6 +8,7 @@ mod client;
 mod command;
 mod commit;
 mod decoders;
+mod digest;
 mod files;
 mod forks;
 mod funds;
@@ -22,6 +23,8 @@ mod nodes;
 mod overseer;
 mod segment;
 mod state;
+pub mod stored;
+mod tokens;
 mod vitals;
 
 pub use access::{Access, Role, User};
@@ -30,9 +33,11 @@ pub use command::{Command, Genesis, Outcome, Refusal, Request, Work};
 pub use decoders::{Abi, Decoders};
 pub use files::{COPIES, File, Files, Replica};
 pub use forks::{Fork, Forks};
-pub use funds::{Funds, Ownership, Token};
+pub use funds::{Funds, Ownership};
 pub use gap::{EventRun, Gap, GapKind};
-pub use ids::{CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, IndexEdition, NodeName, Revision};
+pub use ids::{
+    CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, IndexEdition, NodeName, Revision, TokensVersion,
+};
 pub use lease::{Lease, Leases, Task};
 pub use local::LocalLedger;
 pub use log::{Conflict, IngestLog, Pending, Watermark};
@@ -40,4 +45,5 @@ pub use nodes::{Health, Node, NodeInfo, Nodes, Roles};
 pub use overseer::{HEARTBEAT_INTERVAL, Overseer};
 pub use segment::{Decoding, Segment, Summary};
 pub use state::State;
+pub use tokens::{Token, TokenRule, Tokens};
 pub use vitals::{Heartbeat, Vitals};

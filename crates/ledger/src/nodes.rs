@@ -53,10 +53,10 @@ impl Node {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Nodes {
-    by_name: OrdMap<NodeName, Node>,
+    pub(crate) by_name: OrdMap<NodeName, Node>,
     /// These names are never registered again, so that a removed node cannot come back unasked.
-    removed: OrdSet<NodeName>,
-    last_incarnation: Incarnation,
+    pub(crate) removed: OrdSet<NodeName>,
+    pub(crate) last_incarnation: Incarnation,
 }
 
 impl Nodes {

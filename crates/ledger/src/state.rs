@@ -5,11 +5,11 @@ use crate::index::Index;
 use crate::segment::files_of;
 use crate::{
     Access, Command, Decoders, Epoch, File, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog, Lease,
-    Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Token,
+    Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Tokens,
 };
-use corvid::{Address, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
+use corvid::{CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, OrdSet, Vector};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 /// Results kept for retries. A retry that comes later still is applied afresh, and a commit is then refused.
 const REMEMBERED_RESULTS: usize = 32_768;
@@ -32,7 +32,7 @@ pub struct State {
     pub nodes: Nodes,
     pub index: Index,
     pub funds: Funds,
-    pub tokens: OrdMap<Address, Token>,
+    pub tokens: Tokens,
     pub decoders: Decoders,
     pub access: Access,
     /// The pieces of the query log.
@@ -41,16 +41,7 @@ pub struct State {
     pub issued: Option<Checkpoint>,
     results: OrdMap<u128, Result<Outcome, Refusal>>,
     result_order: Vector<u128>,
-    /// The snapshots of 0.1.0 end before this field, so new ones go last.
-    #[serde(deserialize_with = "default_if_absent")]
     pub index_edition: IndexEdition,
-    /// Whether the index is rid of what 0.1.0 may have miscounted. Nothing is answered until it is.
-    #[serde(deserialize_with = "default_if_absent")]
-    pub index_is_vetted: bool,
-}
-
-fn default_if_absent<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(rest: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl State {
@@ -117,11 +108,7 @@ impl State {
     fn execute(&mut self, id: u128, command: Command) -> Result<Outcome, Refusal> {
         match command {
             Command::Found(genesis) => self.found(id, *genesis)?,
-            Command::Register(info) => {
-                self.vet_index();
-                return self.register(info);
-            }
-            Command::RegisterWithoutVetting(info) => return self.register(info),
+            Command::Register(info) => return self.register(info),
             Command::SetHealth { node, incarnation, health } => {
                 self.nodes.check_current(&node, incarnation)?;
                 self.nodes.get_mut(&node)?.health = health;
@@ -152,7 +139,7 @@ impl State {
                 self.discard_index(span, |own| Some(own) == file);
             }
             Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),
-            Command::ImportTokens(tokens) => self.tokens.extend(tokens),
+            Command::ImportTokens(tokens) => return Ok(Outcome::Tokens(self.tokens.import(tokens))),
             Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
             Command::PutUser(user) => self.access.set_user(user.name.clone(), Some(user))?,
             Command::RemoveUser(name) => self.access.set_user(name, None)?,
@@ -243,17 +230,6 @@ impl State {
     fn revoke_where(&mut self, is_ended: impl Fn(&Lease) -> bool) {
         let ended: Vec<Epoch> = self.leases.iter().filter(|lease| is_ended(lease)).map(|lease| lease.epoch).collect();
         ended.into_iter().for_each(|epoch| self.revoke(epoch));
-    }
-
-    /// If a decoder took over while 0.1.0 sealed a segment, its index file got the old version's counts under the new one's
-    /// name, and folds summed them. Nothing tells which files those are. But such a segment has the old version's outcomes,
-    /// and every rewrite keeps them, so an index over segments that have none is sound.
-    fn vet_index(&mut self) {
-        let mut versions = self.log.segments.values().flat_map(|segment| segment.decodings.keys());
-        if !self.index_is_vetted && versions.any(|&version| version < self.decoders.active) {
-            self.discard_index(Span::new(0, Height::MAX), |_| true);
-        }
-        self.index_is_vetted = true;
     }
 
     fn discard_index(&mut self, span: Span, is_doubted: impl Fn(FileId) -> bool) {

@@ -6,8 +6,9 @@ use query::{Bound, HoldingsSource, QueryError};
 use std::sync::Arc;
 
 pub fn as_of(bound: &Bound) -> AsOf {
-    let Bound { block, block_hash, funds_version: funds, decoder_version: decoder, .. } = *bound;
-    AsOf { view: bound.view.clone(), block, block_hash, funds, decoder }
+    let Bound { block, block_hash, funds_version: funds, tokens_version: tokens, decoder_version: decoder, .. } =
+        *bound;
+    AsOf { view: bound.view.clone(), block, block_hash, funds, tokens, decoder }
 }
 
 /// Answers `holdings('fund')` in SQL.

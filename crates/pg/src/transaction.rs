@@ -158,6 +158,7 @@ impl Transaction {
         let again = |bound: Stamp| Ask {
             at: bound.block.map(At::Block),
             funds_version: Some(bound.funds_version),
+            tokens_version: Some(bound.tokens_version),
             decoder_version: Some(bound.decoder_version),
             ..ask
         };

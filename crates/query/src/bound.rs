@@ -3,7 +3,7 @@
 use crate::{At, QueryError, error::invalid};
 use corvid::{B256, Height, Millis};
 use jiff::Timestamp;
-use ledger::{DecoderVersion, FundsVersion, Segment, State, View};
+use ledger::{DecoderVersion, FundsVersion, Segment, State, TokensVersion, View};
 use segment::Reader;
 use serde::{Deserialize, Serialize};
 use store::Store;
@@ -15,6 +15,7 @@ pub struct Ask {
     pub at: Option<At>,
     pub provisional: bool,
     pub funds_version: Option<FundsVersion>,
+    pub tokens_version: Option<TokensVersion>,
     pub decoder_version: Option<DecoderVersion>,
 }
 
@@ -27,6 +28,7 @@ pub struct Bound {
     pub time: Millis,
     pub certified: bool,
     pub funds_version: FundsVersion,
+    pub tokens_version: TokensVersion,
     pub decoder_version: DecoderVersion,
 }
 
@@ -39,6 +41,7 @@ pub struct Stamp {
     #[serde(serialize_with = "rfc3339")]
     pub time: Option<Timestamp>,
     pub funds_version: FundsVersion,
+    pub tokens_version: TokensVersion,
     pub decoder_version: DecoderVersion,
 }
 
@@ -49,7 +52,7 @@ fn rfc3339<S: serde::Serializer>(time: &Option<Timestamp>, out: S) -> Result<S::
 impl Bound {
     /// `view` must come from [`ledger::Ledger::confirmed_view`].
     pub async fn resolve(view: View, store: &dyn Store, ask: Ask) -> Result<Self, QueryError> {
-        let (funds_version, decoder_version) = ask.versions(&view)?;
+        let (funds_version, tokens_version, decoder_version) = ask.versions(&view)?;
         if view.is_restoring() {
             return Err(QueryError::Unavailable("the cluster is being restored, and is not back at W yet".into()));
         }
@@ -69,7 +72,16 @@ impl Bound {
             (Some(at), last) => return Err(past_the_end(at, last, ask.provisional)),
         };
         let (block_hash, time) = hash_and_time(&view, store, block).await?;
-        Ok(Self { view, block, block_hash, time, certified: !ask.provisional, funds_version, decoder_version })
+        Ok(Self {
+            view,
+            block,
+            block_hash,
+            time,
+            certified: !ask.provisional,
+            funds_version,
+            tokens_version,
+            decoder_version,
+        })
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -79,25 +91,29 @@ impl Bound {
             block_hash: Some(self.block_hash),
             time: timestamp(self.time),
             funds_version: self.funds_version,
+            tokens_version: self.tokens_version,
             decoder_version: self.decoder_version,
         }
     }
 }
 
 impl Ask {
-    pub(crate) fn versions(&self, view: &State) -> Result<(FundsVersion, DecoderVersion), QueryError> {
+    pub(crate) fn versions(&self, view: &State) -> Result<(FundsVersion, TokensVersion, DecoderVersion), QueryError> {
         let funds = self.funds_version.unwrap_or(view.funds.version);
+        let tokens = self.tokens_version.unwrap_or(view.tokens.version);
         let decoder = self.decoder_version.unwrap_or(view.decoders.active);
         if view.chain.is_none() {
             Err(QueryError::Unavailable("the cluster is not founded yet".into()))
         } else if funds > view.funds.version {
             invalid!("there is no funds version {funds}: the newest is {}", view.funds.version)
+        } else if tokens > view.tokens.version {
+            invalid!("there is no tokens version {tokens}: the newest is {}", view.tokens.version)
         } else if decoder > view.decoders.newest() {
             invalid!("there is no decoder version {decoder}: the newest is {}", view.decoders.newest())
         } else if decoder > view.decoders.active {
             Err(QueryError::Unavailable(format!("decoder version {decoder} is still being built")))
         } else {
-            Ok((funds, decoder))
+            Ok((funds, tokens, decoder))
         }
     }
 }

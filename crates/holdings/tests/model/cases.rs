@@ -44,7 +44,13 @@ async fn oak() -> World {
     let funds =
         [("oak".into(), vec![owns(ONE, 0, Some(40)), owns(TWO, 20, None)]), ("yew".into(), vec![owns(ONE, 40, None)])];
     world.ledger.apply(Command::ImportFunds(funds.into())).unwrap();
-    world.ledger.apply(Command::ImportTokens(vec![(TOKEN, Token { symbol: "OAK".into(), decimals: 2 })])).unwrap();
+    world
+        .ledger
+        .apply(Command::ImportTokens(vec![(
+            TOKEN,
+            Token { symbol: "OAK".into(), decimals: 2, rule: Default::default() },
+        )]))
+        .unwrap();
     world.backfill(10).await;
     world.until_folded().await;
     world

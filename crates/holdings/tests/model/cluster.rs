@@ -50,7 +50,7 @@ async fn keepers_and_holders_that_fall_silent_cost_no_answer() {
     let (as_of, transfers) = (trial.world.as_of(70 * 64 - 5, FundsVersion(1)), naive::transfers(&trial.world.blocks));
     for (name, stakes) in as_of.view.funds.iter(as_of.funds) {
         let holdings = holdings_of(&trial.world.nodes[3], &as_of, &Subject::Fund(name.into())).await;
-        assert_eq!(holdings, Naive::new(stakes, &transfers).holdings(as_of.block));
+        assert_eq!(holdings, Naive::new(&stakes, &transfers).holdings(as_of.block));
     }
 }
 
@@ -134,7 +134,8 @@ async fn a_scan_remembered_for_a_balance_leaves_a_statement_its_flows() {
     }
     let (as_of, transfers) = (trial.world.as_of(80 * 64 - 1, FundsVersion(1)), naive::transfers(&trial.world.blocks));
     let subject = Subject::Fund(FUNDS[0].into());
-    let naive = Naive::new(as_of.view.funds.get(FUNDS[0], as_of.funds).unwrap().1, &transfers);
+    let (_, stakes) = as_of.view.funds.get(FUNDS[0], as_of.funds).unwrap();
+    let naive = Naive::new(&stakes, &transfers);
     holdings_of(&trial.world.nodes[0], &as_of, &subject).await;
     for node in trial.world.nodes.clone() {
         trial.check_period(&node, &as_of, &subject, &naive, 0).await;
@@ -152,7 +153,7 @@ async fn a_fold_that_is_cut_into_several_files_answers_for_every_fund() {
     assert!(trial.world.view().index.levels[1][&0].base.files.len() > 2);
     let (as_of, transfers) = (trial.world.as_of(70 * 64 - 1, FundsVersion(1)), naive::transfers(&trial.world.blocks));
     for (name, stakes) in as_of.view.funds.iter(as_of.funds) {
-        trial.check_subject(&as_of, &Subject::Fund(name.into()), &Naive::new(stakes, &transfers)).await;
+        trial.check_subject(&as_of, &Subject::Fund(name.into()), &Naive::new(&stakes, &transfers)).await;
     }
     trial.check_reconciliation(&as_of, &transfers).await;
 }
@@ -169,7 +170,7 @@ async fn check_closing(trial: &Trial, as_of: &AsOf, fund: &str) -> Vec<(Address,
     let statement = ready(async || trial.world.nodes[0].statement(as_of, &subject, 0).await).await;
     let closing = statement.lines.iter().map(|line| (line.token, line.closing)).filter(|(_, sum)| !sum.is_zero());
     let transfers = naive::transfers(trial.world.blocks_of(as_of));
-    let expected = Naive::new(as_of.view.funds.get(fund, as_of.funds).unwrap().1, &transfers).holdings(as_of.block);
+    let expected = Naive::new(&as_of.view.funds.get(fund, as_of.funds).unwrap().1, &transfers).holdings(as_of.block);
     assert_eq!(holdings_of(&trial.world.nodes[0], as_of, &subject).await, expected);
     assert!(closing.clone().eq(expected));
     closing.collect()

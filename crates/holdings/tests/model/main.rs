@@ -241,14 +241,14 @@ impl Trial {
     }
 
     async fn check_reconciliation(&self, as_of: &AsOf, transfers: &[Transfer]) {
-        let true_books = |(name, stakes): (&str, &std::sync::Arc<[Ownership]>)| {
-            (name.to_owned(), Naive::new(stakes, transfers).holdings(as_of.block).into_iter().collect::<Vec<_>>())
+        let true_books = |(name, stakes): (&str, std::sync::Arc<[Ownership]>)| {
+            (name.to_owned(), Naive::new(&stakes, transfers).holdings(as_of.block).into_iter().collect::<Vec<_>>())
         };
         let books = Books { funds: as_of.view.funds.iter(as_of.funds).map(true_books).collect() };
         let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone()).await).await;
         assert_eq!(report.breaks, []);
         let skipped = self.skipped(as_of);
-        let wallet_events = as_of.view.funds.iter(as_of.funds).map(|(_, stakes)| skipped.naming(stakes)).sum();
+        let wallet_events = as_of.view.funds.iter(as_of.funds).map(|(_, stakes)| skipped.naming(&stakes)).sum();
         let tokens: BTreeSet<Address> = books.funds.values().flatten().map(|&(token, _)| token).collect();
         let tokens = tokens.intersection(&skipped.contracts).count() as u64;
         assert_eq!(report.undecoded, Undecoded { wallet_events, tokens });
@@ -455,7 +455,7 @@ async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late
     for (node, (name, stakes)) in trial.world.nodes.iter().zip(as_of.view.funds.iter(as_of.funds)) {
         trial.world.store.reads.store(0, Ordering::Relaxed);
         let holdings = holdings_of(node, &as_of, &Subject::Fund(name.into())).await;
-        assert_eq!(holdings, Naive::new(stakes, &transfers).holdings(as_of.block));
+        assert_eq!(holdings, Naive::new(&stakes, &transfers).holdings(as_of.block));
         // 150 segments are two folds of 64, two of 8 and six segments: ten files for the fund.
         // The undecoded events need ten again. Each takes two reads at most, where a scan would take 150 at least.
         assert!(trial.world.store.reads.load(Ordering::Relaxed) <= 2 * 20, "{name}");

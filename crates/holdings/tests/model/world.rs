@@ -84,7 +84,14 @@ impl Layout {
 }
 
 pub fn as_of(view: View, blocks: &[Block], block: Height, funds: FundsVersion) -> AsOf {
-    AsOf { block, block_hash: blocks[block as usize].header.hash(), funds, decoder: view.decoders.active, view }
+    AsOf {
+        block,
+        block_hash: blocks[block as usize].header.hash(),
+        funds,
+        tokens: view.tokens.version,
+        decoder: view.decoders.active,
+        view,
+    }
 }
 
 pub struct World {

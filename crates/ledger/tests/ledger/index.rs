@@ -1,9 +1,9 @@
-//! Discarding the part of the holdings index that an audit has found wrong, or that 0.1.0 may have miscounted.
+//! Discarding the part of the holdings index that an audit has found wrong.
 
-use crate::fixture::{Fixture, Holder, assert_invalid, chain, node, segments_of, span};
+use crate::fixture::{Fixture, Holder, assert_invalid, span};
 use corvid::Span;
 use ledger::index::{Cohort, IndexTask, IndexWork, Part, SegmentIndex};
-use ledger::{Abi, Command, DecoderVersion, FundsVersion, Genesis, IndexEdition, Refusal, State, Task, Work};
+use ledger::{Command, DecoderVersion, FundsVersion, IndexEdition, Refusal, State, Task, Work};
 
 fn base(holder: &Holder) -> Work {
     let cohort = Cohort { at: FundsVersion(0), since: FundsVersion(0)..FundsVersion(1) };
@@ -32,34 +32,6 @@ fn folded() -> Fixture {
 
 fn discard_second_segment(state: &State) -> Command {
     Command::DiscardIndex { span: span(64, 128), file: state.log.segments[&64].index.as_ref().map(|index| index.file) }
-}
-
-fn left_by_0_1_0(mut fixture: Fixture) -> Fixture {
-    fixture.state.index_is_vetted = false;
-    fixture
-}
-
-fn abi() -> Abi {
-    Abi { name: "added".into(), json: "[]".into() }
-}
-
-/// [`folded`], with an added ABI that has decoded the blocks below `end`.
-fn decoded_anew(end: u64) -> Fixture {
-    let mut fixture = folded();
-    fixture.run(Command::AddAbi(abi())).unwrap();
-    let holder = fixture.acquire(Task::Decode(DecoderVersion(1), span(0, end)));
-    let decodings = (0..end).step_by(64).map(|start| (start, holder.decoding(640))).collect();
-    fixture.commit(&holder, Work::Decode(decodings)).unwrap();
-    fixture
-}
-
-/// Whether a node's start leaves every file of the index, and its edition.
-fn survives(fixture: &mut Fixture, start: Command) -> bool {
-    let before = fixture.state.clone();
-    fixture.run(start).unwrap();
-    let after = &fixture.state;
-    (&after.index, &after.log, &after.files, after.index_edition)
-        == (&before.index, &before.log, &before.files, before.index_edition)
 }
 
 fn folds(state: &State) -> Vec<Span> {
@@ -93,50 +65,4 @@ fn a_rewrite_keeps_the_folds_and_does_not_save_them_from_a_later_discard() {
 
     fixture.run(discard_second_segment(&before)).unwrap();
     assert_eq!((folds(&fixture.state), &*fixture.state.log.segments[&64]), (vec![span(128, 256)], &merged));
-}
-
-#[test]
-fn a_snapshot_keeps_its_edition_and_one_from_before_editions_is_of_the_first() {
-    let mut fixture = folded();
-    let bytes = postcard::to_stdvec(&fixture.state).unwrap();
-    assert_eq!(postcard::from_bytes(bytes.strip_suffix(&[0, 1]).unwrap()), Ok(left_by_0_1_0(fixture.clone()).state));
-    fixture.run(discard_second_segment(&fixture.state)).unwrap();
-    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&fixture.state).unwrap()), Ok(fixture.state));
-}
-
-#[test]
-fn the_first_start_after_0_1_0_discards_the_index_if_a_decoder_has_taken_over() {
-    let mut fixture = left_by_0_1_0(decoded_anew(256));
-    assert!(survives(&mut fixture, Command::RegisterWithoutVetting(node("b"))) && !fixture.state.index_is_vetted);
-    let (before, folding) = (fixture.state.clone(), lease_fold(&mut fixture, 0, span(0, 128)));
-    fixture.run(Command::Register(node("b"))).unwrap();
-
-    let after = &fixture.state;
-    assert_eq!((folds(after), after.index_edition, after.index_is_vetted), (Vec::new(), IndexEdition(1), true));
-    assert!(after.log.segments.values().all(|segment| segment.index.is_none()));
-    assert_eq!(after.files.all().len(), before.files.all().len() - 7);
-    assert_eq!(fixture.commit(&folding, base(&folding)), Err(Refusal::Fenced(folding.epoch)));
-
-    let holder = lease_fold(&mut fixture, 0, span(0, 128));
-    fixture.commit(&holder, base(&holder)).unwrap();
-    fixture.state = postcard::from_bytes(&postcard::to_stdvec(&fixture.state).unwrap()).unwrap();
-    assert!(survives(&mut fixture, Command::Register(node("c"))));
-}
-
-#[test]
-fn a_start_keeps_an_index_that_0_1_0_cannot_have_miscounted() {
-    let mut genesis = Genesis { chain: chain(), ..Genesis::default() };
-    let version = genesis.decoders.add(abi());
-    let mut founded_with_abi = Fixture::founded(genesis);
-    founded_with_abi.settle_with_cuts(&[64, 128]);
-    let holder = founded_with_abi.next_range();
-    let mut work = holder.whole_range(&founded_with_abi.branch);
-    segments_of(&mut work)[0].decodings = [(version, holder.decoding(640))].into();
-    founded_with_abi.commit(&holder, work).unwrap();
-    assert_eq!((founded_with_abi.state.decoders.active, founded_with_abi.watermark_end()), (version, 64));
-
-    let before_takeover = left_by_0_1_0(decoded_anew(128));
-    for mut fixture in [left_by_0_1_0(folded()), left_by_0_1_0(founded_with_abi), before_takeover, decoded_anew(256)] {
-        assert!(survives(&mut fixture, Command::Register(node("b"))) && fixture.state.index_is_vetted);
-    }
 }

@@ -10,4 +10,5 @@ mod leases;
 mod merkle;
 mod overseer;
 mod random;
+mod registries;
 mod tip;

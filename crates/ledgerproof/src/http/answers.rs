@@ -11,7 +11,7 @@ use axum::extract::State;
 use axum::http::{Uri, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use holdings::Cursor;
-use ledger::{DecoderVersion, FundsVersion};
+use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -72,6 +72,7 @@ struct SqlRequest {
     at: Option<At>,
     provisional: Option<bool>,
     funds_version: Option<u64>,
+    tokens_version: Option<u64>,
     decoder_version: Option<u64>,
     /// The text of a books file, which the query can read as the table `books`.
     books: Option<String>,
@@ -96,11 +97,18 @@ enum Format {
     ApiError,
 ))]
 async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload<Caller>) -> Result<Response> {
-    let SqlRequest { sql, at, provisional, funds_version, decoder_version, books, format } = parse_json(&body)?;
+    let SqlRequest { sql, at, provisional, funds_version, tokens_version, decoder_version, books, format } =
+        parse_json(&body)?;
     let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(&sql, books.as_bytes()));
     logged(&node, &caller, request, async {
         let (funds_version, decoder_version) = (funds_version.map(FundsVersion), decoder_version.map(DecoderVersion));
-        let ask = Ask { at, provisional: provisional.unwrap_or(false), funds_version, decoder_version };
+        let ask = Ask {
+            at,
+            provisional: provisional.unwrap_or(false),
+            funds_version,
+            tokens_version: tokens_version.map(TokensVersion),
+            decoder_version,
+        };
         let books = books.map(|books| block_in_place(|| books_table(books.as_bytes()))).transpose()?;
         let answer = node.engine.sql(caller.view.clone(), &sql, ask, &caller.user, books.into_iter().collect()).await?;
         let stamp = answer.bound;

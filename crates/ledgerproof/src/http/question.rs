@@ -6,7 +6,7 @@ use crate::node::Node;
 use crate::sql_holdings::as_of;
 use corvid::{Address, Height};
 use holdings::{Books, Cursor, Reconciliation, Subject};
-use ledger::{DecoderVersion, FundsVersion};
+use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -29,6 +29,8 @@ pub struct Question {
     pub provisional: bool,
     /// By default, the newest.
     pub funds_version: Option<u64>,
+    /// By default, the newest.
+    pub tokens_version: Option<u64>,
     /// By default, the active one.
     pub decoder_version: Option<u64>,
     /// For statements and movements: where the opening balances stand, in the form of `at`. By default, before block 0.
@@ -106,6 +108,7 @@ impl Question {
             || (self.after.is_some() && self.first_block(node, caller).await? > cursor.from_block)
             || self.token.is_some_and(|token| Some(token) != cursor.token)
             || self.funds_version.is_some_and(|version| version != cursor.funds.0)
+            || self.tokens_version.is_some_and(|version| version != cursor.tokens.0)
             || self.decoder_version.is_some_and(|version| version != cursor.decoder.0);
         if contradicts {
             return Err(ApiError::invalid("the cursor belongs to another fund, wallet, token, period or version"));
@@ -115,7 +118,13 @@ impl Question {
         }
         let (funds_version, decoder_version) = (Some(cursor.funds), Some(cursor.decoder));
         let provisional = cursor.block >= caller.view.log.certified_end();
-        let ask = Ask { at: Some(At::Block(cursor.block)), provisional, funds_version, decoder_version };
+        let ask = Ask {
+            at: Some(At::Block(cursor.block)),
+            provisional,
+            funds_version,
+            tokens_version: Some(cursor.tokens),
+            decoder_version,
+        };
         Ok((Bound::resolve(caller.view.clone(), &*node.store, ask).await?, cursor))
     }
 
@@ -124,6 +133,7 @@ impl Question {
             at,
             provisional: self.provisional,
             funds_version: self.funds_version.map(FundsVersion),
+            tokens_version: self.tokens_version.map(TokensVersion),
             decoder_version: self.decoder_version.map(DecoderVersion),
         };
         Ok(Bound::resolve(caller.view.clone(), &*node.store, ask).await?)

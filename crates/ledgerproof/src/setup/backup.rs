@@ -1,7 +1,7 @@
 //! The file that holds what the chain cannot give again. A new cluster is founded from one too.
 
 use crate::query_log::Entry;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use consensus::MAX_COMMAND_BYTES;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ledger::Genesis;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::Path;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// Room beside a genesis for its request's ID and a new admin.
 const FOUNDING_MARGIN_BYTES: usize = 1024;
@@ -20,6 +20,14 @@ pub struct Backup {
     pub genesis: Genesis,
     /// It comes last, so that it can be streamed. The text may have repeats, in any order.
     pub query_log: BTreeSet<Entry>,
+}
+
+/// As 0.1.0 and 0.2.0 wrote it.
+#[derive(Deserialize)]
+struct FirstFormat {
+    #[serde(deserialize_with = "ledger::stored::released_genesis")]
+    genesis: Genesis,
+    query_log: BTreeSet<Entry>,
 }
 
 impl Backup {
@@ -59,9 +67,18 @@ impl Backup {
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self> {
-        let backup: Self = serde_json::from_slice(bytes)?;
-        ensure!(backup.format == FORMAT, "it has format {}, and this version reads format {FORMAT}", backup.format);
-        Ok(backup)
+        #[derive(Deserialize)]
+        struct Head {
+            format: u32,
+        }
+        match serde_json::from_slice::<Head>(bytes)?.format {
+            FORMAT => Ok(serde_json::from_slice(bytes)?),
+            1 => {
+                let FirstFormat { genesis, query_log } = serde_json::from_slice(bytes)?;
+                Ok(Self { query_log, ..Self::new(genesis) })
+            }
+            other => bail!("it has format {other}, and this version reads formats up to {FORMAT}"),
+        }
     }
 
     pub fn read(path: &Path) -> Result<Self> {

@@ -46,7 +46,7 @@ impl Registries {
             genesis.funds.import(import::funds(&read(path)?).with_context(|| path.display().to_string())?);
         }
         if let Some(path) = &self.tokens {
-            genesis.tokens.extend(import::tokens(&read(path)?).with_context(|| path.display().to_string())?);
+            genesis.tokens.import(import::tokens(&read(path)?).with_context(|| path.display().to_string())?);
         }
         for path in &self.abis {
             let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();

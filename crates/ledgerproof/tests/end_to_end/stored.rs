@@ -86,14 +86,30 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         manifest.clients()?[0].with_token(token).certified(1151).await?;
         for pair in then["answers"].as_array().context("answers")? {
             let question: Vec<&str> = pair[0].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
-            assert_eq!(cli_as(&manifest, token, &question).await?, pair[1], "{question:?} in {}", archive.display());
+            let now = without_new_fields(cli_as(&manifest, token, &question).await?, &pair[1]);
+            assert_eq!(now, pair[1], "{question:?} in {}", archive.display());
         }
         until_indexed(&manifest, token).await?;
         assert_eq!(cli_as(&manifest, token, &["check"]).await?["clean"], true);
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
-        assert_eq!(first_stored_entry(&log, started)?, &then["first_log_entry"]);
+        let first = &then["first_log_entry"];
+        assert_eq!(&without_new_fields(first_stored_entry(&log, started)?.clone(), first), first);
     }
     Ok(())
+}
+
+/// An answer may have gained fields since `then`. It must have every earlier one unchanged, and no more rows.
+fn without_new_fields(now: Value, then: &Value) -> Value {
+    match (now, then) {
+        (Value::Object(mut now), Value::Object(then)) => {
+            let kept = |(key, then): (&String, _)| Some((key.clone(), without_new_fields(now.remove(key)?, then)));
+            Value::Object(then.iter().filter_map(kept).collect())
+        }
+        (Value::Array(now), Value::Array(_)) => {
+            now.into_iter().enumerate().map(|(nth, item)| without_new_fields(item, &then[nth])).collect()
+        }
+        (now, _) => now,
+    }
 }
 
 /// Passes over the entries of this run, which come first if this machine's clock is behind the archive's.

@@ -112,7 +112,8 @@ pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<
 
 fn funds(snapshot: &Snapshot, user: &User) -> Columns {
     let funds = snapshot.view.funds.iter(snapshot.stamp.funds_version).filter(|(fund, _)| user.may_see(fund));
-    let rows: Vec<_> = funds.flat_map(|(fund, wallets)| wallets.iter().map(move |held| (fund, held))).collect();
+    let funds: Vec<_> = funds.collect();
+    let rows: Vec<_> = funds.iter().flat_map(|(fund, wallets)| wallets.iter().map(move |held| (fund, held))).collect();
     Ok(vec![
         texts(rows.iter().map(|(fund, _)| Some(fund))),
         bytes(rows.iter().map(|(_, held)| Some(held.wallet))),
@@ -122,11 +123,11 @@ fn funds(snapshot: &Snapshot, user: &User) -> Columns {
 }
 
 fn tokens(snapshot: &Snapshot, _: &User) -> Columns {
-    let tokens = &snapshot.view.tokens;
+    let tokens: Vec<_> = snapshot.view.tokens.iter(snapshot.stamp.tokens_version).collect();
     Ok(vec![
-        bytes(tokens.keys().map(Some)),
-        texts(tokens.values().map(|token| Some(&token.symbol))),
-        integers(tokens.values().map(|token| Some(token.decimals.into()))),
+        bytes(tokens.iter().map(|(address, _)| Some(*address))),
+        texts(tokens.iter().map(|(_, token)| Some(&token.symbol))),
+        integers(tokens.iter().map(|(_, token)| Some(token.decimals.into()))),
     ])
 }
 

@@ -40,6 +40,7 @@ impl Series {
                 at: Some(At::Block(block)),
                 provisional: !bound.certified,
                 funds_version: Some(bound.funds_version),
+                tokens_version: Some(bound.tokens_version),
                 decoder_version: Some(bound.decoder_version),
             };
             let at = Bound::resolve(bound.view.clone(), &*node.store, ask).await?;

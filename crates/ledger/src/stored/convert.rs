@@ -1,0 +1,153 @@
+//! From the released types to the live ones. Whoever changes a live type says here what it holds after an upgrade.
+
+use super::released as old;
+use crate::*;
+use corvid::{Address, Height, Span};
+use imbl::OrdMap;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// An upgrade stops every node, so no lease has a holder and no request is retried. The index is built again, because
+/// its files have another format.
+pub fn state(mut old: old::State) -> State {
+    old.revoke_where(|_| true);
+    old.discard_index(Span::new(0, Height::MAX), |_| true);
+    let mut state = State::default();
+    (state.revision, state.chain, state.cluster, state.issued) = (old.revision, old.chain, old.cluster, old.issued);
+    state.log = log(old.log);
+    state.forks = Forks(old.forks.0.into_iter().map(fork).collect());
+    (state.leases.last_epoch, state.leases.fenced_commits) = (old.leases.last_epoch, old.leases.fenced_commits);
+    state.files = files(old.files);
+    state.nodes = nodes(old.nodes);
+    state.funds = funds(old.funds);
+    state.tokens = tokens(old.tokens);
+    state.decoders = decoders(old.decoders);
+    state.access = access(old.access);
+    state.query_log = old.query_log;
+    state
+}
+
+pub fn genesis(old: old::Genesis) -> Genesis {
+    Genesis {
+        chain: old.chain,
+        access: access(old.access),
+        funds: funds(old.funds),
+        tokens: tokens(old.tokens),
+        decoders: decoders(old.decoders),
+        issued: old.issued,
+    }
+}
+
+fn values<K: Ord + Clone, A: Clone, B: Clone>(map: OrdMap<K, A>, convert: impl Fn(A) -> B) -> OrdMap<K, B> {
+    map.into_iter().map(|(key, value)| (key, convert(value))).collect()
+}
+
+fn log(old: old::IngestLog) -> IngestLog {
+    let watermark = |old::Watermark { checkpoint, time, events, tree }| Watermark { checkpoint, time, events, tree };
+    IngestLog {
+        segments: values(old.segments, |old| Arc::new(segment(Arc::unwrap_or_clone(old)))),
+        checkpoints: old.checkpoints,
+        pending: values(old.pending, |old::Pending { span, faulty }| Pending { span, faulty }),
+        gaps: values(old.gaps, |gaps| gaps.into_iter().map(gap).collect()),
+        frontier: old.frontier,
+        watermark: old.watermark.map(watermark),
+        conflict: old.conflict.map(|old::Conflict { lower, other }| Conflict { lower, other }),
+        stored_events: old.stored_events,
+    }
+}
+
+fn segment(old::Segment { summary, records, events, decodings, index: _ }: old::Segment) -> Segment {
+    let summary = Summary {
+        leaves: summary.leaves,
+        parent: summary.parent,
+        last_hash: summary.last_hash,
+        first_time: summary.first_time,
+        last_time: summary.last_time,
+        committed_events: summary.committed_events,
+        stored_events: summary.stored_events,
+        committed_content: summary.committed_content,
+        stored_content: summary.stored_content,
+    };
+    let decoding = |old::Decoding { outcomes, decoded, no_abi, failed }| Decoding { outcomes, decoded, no_abi, failed };
+    let decodings = decodings.into_iter().map(|(version, old)| (version, decoding(old))).collect();
+    Segment { summary, records, events, decodings, index: None }
+}
+
+fn gap(old::Gap { blocks, block_hash, events, kind, note }: old::Gap) -> Gap {
+    let events = events.map(|old::EventRun { tx_index, event_index, count }| EventRun { tx_index, event_index, count });
+    let kind = match kind {
+        old::GapKind::Missing => GapKind::Missing,
+        old::GapKind::Duplicate => GapKind::Duplicate,
+        old::GapKind::Unexpected => GapKind::Unexpected,
+        old::GapKind::Altered => GapKind::Altered,
+    };
+    Gap { blocks, block_hash, events, kind, note }
+}
+
+fn fork(old::Fork { orphaned, events, head_hash, head_time }: old::Fork) -> Fork {
+    Fork { orphaned, events, head_hash, head_time }
+}
+
+fn files(old::Files { by_id, bytes, last_unlisted, reader_floor }: old::Files) -> Files {
+    let replica = |old::Replica { node, incarnation, name }| Replica { node, incarnation, name };
+    let by_id = values(by_id, |old::File { id, hash, bytes, copies }| File {
+        id,
+        hash,
+        bytes,
+        copies: copies.into_iter().map(replica).collect(),
+    });
+    Files { by_id, bytes, last_unlisted, reader_floor }
+}
+
+fn nodes(old::Nodes { by_name, removed, last_incarnation }: old::Nodes) -> Nodes {
+    let node = |old::Node { info, incarnation, health, draining }| {
+        let old::NodeInfo { name, address, zone, roles: old::Roles { ledger, worker, store, query } } = info;
+        let info = NodeInfo { name, address, zone, roles: Roles { ledger, worker, store, query } };
+        let old::Health { up, writable, problems } = health;
+        Node { info, incarnation, health: Health { up, writable, problems }, draining }
+    };
+    Nodes { by_name: values(by_name, node), removed, last_incarnation }
+}
+
+/// Makes the imports again. Each version changed some fund, so each gets its number back.
+fn funds(old: old::Funds) -> Funds {
+    let mut imports = BTreeMap::<FundsVersion, Vec<_>>::new();
+    for (name, definitions) in &old.by_name {
+        definitions.iter().for_each(|(&version, wallets)| imports.entry(version).or_default().push((name, wallets)));
+    }
+    let ownership = |&old::Ownership { wallet, from_block, to_block }| Ownership { wallet, from_block, to_block };
+    let mut funds = Funds::default();
+    for import in imports.into_values() {
+        funds.import(
+            import.into_iter().map(|(name, all)| (name.clone(), all.iter().map(ownership).collect())).collect(),
+        );
+    }
+    funds
+}
+
+/// The list had no versions, so what it last held is the first.
+fn tokens(old: OrdMap<Address, old::Token>) -> Tokens {
+    let token = |old::Token { symbol, decimals }| Token { symbol, decimals, rule: TokenRule::Standard };
+    let mut tokens = Tokens::default();
+    tokens.import(values(old, token));
+    tokens
+}
+
+fn decoders(old: old::Decoders) -> Decoders {
+    let mut decoders = Decoders::default();
+    for old::Abi { name, json } in old.abis {
+        decoders.add(Abi { name, json });
+    }
+    (decoders.active, decoders.newest_decoded_to) = (old.active, old.newest_decoded_to);
+    decoders
+}
+
+fn access(old::Access { users, signing_key, cluster_keys }: old::Access) -> Access {
+    let user = |old::User { name, role, funds, token_hash }| {
+        let role = match role {
+            old::Role::Analyst => Role::Analyst,
+            old::Role::Admin => Role::Admin,
+        };
+        User { name, role, funds, token_hash }
+    };
+    Access { users: values(users, user), signing_key, cluster_keys }
+}

@@ -1,0 +1,144 @@
+use super::released::{self as old, Command::*};
+use super::*;
+use crate::{Command, CopyName, DecoderVersion, Epoch, FundsVersion, Incarnation, TokensVersion};
+use corvid::{Address, B256, Chain, Checkpoint, Span};
+use ed25519_dalek::SigningKey;
+
+const BLOCKS: Span = Span::new(0, 64);
+
+fn name(epoch: u64, seq: u64) -> CopyName {
+    CopyName { epoch: Epoch(epoch), seq }
+}
+
+fn commit(epoch: u64, files: u64, work: old::Work) -> old::Command {
+    let file = |id| {
+        let copy =
+            |(node, nth): (&str, u64)| old::Replica { node: node.into(), incarnation: Incarnation(nth), name: id };
+        old::File { id, hash: B256::ZERO, bytes: 10, copies: [("a", 1), ("b", 2)].map(copy).into() }
+    };
+    Commit { epoch: Epoch(epoch), files: (0..files).map(|seq| file(name(epoch, seq))).collect(), work }
+}
+
+fn acquire(task: old::Task) -> old::Command {
+    Acquire { node: "a".into(), task: Some(task) }
+}
+
+/// In this log the index decides that a commit is refused, and so which epoch a later lease has.
+fn old_log() -> Vec<Vec<u8>> {
+    let key = SigningKey::from_bytes(&[7; 32]);
+    let chain = Chain { id: 1, key: key.verifying_key().to_bytes().into() };
+    let mut leaves = crate::merkle::CompactRange::empty_at(0);
+    BLOCKS.heights().for_each(|_| leaves.push_leaf(B256::ZERO));
+    let checkpoints = [63, 127].map(|height| Checkpoint::sign(&key, 1, height, B256::repeat_byte(height as u8)));
+    let summary = old::Summary {
+        leaves,
+        parent: B256::ZERO,
+        last_hash: checkpoints[0].hash,
+        first_time: 0,
+        last_time: 0,
+        committed_events: 0,
+        stored_events: 0,
+        committed_content: B256::ZERO,
+        stored_content: B256::ZERO,
+    };
+    let (funds, decoder) = (FundsVersion(0), DecoderVersion(0));
+    let decodings = [(decoder, old::Decoding { outcomes: name(1, 2), decoded: 0, no_abi: 0, failed: 0 })].into();
+    let index = Some(old::SegmentIndex { file: name(1, 3), funds, decoder });
+    let segments = vec![old::Segment { summary, records: name(1, 0), events: name(1, 1), decodings, index }];
+    let node = |name: &str| {
+        let roles = old::Roles { ledger: true, worker: true, store: true, query: true };
+        old::NodeInfo { name: name.into(), address: String::new(), zone: None, roles }
+    };
+    let fold = |span| acquire(old::Task::Index(old::IndexTask::Fold { level: 0, span }));
+    let base = |epoch| {
+        let cohort = old::Cohort { at: funds, since: funds..funds.next() };
+        let part = old::Part { cohort, decoder, files: vec![(0, name(epoch, 0))] };
+        commit(epoch, 1, old::Work::Index(old::IndexWork::Base(part)))
+    };
+    let owns = |wallets: u8| {
+        let wallet = |n| old::Ownership { wallet: Address::repeat_byte(n), from_block: 0, to_block: None };
+        ImportFunds([("oak".into(), (0..wallets).map(wallet).collect())].into())
+    };
+    let commands = [
+        Found(Box::new(old::Genesis { chain, ..Default::default() })),
+        RegisterWithoutVetting(node("a")),
+        Register(node("b")),
+        Settle { checkpoints: checkpoints.into(), cuts: Vec::new() },
+        acquire(old::Task::Range(BLOCKS)),
+        commit(1, 4, old::Work::Range { through: 64, segments, checkpoints: Vec::new(), gaps: Vec::new() }),
+        fold(BLOCKS),
+        base(2),
+        fold(Span::new(0, 32)),
+        base(3),
+        fold(BLOCKS),
+        acquire(old::Task::Archive),
+        commit(4, 1, old::Work::Archive { piece: name(4, 0), replaces: None }),
+        owns(3),
+        owns(2),
+        ImportTokens(vec![(Address::ZERO, old::Token { symbol: "OAK".into(), decimals: 2 })]),
+        acquire(old::Task::Range(Span::new(64, 128))),
+    ];
+    commands
+        .into_iter()
+        .zip(1..)
+        .map(|(command, id)| postcard::to_stdvec(&old::Request { id, command }).unwrap())
+        .collect()
+}
+
+fn new_request() -> Request {
+    Request { id: 1000, command: Command::RaiseReaderFloor(Revision(0)) }
+}
+
+fn replayed(mut state: Versioned, requests: &[Vec<u8>]) -> Versioned {
+    requests.iter().for_each(|request| drop(state.apply(request).unwrap()));
+    state
+}
+
+#[test]
+fn members_reach_one_state_wherever_their_snapshots_stand() {
+    let log = [old_log(), vec![new_request().encode()]].concat();
+    let whole = replayed(Versioned::default(), &log);
+    let state = whole.current().unwrap();
+    for at in 0..=log.len() {
+        let before = replayed(Versioned::default(), &log[..at]);
+        assert_eq!(before.current().is_some(), at == log.len());
+        let reopened = Versioned::decode(&postcard::to_stdvec(&before).unwrap()).unwrap();
+        assert_eq!(replayed(reopened, &log[at..]).current(), Some(state), "from {at}");
+    }
+
+    assert_eq!((state.log.watermark_end(), state.revision), (64, Revision(log.len() as u64)));
+    assert!(state.files.all().keys().copied().eq([name(1, 0), name(1, 1), name(1, 2), name(4, 0)]));
+    assert_eq!((&state.index, state.files.bytes), (&Default::default(), 40));
+    assert!(state.log.fresh_ranges().eq([Span::new(64, 128)]) && !state.leases.can_publish(name(5, 0)));
+    assert_eq!([1, 2].map(|version| state.funds.get("oak", FundsVersion(version)).unwrap().1.len()), [3, 2]);
+    assert_eq!(state.tokens.get(&Address::ZERO, TokensVersion(1)).unwrap().symbol, "OAK");
+}
+
+#[test]
+fn a_member_of_a_new_cluster_agrees_with_a_mirror_that_starts_from_nothing() {
+    let requests = [new_request().encode()];
+    assert_eq!(
+        replayed(Versioned::default(), &requests).current(),
+        replayed(State::default().into(), &requests).current()
+    );
+}
+
+#[test]
+fn what_cannot_be_read_is_an_error_and_never_a_default() {
+    let old = postcard::to_stdvec(&replayed(Versioned::default(), &old_log())).unwrap();
+    let decodes_without = |bytes: usize| Versioned::decode(&old[..old.len() - bytes]).is_ok();
+    assert_eq!([0, 1, 2, 3].map(decodes_without), [true, false, true, false], "0.1.0 lacks the last two");
+
+    let mut later = new_request().encode();
+    assert!(postcard::from_bytes::<old::Request>(&later).is_err());
+    later[MARK.len()] += 1;
+    assert!(matches!(Versioned::default().apply(&later), Err(FormatError::Unknown(_))));
+    assert!(matches!(Versioned::decode(&later), Err(FormatError::Unknown(_))));
+}
+
+#[test]
+fn an_old_request_after_the_conversion_is_refused() {
+    let mut state = replayed(Versioned::default(), &[new_request().encode()]);
+    assert!(state.apply(&old_log()[0]).unwrap().is_err());
+    assert_eq!((state.revision(), state.current().unwrap().chain), (Revision(2), None));
+}

@@ -1,0 +1,83 @@
+//! The versioned list of tokens: how each is displayed, and which of its events move balances.
+
+use crate::{TokensVersion, digest::digest};
+use corvid::{Address, B256};
+use imbl::{OrdMap, OrdSet, Vector};
+use serde::{Deserialize, Serialize};
+
+/// How a token's events enter balances.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenRule {
+    /// By ERC-20 transfers alone.
+    #[default]
+    Standard,
+    /// It also mints by `Deposit` and burns by `Withdrawal`.
+    Wrapped,
+    /// Its transfers name an item, not an amount.
+    NonFungible,
+    /// It is fungible, though its transfers have the amount in a topic.
+    IndexedAmount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub symbol: String,
+    pub decimals: u8,
+    pub rule: TokenRule,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tokens {
+    /// Each description that a token has had, under the version that brought it, oldest first.
+    by_address: OrdMap<Address, Vec<(TokensVersion, Token)>>,
+    /// The tokens that have had another rule than the standard one.
+    ever_ruled: OrdSet<Address>,
+    /// From version 1 on.
+    digests: Vector<B256>,
+    pub version: TokensVersion,
+}
+
+fn at(descriptions: &[(TokensVersion, Token)], version: TokensVersion) -> Option<&Token> {
+    descriptions.iter().rfind(|(since, _)| *since <= version).map(|(_, token)| token)
+}
+
+impl Tokens {
+    pub fn get(&self, address: &Address, version: TokensVersion) -> Option<&Token> {
+        at(self.by_address.get(address)?, version)
+    }
+
+    /// Every token in `version`, by address.
+    pub fn iter(&self, version: TokensVersion) -> impl Iterator<Item = (&Address, &Token)> {
+        self.by_address.iter().filter_map(move |(address, all)| Some((address, at(all, version)?)))
+    }
+
+    /// The tokens whose rule in `version` is not the standard one, by address. It visits no ordinary token.
+    pub fn rules(&self, version: TokensVersion) -> impl Iterator<Item = (Address, TokenRule)> {
+        let rules =
+            self.ever_ruled.iter().filter_map(move |address| Some((*address, self.get(address, version)?.rule)));
+        rules.filter(|(_, rule)| *rule != TokenRule::Standard)
+    }
+
+    /// Equal lists have equal digests, however they came about. That of the empty list is zero.
+    pub fn digest(&self, version: TokensVersion) -> B256 {
+        version.0.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth as usize])
+    }
+
+    /// Describes the tokens named, and leaves the others. An import that changes nothing makes no version.
+    pub fn import(&mut self, tokens: impl IntoIterator<Item = (Address, Token)>) -> TokensVersion {
+        let after = self.version.next();
+        for (address, token) in tokens {
+            if self.get(&address, after) != Some(&token) {
+                self.ever_ruled.extend((token.rule != TokenRule::Standard).then_some(address));
+                self.by_address.entry(address).or_default().push((after, token));
+                self.version = after;
+            }
+        }
+        if self.version == after {
+            let rows = self.iter(after).map(|(address, token)| (address, &token.symbol, token.decimals, token.rule));
+            self.digests.push_back(digest(&rows.collect::<Vec<_>>()));
+        }
+        self.version
+    }
+}
