@@ -64,11 +64,16 @@ struct Log {
 #[utoipa::path(get, path = "/v1/log", params(Filter), responses((status = OK, body = Log), ApiError))]
 async fn query_log(State(node): App, _: Admin, Params(filter): Params<Filter>) -> Result<Json<Log>> {
     let mut batches = std::pin::pin!(node.query_log.entries().await.map_err(ApiError::unavailable)?);
-    let (mut entries, mut losses) = (BTreeSet::new(), BTreeSet::new());
+    let (mut entries, mut losses) = (std::collections::BTreeMap::new(), BTreeSet::new());
     while let Some(batch) = batches.try_next().await.map_err(ApiError::unavailable)? {
         let (lost, asked): (Vec<_>, Vec<_>) = batch.into_iter().partition(Entry::is_loss);
         losses.extend(lost.into_iter().filter(|loss| filter.since.is_none_or(|since| since <= loss.time)));
-        entries.extend(asked.into_iter().filter(|entry| filter.admits(entry)));
+        for entry in asked.into_iter().filter(|entry| filter.admits(entry)) {
+            let kept = entries.entry((entry.time, entry.nonce)).or_insert_with(|| entry.clone());
+            if kept.unfinished || entry.error.is_some() {
+                *kept = entry;
+            }
+        }
         while filter.limit.is_some_and(|limit| entries.len() > limit) {
             entries.pop_first();
         }
@@ -76,7 +81,7 @@ async fn query_log(State(node): App, _: Admin, Params(filter): Params<Filter>) -
             return Err(ApiError::limit(format!("over {MAX_ENTRIES} entries match: narrow `since` and `until`")));
         }
     }
-    Ok(Json(Log { entries, losses }))
+    Ok(Json(Log { entries: entries.into_values().collect(), losses }))
 }
 
 /// What the chain cannot give again, for `ledgerproof restore`. It holds the signing key, so keep it secret.

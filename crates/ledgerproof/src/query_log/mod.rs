@@ -4,6 +4,7 @@
 //! each spool is moved into the store, and readers drop the repeats.
 
 mod archive;
+mod request;
 mod spool;
 
 use anyhow::{Result, anyhow, ensure};
@@ -14,6 +15,7 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use ledger::{Ledger, NodeName, State};
 use net::{Call, Peers, Routes};
+pub use request::Request;
 use serde::{Deserialize, Serialize};
 use spool::Spool;
 use std::collections::BTreeSet;
@@ -43,7 +45,7 @@ const ARCHIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
 #[schema(as = LogEntry)]
 pub struct Entry {
     /// By the node's clock.
@@ -61,9 +63,26 @@ pub struct Entry {
     pub funds_version: Option<u64>,
     pub decoder_version: Option<u64>,
     pub error: Option<String>,
+    /// No end is recorded: the answer is still being sent, or its node stopped.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unfinished: bool,
 }
 
 impl Entry {
+    fn set_bound(&mut self, stamp: Option<query::Stamp>) {
+        self.block = stamp.and_then(|stamp| stamp.block);
+        self.block_hash = stamp.and_then(|stamp| stamp.block_hash);
+        self.certified = stamp.map(|stamp| stamp.certified);
+        self.funds_version = stamp.map(|stamp| stamp.funds_version.0);
+        self.decoder_version = stamp.map(|stamp| stamp.decoder_version.0);
+    }
+
+    /// Part of an answer is not certified.
+    fn set_end(&mut self, result: Result<(), String>) {
+        self.certified = self.certified.filter(|_| result.is_ok());
+        (self.error, self.unfinished) = (result.err().map(abridged), false);
+    }
+
     /// Whether this is the cluster's own note that entries from before its time may be missing. No user's name is empty.
     pub fn is_loss(&self) -> bool {
         self.user.is_empty()
@@ -134,31 +153,37 @@ impl QueryLog {
         self.ledger.vitals().node()
     }
 
-    /// Notes a request and how it ended. An answer that cannot be noted must not be sent.
-    pub async fn record(&self, user: &str, request: String, outcome: Outcome) -> Result<()> {
-        self.keep(line(&self.entry(user, request, outcome)).into()).await
+    pub fn request(self: &Arc<Self>, user: &str, request: String) -> Request {
+        Request::new(self.clone(), self.entry(user, request, Ok(())))
     }
 
-    fn entry(&self, user: &str, request: String, outcome: Outcome) -> Entry {
-        let stamp = outcome.as_ref().ok().copied().flatten();
+    /// Notes a request and how it ended. An answer that cannot be noted must not be sent.
+    pub async fn record(self: &Arc<Self>, user: &str, request: String, outcome: Outcome) -> Result<()> {
+        self.request(user, request).record(outcome).await
+    }
+
+    fn entry(&self, user: &str, request: String, result: Result<(), String>) -> Entry {
         Entry {
             time: jiff::Timestamp::now(),
             nonce: rand::random(),
             node: self.name().to_string(),
             user: user.to_owned(),
             request: abridged(request),
-            block: stamp.and_then(|stamp| stamp.block),
-            block_hash: stamp.and_then(|stamp| stamp.block_hash),
-            certified: stamp.map(|stamp| stamp.certified),
-            funds_version: stamp.map(|stamp| stamp.funds_version.0),
-            decoder_version: stamp.map(|stamp| stamp.decoder_version.0),
-            error: outcome.err().map(abridged),
+            error: result.err(),
+            ..Entry::default()
         }
     }
 
+    /// This node's spool has the entry on return. The rest goes on even if nobody waits for it.
+    fn write(self: &Arc<Self>, entry: &Entry) -> tokio::task::JoinHandle<Result<()>> {
+        let (log, line) = (self.clone(), line(entry));
+        let here = self.append_here(&line);
+        tokio::spawn(async move { log.keep(line.into(), here).await })
+    }
+
     /// Writes to this node's spool and the next node's, with others standing in. If only one can write, one must do.
-    async fn keep(&self, line: Bytes) -> Result<()> {
-        let mut failures = Vec::from_iter(self.append_here(&line).err());
+    async fn keep(&self, line: Bytes, here: Result<(), String>) -> Result<()> {
+        let mut failures = Vec::from_iter(here.err());
         let mut kept = usize::from(failures.is_empty());
         let (neighbours, append) = (self.neighbours(SPOOLS - 1 + STAND_INS), Append(line));
         let mut appends = neighbours.iter().map(|address| self.call(address, &append, APPEND_TIMEOUT));
