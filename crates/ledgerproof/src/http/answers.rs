@@ -31,16 +31,17 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(reconcile))
 }
 
-/// Runs `work`, and notes in the query log what it was bounded by, or why it failed.
+/// Runs `work`, and notes in the query log what it was bounded by, or why it failed, or that the client left.
 pub async fn logged(
     node: &Node,
     caller: &Caller,
     request: String,
     work: impl Future<Output = Result<(Stamp, Response)>>,
 ) -> Result<Response> {
+    let request = node.query_log.request(&caller.user.name, request);
     let result = work.await;
     let outcome = result.as_ref().map(|(stamp, _)| Some(*stamp)).map_err(|error| error.message.clone());
-    node.query_log.record(&caller.user.name, request, outcome).await.map_err(ApiError::unavailable)?;
+    request.record(outcome).await.map_err(ApiError::unavailable)?;
     result.map(|(_, response)| response)
 }
 
