@@ -11,8 +11,13 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "No node reaches a quorum of the ledger, so nothing is answered." }
+      - alert: CertifiedBlocksLost
+        expr: min(ledgerproof_lost_blocks) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Blocks below W have no copy that can be read. `ledgerproof gaps` lists them." }
       - alert: WatermarkStalled
-        expr: min(ledgerproof_stalled) == 1
+        expr: min(ledgerproof_stalled) == 1 unless min(ledgerproof_lost_blocks) > 0
         for: 1m
         labels: { severity: page }
         annotations: { summary: "W cannot advance. `ledgerproof status` says why." }

@@ -18,6 +18,7 @@ pub mod index;
 mod lease;
 mod local;
 mod log;
+mod loss;
 pub mod merkle;
 mod nodes;
 mod overseer;
@@ -41,6 +42,7 @@ pub use ids::{
 pub use lease::{Lease, Leases, Task};
 pub use local::LocalLedger;
 pub use log::{Conflict, IngestLog, Pending, Watermark};
+pub use loss::Loss;
 pub use nodes::{Health, Node, NodeInfo, Nodes, Roles};
 pub use overseer::{HEARTBEAT_INTERVAL, Overseer};
 pub use segment::{Decoding, Segment, Summary};

@@ -69,10 +69,12 @@ interface Status {
   tip_owner: string | null;
   stalled: string | null;
   watermark: Watermark | null;
-  lag_blocks: number;
+  lag_blocks: number | null;
   provisional_tip: number | null;
   under_replicated: number;
   gaps: number;
+  lost_blocks: number;
+  first_lost_block: number | null;
   segments: number;
   stored_events: number;
   stored_bytes: number;

@@ -1,7 +1,7 @@
 //! Every open gap, as the rows that HTTP and SQL show.
 
 use corvid::{B256, Height, Span};
-use ledger::{EventRun, Gap, GapKind, Segment, State};
+use ledger::{EventRun, Gap, GapKind, State};
 use serde::Serialize;
 
 /// One event that is not stored as it should be or, where no event can be named, a span of blocks.
@@ -47,7 +47,7 @@ pub struct GapPage {
     pub next: Option<String>,
 }
 
-/// Up to `limit` gaps in chain order. A segment that has lost every copy of a file counts as one.
+/// Up to `limit` gaps in chain order. A lost segment counts as one.
 pub fn gaps(view: &State, after: Option<GapCursor>, limit: usize) -> GapPage {
     let mut rows = rows_from(view, after.map_or(0, |after| after.block)).filter(|(place, _)| Some(*place) > after);
     let (places, gaps): (Vec<_>, _) = rows.by_ref().take(limit).unzip();
@@ -56,22 +56,15 @@ pub fn gaps(view: &State, after: Option<GapCursor>, limit: usize) -> GapPage {
 
 pub(crate) fn rows_from(view: &State, from: Height) -> impl Iterator<Item = (GapCursor, GapRow)> + use<> {
     let mut reports = view.log.gaps.clone();
-    for segment in view.log.segments_in(Span::new(from, Height::MAX)).filter(|segment| is_lost(view, segment)) {
-        let note = Some("every stored copy is lost, and the blocks are being fetched again".into());
-        let gap = Gap { blocks: segment.span(), block_hash: None, events: None, kind: GapKind::Missing, note };
+    for (blocks, loss) in view.losses_in(Span::new(from, Height::MAX)) {
+        let note = Some(loss.to_string());
+        let gap = Gap { blocks, block_hash: None, events: None, kind: GapKind::Missing, note };
         reports.entry(gap.blocks.start).or_default().push(gap);
     }
     reports.into_iter().filter(move |(block, _)| *block >= from).flat_map(|(block, mut gaps)| {
         gaps.sort_by_key(|gap| (gap.events, gap.kind));
         gaps.into_iter().flat_map(rows_of).zip(0..).map(move |(row, nth)| (GapCursor { block, nth }, row))
     })
-}
-
-/// The holdings index does not count: it is rebuilt from the events.
-fn is_lost(view: &State, segment: &Segment) -> bool {
-    let outcomes = segment.decodings.get(&view.decoders.active).map(|decoding| decoding.outcomes);
-    let mut files = [segment.records, segment.events].into_iter().chain(outcomes);
-    files.any(|id| view.files.get(id).is_none_or(|file| file.copies.is_empty()))
 }
 
 fn rows_of(gap: Gap) -> impl Iterator<Item = GapRow> {

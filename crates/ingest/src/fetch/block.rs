@@ -24,7 +24,7 @@ pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -
     let mut liars = Vec::new();
     // A fault that is overcome shows in the status. One that is not shows as a gap.
     let blame = |liars: &[usize], block| {
-        liars.iter().for_each(|&liar| source.complain(liar, SourceError::BadEvents));
+        liars.iter().for_each(|&liar| source.caught_lying(liar, SourceError::BadEvents));
         Ok(block)
     };
     while let Some((endpoint, frames)) = round.ask(request, priority).await {

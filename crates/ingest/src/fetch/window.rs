@@ -37,7 +37,7 @@ impl Window {
                 self.add_header(&block.header);
                 match block.verify() {
                     Ok(block) => drop(self.blocks.insert(block.header.height, block)),
-                    Err(_) => source.complain(endpoint, SourceError::BadEvents),
+                    Err(_) => source.caught_lying(endpoint, SourceError::BadEvents),
                 }
             }
             Frame::Header(header) if self.span.contains(header.height) => self.add_header(&header),
@@ -78,7 +78,7 @@ impl Window {
         if lacks_headers && served < self.span.len() {
             source.complain(endpoint, SourceError::Behind);
         } else if lacks_headers && !self.checkpoints.is_empty() {
-            source.complain(endpoint, SourceError::Unlinked);
+            source.caught_lying(endpoint, SourceError::Unlinked);
         }
         lacks_headers
     }

@@ -31,6 +31,10 @@ const FIRST_REST: Duration = Duration::from_millis(25);
 const SHORT_REST: Duration = Duration::from_millis(500);
 /// The longest rest while another endpoint works. Each return of a silent endpoint costs some request a time-out.
 const LONG_REST: Duration = Duration::from_secs(30);
+/// How long an endpoint that was caught lying is asked only for what no other gives.
+const LIAR_REST: Duration = Duration::from_secs(30);
+/// How long a round's finding that a resting endpoint is silent stands for other rounds, which it spares the time-out.
+const SILENCE_STANDS: Duration = Duration::from_secs(5);
 /// The least time between two long polls, so that an endpoint that answers at once cannot make a node spin.
 const POLL_SPACING: Duration = Duration::from_millis(2);
 /// The seconds after which a reply is left if another endpoint is ready, however much it is still bringing.
@@ -101,8 +105,21 @@ pub(crate) struct Notice {
 struct Standing {
     /// It has named the right chain, and has not failed since.
     ready: bool,
-    /// Failures since it last served blocks or headers.
+    /// Failures since it last served blocks, or answered a round that had no other endpoint left.
     failures: u32,
+    last_lie: Option<Instant>,
+    /// When a round last gave it up for its silence.
+    found_silent: Option<Instant>,
+}
+
+impl Standing {
+    fn is_lying(&self) -> bool {
+        self.last_lie.is_some_and(|lie| lie.elapsed() < LIAR_REST)
+    }
+
+    fn is_found_silent(&self) -> bool {
+        self.found_silent.is_some_and(|found| found.elapsed() < SILENCE_STANDS)
+    }
 }
 
 /// Endpoints are known by their index.
@@ -149,7 +166,11 @@ impl Source {
     }
 
     pub fn is_ready(&self, endpoint: usize) -> bool {
-        self.standings.lock()[endpoint].ready
+        self.standing(endpoint).ready
+    }
+
+    fn standing(&self, endpoint: usize) -> Standing {
+        self.standings.lock()[endpoint]
     }
 
     pub async fn until_any_ready(&self) {
@@ -245,7 +266,7 @@ impl Source {
     pub fn is_signed(&self, endpoint: usize, checkpoint: &Checkpoint) -> bool {
         let is_signed = checkpoint.is_signed_by(&self.chain());
         if !is_signed {
-            self.complain(endpoint, SourceError::BadSignature);
+            self.caught_lying(endpoint, SourceError::BadSignature);
         }
         is_signed
     }
@@ -281,7 +302,23 @@ impl Source {
     fn rest(&self, endpoint: usize, error: SourceError) {
         self.complain(endpoint, error);
         // Requests that fail together count once.
-        self.change(endpoint, |it| Standing { ready: false, failures: it.failures + u32::from(it.ready) });
+        self.change(endpoint, |it| Standing { ready: false, failures: it.failures + u32::from(it.ready), ..it });
+    }
+
+    /// Notes that a resting endpoint has answered, so that it is admitted again soon.
+    fn end_rest(&self, endpoint: usize) {
+        self.change(endpoint, |it| Standing { failures: 0, found_silent: None, ..it });
+    }
+
+    fn note_found_silent(&self, endpoint: usize) {
+        self.change(endpoint, |it| Standing { found_silent: Some(Instant::now()), ..it });
+    }
+
+    /// Rests an endpoint that has served what a hash or a signature refutes. It stays ready: when all tell the same lie,
+    /// such as a withheld event, the other blocks must still come from them.
+    pub fn caught_lying(&self, endpoint: usize, lie: SourceError) {
+        self.complain(endpoint, lie);
+        self.change(endpoint, |it| Standing { last_lie: Some(Instant::now()), ..it });
     }
 
     /// Shows a problem in the cluster's status.
@@ -315,7 +352,7 @@ impl Source {
             match self.ask(endpoint, Request::ChainId, Priority::Tip).await.as_deref() {
                 Ok([Frame::ChainId(_)]) => {
                     self.problems.vouch(endpoint);
-                    self.change(endpoint, |it| Standing { ready: true, ..it });
+                    self.change(endpoint, |it| Standing { ready: true, found_silent: None, ..it });
                     self.until(|all| !all[endpoint].ready).await;
                 }
                 other => {
@@ -323,9 +360,11 @@ impl Source {
                     self.change(endpoint, |it| Standing { failures: it.failures + 1, ..it });
                 }
             }
-            let rest = rest_after(self.standings.lock()[endpoint].failures);
+            let rest = rest_after(self.standing(endpoint).failures);
             sleep(rest.min(SHORT_REST)).await;
-            let is_needed = self.until(|all| all.iter().all(|other| !other.ready || other.failures > 0));
+            let is_needed = self.until(|all| {
+                all[endpoint].failures == 0 || all.iter().all(|it| !it.ready || it.failures > 0 || it.is_lying())
+            });
             timeout(rest.saturating_sub(SHORT_REST), is_needed).await.ok();
         }
     }

@@ -1,19 +1,28 @@
 //! Asking one endpoint after another for the same thing, in a bounded time.
 
-use super::Source;
+use super::{SHORT_REST, Source, SourceError, Standing, rest_after};
 use corvid::wire::{Frame, Request};
 use std::cmp::Reverse;
 use std::time::Duration;
 use store::Priority;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// For how long a round waits for a resting endpoint, and repeats requests that got no answer.
+/// For how long a round waits while every endpoint rests, and repeats requests that got no answer.
 const PATIENCE: Duration = Duration::from_millis(2500);
+
+/// Failures in a row after which an endpoint counts as tried. One that fails 4% of requests at random is then wrongly
+/// given up in one round of ten million.
+const ENOUGH_FAILURES: u32 = 5;
+
+/// How long a round waits for an honest endpoint to end a rest, before it turns to one that was caught lying.
+const WAIT_FOR_HONEST: Duration = Duration::from_millis(200);
 
 pub(crate) struct Round<'a> {
     source: &'a Source,
     first: usize,
     tries_left: Vec<u8>,
+    /// Each endpoint's failures in a row, with those from before this round.
+    failures: Vec<u32>,
     /// Counted from the first trouble, so that a node that was paused in mid-request still tries again.
     deadline: Option<Instant>,
     /// Whether any endpoint answered [`Round::ask`], however badly.
@@ -22,23 +31,54 @@ pub(crate) struct Round<'a> {
 
 impl<'a> Round<'a> {
     pub(super) fn new(source: &'a Source, first: usize, tries_each: u8) -> Self {
-        let tries_left = vec![tries_each; source.endpoints().len()];
-        Self { source, first, tries_left, deadline: None, answered: false }
+        let count = source.endpoints().len();
+        let (tries_left, failures) = (vec![tries_each; count], vec![0; count]);
+        Self { source, first, tries_left, failures, deadline: None, answered: false }
     }
 
-    /// The endpoint to try now. One that is tardy comes last, and one that rests is waited for only if all do.
+    /// The ready endpoint to try now. One that is tardy comes after the others, and one that was caught lying last.
+    /// It may end with resting endpoints untried, so no gap may be concluded from it: see [`Round::ask`].
     pub async fn next(&mut self) -> Option<usize> {
-        if self.tries_left.iter().all(|&tries| tries == 0) {
-            return None;
+        let source = self.source;
+        self.untried().next()?;
+        if !source.endpoints().any(|endpoint| source.is_ready(endpoint)) {
+            timeout_at(self.deadline(), source.until_any_ready()).await.ok()?;
         }
-        if !self.source.endpoints().any(|endpoint| self.source.is_ready(endpoint)) {
-            timeout_at(self.deadline(), self.source.until_any_ready()).await.ok()?;
+        if self.best_ready().is_some_and(|endpoint| source.standing(endpoint).is_lying()) {
+            let has_none_to_wait_for = |all: &[Standing]| {
+                let honest = || self.untried().map(|endpoint| all[endpoint]).filter(|it| !it.is_lying());
+                honest().any(|it| it.ready) || honest().all(|it| it.failures >= ENOUGH_FAILURES)
+            };
+            timeout(WAIT_FOR_HONEST, source.until(has_none_to_wait_for)).await.ok();
         }
+        let endpoint = self.best_ready()?;
+        self.tries_left[endpoint] -= 1;
+        Some(endpoint)
+    }
+
+    /// The endpoints with tries left, in turn.
+    fn untried(&self) -> impl Iterator<Item = usize> {
         let count = self.tries_left.len();
-        let in_turn = (0..count).map(|step| (self.first + step) % count);
-        let usable = in_turn.filter(|&endpoint| self.tries_left[endpoint] > 0 && self.source.is_ready(endpoint));
-        let rank = |&endpoint: &usize| (Reverse(self.tries_left[endpoint]), self.source.endpoints[endpoint].is_tardy());
-        let endpoint = usable.min_by_key(rank)?;
+        (0..count).map(move |step| (self.first + step) % count).filter(|&endpoint| self.tries_left[endpoint] > 0)
+    }
+
+    fn best_ready(&self) -> Option<usize> {
+        let source = self.source;
+        self.untried().filter(|&endpoint| source.is_ready(endpoint)).min_by_key(|&endpoint| {
+            let is_lying = source.standing(endpoint).is_lying();
+            (is_lying, Reverse(self.tries_left[endpoint]), source.endpoints[endpoint].is_tardy())
+        })
+    }
+
+    /// An endpoint to try although it rests, after a pause that grows with its failures.
+    async fn next_resting(&mut self) -> Option<usize> {
+        let source = self.source;
+        let failures = |endpoint: usize| self.failures[endpoint].max(source.standing(endpoint).failures);
+        let worth_asking = self.untried().filter(|&endpoint| !source.standing(endpoint).is_found_silent());
+        let (failures, endpoint) = worth_asking.map(|endpoint| (failures(endpoint), endpoint)).min()?;
+        if failures < ENOUGH_FAILURES {
+            sleep(rest_after(failures).min(SHORT_REST)).await;
+        }
         self.tries_left[endpoint] -= 1;
         Some(endpoint)
     }
@@ -52,17 +92,44 @@ impl<'a> Round<'a> {
         *self.deadline.get_or_insert_with(|| Instant::now() + PATIENCE)
     }
 
-    /// The next answer to `request`, and who gave it.
+    /// The next answer to `request`, and who gave it. There is none only once every endpoint, resting or not, has
+    /// answered as often as it may or has failed [`ENOUGH_FAILURES`] times in a row.
     pub async fn ask(&mut self, request: Request, priority: Priority) -> Option<(usize, Vec<Frame>)> {
         loop {
-            let endpoint = self.next().await?;
+            let (endpoint, is_resting) = match self.next().await {
+                Some(endpoint) => (endpoint, false),
+                None => (self.next_resting().await?, true),
+            };
+            let earlier_failures = self.source.standing(endpoint).failures;
             match self.source.ask(endpoint, request, priority).await {
                 Ok(frames) => {
-                    self.answered = true;
+                    if is_resting {
+                        self.source.end_rest(endpoint);
+                    }
+                    (self.answered, self.failures[endpoint]) = (true, 0);
                     return Some((endpoint, frames));
                 }
-                Err(_) => self.refund(endpoint),
+                Err(error) => {
+                    // A resting endpoint is probed meanwhile, and those failures count too. That halves the time-outs.
+                    let failed_probes = self.source.standing(endpoint).failures.saturating_sub(earlier_failures);
+                    self.failures[endpoint] += if is_resting { failed_probes } else { 0 };
+                    self.note_failure(endpoint, error);
+                }
             }
+        }
+    }
+
+    fn note_failure(&mut self, endpoint: usize, error: SourceError) {
+        let failures = (self.failures[endpoint] + 1).max(self.source.standing(endpoint).failures);
+        self.failures[endpoint] = failures;
+        let is_outage_young = !self.source.has_other_than(endpoint) && Instant::now() < self.deadline();
+        if failures < ENOUGH_FAILURES || is_outage_young {
+            self.tries_left[endpoint] += 1;
+            return;
+        }
+        self.tries_left[endpoint] = 0;
+        if matches!(error, SourceError::Silent | SourceError::Slow) {
+            self.source.note_found_silent(endpoint);
         }
     }
 }

@@ -60,13 +60,9 @@ fn is_free(view: &State) -> bool {
     is_needed && view.leases.tip().is_none() && can_commit(view)
 }
 
-/// The start of the lowest unsettled segment that has lost a file, or is older than the active decoder.
+/// The start of the lowest unsettled segment that is lost, or is older than the active decoder.
 fn first_unusable(view: &State) -> Option<Height> {
-    let has_copy = |file| view.files.get(file).is_some_and(|file| !file.copies.is_empty());
-    let is_usable = |it: &Segment| {
-        let outcomes = it.decodings.get(&view.decoders.active).map(|decoding| decoding.outcomes);
-        has_copy(it.records) && has_copy(it.events) && outcomes.is_some_and(has_copy)
-    };
+    let is_usable = |it: &Segment| view.segment_loss(it).is_none() && it.decodings.contains_key(&view.decoders.active);
     view.log.segments.range(view.log.frontier..).find(|(_, segment)| !is_usable(segment)).map(|(&start, _)| start)
 }
 

@@ -12,7 +12,7 @@ use crate::{Class, Ingest};
 use bytes::Bytes;
 use corvid::Span;
 use futures::{StreamExt, stream};
-use ledger::{DecoderVersion, FileId, Grant, Segment, State, View, Work};
+use ledger::{DecoderVersion, FileId, Grant, Loss, Segment, State, View, Work};
 use plan::{Chore, Planner};
 use segment::SealError;
 use std::collections::{BTreeMap, BTreeSet};
@@ -119,15 +119,14 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
     }
 }
 
-/// The files with no copy, or none within reach for long. `stranded` has the time since which each has had none.
+/// The lost files that are not expected back. `stranded` has the time since which each lost file has been so.
 fn lost_files(view: &State, stranded: &mut BTreeMap<FileId, Instant>) -> BTreeSet<FileId> {
-    let out_of_reach =
-        view.files.all().values().filter(|file| !file.copies.iter().any(|it| view.nodes.is_up(&it.node)));
+    let losses = view.files.all().values().filter_map(|file| Some((file.id, file.loss(&view.nodes)?)));
     let mut lost = BTreeSet::new();
-    let since = out_of_reach.map(|file| {
-        let since = stranded.get(&file.id).copied().unwrap_or_else(Instant::now);
-        lost.extend((file.copies.is_empty() || since.elapsed() >= STRANDED).then_some(file.id));
-        (file.id, since)
+    let since = losses.map(|(id, loss)| {
+        let since = stranded.get(&id).copied().unwrap_or_else(Instant::now);
+        lost.extend((loss == Loss::Destroyed || since.elapsed() >= STRANDED).then_some(id));
+        (id, since)
     });
     *stranded = since.collect();
     lost

@@ -52,7 +52,7 @@ impl Planner<'_> {
         let (mut rest, mut chores) = (&settled[..], Vec::new());
         while let Some(first) = rest.first() {
             let span = |count: usize| Span::new(first.span().start, rest[count - 1].span().end);
-            let (count, chore) = if self.is_lost(first) {
+            let (count, chore) = if self.needs_source(first) {
                 (1, Some(Chore::Restore(first.span())))
             } else if let Some(version) = self.lacking(first) {
                 let count = self.run(rest, DECODED_AT_ONCE).len();
@@ -69,7 +69,8 @@ impl Planner<'_> {
         chores
     }
 
-    fn is_lost(&self, segment: &Segment) -> bool {
+    /// Whether it has lost a file that only the source can give again.
+    fn needs_source(&self, segment: &Segment) -> bool {
         self.lost.contains(&segment.records) || self.lost.contains(&segment.events)
     }
 
@@ -89,7 +90,7 @@ impl Planner<'_> {
             let (border, end) = (above.span().start, above.span().end);
             let fits = events <= self.sizes.range_events && end - start <= self.sizes.range_blocks;
             // A merge may never succeed, so it must not stand in for the decoding that W waits for.
-            let is_alike = !self.is_lost(above) && self.lacking(above) == self.lacking(below);
+            let is_alike = !self.needs_source(above) && self.lacking(above) == self.lacking(below);
             fits && is_alike && below.span().end == border && border != self.view.log.watermark_end()
         };
         &segments[..1 + segments.array_windows().take(most - 1).take_while(|pair| joins(pair)).count()]

@@ -158,6 +158,8 @@ pub struct Mood {
     pub drip: Duration,
     /// What goes wrong with a request, and how often in a hundred.
     pub failure: Option<(SourceError, u64)>,
+    /// Counted since this mood began.
+    pub requests_for_blocks: u64,
 }
 
 #[derive(Clone)]
@@ -231,6 +233,7 @@ impl Replica {
     }
 
     async fn reply(self, request: Request) -> Vec<Result<Frame, SourceError>> {
+        self.mood.lock().requests_for_blocks += u64::from(matches!(request, Request::Blocks { .. }));
         self.dice.delay(1..20).await;
         let mut frames: Vec<_> = self.answer(request).await.into_iter().map(Ok).collect();
         let failure = self.mood.lock().failure.filter(|&(_, chance)| self.dice.percent(chance));

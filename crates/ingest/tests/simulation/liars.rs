@@ -1,12 +1,13 @@
 //! One bad endpoint beside an honest one, where the outcome depends on timing or takes minutes to show.
 
-use crate::chain::{Canon, Fork, Replica};
+use crate::chain::{Canon, Fork, Lie, Replica};
 use crate::dice::Dice;
 use crate::node::Node;
 use crate::world::World;
 use crate::{invariants, on_virtual_time};
 use corvid::Span;
 use ingest::SourceError;
+use ledger::State;
 use rayon::prelude::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +36,56 @@ fn an_endpoint_whose_replies_go_on_for_hours_holds_no_worker() {
         replicas[0].mood.lock().drip = drip;
         let _nodes = ["n0", "n1", "n2"].map(|name| Node::start(&world, name, &replicas, true));
         world.until("certified", 10 * MINUTE, |state| state.log.watermark_end() == HISTORY + 128).await;
+    });
+}
+
+/// Makes an endpoint serve every block with an event missing.
+fn corrupt_every_block(world: &World, replica: &Replica) {
+    replica.mood.lock().lies = (0..world.canon.blocks.len() as u64).map(|block| (block, Lie::WithholdFirst)).collect();
+}
+
+#[test]
+fn no_block_is_listed_as_a_gap_while_an_unsteady_endpoint_has_it() {
+    on_seeds(async |seed| {
+        let (world, replicas) = world(seed);
+        match seed % 3 {
+            0 => replicas[0].mood.lock().pruned = HISTORY,
+            _ => corrupt_every_block(&world, &replicas[0]),
+        }
+        let failure = [SourceError::Status(500), SourceError::Silent][seed as usize % 2];
+        replicas[1].mood.lock().failure = Some((failure, 4));
+        let _nodes = ["n0", "n1", "n2"].map(|name| Node::start(&world, name, &replicas, true));
+        let is_done = |state: &State| {
+            assert!(state.log.gaps.is_empty(), "seed {seed}: {:?}", state.log.gaps);
+            state.log.watermark_end() == HISTORY + 128
+        };
+        world.until("certified", 5 * MINUTE, is_done).await;
+    });
+}
+
+#[test]
+fn an_endpoint_that_is_caught_lying_rests() {
+    on_seeds(async |seed| {
+        let (world, replicas) = world(seed);
+        corrupt_every_block(&world, &replicas[0]);
+        let _nodes = ["n0", "n1", "n2"].map(|name| Node::start(&world, name, &replicas, true));
+        world.until("certified", MINUTE, |state| state.log.watermark_end() == HISTORY + 128).await;
+        let [liar, honest] = [0, 1].map(|nth| replicas[nth].mood.lock().requests_for_blocks);
+        assert!(4 * liar < honest, "seed {seed}: the liar had {liar} requests, and the honest one {honest}");
+    });
+}
+
+#[test]
+fn a_withheld_event_is_named_although_the_other_endpoint_never_answers() {
+    on_seeds(async |seed| {
+        let (world, replicas) = world(seed);
+        let block = (100..).find(|&block| world.canon.blocks[block as usize].header.event_count > 0).unwrap();
+        replicas[0].mood.lock().lies.insert(block, Lie::WithholdFirst);
+        let failure = [SourceError::Unreachable, SourceError::Silent][seed as usize % 2];
+        replicas[1].mood.lock().failure = Some((failure, 100));
+        let _nodes = ["n0", "n1", "n2"].map(|name| Node::start(&world, name, &replicas, true));
+        let is_named = |state: &State| state.log.gaps.get(&block).is_some_and(|gaps| gaps[0].events.is_some());
+        world.until("named the event", MINUTE / 6, is_named).await;
     });
 }
 

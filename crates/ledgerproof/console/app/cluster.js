@@ -113,7 +113,7 @@ function summarise(status) {
     stalled &&
       notice(
         "bad",
-        "W cannot advance",
+        status.lost_blocks ? "Blocks below W are missing" : "W cannot advance",
         sentence(stalled),
         !watermark && `What follows is the last knowledge of ${status.node}.`,
       ),

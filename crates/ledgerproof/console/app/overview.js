@@ -33,11 +33,11 @@ export function overviewPage(main, _params, page) {
 }
 
 /** @type {(status: Status) => Child[]} */
-function headline({ watermark, stalled, ranges_left: ranges }) {
+function headline({ watermark, stalled, ranges_left: ranges, lost_blocks: lost, first_lost_block: firstLost }) {
   const [tone, state] = !watermark
     ? ["bad", "Unconfirmed"]
     : stalled
-      ? ["bad", "Stalled"]
+      ? ["bad", lost ? "Blocks missing" : "Stalled"]
       : ranges || watermark.block === null
         ? ["busy", "Backfilling"]
         : ["good", "Following the chain"];
@@ -60,6 +60,12 @@ function headline({ watermark, stalled, ranges_left: ranges }) {
       "The watermark, W, appears once every block up to a signed checkpoint is stored and checked.",
     );
   }
+  if (firstLost !== null) {
+    return say(
+      [h("b", {}, plural(lost, "certified block")), " cannot be read"],
+      `W is block ${count(block)}, but questions that need these blocks are refused. The first is block ${count(firstLost)}.`,
+    );
+  }
   const through = (/** @type {number} */ last) => ["Everything through block ", h("b", {}, count(last)), " is here"];
   if (disputed !== undefined)
     return say(through(disputed - 1), `Blocks from ${count(disputed)} on are in dispute, and not certified.`);
@@ -78,33 +84,29 @@ function headline({ watermark, stalled, ranges_left: ranges }) {
 }
 
 /** @type {(status: Status, gap: Gap | undefined) => Child} */
-function trouble({ stalled, gaps, watermark }, gap) {
+function trouble({ stalled, gaps, lost_blocks: lost }, gap) {
   const link = gap
     ? h("a", { href: gapLink(gap) }, gaps > 1 ? `See this gap and ${count(gaps - 1)} more →` : "See this gap →")
     : h("a", { href: href("cluster") }, "See the cluster →");
-  if (stalled) return notice("bad", "W cannot advance", sentence(stalled), link);
+  if (stalled) return notice("bad", lost ? "Blocks below W are missing" : "W cannot advance", sentence(stalled), link);
   if (!gap) return null;
-  const isCertified = gap.block <= (watermark?.block ?? -1);
-  const effect = isCertified
-    ? "Questions that need it are refused until it is fetched again."
-    : "W will stop below it unless it closes first.";
-  return notice("warning", `Block ${count(gap.block)} has a gap`, effect, link);
+  return notice("warning", `Block ${count(gap.block)} has a gap`, "W will stop below it unless it closes first.", link);
 }
 
 /** @type {(status: Status, pace: ReturnType<Progress["note"]>) => HTMLElement} */
 function keyFigures(status, { rate, secondsLeft }) {
-  const { watermark, ranges_left: ranges, stalled, nodes, under_replicated: short } = status;
+  const { watermark, ranges_left: ranges, stalled, nodes, under_replicated: short, lag_blocks: lag } = status;
   const [settled, disputed] = [watermark?.settled_tip, watermark?.disputed_from];
   const timeLeft = secondsLeft !== undefined ? `${duration(secondsLeft)} left` : stalled ? "Stalled" : "Estimating…";
   const copies = short ? `${plural(short, "file")} short of copies` : "Every file has three copies";
   return figures(
-    [
-      "Lag",
-      settled == null
-        ? "Unknown"
-        : plural(disputed === undefined ? status.lag_blocks : settled + 1 - disputed, "block"),
-      settled != null && `behind the settled tip, ${count(settled)}`,
-    ],
+    settled == null || lag === null
+      ? ["Lag", "Unknown", settled != null && `no source confirms the settled tip, ${count(settled)}`]
+      : [
+          "Lag",
+          plural(disputed === undefined ? lag : settled + 1 - disputed, "block"),
+          `behind the settled tip, ${count(settled)}`,
+        ],
     [
       "Backfill",
       !watermark ? "Unknown" : ranges ? timeLeft : settled === null ? "Not started" : "Complete",

@@ -32,6 +32,10 @@ fn summary(status: &Status) -> Vec<String> {
         Some(Watermark { block: Some(block), disputed_from: Some(disputed), .. }) if disputed <= block => {
             format!("W is block {block}, but the blocks from {disputed} on are disputed, and no longer certified.")
         }
+        Some(Watermark { block: Some(block), .. }) if status.lost_blocks > 0 => {
+            let (lost, first) = (HumanCount(status.lost_blocks), status.first_lost_block.unwrap_or(0));
+            format!("W is block {block}, but {lost} blocks up to it are MISSING, the first of them block {first}.")
+        }
         Some(Watermark { block: Some(block), time, events, .. }) => {
             format!("Everything through block {block} is here: {} events, to {}.", HumanCount(*events), or_none(time))
         }

@@ -7,8 +7,8 @@ use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use corvid::{B256, Height};
-use ledger::{COPIES, Ledger, Task};
+use corvid::{B256, Height, Span};
+use ledger::{COPIES, Ledger, Loss, Task};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -51,7 +51,7 @@ pub struct Status {
     pub node: String,
     pub leader: Option<String>,
     pub tip_owner: Option<String>,
-    /// Why W cannot advance, if it cannot.
+    /// Why W cannot advance, or why blocks below it cannot be read.
     pub stalled: Option<String>,
     /// Null if no quorum confirms it. The other fields are then this node's last knowledge.
     pub watermark: Option<Watermark>,
@@ -61,7 +61,11 @@ pub struct Status {
     pub provisional_tip: Option<Height>,
     /// Files with fewer than three copies on nodes that are up.
     pub under_replicated: usize,
+    /// The rows of `/v1/gaps`.
     pub gaps: u64,
+    /// Blocks through W that no node which is up can give. Questions that need them are refused.
+    pub lost_blocks: u64,
+    pub first_lost_block: Option<Height>,
     pub segments: usize,
     pub stored_events: u64,
     /// The size of one copy of everything.
@@ -156,8 +160,10 @@ impl Status {
         let is_confirmed = confirmed.is_some();
         let Caller { view, .. } = Caller::identify(confirmed.unwrap_or_else(|| node.ledger.view()), headers)?;
         let index_backlog = node.holdings.backlog().await;
-        let (nodes, under_replicated) = tokio::task::block_in_place(|| survey_nodes(node, &view));
+        let Survey { nodes, under_replicated, losses } = tokio::task::block_in_place(|| survey(node, &view));
         let (log, decoders) = (&view.log, &view.decoders);
+        let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
+        let reported_gaps = log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count)));
         let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
         let problems: BTreeSet<_> = nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems).collect();
         let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
@@ -166,7 +172,7 @@ impl Status {
             leader: node.ledger.leader().filter(|_| is_confirmed).map(|name| name.to_string()),
             tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
             stalled: if is_confirmed {
-                stall(&view)
+                stall(&view, certified_losses)
             } else {
                 Some("this node cannot reach a quorum of the ledger".into())
             },
@@ -174,7 +180,9 @@ impl Status {
             lag_blocks: log.settled_tip().map_or(0, |tip| tip.end() - log.watermark_end()),
             provisional_tip: log.linked_end().checked_sub(1),
             under_replicated,
-            gaps: log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count))).sum(),
+            gaps: reported_gaps.sum::<u64>() + losses.len() as u64,
+            lost_blocks: certified_losses.iter().map(|(blocks, _)| blocks.len()).sum(),
+            first_lost_block: certified_losses.first().map(|(blocks, _)| blocks.start),
             segments: log.segments.len(),
             stored_events: log.stored_events,
             stored_bytes: view.files.bytes,
@@ -193,8 +201,16 @@ impl Status {
     }
 }
 
-/// Each node with what it holds, and the number of files that are short of copies.
-fn survey_nodes(this: &Node, view: &ledger::State) -> (Vec<NodeStatus>, usize) {
+/// What a pass over the catalogue shows.
+struct Survey {
+    /// Each with what it holds.
+    nodes: Vec<NodeStatus>,
+    under_replicated: usize,
+    /// The lost segments, in order.
+    losses: Vec<(Span, Loss)>,
+}
+
+fn survey(this: &Node, view: &ledger::State) -> Survey {
     let members = this.ledger.members();
     let describe = |node: &ledger::Node| {
         let (info, roles) = (&node.info, node.info.roles);
@@ -228,16 +244,21 @@ fn survey_nodes(this: &Node, view: &ledger::State) -> (Vec<NodeStatus>, usize) {
         }
         under_replicated += usize::from(copies_up < COPIES && !view.is_beyond_repair(file));
     }
-    (nodes, under_replicated)
+    // A lost file is short of copies, so a healthy cluster is spared the pass over its segments.
+    let losses = if under_replicated > 0 { view.losses_in(Span::new(0, Height::MAX)).collect() } else { Vec::new() };
+    Survey { nodes, under_replicated, losses }
 }
 
-/// The first reason why W cannot advance.
-fn stall(view: &ledger::State) -> Option<String> {
+/// The first reason why W cannot advance, or does not hold.
+fn stall(view: &ledger::State, certified_losses: &[(Span, Loss)]) -> Option<String> {
     if let Some(conflict) = view.log.conflict {
         return Some(format!(
             "the chain has signed conflicting checkpoints, which differ on block {}",
             conflict.lower.height
         ));
+    }
+    if let Some((blocks, loss)) = certified_losses.first() {
+        return Some(format!("certified blocks {} to {} cannot be read: {loss}", blocks.start, blocks.last()));
     }
     let unsettled = view.log.settled_tip().map_or(0, |tip| tip.end());
     if let Some(gap) = view.log.gaps.values().flatten().next().filter(|gap| gap.blocks.start < unsettled) {

@@ -11,6 +11,7 @@ mod operations;
 mod promises;
 mod recovery;
 mod sources;
+mod status;
 mod stored;
 mod uploads;
 mod world;

@@ -1,0 +1,48 @@
+//! What it means for a file or a segment to be lost. Status, the list of gaps and every repair go by this.
+
+use crate::{File, FileId, Nodes, Segment, State};
+use corvid::Span;
+
+/// Why a file cannot be read. The later is the worse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    /// Every copy is on a node that is down, and may come back with it.
+    Unreachable,
+    /// No copy is listed.
+    Destroyed,
+}
+
+impl File {
+    /// `None` while a node that is up has a copy.
+    pub fn loss(&self, nodes: &Nodes) -> Option<Loss> {
+        let loss = if self.copies.is_empty() { Loss::Destroyed } else { Loss::Unreachable };
+        (!self.copies.iter().any(|copy| nodes.is_up(&copy.node))).then_some(loss)
+    }
+}
+
+impl State {
+    pub fn file_loss(&self, id: FileId) -> Option<Loss> {
+        self.files.get(id).map_or(Some(Loss::Destroyed), |file| file.loss(&self.nodes))
+    }
+
+    /// The worst loss among the files that answers need: the records, the events and the active decoder's outcomes.
+    /// The holdings index is not among them, since the events can stand in for it.
+    pub fn segment_loss(&self, segment: &Segment) -> Option<Loss> {
+        let outcomes = segment.decodings.get(&self.decoders.active).map(|decoding| decoding.outcomes);
+        [segment.records, segment.events].into_iter().chain(outcomes).filter_map(|id| self.file_loss(id)).max()
+    }
+
+    /// The blocks of each lost segment that overlaps `span`, in order.
+    pub fn losses_in(&self, span: Span) -> impl Iterator<Item = (Span, Loss)> {
+        self.log.segments_in(span).filter_map(|segment| Some((segment.span(), self.segment_loss(segment)?)))
+    }
+}
+
+impl std::fmt::Display for Loss {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Loss::Unreachable => "every stored copy is on a node that is down",
+            Loss::Destroyed => "every stored copy is lost, and the blocks are being fetched again",
+        })
+    }
+}
