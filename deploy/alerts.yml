@@ -26,6 +26,16 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "W has not moved for ten minutes, though a checkpoint is due every 128 s." }
+      - alert: LagUnknown
+        expr: absent(ledgerproof_lag_blocks)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No endpoint confirms the chain's tip, so the lag is not known." }
+      - alert: SourceIsStale
+        expr: time() - max(ledgerproof_watermark_time_seconds) > 600 and max(ledgerproof_lag_blocks) <= 64
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "W keeps up with the source, yet is over ten minutes old: every endpoint is behind." }
       - alert: UnderReplicated
         expr: min(ledgerproof_under_replicated_files) > 0
         for: 15m

@@ -26,6 +26,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [idle-cores](idle-cores.md): what a large cluster waited for, and sharing ranges among unequal endpoints
 - [tip](tip.md): following forks with one step that keeps no memory
 - [gaps](gaps.md): naming a missing event when the source controls the evidence
+- [status](status.md): lost segments, an unknown lag, and false gaps beside a lying endpoint
 - [anti-join](anti-join.md): a decoding check that can fail
 
 ## Storage

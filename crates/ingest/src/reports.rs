@@ -1,7 +1,7 @@
-//! The wording and the size of gap reports.
+//! The making and the size of gap reports.
 
 use corvid::{B256, Height, Span};
-use ledger::{EventRun, Gap, GapKind, IngestLog};
+use ledger::{EventRun, Gap, GapKind, GapReason, IngestLog};
 use segment::{Discrepancy, SealError};
 
 /// Reports that one block may have. The last then says that there are more.
@@ -13,15 +13,8 @@ pub(crate) const PER_COMMIT: usize = 1024;
 /// Reports that the ledger may hold before faults above them are no longer examined. About 2 MB on every node.
 const IN_LEDGER: usize = 20_000;
 
-pub(crate) const NO_HEADER: &str = "no endpoint gave headers that link to a signed checkpoint";
-pub(crate) const NO_ANSWER: &str = "no header could be had: no endpoint answers";
-pub(crate) const DISPUTED: &str = "no header can be trusted: two signed checkpoints conflict";
-pub(crate) const UNEXAMINED: &str = "some of these blocks are faulty, and are examined once fewer gaps are open";
-pub(crate) const NOT_SERVED: &str = "no endpoint serves the block with this hash";
-pub(crate) const NO_COUNTS: &str = "no endpoint gave the per-transaction counts that the header commits to";
-pub(crate) const NO_FINGERPRINTS: &str = "an event is altered, and no endpoint gave fingerprints that name it";
-const UNSEALED: &str = "the block was served whole, but could not be stored";
-const ABRIDGED: &str = "this block has more faults than are listed";
+/// Why blocks are reported as one span when the ledger [has no room](has_room) for more.
+pub(crate) const UNEXAMINED: GapReason = GapReason::Unexamined;
 
 /// A block as its child, a checkpoint or an endpoint's head names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,22 +24,21 @@ pub(crate) struct Named {
 }
 
 impl Named {
-    pub fn gap(self, kind: GapKind, events: Option<EventRun>, note: Option<&str>) -> Gap {
-        let note = note.map(str::to_owned);
-        Gap { blocks: Span::single(self.height), block_hash: Some(self.hash), events, kind, note }
+    pub fn gap(self, kind: GapKind, events: Option<EventRun>, reason: Option<GapReason>) -> Gap {
+        Gap { blocks: Span::single(self.height), block_hash: Some(self.hash), events, kind, reason }
     }
 }
 
 /// A report on blocks of which nothing is known.
-pub(crate) fn unknown(blocks: Span, note: &str) -> Gap {
-    Gap { blocks, block_hash: None, events: None, kind: GapKind::Missing, note: Some(note.to_owned()) }
+pub(crate) fn unknown(blocks: Span, reason: GapReason) -> Gap {
+    Gap { blocks, block_hash: None, events: None, kind: GapKind::Missing, reason: Some(reason) }
 }
 
 /// A report on a block that the source served rightly, and that did not survive sealing.
 pub(crate) fn unsealed(block: Named, error: &SealError) -> Gap {
-    let note = format!("{UNSEALED}: {error}");
+    let reason = Some(GapReason::Unsealed(error.to_string()));
     let SealError::AntiJoin { position, found, .. } = error else {
-        return block.gap(GapKind::Altered, None, Some(&note));
+        return block.gap(GapKind::Altered, None, reason);
     };
     let kind = match found {
         Discrepancy::Dropped | Discrepancy::WronglySkipped => GapKind::Missing,
@@ -54,20 +46,12 @@ pub(crate) fn unsealed(block: Named, error: &SealError) -> Gap {
         Discrepancy::Invented => GapKind::Unexpected,
         _ => GapKind::Altered,
     };
-    block.gap(
-        kind,
-        Some(EventRun { tx_index: position.tx_index, event_index: position.event_index, count: 1 }),
-        Some(&note),
-    )
-}
-
-pub(crate) fn is_unsealed(note: &str) -> bool {
-    note.starts_with(UNSEALED)
+    block.gap(kind, Some(EventRun { tx_index: position.tx_index, event_index: position.event_index, count: 1 }), reason)
 }
 
 /// Whether a block's reports say only that nobody served it.
 pub(crate) fn is_unserved(gaps: &[Gap]) -> bool {
-    gaps.iter().all(|gap| gap.note.as_deref() == Some(NOT_SERVED))
+    gaps.iter().all(|gap| gap.reason == Some(GapReason::NotServed))
 }
 
 /// Cuts one block's reports down to what may join `earlier` ones in a commit.
@@ -75,7 +59,7 @@ pub(crate) fn abridge(mut gaps: Vec<Gap>, earlier: usize) -> Vec<Gap> {
     let room = if earlier < PER_COMMIT { PER_BLOCK } else { 1 };
     if gaps.len() > room {
         gaps.truncate(room);
-        gaps[room - 1].note = Some(ABRIDGED.to_owned());
+        gaps[room - 1].reason = Some(GapReason::Abridged);
     }
     gaps
 }
@@ -83,7 +67,7 @@ pub(crate) fn abridge(mut gaps: Vec<Gap>, earlier: usize) -> Vec<Gap> {
 /// Whether `fresh`, a block's reports in full, says what `listed` does.
 pub(crate) fn is_unchanged(listed: &[Gap], fresh: &[Gap]) -> bool {
     match listed.split_last() {
-        Some((last, before)) if last.note.as_deref() == Some(ABRIDGED) => {
+        Some((last, before)) if last.reason == Some(GapReason::Abridged) => {
             fresh.len() > listed.len() && fresh.starts_with(before) && fresh[before.len()].events == last.events
         }
         _ => listed == fresh,

@@ -47,11 +47,16 @@ impl Watcher {
         let mut notices = self.ingest.source.notices(endpoint);
         let mut checked = None;
         while let Some(notice) = notices.next().await {
-            let Some(newest) = notice.and_then(|notice| notice.signed) else { continue };
+            let Some(newest) = notice.and_then(|notice| notice.signed) else {
+                self.ingest.source.note_tip(endpoint, None);
+                continue;
+            };
             let log = self.ingest.ledger.view().log.clone();
             if self.report(endpoint, newest).await.is_none() {
+                self.ingest.source.note_tip(endpoint, None);
                 continue;
             }
+            self.ingest.source.note_tip(endpoint, Some(newest));
             if log.conflict.is_none() {
                 self.report_late(endpoint).await;
             }

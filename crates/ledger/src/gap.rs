@@ -26,8 +26,40 @@ pub struct Gap {
     pub blocks: Span,
     /// The block that the report is about. `None` when no header could be had.
     pub block_hash: Option<B256>,
-    /// `None` when the source gave too little to name the events; `note` then says why.
+    /// `None` when the source gave too little to name the events; `reason` then says why.
     pub events: Option<EventRun>,
     pub kind: GapKind,
-    pub note: Option<String>,
+    pub reason: Option<GapReason>,
+}
+
+/// What a report's position and kind do not say.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GapReason {
+    NoSignedHeader,
+    NoAnswer,
+    Disputed,
+    Unexamined,
+    NotServed,
+    NoCounts,
+    NoFingerprints,
+    /// With the error that sealing gave, which is only shown.
+    Unsealed(String),
+    /// On the last report of a block that has more.
+    Abridged,
+}
+
+impl std::fmt::Display for GapReason {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::NoSignedHeader => "no endpoint gave headers that link to a signed checkpoint",
+            Self::NoAnswer => "no header could be had: no endpoint answers",
+            Self::Disputed => "no header can be trusted: two signed checkpoints conflict",
+            Self::Unexamined => "some of these blocks are faulty, and are examined once fewer gaps are open",
+            Self::NotServed => "no endpoint serves the block with this hash",
+            Self::NoCounts => "no endpoint gave the per-transaction counts that the header commits to",
+            Self::NoFingerprints => "an event is altered, and no endpoint gave fingerprints that name it",
+            Self::Unsealed(error) => return write!(f, "the block was served whole, but could not be stored: {error}"),
+            Self::Abridged => "this block has more faults than are listed",
+        })
+    }
 }

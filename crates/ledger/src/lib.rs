@@ -35,7 +35,7 @@ pub use decoders::{Abi, Decoders};
 pub use files::{COPIES, File, Files, Replica};
 pub use forks::{Fork, Forks};
 pub use funds::{Funds, Ownership};
-pub use gap::{EventRun, Gap, GapKind};
+pub use gap::{EventRun, Gap, GapKind, GapReason};
 pub use ids::{
     CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, IndexEdition, NodeName, Revision, TokensVersion,
 };
@@ -43,7 +43,7 @@ pub use lease::{Lease, Leases, Task};
 pub use local::LocalLedger;
 pub use log::{Conflict, IngestLog, Pending, Watermark};
 pub use loss::Loss;
-pub use nodes::{Health, Node, NodeInfo, Nodes, Roles};
+pub use nodes::{Health, Node, NodeInfo, Nodes, Roles, SourceState};
 pub use overseer::{HEARTBEAT_INTERVAL, Overseer};
 pub use segment::{Decoding, Segment, Summary};
 pub use state::State;

@@ -32,7 +32,38 @@ pub struct Health {
     pub up: bool,
     /// False while its disk is full, slow or failing.
     pub writable: bool,
+    /// For people to read. No decision depends on their words.
     pub problems: Vec<String>,
+    pub source: SourceState,
+}
+
+impl Health {
+    pub const DOWN: Health = Health { up: false, writable: false, problems: Vec::new(), source: SourceState::Unknown };
+}
+
+/// What a node finds of the chain's endpoints, taken together.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SourceState {
+    /// It does not watch for checkpoints, or has heard of none lately.
+    #[default]
+    Unknown,
+    /// An endpoint's newest checkpoint is the ledger's, so the settled tip can be believed.
+    Current,
+    /// The endpoints that answer are all behind the ledger's newest checkpoint.
+    Behind,
+    /// No endpoint gives a good reply. The example is only shown.
+    Failing { example: String },
+}
+
+impl SourceState {
+    /// Why no new checkpoint can be had, if that is known.
+    pub fn complaint(&self) -> Option<String> {
+        match self {
+            Self::Unknown | Self::Current => None,
+            Self::Behind => Some("source: every endpoint that answers is behind the newest checkpoint seen".into()),
+            Self::Failing { example } => Some(format!("source: every endpoint fails: {example}")),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +123,7 @@ impl Nodes {
     pub(crate) fn register(&mut self, info: NodeInfo) -> Incarnation {
         self.last_incarnation = self.last_incarnation.next();
         let draining = self.get(&info.name).is_some_and(|node| node.draining);
-        let health = Health { up: true, writable: true, problems: Vec::new() };
+        let health = Health { up: true, writable: true, ..Health::DOWN };
         self.by_name.insert(info.name.clone(), Node { info, incarnation: self.last_incarnation, health, draining });
         self.last_incarnation
     }

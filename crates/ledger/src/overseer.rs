@@ -88,12 +88,13 @@ impl Overseer {
             let name = &node.info.name;
             let (heard, heartbeat) = self.nodes.get(name).map_or((self.started, None), |(at, beat)| (*at, Some(beat)));
             let health = match heartbeat {
-                _ if now - heard > self.timeout_for(name) => {
-                    Health { up: false, writable: false, problems: Vec::new() }
-                }
-                Some(beat) if beat.incarnation == node.incarnation => {
-                    Health { up: true, writable: beat.writable, problems: beat.problems.clone() }
-                }
+                _ if now - heard > self.timeout_for(name) => Health::DOWN,
+                Some(beat) if beat.incarnation == node.incarnation => Health {
+                    up: true,
+                    writable: beat.writable,
+                    problems: beat.problems.clone(),
+                    source: beat.source.clone(),
+                },
                 _ => continue,
             };
             if health != node.health {

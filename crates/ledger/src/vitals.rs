@@ -1,6 +1,6 @@
 //! What a node tells the leader about itself, outside the replicated log.
 
-use crate::{Epoch, Incarnation, NodeName, Revision};
+use crate::{Epoch, Incarnation, NodeName, Revision, SourceState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +13,7 @@ pub struct Heartbeat {
     pub leases: Vec<Epoch>,
     pub writable: bool,
     pub problems: Vec<String>,
+    pub source: SourceState,
     /// The revision of the oldest view that it still holds.
     pub oldest_view: Revision,
 }
@@ -30,6 +31,7 @@ struct Current {
     leases: BTreeSet<Epoch>,
     unwritable: bool,
     problems: BTreeMap<String, String>,
+    source: SourceState,
 }
 
 impl Vitals {
@@ -63,6 +65,10 @@ impl Vitals {
         };
     }
 
+    pub fn set_source(&self, source: SourceState) {
+        self.current.lock().source = source;
+    }
+
     pub(crate) fn set_held(&self, epoch: Epoch, held: bool) {
         let leases = &mut self.current.lock().leases;
         if held {
@@ -80,6 +86,7 @@ impl Vitals {
             leases: current.leases.iter().copied().collect(),
             writable: !current.unwritable,
             problems: current.problems.values().cloned().collect(),
+            source: current.source.clone(),
             oldest_view,
         }
     }

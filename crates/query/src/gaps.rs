@@ -1,8 +1,9 @@
 //! Every open gap, as the rows that HTTP and SQL show.
 
 use corvid::{B256, Height, Span};
-use ledger::{EventRun, Gap, GapKind, State};
+use ledger::{EventRun, Gap, GapKind, Loss, State};
 use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One event that is not stored as it should be or, where no event can be named, a span of blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -54,17 +55,29 @@ pub fn gaps(view: &State, after: Option<GapCursor>, limit: usize) -> GapPage {
     GapPage { gaps, next: rows.next().and(places.last()).map(GapCursor::to_string) }
 }
 
-pub(crate) fn rows_from(view: &State, from: Height) -> impl Iterator<Item = (GapCursor, GapRow)> + use<> {
-    let mut reports = view.log.gaps.clone();
-    for (blocks, loss) in view.losses_in(Span::new(from, Height::MAX)) {
-        let note = Some(loss.to_string());
-        let gap = Gap { blocks, block_hash: None, events: None, kind: GapKind::Missing, note };
-        reports.entry(gap.blocks.start).or_default().push(gap);
-    }
-    reports.into_iter().filter(move |(block, _)| *block >= from).flat_map(|(block, mut gaps)| {
+fn rows_from(view: &State, from: Height) -> impl Iterator<Item = (GapCursor, GapRow)> {
+    let mut lost: BTreeMap<Height, _> =
+        view.losses_in(Span::new(from, Height::MAX)).map(|it| (it.0.start, it)).collect();
+    let reported = view.log.gaps.range(from..).map(|(block, _)| block);
+    let blocks: BTreeSet<Height> = reported.chain(lost.keys()).copied().filter(|&block| block >= from).collect();
+    blocks.into_iter().flat_map(move |block| {
+        let mut gaps = view.log.gaps.get(&block).cloned().unwrap_or_default();
         gaps.sort_by_key(|gap| (gap.events, gap.kind));
-        gaps.into_iter().flat_map(rows_of).zip(0..).map(move |(row, nth)| (GapCursor { block, nth }, row))
+        let rows = lost.remove(&block).map(row_of_loss).into_iter().chain(gaps.into_iter().flat_map(rows_of));
+        rows.zip(0..).map(move |(row, nth)| (GapCursor { block, nth }, row))
     })
+}
+
+fn row_of_loss((blocks, loss): (Span, Loss)) -> GapRow {
+    GapRow {
+        block: blocks.start,
+        tx_index: None,
+        event_index: None,
+        kind: GapKind::Missing,
+        last_block: blocks.last(),
+        block_hash: None,
+        note: Some(loss.to_string()),
+    }
 }
 
 fn rows_of(gap: Gap) -> impl Iterator<Item = GapRow> {
@@ -75,6 +88,6 @@ fn rows_of(gap: Gap) -> impl Iterator<Item = GapRow> {
         kind: gap.kind,
         last_block: gap.blocks.last(),
         block_hash: gap.block_hash,
-        note: gap.note.clone(),
+        note: gap.reason.as_ref().map(ToString::to_string),
     })
 }

@@ -7,7 +7,7 @@ use crate::reports::{self, Named};
 use crate::{Class, Ingest, turns};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
 use futures::{StreamExt, stream};
-use ledger::{Gap, State};
+use ledger::{Gap, GapReason, State};
 use std::sync::Arc;
 use std::time::Duration;
 use store::Priority;
@@ -94,7 +94,7 @@ impl Ingest {
 
     async fn block_has_changed(self: &Arc<Self>, block: Named, listed: &[Gap]) -> bool {
         let fresh = match obtain(&self.source, block, Priority::Bulk).await {
-            Ok(block) if listed[0].note.as_deref().is_some_and(reports::is_unsealed) => {
+            Ok(block) if matches!(listed[0].reason, Some(GapReason::Unsealed(_))) => {
                 self.pack_runs(Class::Backfill, vec![Run { blocks: vec![block], checkpoints: Vec::new() }], 1).await.1
             }
             Ok(_) => Vec::new(),
@@ -106,7 +106,7 @@ impl Ingest {
     }
 
     async fn headers_have_changed(&self, gap: &Gap) -> bool {
-        if gap.note.as_deref() == Some(reports::UNEXAMINED) {
+        if gap.reason == Some(GapReason::Unexamined) {
             return reports::has_room(&self.ledger.view().log, gap.blocks.start);
         }
         let mut ends = vec![window_of(gap.blocks.start), window_of(gap.blocks.last())];
@@ -114,7 +114,7 @@ impl Ingest {
         for end in ends {
             let mut window = self.window_at(end.start);
             let answered = window.find_headers(&self.source).await;
-            let is_back = answered && gap.note.as_deref() != Some(reports::NO_HEADER);
+            let is_back = answered && gap.reason != Some(GapReason::NoSignedHeader);
             let has_header = window.signed().iter().any(|block| gap.blocks.contains(block.height));
             if is_back || has_header || window.checkpoints.len() > 1 {
                 return true;

@@ -1,11 +1,11 @@
 //! Getting one block, known by its hash, from whichever endpoint has it right.
 
 use super::diagnose::{self, Finding};
-use crate::reports::{self, Named};
+use crate::reports::Named;
 use crate::source::{Source, SourceError};
 use corvid::wire::{Compression, Frame, Request};
 use corvid::{Block, BlockError, Header, Span, VerifiedBlock};
-use ledger::{Gap, GapKind};
+use ledger::{Gap, GapKind, GapReason};
 use store::Priority;
 
 /// Tries on each endpoint before a fault is reported. The second passes over one that is not repeated.
@@ -18,7 +18,7 @@ pub(crate) const BLOCKS_AT_ONCE: usize = 8;
 pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -> Result<VerifiedBlock, Vec<Gap>> {
     let request = Request::Blocks { span: Span::single(wanted.height), compression: Compression::None };
     let mut round = source.round(TRIES);
-    let mut fallback = (GapKind::Missing, reports::NOT_SERVED);
+    let mut fallback = (GapKind::Missing, GapReason::NotServed);
     let mut fingerprints = None;
     let mut least: Option<(u64, Vec<Finding>)> = None;
     let mut liars = Vec::new();
@@ -38,8 +38,8 @@ pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -
         };
         liars.push(endpoint);
         if error == BlockError::Counts {
-            if fallback.1 == reports::NOT_SERVED {
-                fallback.1 = reports::NO_COUNTS;
+            if fallback.1 == GapReason::NotServed {
+                fallback.1 = GapReason::NoCounts;
             }
             continue;
         }
@@ -49,7 +49,7 @@ pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -
         if fingerprints.is_none() {
             fingerprints = Some(fingerprints_of(source, &block, priority).await);
         }
-        fallback = (GapKind::Altered, reports::NO_FINGERPRINTS);
+        fallback = (GapKind::Altered, GapReason::NoFingerprints);
         let found = diagnose::findings(&block, fingerprints.as_ref().and_then(Option::as_deref));
         let events: u64 = found.iter().map(|(run, _)| u64::from(run.count)).sum();
         // A total order, so that the report does not depend on which endpoint was asked first.

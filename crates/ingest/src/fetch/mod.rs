@@ -14,7 +14,7 @@ use corvid::wire::{Compression, Frame, Request};
 use corvid::{Checkpoint, Height, Span, VerifiedBlock};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use ledger::{Command, Gap};
+use ledger::{Command, Gap, GapReason};
 use std::sync::Arc;
 use store::Priority;
 
@@ -43,10 +43,10 @@ impl Haul {
     }
 
     /// Reports the blocks from here to `end` as unknown.
-    fn skip(&mut self, end: Height, note: &str) {
-        let gap = reports::unknown(Span::new(self.through, end), note);
+    fn skip(&mut self, end: Height, reason: GapReason) {
+        let gap = reports::unknown(Span::new(self.through, end), reason);
         match self.gaps.last_mut() {
-            Some(last) if last.blocks.end == self.through && last.note == gap.note => last.blocks.end = end,
+            Some(last) if last.blocks.end == self.through && last.reason == gap.reason => last.blocks.end = end,
             _ => self.gaps.push(gap),
         }
         self.through = end;
@@ -151,11 +151,11 @@ impl Fetch<'_> {
         let source = &self.ingest.source;
         let wanted = Span::new(haul.through, window.span.end.min(self.span.end));
         if window.lacks_headers() && !window.find_headers(source).await {
-            return haul.skip(self.span.end, reports::NO_ANSWER);
+            return haul.skip(self.span.end, GapReason::NoAnswer);
         }
         if window.checkpoints.len() > 1 {
             haul.conflict.extend(window.checkpoints);
-            return haul.skip(wanted.end, reports::DISPUTED);
+            return haul.skip(wanted.end, GapReason::Disputed);
         }
         let signed: Vec<_> = window.signed().into_iter().filter(|block| wanted.contains(block.height)).collect();
         let unsigned = Span::new(wanted.start, signed.first().map_or(wanted.end, |block| block.height));
@@ -179,7 +179,7 @@ impl Fetch<'_> {
                 }
                 Ok(_) => {}
                 Err(_) if gaps.is_empty() && !reports::has_room(&self.ingest.ledger.view().log, wanted.start) => {
-                    return haul.skip(self.span.end, reports::UNEXAMINED);
+                    return haul.skip(self.span.end, GapReason::Unexamined);
                 }
                 Err(found) => gaps.extend(reports::abridge(found, gaps.len())),
             }
@@ -195,7 +195,7 @@ impl Fetch<'_> {
             Some(checkpoint) if gaps.is_empty() && unsigned.is_empty() => haul.add(blocks, checkpoint),
             _ => {
                 if !unsigned.is_empty() {
-                    haul.skip(unsigned.end, reports::NO_HEADER);
+                    haul.skip(unsigned.end, GapReason::NoSignedHeader);
                 }
                 haul.gaps.extend(gaps);
                 haul.through = wanted.end;

@@ -43,7 +43,7 @@ const LONGEST_REPLY_SECONDS: u32 = 30;
 const STANDSTILL: Duration = Duration::from_secs(10);
 
 /// What is wrong with an endpoint. The wording carries nothing that changes from one failure to the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum SourceError {
     #[error("is unreachable")]
     Unreachable,
@@ -324,6 +324,11 @@ impl Source {
     /// Shows a problem in the cluster's status.
     pub fn complain(&self, endpoint: usize, error: SourceError) {
         self.problems.raise(endpoint, error);
+    }
+
+    /// Notes what the watcher has made of a notice: a checkpoint that the ledger now has, or none.
+    pub fn note_tip(&self, endpoint: usize, newest: Option<Checkpoint>) {
+        self.problems.note_tip(endpoint, newest);
     }
 
     /// Admits endpoints, at first and after each rest, and keeps the status current. It never returns.

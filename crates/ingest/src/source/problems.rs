@@ -1,7 +1,8 @@
 //! What the cluster's status says about the source. Each change costs a ledger entry, so it changes slowly.
 
 use super::SourceError;
-use ledger::Ledger;
+use corvid::Checkpoint;
+use ledger::{Ledger, SourceState};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use tokio::time::{Instant, sleep};
 /// How long a problem is shown after it was last seen. Longer than a silent endpoint takes to fail again.
 const LINGER: Duration = Duration::from_secs(5);
 
-/// How long every endpoint must fail, with no good reply between, before that is called an outage.
+/// How long every endpoint must fail or be behind, with no good reply between, before the status says so.
 const OUTAGE: Duration = Duration::from_secs(1);
 
 pub(super) struct Problems {
@@ -22,10 +23,23 @@ pub(super) struct Problems {
 
 #[derive(Default)]
 struct Seen {
-    /// When each problem was last seen.
-    last: BTreeMap<String, Instant>,
+    /// When each endpoint last had each problem.
+    last: BTreeMap<(usize, SourceError), Instant>,
     /// The first failure of each endpoint that has given no good reply since.
-    failing: BTreeMap<usize, (String, Instant)>,
+    failing: BTreeMap<usize, (SourceError, Instant)>,
+    /// What the watcher last heard from each endpoint. Empty on a node without one.
+    tips: BTreeMap<usize, Tip>,
+    /// When an endpoint last ceased to be [`Tip::Current`], or else when the watcher first heard one.
+    last_current: Option<Instant>,
+    state: SourceState,
+}
+
+/// An endpoint's newest checkpoint, beside the ledger's.
+#[derive(Clone, Copy, PartialEq)]
+enum Tip {
+    Current,
+    Behind,
+    Unknown,
 }
 
 impl Problems {
@@ -33,13 +47,17 @@ impl Problems {
         Self { names, ledger, seen: Mutex::default() }
     }
 
+    fn describe(&self, endpoint: usize, error: SourceError) -> String {
+        format!("source {} {error}", self.names[endpoint])
+    }
+
     pub fn raise(&self, endpoint: usize, error: SourceError) {
-        let problem = format!("source {} {error}", self.names[endpoint]);
         let mut seen = self.seen.lock();
         if !matches!(error, SourceError::BadEvents | SourceError::Behind) {
-            seen.failing.entry(endpoint).or_insert_with(|| (problem.clone(), Instant::now()));
+            seen.failing.entry(endpoint).or_insert_with(|| (error, Instant::now()));
         }
-        if seen.last.insert(problem.clone(), Instant::now()).is_none() {
+        if seen.last.insert((endpoint, error), Instant::now()).is_none() {
+            let problem = self.describe(endpoint, error);
             tracing::warn!("{problem}");
             self.ledger.vitals().set_problem(&problem, Some(problem.clone()));
         }
@@ -50,20 +68,51 @@ impl Problems {
         self.seen.lock().failing.remove(&endpoint);
     }
 
-    /// Withdraws problems that have ceased, and reports outages. It never returns.
+    /// Notes an endpoint's newest checkpoint once the ledger has it, or `None` if it gave none that is signed.
+    pub fn note_tip(&self, endpoint: usize, newest: Option<Checkpoint>) {
+        let known = self.ledger.view().log.settled_tip().map(|known| known.height);
+        let tip = match newest {
+            Some(newest) if Some(newest.height) >= known => Tip::Current,
+            Some(_) => Tip::Behind,
+            None => Tip::Unknown,
+        };
+        let mut seen = self.seen.lock();
+        if seen.tips.insert(endpoint, tip) == Some(Tip::Current) || seen.last_current.is_none() {
+            seen.last_current = Some(Instant::now());
+        }
+    }
+
+    fn judge(&self, seen: &Seen) -> SourceState {
+        let failing = seen.failing.iter().filter(|(_, (_, since))| since.elapsed() >= OUTAGE);
+        let any_is = |tip| seen.tips.values().any(|&it| it == tip);
+        if failing.clone().count() == self.names.len()
+            && let Some((&endpoint, &(error, _))) = failing.clone().next()
+        {
+            SourceState::Failing { example: self.describe(endpoint, error) }
+        } else if any_is(Tip::Current) {
+            SourceState::Current
+        } else if seen.last_current.is_some_and(|last| last.elapsed() < OUTAGE) {
+            seen.state.clone()
+        } else if any_is(Tip::Behind) {
+            SourceState::Behind
+        } else {
+            SourceState::Unknown
+        }
+    }
+
+    /// Withdraws problems that have ceased, and reports the state of the source as a whole. It never returns.
     pub async fn tend(&self) {
         let vitals = self.ledger.vitals();
         loop {
             sleep(OUTAGE / 4).await;
-            let Seen { last, failing } = &mut *self.seen.lock();
-            for (problem, _) in last.extract_if(.., |_, seen| seen.elapsed() > LINGER) {
-                vitals.set_problem(&problem, None);
+            let seen = &mut *self.seen.lock();
+            for ((endpoint, error), _) in seen.last.extract_if(.., |_, seen| seen.elapsed() > LINGER) {
+                vitals.set_problem(&self.describe(endpoint, error), None);
             }
-            failing.retain(|_, (problem, _)| last.contains_key(problem));
-            let is_outage = failing.values().filter(|(_, since)| since.elapsed() >= OUTAGE).count() == self.names.len();
-            let example = failing.values().next().filter(|_| is_outage);
-            vitals
-                .set_problem("source", example.map(|(problem, _)| format!("source: every endpoint fails: {problem}")));
+            seen.failing.retain(|&endpoint, &mut (error, _)| seen.last.contains_key(&(endpoint, error)));
+            seen.state = self.judge(seen);
+            vitals.set_problem("source", seen.state.complaint());
+            vitals.set_source(seen.state.clone());
         }
     }
 }

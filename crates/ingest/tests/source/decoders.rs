@@ -64,7 +64,7 @@ async fn the_watermark_does_not_pass_a_failed_anti_join() {
         let served = rig.sim.blocks(Span::single(block)).next().unwrap();
         let last = served.events().last().unwrap().unwrap();
         assert_eq!(reported(&view), [(block, last.tx_index, last.event_index + past, kind)]);
-        assert!(view.log.gaps[&block][0].note.as_ref().unwrap().contains("anti-join"));
+        assert!(view.log.gaps[&block][0].reason.as_ref().unwrap().to_string().contains("anti-join"));
         assert_eq!((view.log.watermark_end(), holes(&view)), (192, vec![Span::new(192, 256)]));
         fixed.store(true, Ordering::Relaxed);
         rig.certifies(HISTORY).await;

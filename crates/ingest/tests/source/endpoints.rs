@@ -5,7 +5,7 @@ use corvid::Span;
 use corvid::wire::{Frame, Request};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::BoxStream};
 use ingest::{Endpoint, SourceError};
-use ledger::Ledger;
+use ledger::{GapReason, Ledger};
 use serde_json::json;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -149,7 +149,7 @@ async fn blocks_without_a_signed_header_are_reported_as_such() {
     let gaps: Vec<_> = view.log.gaps.values().flatten().collect();
     let unknown = (0..HISTORY).filter(|&block| gaps.iter().any(|gap| gap.blocks.contains(block)));
     assert!(unknown.eq((0..100).chain(192..201).chain(320..384)), "{gaps:?}");
-    assert!(gaps.iter().all(|gap| gap.block_hash.is_none() && gap.note.as_ref().unwrap().contains("header")));
+    assert!(gaps.iter().all(|gap| gap.block_hash.is_none() && gap.reason == Some(GapReason::NoSignedHeader)));
     assert_eq!(holes(&view), [Span::new(0, 128), Span::new(192, 256), Span::new(320, 384)]);
     for words in ["pruned", "parent hashes", "bad signature"] {
         rig.until_problem(words).await;

@@ -64,7 +64,7 @@ async fn false_fingerprints_blame_no_event() {
     let view = rig.until_stalled().await;
     let [gap] = &view.log.gaps[&block][..] else { panic!("{:?}", view.log.gaps) };
     assert_eq!((gap.kind, gap.events), (Altered, None));
-    assert!(gap.note.as_ref().unwrap().contains("fingerprints"));
+    assert_eq!(gap.reason, Some(ledger::GapReason::NoFingerprints));
 
     rig.control_all("release", json!({"kind": "wrong_fingerprints"})).await;
     rig.until("named the event", |view| reported(view).len() == 1).await;
@@ -118,7 +118,7 @@ async fn a_wholly_broken_source_makes_a_bounded_report() {
     // The limit of 20,000, and one commit of each lane that passed it at the same time.
     assert!(view.log.gaps.values().flatten().count() < 30_000);
     let last = &view.log.gaps.get_prev(&3199).unwrap().1[0];
-    assert!(last.blocks.end == 3200 && last.note.as_ref().unwrap().contains("examined once fewer"), "{last:?}");
+    assert!(last.blocks.end == 3200 && last.reason == Some(ledger::GapReason::Unexamined), "{last:?}");
     rig.release().await;
     rig.certifies(3200).await;
 }

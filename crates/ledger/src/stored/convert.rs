@@ -80,7 +80,24 @@ fn gap(old::Gap { blocks, block_hash, events, kind, note }: old::Gap) -> Gap {
         old::GapKind::Unexpected => GapKind::Unexpected,
         old::GapKind::Altered => GapKind::Altered,
     };
-    Gap { blocks, block_hash, events, kind, note }
+    Gap { blocks, block_hash, events, kind, reason: note.as_deref().map(gap_reason) }
+}
+
+/// A gap's reason was stored as a sentence. Only that of a failed sealing varied.
+pub(super) fn gap_reason(note: &str) -> GapReason {
+    match note {
+        "no endpoint gave headers that link to a signed checkpoint" => GapReason::NoSignedHeader,
+        "no header could be had: no endpoint answers" => GapReason::NoAnswer,
+        "no header can be trusted: two signed checkpoints conflict" => GapReason::Disputed,
+        "some of these blocks are faulty, and are examined once fewer gaps are open" => GapReason::Unexamined,
+        "no endpoint serves the block with this hash" => GapReason::NotServed,
+        "no endpoint gave the per-transaction counts that the header commits to" => GapReason::NoCounts,
+        "an event is altered, and no endpoint gave fingerprints that name it" => GapReason::NoFingerprints,
+        "this block has more faults than are listed" => GapReason::Abridged,
+        _ => {
+            GapReason::Unsealed(note.trim_start_matches("the block was served whole, but could not be stored: ").into())
+        }
+    }
 }
 
 fn fork(old::Fork { orphaned, events, head_hash, head_time }: old::Fork) -> Fork {
@@ -103,7 +120,7 @@ fn nodes(old::Nodes { by_name, removed, last_incarnation }: old::Nodes) -> Nodes
         let old::NodeInfo { name, address, zone, roles: old::Roles { ledger, worker, store, query } } = info;
         let info = NodeInfo { name, address, zone, roles: Roles { ledger, worker, store, query } };
         let old::Health { up, writable, problems } = health;
-        Node { info, incarnation, health: Health { up, writable, problems }, draining }
+        Node { info, incarnation, health: Health { up, writable, problems, source: SourceState::Unknown }, draining }
     };
     Nodes { by_name: values(by_name, node), removed, last_incarnation }
 }

@@ -142,3 +142,12 @@ fn an_old_request_after_the_conversion_is_refused() {
     assert!(state.apply(&old_log()[0]).unwrap().is_err());
     assert_eq!((state.revision(), state.current().unwrap().chain), (Revision(2), None));
 }
+
+#[test]
+fn an_old_gap_keeps_its_reason() {
+    use crate::GapReason::*;
+    let fixed = [NoSignedHeader, NoAnswer, Disputed, Unexamined, NotServed, NoCounts, NoFingerprints, Abridged];
+    for reason in fixed.into_iter().chain([Unsealed("the anti-join fails".into())]) {
+        assert_eq!(convert::gap_reason(&reason.to_string()), reason, "if it was reworded, quote 0.2.0's words here");
+    }
+}

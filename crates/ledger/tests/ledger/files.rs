@@ -12,7 +12,7 @@ fn commit_with(ledger: &mut Fixture, holder: &Holder, edit: impl Fn(&mut Vec<Fil
 
 fn mark_down(ledger: &mut Fixture, name: &str) {
     let incarnation = ledger.state.nodes.get(&name.into()).unwrap().incarnation;
-    let health = Health { up: false, writable: false, problems: Vec::new() };
+    let health = Health::DOWN;
     ledger.run(Command::SetHealth { node: name.into(), incarnation, health }).unwrap();
 }
 

@@ -78,7 +78,7 @@ pub fn node(name: &str) -> NodeInfo {
 }
 
 pub fn gap(blocks: Span) -> Gap {
-    Gap { blocks, block_hash: None, events: None, kind: GapKind::Missing, note: None }
+    Gap { blocks, block_hash: None, events: None, kind: GapKind::Missing, reason: None }
 }
 
 /// A lease's holder, which names files as a worker does.

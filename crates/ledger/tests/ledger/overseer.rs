@@ -30,6 +30,7 @@ impl Leader {
                     leases: held.map(|lease| lease.epoch).collect(),
                     writable: true,
                     problems: Vec::new(),
+                    source: Default::default(),
                     oldest_view: state.revision,
                 };
                 (self.edit)(&mut heartbeat);

@@ -33,14 +33,18 @@ export function overviewPage(main, _params, page) {
 }
 
 /** @type {(status: Status) => Child[]} */
-function headline({ watermark, stalled, ranges_left: ranges, lost_blocks: lost, first_lost_block: firstLost }) {
+function headline(status) {
+  const { watermark, stalled, ranges_left: ranges, lag_blocks: lag } = status;
+  const { lost_blocks: lost, first_lost_block: firstLost } = status;
   const [tone, state] = !watermark
     ? ["bad", "Unconfirmed"]
     : stalled
       ? ["bad", lost ? "Blocks missing" : "Stalled"]
       : ranges || watermark.block === null
         ? ["busy", "Backfilling"]
-        : ["good", "Following the chain"];
+        : lag === null
+          ? ["busy", "Waiting for the source"]
+          : ["good", "Following the chain"];
   /** @type {(title: Child[], lead: string) => Child[]} */
   const say = (title, lead) => [
     h("p", { class: `tag ${tone}` }, state),

@@ -43,9 +43,12 @@ fn summary(status: &Status) -> Vec<String> {
         None => "W cannot be confirmed now.".into(),
     }];
     lines.extend(status.stalled.iter().map(|reason| format!("STALLED      {reason}")));
-    let (lag, ranges, stored) = (HumanCount(status.lag_blocks), status.ranges_left, HumanCount(status.stored_events));
+    let lag = status.lag_blocks.map_or("unknown: the chain's tip cannot be confirmed".into(), |lag| {
+        format!("{} blocks behind the settled tip", HumanCount(lag))
+    });
+    let (ranges, stored) = (status.ranges_left, HumanCount(status.stored_events));
     lines.extend([
-        format!("Lag          {lag} blocks behind the settled tip, {ranges} ranges left to backfill"),
+        format!("Lag          {lag}, {ranges} ranges left to backfill"),
         format!(
             "Stored       {stored} events in {} segments, {} a copy",
             status.segments,
@@ -71,7 +74,8 @@ pub async fn follow(client: &Client) -> Result<()> {
         let (line, is_current) = match client.json::<Status>(&Call::get("status")).await {
             Ok(status) => {
                 let done = status.watermark.as_ref().and_then(|watermark| watermark.block).map_or(0, |block| block + 1);
-                bar.set_length((done + status.lag_blocks).max(1));
+                let settled_tip = status.watermark.as_ref().and_then(|watermark| watermark.settled_tip);
+                bar.set_length(settled_tip.unwrap_or(0) + 1);
                 bar.set_position(done);
                 samples.retain(|sample: &Sample| sample.at.elapsed() < RATE_WINDOW);
                 samples.push_back(Sample {
@@ -79,7 +83,7 @@ pub async fn follow(client: &Client) -> Result<()> {
                     events: status.stored_events,
                     ranges_left: status.ranges_left,
                 });
-                (progress(&status, &samples[0]), done > 0 && status.lag_blocks == 0)
+                (progress(&status, &samples[0]), done > 0 && status.lag_blocks == Some(0))
             }
             Err(error) => (error.to_string().replace("\n ", ""), false),
         };
@@ -106,6 +110,7 @@ fn progress(status: &Status, earlier: &Sample) -> String {
     let block = status.watermark.as_ref().and_then(|watermark| watermark.block);
     let outlook = match (&status.stalled, earlier.ranges_left.saturating_sub(status.ranges_left)) {
         (Some(reason), _) => format!("stalled: {reason}"),
+        _ if status.lag_blocks.is_none() && status.ranges_left == 0 => "waiting for the source".into(),
         _ if block.is_some() && status.ranges_left == 0 => "following the tip".into(),
         (None, 0) => "backfilling".into(),
         // Ranges are cut to hold about equally many events.

@@ -57,11 +57,14 @@ async fn metrics(
     let mut registry = Registry::with_prefix("ledgerproof");
     let count = |n: usize| n as u64;
     let watermark = status.watermark.as_ref();
+    let watermark_time = watermark.and_then(|it| it.time.as_ref()?.parse::<jiff::Timestamp>().ok());
+    let watermark_time = watermark_time.and_then(|time| u64::try_from(time.as_second()).ok());
     let gauges = [
         ("watermark_block", "W", watermark.and_then(|watermark| watermark.block)),
         ("watermark_events", "Events through W", watermark.map(|watermark| watermark.events)),
+        ("watermark_time_seconds", "The Unix time of block W", watermark_time),
         ("settled_tip_block", "The newest checkpoint seen", watermark.and_then(|watermark| watermark.settled_tip)),
-        ("lag_blocks", "Blocks from W to the settled tip", Some(status.lag_blocks)),
+        ("lag_blocks", "Blocks from W to the settled tip. Absent while unknown", status.lag_blocks),
         ("stalled", "1 if W cannot advance, or blocks below it are lost", Some(status.stalled.is_some().into())),
         ("conflict", "1 if two signed checkpoints conflict", Some(status.conflict.is_some().into())),
         ("has_quorum", "1 if this node reaches a quorum of the ledger", Some(status.leader.is_some().into())),

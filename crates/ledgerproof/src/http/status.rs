@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use corvid::{B256, Height, Span};
-use ledger::{COPIES, Ledger, Loss, Task};
+use ledger::{COPIES, Ledger, Loss, SourceState, Task};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -55,8 +55,8 @@ pub struct Status {
     pub stalled: Option<String>,
     /// Null if no quorum confirms it. The other fields are then this node's last knowledge.
     pub watermark: Option<Watermark>,
-    /// Blocks from W to the settled tip.
-    pub lag_blocks: u64,
+    /// Blocks from W to the settled tip. Null if no endpoint confirms that tip, since the chain may be far past it.
+    pub lag_blocks: Option<u64>,
     /// The last block that a provisional answer can use.
     pub provisional_tip: Option<Height>,
     /// Files with fewer than three copies on nodes that are up.
@@ -177,7 +177,7 @@ impl Status {
                 Some("this node cannot reach a quorum of the ledger".into())
             },
             watermark: Watermark::of(&view).ok().filter(|_| is_confirmed),
-            lag_blocks: log.settled_tip().map_or(0, |tip| tip.end() - log.watermark_end()),
+            lag_blocks: lag(&view).filter(|_| is_confirmed),
             provisional_tip: log.linked_end().checked_sub(1),
             under_replicated,
             gaps: reported_gaps.sum::<u64>() + losses.len() as u64,
@@ -249,6 +249,16 @@ fn survey(this: &Node, view: &ledger::State) -> Survey {
     Survey { nodes, under_replicated, losses }
 }
 
+/// The nodes that report new checkpoints.
+fn watchers(view: &ledger::State) -> impl Iterator<Item = &ledger::Node> {
+    view.nodes.iter().filter(|node| node.health.up && node.info.roles.ledger)
+}
+
+fn lag(view: &ledger::State) -> Option<u64> {
+    let is_tip_confirmed = watchers(view).any(|node| node.health.source == SourceState::Current);
+    Some(view.log.settled_tip().filter(|_| is_tip_confirmed)?.end() - view.log.watermark_end())
+}
+
 /// The first reason why W cannot advance, or does not hold.
 fn stall(view: &ledger::State, certified_losses: &[(Span, Loss)]) -> Option<String> {
     if let Some(conflict) = view.log.conflict {
@@ -265,7 +275,10 @@ fn stall(view: &ledger::State, certified_losses: &[(Span, Loss)]) -> Option<Stri
         let (block, kind) = (gap.blocks.start, format!("{:?}", gap.kind).to_lowercase());
         return Some(match gap.events {
             Some(run) => format!("block {block}, transaction {}, event {} is {kind}", run.tx_index, run.event_index),
-            None => format!("block {block} is {kind}: {}", gap.note.as_deref().unwrap_or("no event can be named")),
+            None => {
+                let reason = gap.reason.as_ref().map_or("no event can be named".into(), ToString::to_string);
+                format!("block {block} is {kind}: {reason}")
+            }
         });
     }
     if view.nodes.iter().filter(|node| node.takes_writes()).count() < 2 {
@@ -275,10 +288,9 @@ fn stall(view: &ledger::State, certified_losses: &[(Span, Loss)]) -> Option<Stri
     if workers().next().is_none() {
         return Some("no worker is up".into());
     }
-    let watchers = || view.nodes.iter().filter(|node| node.health.up && node.info.roles.ledger);
-    let no_source = |node: &ledger::Node| node.health.problems.iter().find(|p| p.starts_with("source: every")).cloned();
+    let no_source = |node: &ledger::Node| node.health.source.complaint();
     let shared = |complaints: Option<Vec<String>>| complaints?.pop();
-    shared(workers().map(no_source).collect()).or_else(|| shared(watchers().map(no_source).collect()))
+    shared(workers().map(no_source).collect()).or_else(|| shared(watchers(view).map(no_source).collect()))
 }
 
 impl LeaseStatus {

@@ -51,3 +51,20 @@ async fn certified_blocks_with_no_copy_are_missing_until_the_source_has_them_aga
     assert!(printed(&world)?.starts_with("Everything through block"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_lag_is_unknown_while_the_source_is_behind_or_down() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    for (fault, body, words) in [("behind", json!({"blocks": 1_000_000}), "behind"), ("down", json!({}), "fails")] {
+        status_where(&world, "a known lag", |status| status["lag_blocks"].is_u64() && status["stalled"].is_null())
+            .await?;
+        assert!(gauge(&world, "lag_blocks").await?.is_some());
+        world.chain.control(fault, &body).await?;
+        let names_it = |status: &Value| status["stalled"].as_str().is_some_and(|reason| reason.contains(words));
+        assert_eq!(status_where(&world, "the cause", names_it).await?["lag_blocks"], Value::Null);
+        assert!(printed(&world)?.contains("Lag          unknown"));
+        assert_eq!((gauge(&world, "lag_blocks").await?, gauge(&world, "stalled").await?), (None, Some(1)));
+        world.chain.control("release", &json!({})).await?;
+    }
+    Ok(())
+}

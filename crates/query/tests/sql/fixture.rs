@@ -171,7 +171,7 @@ impl Cluster {
             block_hash: None,
             events,
             kind: ledger::GapKind::Missing,
-            note: None,
+            reason: None,
         };
         tip.commit(files, Work::Tip { rollback_from: None, segments, gaps: vec![gap] }).await.unwrap();
         self

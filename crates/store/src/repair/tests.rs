@@ -63,7 +63,7 @@ impl Model {
 
     fn kill(&mut self, nth: usize) {
         let incarnation = self.state.nodes.get(&name(nth)).unwrap().incarnation;
-        let health = Health { up: false, writable: false, problems: Vec::new() };
+        let health = Health::DOWN;
         self.apply(Command::SetHealth { node: name(nth), incarnation, health });
         self.planners.remove(&name(nth));
     }

@@ -68,7 +68,7 @@ impl Cluster {
 
     pub fn list_as_down(&self, name: &str) {
         let incarnation = self.view().nodes.get(&name.into()).unwrap().incarnation;
-        let health = Health { up: false, writable: false, problems: Vec::new() };
+        let health = Health::DOWN;
         self.ledger.apply(Command::SetHealth { node: name.into(), incarnation, health }).unwrap();
     }
 
