@@ -35,6 +35,7 @@ fails 4% of requests, all 12 seeds listed a block that it had, and a liar that s
 | Ask resting endpoints last, without admitting them | Chosen. No seed lists a gap, and the liar gets under 20% |
 | Take a liar out of service | When all withhold one event, all would be out, and the tip would stop. It is asked last instead. |
 
-An endpoint counts as tried after five failures in a row. My first version counted only the round's own, and with one endpoint
-silent it had not named a withheld event after 10 s. The probes that run beside it now count too, which makes that under 7 s by
-arithmetic, and about 2 s once the endpoint is known to fail. That delay is the price: before, a silent endpoint was not asked.
+An endpoint counts as tried after five failures in a row. My first version made those requests one after another, so with one
+endpoint silent a withheld event was not named after 10 s. Counting the admission probes too still left 7 to 10 s in the
+simulation. The requests now overlap, 25 to 400 ms apart, and cost one time-out of 2 s. That delay is the price: before, a silent
+endpoint was not asked.

@@ -1,7 +1,8 @@
 //! Asking one endpoint after another for the same thing, in a bounded time.
 
-use super::{SHORT_REST, Source, SourceError, Standing, rest_after};
+use super::{Source, SourceError, Standing, rest_after};
 use corvid::wire::{Frame, Request};
+use futures::{StreamExt, stream::FuturesUnordered};
 use std::cmp::Reverse;
 use std::time::Duration;
 use store::Priority;
@@ -21,7 +22,7 @@ pub(crate) struct Round<'a> {
     source: &'a Source,
     first: usize,
     tries_left: Vec<u8>,
-    /// Each endpoint's failures in a row, with those from before this round.
+    /// Each endpoint's failures in a row in this round.
     failures: Vec<u32>,
     /// Counted from the first trouble, so that a node that was paused in mid-request still tries again.
     deadline: Option<Instant>,
@@ -70,19 +71,6 @@ impl<'a> Round<'a> {
         })
     }
 
-    /// An endpoint to try although it rests, after a pause that grows with its failures.
-    async fn next_resting(&mut self) -> Option<usize> {
-        let source = self.source;
-        let failures = |endpoint: usize| self.failures[endpoint].max(source.standing(endpoint).failures);
-        let worth_asking = self.untried().filter(|&endpoint| !source.standing(endpoint).is_found_silent());
-        let (failures, endpoint) = worth_asking.map(|endpoint| (failures(endpoint), endpoint)).min()?;
-        if failures < ENOUGH_FAILURES {
-            sleep(rest_after(failures).min(SHORT_REST)).await;
-        }
-        self.tries_left[endpoint] -= 1;
-        Some(endpoint)
-    }
-
     /// Takes back a try that got no answer.
     pub fn refund(&mut self, endpoint: usize) {
         self.tries_left[endpoint] += u8::from(Instant::now() < self.deadline());
@@ -95,41 +83,47 @@ impl<'a> Round<'a> {
     /// The next answer to `request`, and who gave it. There is none only once every endpoint, resting or not, has
     /// answered as often as it may or has failed [`ENOUGH_FAILURES`] times in a row.
     pub async fn ask(&mut self, request: Request, priority: Priority) -> Option<(usize, Vec<Frame>)> {
-        loop {
-            let (endpoint, is_resting) = match self.next().await {
-                Some(endpoint) => (endpoint, false),
-                None => (self.next_resting().await?, true),
-            };
-            let earlier_failures = self.source.standing(endpoint).failures;
+        while let Some(endpoint) = self.next().await {
             match self.source.ask(endpoint, request, priority).await {
+                Ok(frames) => return Some(self.note_answer(endpoint, frames)),
+                Err(_) if self.failures[endpoint] + 1 < ENOUGH_FAILURES => self.tries_left[endpoint] += 1,
+                Err(_) => self.refund(endpoint),
+            }
+            self.failures[endpoint] += 1;
+        }
+        self.ask_resting(request, priority).await
+    }
+
+    /// Asks the endpoints that rest. The requests overlap, so that however many are silent they cost one time-out.
+    async fn ask_resting(&mut self, request: Request, priority: Priority) -> Option<(usize, Vec<Frame>)> {
+        let source = self.source;
+        let resting: Vec<usize> = self.untried().filter(|&it| !source.standing(it).is_found_silent()).collect();
+        let attempts = resting.iter().flat_map(|&endpoint| {
+            let failures = self.failures[endpoint].max(source.standing(endpoint).failures);
+            (1..=ENOUGH_FAILURES.saturating_sub(failures).max(1)).map(move |nth| async move {
+                sleep(rest_after(nth)).await;
+                (endpoint, source.ask(endpoint, request, priority).await)
+            })
+        });
+        let (mut attempts, mut silent) = (attempts.collect::<FuturesUnordered<_>>(), Vec::new());
+        while let Some((endpoint, result)) = attempts.next().await {
+            match result {
                 Ok(frames) => {
-                    if is_resting {
-                        self.source.end_rest(endpoint);
-                    }
-                    (self.answered, self.failures[endpoint]) = (true, 0);
-                    return Some((endpoint, frames));
+                    self.tries_left[endpoint] -= 1;
+                    source.end_rest(endpoint);
+                    return Some(self.note_answer(endpoint, frames));
                 }
                 Err(error) => {
-                    // A resting endpoint is probed meanwhile, and those failures count too. That halves the time-outs.
-                    let failed_probes = self.source.standing(endpoint).failures.saturating_sub(earlier_failures);
-                    self.failures[endpoint] += if is_resting { failed_probes } else { 0 };
-                    self.note_failure(endpoint, error);
+                    silent.extend(matches!(error, SourceError::Silent | SourceError::Slow).then_some(endpoint))
                 }
             }
         }
+        silent.into_iter().for_each(|endpoint| source.note_found_silent(endpoint));
+        None
     }
 
-    fn note_failure(&mut self, endpoint: usize, error: SourceError) {
-        let failures = (self.failures[endpoint] + 1).max(self.source.standing(endpoint).failures);
-        self.failures[endpoint] = failures;
-        let is_outage_young = !self.source.has_other_than(endpoint) && Instant::now() < self.deadline();
-        if failures < ENOUGH_FAILURES || is_outage_young {
-            self.tries_left[endpoint] += 1;
-            return;
-        }
-        self.tries_left[endpoint] = 0;
-        if matches!(error, SourceError::Silent | SourceError::Slow) {
-            self.source.note_found_silent(endpoint);
-        }
+    fn note_answer(&mut self, endpoint: usize, frames: Vec<Frame>) -> (usize, Vec<Frame>) {
+        (self.answered, self.failures[endpoint]) = (true, 0);
+        (endpoint, frames)
     }
 }
