@@ -7,6 +7,9 @@ Cutting every table at the bound is easy. The danger is the query that asks for 
 
 ## Where to look for limits
 
+*Partly reversed in [limits-fail-closed](limits-fail-closed.md). Checking before optimisation, and evaluating at W, stand. Tracing
+down from each comparison, and answering whatever could not be traced, do not.*
+
 The obvious place is the filters that DataFusion pushes down to a scan. It was not used, because they are not all
 there: a limit stops above a `LIMIT`, a window or the kept side of an outer join, and `HAVING max(block) >= ...` and
 `FILTER (WHERE ...)` never go down. Whether a query is refused would depend on the optimiser's version.
@@ -37,6 +40,9 @@ step past it. One form was missed at first: the shared column of a full join is 
   and vanishes with an empty answer. It is the heading of an empty last column.
 
 ## Text, parts of dates, and lists
+
+*Reversed in [limits-fail-closed](limits-fail-closed.md). Text is no longer read back, and a month is no longer joined to its
+year. Such a limit needs a plain upper limit beside it. A series still counts by its ends.*
 
 `block::text = '600'`, `to_char(time, 'Mon YYYY') = 'Dec 2025'` and `block in (select unnest(array[600]))` were at first
 answered through W. The answer was true and named its bound, but the promise is that a query past W is marked or refused,

@@ -1,7 +1,7 @@
 //! Plans and runs one user's statements at one bound.
 
 use crate::exact::function::Exact;
-use crate::plan::{exactness, finish::finished, limits::Checker, names, narrowing::narrow, size, syntax};
+use crate::plan::{exactness, finish::finished, limits, names, narrowing::narrow, size, syntax};
 use crate::scatter::Scattering;
 use crate::tables::{Tables, registries::HoldingsFunction, scan::work};
 use crate::threads::{forward, produce_on, run_on};
@@ -14,7 +14,7 @@ use datafusion::catalog::{
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::{SessionState, context::SQLOptions};
-use datafusion::logical_expr::{Expr, LogicalPlan, simplify::SimplifyContext};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::sql::{parser, sqlparser::ast::Statement};
 use futures::{StreamExt, stream::BoxStream};
@@ -228,16 +228,13 @@ impl Session {
 
     async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
         let plan = exactness::make_exact(self.parse(sql, Some(&params)).await?)?;
-        if let Some(horizon) = self.snapshot().horizon {
-            let context = SimplifyContext::builder()
-                .with_config_options(self.state.config_options().clone())
-                .with_query_execution_start_time(self.state.execution_props().query_execution_start_time);
-            Checker::new(horizon, context.build()).check(&plan, &[])?;
-        }
         let (plan, is_explained) = match self.coerce(plan)? {
             LogicalPlan::Explain(explain) => (Arc::unwrap_or_clone(explain.plan), true),
             other => (other, false),
         };
+        if let Some(horizon) = self.snapshot().horizon {
+            limits::check(&plan, horizon, &self.state)?;
+        }
         let logical = self.state.optimizer().optimize(plan, &*self.state, |_, _| {})?;
         let physical = self.state.query_planner().create_physical_plan(&finished(&logical)?, &*self.state).await?;
         Ok(Planned { logical, physical, is_explained })

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use corvid::{B256, Span};
 use ledger::{Command, DecoderVersion, FundsVersion, Ledger};
-use query::Ask;
+use query::{Ask, Param};
 use serde_json::json;
 
 const COUNT: &str = "select count(*), max(block) from (select block from events where tx_index >= 0)";
@@ -63,11 +63,9 @@ async fn limits_past_the_watermark_are_refused_in_every_form() {
         "events where block - N <= 0",
         "events where 1000 - block >= 1000 - N",
         "events where block::numeric <= N",
-        "events where block::text = 'N'",
-        "events where (block + 0.0)::text in ('7', '99', 'N')",
+        "events where block::int <= N",
         "events where block in (select unnest(array[1, N]))",
         "events, unnest(array[1, N]) t(b) where block = b",
-        "events where array_has(array[1, N], block)",
         "events join generate_series(1, N) t(b) on block = b",
         "events join range(1, N + 1) t(b) on block = b",
         "events where block <= (select N)",
@@ -107,56 +105,113 @@ async fn limits_past_the_watermark_are_refused_in_every_form() {
         cases.extend(on_blocks.map(|form| within(form, (W + step).to_string(), wanted)));
         cases.extend(on_times.map(|form| within(form, time(W, step as i64).to_string(), wanted)));
     }
-    let last_day = time(W, 0).to_string()[..10].to_owned();
-    for (form, wanted) in [
-        ("blocks where time::date = 'N'", "!past_watermark"),
-        ("blocks where time::date < 'N'", "true"),
-        ("blocks where date_trunc('day', time) <= 'N'", "!past_watermark"),
-        ("blocks where time < '9999-12-31'", "!past_watermark"),
-        ("blocks where time < now() + interval '100 years'", "!past_watermark"),
-        ("blocks where extract(year from time) = 2999", "!past_watermark"),
-        ("blocks where extract(year from time) * 100 + extract(month from time) = 202512", "!past_watermark"),
-        ("blocks where extract(year from time) * 100 + extract(month from time) = 202511", "true"),
-        ("blocks where extract(isoyear from time) = 2026", "!past_watermark"),
-        ("blocks where extract(month from time) = 12 and extract(hour from time) <= 23", "true"),
-        ("blocks where time::date::text = 'N'", "!past_watermark"),
-        ("blocks where time::text like '2025-12%'", "!past_watermark"),
-        ("blocks where time::text like '2025-12-23%' or time::text not like '2025-12%'", "true"),
-        ("blocks where left(time::text, 7) = '2025-12' or false", "!past_watermark"),
-        ("blocks where substr(time::text, 1, 7) = '2025-11' or substr(time::text, 6, 2) = '12'", "true"),
-        ("blocks where to_char(time, 'Mon YYYY') = 'Dec 2025'", "!past_watermark"),
-        ("blocks where to_char(time, 'DD/MM/YYYY') = '01/01/2026'", "!past_watermark"),
-        ("blocks where to_char(time, 'DD/MM/YYYY') in ('31/01/2025', '23/12/2025')", "true"),
-        ("blocks where to_char(time, 'IYYY-IW') = '2026-01'", "!past_watermark"),
-        (r#"blocks where to_char(time, '"FY"YYYY"M"MM') <= 'FY2025M12'"#, "!past_watermark"),
-        (r#"blocks where to_char(time, '"FY"YYYY"M"MM') <= 'FY2025M11'"#, "true"),
-        ("blocks where to_char(time, 'YYMM') <= '2512'", "!past_watermark"),
-        ("blocks where to_char(time - interval '1 day', 'DD/MM/YYYY') = '28/12/2025'", "!past_watermark"),
-        ("blocks where to_char(time at time zone 'Asia/Tokyo', 'DD/MM/YYYY') = '29/12/2025'", "true"),
-        ("blocks where extract(day from time - timestamptz '2025-12-01') <= 28", "!past_watermark"),
-        ("blocks where extract(day from time - timestamptz '2025-12-01') < 28", "true"),
-        ("blocks where extract(second from time - timestamptz '2025-12-01 00:00:25') < 60", "true"),
-        ("blocks where block::text < '9' and block::text like '9999%' or left(block::text, 1) = '9'", "true"),
-        (
-            "blocks join generate_series(date '2025-12-01', date '2025-12-31', interval '1 day') t(d) on time::date = d",
-            "!past_watermark",
-        ),
-        (
-            "blocks join generate_series(date '2025-12-01', date '2025-12-25', interval '1 day') t(d) on time::date = d",
-            "true",
-        ),
-        ("blocks where block <= 9223372036854775807", "!past_watermark"),
-        ("blocks where block <= 1e40", "!past_watermark"),
-        (
-            "blocks where block <> 9999 and block not in (9999) and block % 1000 < 999 and committed_events < 9999",
-            "true",
-        ),
-        ("funds where from_block < 9999", "true"),
-        ("gaps where block > 9999", "true"),
-    ] {
-        cases.push(within(form, last_day.clone(), wanted));
-    }
     cluster.expect(&cases).await;
+}
+
+fn queries(file: &str) -> Vec<&str> {
+    file.lines().filter(|line| !line.is_empty() && !line.starts_with("--")).collect()
+}
+
+/// What is wrong, unless `sql` is refused for its limit and for nothing else.
+async fn unless_refused(cluster: &Cluster, sql: &str) -> Option<String> {
+    match (cluster.outcome(sql, Ask::default()).await, cluster.ask(sql, provisional()).await) {
+        ("past_watermark", Ok(_)) => None,
+        (outcome, provisional) => Some(format!("{sql}\n  {outcome}; provisional: {:?}", provisional.err())),
+    }
+}
+
+#[tokio::test]
+async fn no_spelling_of_a_limit_past_the_watermark_is_answered() {
+    assert!(time(W, 0).to_string().starts_with("2025-12-29"), "the files of queries count on this day");
+    let (cluster, mut wrong) = (Cluster::new().await, Vec::new());
+    for sql in queries(include_str!("limits/past.sql")) {
+        wrong.extend(unless_refused(&cluster, sql).await);
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[tokio::test]
+async fn questions_about_periods_that_are_over_get_answers_that_later_blocks_do_not_change() {
+    let (cluster, mut wrong) = (Cluster::new().await, Vec::new());
+    for line in queries(include_str!("limits/ended.sql")) {
+        let mut sql = line.to_owned();
+        if let [before, choice, after] = line.split(['{', '}']).collect::<Vec<_>>()[..]
+            && let Some((refused, rewrite)) = choice.split_once('|')
+        {
+            wrong.extend(unless_refused(&cluster, &[before, refused, after].concat()).await);
+            sql = [before, rewrite, after].concat();
+        }
+        let rows = async |ask| cluster.ask(&sql, ask).await.map(|mut answer| answer["rows"].take());
+        let (certified, later) = (rows(Ask::default()).await, rows(provisional()).await);
+        wrong.extend((certified.is_err() || certified != later).then(|| format!("{sql}\n  {certified:?}")));
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[tokio::test]
+async fn grouping_cyclic_parts_and_limits_from_data_are_answered() {
+    let (cluster, mut wrong) = (Cluster::new().await, Vec::new());
+    for sql in queries(include_str!("limits/unlimited.sql")) {
+        wrong.extend(cluster.ask(sql, Ask::default()).await.err().map(|error| format!("{sql}\n  {error}")));
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[tokio::test]
+async fn the_last_item_of_a_long_list_counts() {
+    let mut cases = Vec::new();
+    for (last, wanted) in [(W, "true"), (W + 1, "!sets a limit past")] {
+        let items = (0..5000).map(|nth| nth % W).chain([last]).map(|block| format!("({block})"));
+        let items = items.collect::<Vec<_>>().join(",");
+        let forms = [
+            format!("blocks where block in ({items})"),
+            format!("blocks join (values {items}) v(b) on block = b"),
+            format!("blocks join (values {items}) v(b) on block + 1 = b + 1"),
+            format!("blocks where block in (select b * 1.0 from (values {items}) v(b))"),
+        ];
+        cases.extend(forms.map(|form| (format!("select count(*) > 0 from {form}"), wanted)));
+    }
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn parameters_are_limits_too() {
+    let cluster = Cluster::new().await;
+    let session = cluster.engine().session(cluster.engine().pin(Ask::default()).await.unwrap(), &user(None));
+    let [number, text] = [Param::Number, Param::Text].map(|kind| move |value: &str| kind(value.into()));
+    for (condition, within, past) in [
+        ("block <= $1", number("511"), number("512")),
+        ("block <= $1", text("511"), text("512")),
+        ("block <= coalesce($1, 999999)", number("511"), Param::Null),
+        ("block = any($1)", Param::List(vec![number("511")]), Param::List(vec![number("5"), number("512")])),
+        ("time < $1", text("2025-12-29"), text("2025-12-30")),
+        ("time::date <= $1::date + 1", text("2025-12-27"), text("2025-12-28")),
+        ("to_char(time, 'YYYY-MM') = $1", text("2025-11"), text("2025-12")),
+        ("time::text like $1", text("2025-11%"), text("2026-01%")),
+        ("to_char(time, 'Mon YYYY') = 'Dec 2025' and block <= $1", number("511"), number("512")),
+    ] {
+        let sql = format!("select count(*) from blocks where {condition}");
+        let refusal = async |param| session.run(&*sql, vec![param]).await.err().map(|error| error.code());
+        assert_eq!((refusal(within).await, refusal(past).await), (None, Some("past_watermark")), "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_says_what_to_do() {
+    let nested = (1..40).map(|nth| {
+        format!(", c{nth}(n) as (select 1 union select a.n + 1 from c{nth} a, c{} b where a.n < b.n)", nth - 1)
+    });
+    let nested = format!("with recursive c0(n) as (select 1){} select * from c39", nested.collect::<String>());
+    let cases = [
+        (
+            "select 1 from blocks, transfers t where t.block::text = '5' and blocks.block < 9",
+            "!add a plain upper limit on transfers, such as block <= 511",
+        ),
+        ("select 1 from blocks where block <= 512", "!sets a limit past the watermark, block 511"),
+        ("select 1 from blocks where block <= 1 / 0", "!invalid"),
+        (&nested, "!limit"),
+    ];
+    Cluster::new().await.expect(&cases).await;
 }
 
 #[tokio::test]

@@ -60,8 +60,8 @@ async fn times_are_written_and_read_by_postgres_patterns() {
         ("to_date(«'30/02/2025'», 'DD/MM/YYYY')", "!is not a date"),
         (r#"count(*) from blocks where to_char(time, 'YYYY-"Q"Q') = '2025-Q4'"#, "!past_watermark"),
         (r#"count(*) from blocks where to_char(time, '"Q"Q YYYY') = 'Q4 2025'"#, "!past_watermark"),
-        (r#"count(*) from blocks where to_char(time, '"Q"Q YYYY') = 'Q3 2025'"#, "0"),
-        ("count(*) from blocks where to_char(time, 'YYYY-FMMM') = '2025-9'", "0"),
+        (r#"count(*) from blocks where to_char(time, '"Q"Q YYYY') = 'Q3 2025' and block < 99"#, "0"),
+        ("count(*) from blocks where to_char(time, 'YYYY-FMMM') = '2025-9' and block < 99", "0"),
     ])
     .await;
 }

@@ -34,7 +34,7 @@ async fn sets_conditions_and_joins_follow_the_standard() {
         (format!("select count(*) from {x} where 5 not in (select block from blocks where tx_count = t.x + 9999)"), "2"),
         ("select 2 = any(a), 0 > any(a), 1 = any(a) from (values (array[1, null])) t(a)".into(), "null null true"),
         ("select coalesce(rank() over (), 0) / 2".into(), "0"),
-        ("select count(*) from blocks where try_cast(block * 1000000000 as int) > 0".into(), "2"),
+        ("select count(*) from blocks where try_cast(block * 1000000000 as int) > 0 and block < 99".into(), "2"),
         ("with t as (select random() r) select * from t a, t b".into(), "!only once"),
         (
             "select 1 from blocks t where exists (select * from (select * from blocks where block = t.block + 1) t)".into(),
@@ -166,7 +166,7 @@ async fn floats_and_subscripts_follow_postgres() {
         ("select 1::float8 / 0", "!division by zero"),
         ("select block::float8 / (block - block) from blocks", "!division by zero"),
         ("select ln(0::float8)", "!no float can hold"),
-        ("select count(*) from blocks where block <> 0 and 1 / block::float8 > 0.4", "2"),
+        ("select count(*) from blocks where block <> 0 and 1 / block::float8 > 0.4 and block < 99", "2"),
         ("select round(2.5::float8), round(3.5::float8), round(-0.5::float8) = 0", "2.0 4.0 true"),
     ];
     Cluster::new().await.expect(&cases).await;

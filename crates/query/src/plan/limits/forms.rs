@@ -1,0 +1,123 @@
+//! The plain forms of a block or a time, and its cyclic parts. What is not listed here is untraced.
+
+use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, time::Clock};
+use crate::plan::times::{text_of, unit_of};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::logical_expr::{Cast, Expr, Operator, TryCast, lit};
+
+/// Aggregates that give values of their first argument. A correlated lookup is planned as one of the last two.
+pub(super) const PICKERS: [&str; 8] =
+    ["min", "max", "mode", "percentile_disc", "nth_value", "last_value", "first_value", "array_agg"];
+
+const RISING_PARTS: [&str; 3] = ["year", "isoyear", "epoch"];
+const CYCLIC_PARTS: [&str; 12] = [
+    "quarter",
+    "month",
+    "week",
+    "day",
+    "dow",
+    "isodow",
+    "doy",
+    "hour",
+    "minute",
+    "second",
+    "millisecond",
+    "microsecond",
+];
+/// Text with the first few of these `strftime` fields, in this order, sorts as its times do.
+const RISING_FIELDS: [&str; 5] = ["YmdHMS3", "YmdHMS6", "Yj", "Yq", "GV"];
+/// The fields that say nothing of the year.
+const CYCLIC_FIELDS: &str = "qmbBVjdaAHIpMS36-";
+
+/// What a call does to one operand, while the others are constants.
+#[derive(Clone, Copy)]
+pub(super) enum Form {
+    /// It keeps the order of the values, or reverses it. It may give one result for a run of them.
+    Ordered,
+    /// It comes round again, as the hour does, and so sets no limit.
+    Cyclic,
+    /// Cyclic for a block or a count of seconds, but not for a year.
+    Remainder,
+    Other,
+}
+
+/// `from` is the type of the `nth` operand.
+pub(super) fn of(call: &Expr, nth: usize, from: &DataType) -> Form {
+    use {Form::*, Operation as Op};
+    let ordered_if = |is_ordered| if is_ordered { Ordered } else { Other };
+    match (call, Exact::of(call)) {
+        (_, Some((Exact::Apply(Op::Add | Op::Subtract | Op::Multiply), _))) => Ordered,
+        (_, Some((Exact::Apply(Op::Divide | Op::Div | Op::Round | Op::Trunc | Op::Floor | Op::Ceil), _))) => {
+            ordered_if(nth == 0)
+        }
+        (_, Some((Exact::Apply(Op::Remainder), _))) if nth == 0 => Remainder,
+        (_, Some((Exact::RoundFloat, _))) => Ordered,
+        (_, Some((Exact::Cast(to), _))) => of_cast(from, to),
+        (_, Some((Exact::Time(clock), _))) => match clock {
+            Clock::ToWall(_) | Clock::FromWall(_) | Clock::Split | Clock::Length { .. } => Ordered,
+            Clock::Text => of_cast(from, &DataType::Utf8),
+            Clock::Read(to) => of_cast(from, &to.data_type()),
+            _ => Other,
+        },
+        (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), _) => of_cast(from, field.data_type()),
+        (Expr::BinaryExpr(binary), _) => match binary.op {
+            Operator::Plus | Operator::Minus | Operator::Multiply => Ordered,
+            Operator::Divide => ordered_if(nth == 0),
+            _ => Other,
+        },
+        (Expr::ScalarFunction(call), None) => match (call.name(), &call.args[..], nth) {
+            ("date_trunc" | "date_bin", _, 1) | ("coalesce" | "least" | "greatest", ..) => Ordered,
+            ("left" | "make_date" | "nullif" | "to_unixtime", _, 0) => Ordered,
+            ("substr", [_, start, ..], 0) => ordered_if(*start == lit(1i64)),
+            ("date_part", [part, _], 1) => match unit_of(part).unwrap_or_default().trim_end_matches('s') {
+                // A difference of times has no larger part than its days.
+                "day" if !is_moment(from) => Ordered,
+                part if CYCLIC_PARTS.contains(&part) => Cyclic,
+                part => ordered_if(RISING_PARTS.contains(&part)),
+            },
+            ("to_char", [_, format], 0) if let Some(format) = text_of(format) => of_format(format),
+            ("cardinality" | "array_length", _, 0) => Cyclic,
+            _ => Other,
+        },
+        _ => Other,
+    }
+}
+
+fn is_moment(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Date32 | DataType::Timestamp(..))
+}
+
+/// Digits do not sort as their number does. The text of a date does, and only such text is ever plain.
+fn of_cast(from: &DataType, to: &DataType) -> Form {
+    match to {
+        DataType::Time32(_) | DataType::Time64(_) => Form::Cyclic,
+        _ if to.is_numeric() || *to == NUMERIC || to.is_temporal() => Form::Ordered,
+        _ if to.is_string() && (is_moment(from) || from.is_string()) => Form::Ordered,
+        _ => Form::Other,
+    }
+}
+
+fn of_format(format: &str) -> Form {
+    let fields: String = format.split('%').skip(1).filter_map(|field| field.chars().next()).collect();
+    match fields.chars().all(|field| CYCLIC_FIELDS.contains(field)) {
+        true => Form::Cyclic,
+        false if RISING_FIELDS.iter().any(|rising| rising.starts_with(&fields)) => Form::Ordered,
+        false => Form::Other,
+    }
+}
+
+/// Whether the planner put this call around a value, which it leaves as it is.
+pub(super) fn is_wrapper(call: &Expr) -> bool {
+    use Exact::*;
+    matches!(Exact::of(call), Some((Only | Nullable | Varying | Limited(_) | Finite, [_])))
+}
+
+pub(super) fn is_difference(call: &Expr) -> bool {
+    matches!(call, Expr::BinaryExpr(binary) if binary.op == Operator::Minus)
+        || matches!(Exact::of(call), Some((Exact::Apply(Operation::Subtract), _)))
+}
+
+/// Whether a plain step takes no part out of a time.
+pub(super) fn is_arithmetic(step: &Expr) -> bool {
+    !matches!((step, Exact::of(step)), (Expr::ScalarFunction(_), None))
+}

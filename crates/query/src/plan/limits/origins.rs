@@ -1,0 +1,238 @@
+//! Where the value of an expression may come from.
+
+use super::conditions::Place;
+use super::forms::{self, Form};
+use super::{Scope, Walk};
+use crate::plan::coercion::is_constant;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, WindowFunctionDefinition, col};
+use std::{collections::BTreeSet, rc::Rc};
+
+/// The most origins that are followed through one call. More are blended.
+const MAX_FOLLOWED: usize = 256;
+/// The column that stands for the operand of a step.
+pub(super) const OPERAND: &str = "operand";
+
+/// Calls, innermost first, whose other operands are constants.
+pub(super) type Steps = Vec<Rc<Expr>>;
+
+/// A union or a `CASE` gives a value several origins.
+pub(super) type Value = Vec<Origin>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Axis {
+    Block,
+    Time,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) enum Origin {
+    /// The block or time of a scan, after steps that keep its order or reverse it. It is `of_row` while each row has
+    /// its own, so that to limit it is to limit the scan.
+    Plain { scan: usize, axis: Axis, steps: Steps, is_of_row: bool },
+    /// Anything else that is computed from the block or time of this scan.
+    Untraced(usize),
+    /// Constants, after some steps. Of a series they are the two ends.
+    Written { items: Rc<[Expr]>, steps: Steps, is_series: bool },
+    /// Values that the query counts out, by recursion for instance, and whose end is not known.
+    Generated,
+    /// No position on the chain, and not known either: a cyclic part, a distance, a truth value.
+    Derived,
+    /// Any other column of a table, or a count of rows.
+    Data,
+}
+
+impl Origin {
+    pub fn written(items: impl IntoIterator<Item = Expr>) -> Self {
+        Self::Written { items: items.into_iter().collect(), steps: Vec::new(), is_series: false }
+    }
+
+    pub fn scan(&self) -> Option<usize> {
+        if let Self::Plain { scan, .. } | Self::Untraced(scan) = self { Some(*scan) } else { None }
+    }
+
+    /// Whether it comes from a table.
+    pub fn is_read(&self) -> bool {
+        *self == Self::Data || self.scan().is_some()
+    }
+
+    /// The origin of a call whose one varying operand has this origin.
+    fn through(&self, form: Form, step: &Rc<Expr>) -> Self {
+        let mut next = self.clone();
+        match (&mut next, form) {
+            (Self::Generated | Self::Derived | Self::Data, _) => {}
+            (Self::Written { steps, is_series: false, .. }, _)
+            | (Self::Written { steps, .. } | Self::Plain { steps, .. }, Form::Ordered) => steps.push(step.clone()),
+            (Self::Written { .. }, _) => return Self::Generated,
+            (Self::Plain { steps, .. }, Form::Remainder) if steps.iter().all(|it| forms::is_arithmetic(it)) => {
+                return Self::Derived;
+            }
+            (_, Form::Cyclic) => return Self::Derived,
+            (Self::Plain { scan, .. } | Self::Untraced(scan), _) => return Self::Untraced(*scan),
+        }
+        next
+    }
+}
+
+/// The origins of something that is computed from all of these in a way that is not followed.
+pub(super) fn blended<'a>(operands: impl IntoIterator<Item = &'a Value>) -> Value {
+    let origins: Vec<_> = operands.into_iter().flatten().collect();
+    let scans: BTreeSet<_> = origins.iter().filter_map(|origin| origin.scan()).collect();
+    let mut value: Value = scans.into_iter().map(Origin::Untraced).collect();
+    if origins.iter().any(|origin| matches!(origin, Origin::Generated | Origin::Written { is_series: true, .. })) {
+        value.push(Origin::Generated);
+    } else if value.is_empty() {
+        value.push(if origins.contains(&&Origin::Data) { Origin::Data } else { Origin::Derived });
+    }
+    value
+}
+
+/// The origins of a value that is picked from among several rows or operands.
+pub(super) fn picked(mut value: Value) -> Value {
+    for origin in &mut value {
+        if let Origin::Plain { is_of_row, .. } = origin {
+            *is_of_row = false;
+        }
+    }
+    value.dedup();
+    value
+}
+
+/// The same, where a constant only stands in for missing data, as in `coalesce(to_block, 999999999)`.
+fn with_default(mut choices: Vec<Value>) -> Value {
+    if choices.iter().flatten().any(Origin::is_read) {
+        choices.retain(|choice| constant(choice).is_none());
+    }
+    picked(choices.concat())
+}
+
+fn constant(value: &Value) -> Option<&Expr> {
+    match &value[..] {
+        [Origin::Written { items, steps, .. }] if steps.is_empty() && items.len() == 1 => items.first(),
+        _ => None,
+    }
+}
+
+impl Walk<'_> {
+    /// Also judges the comparisons within `expr`.
+    pub(super) fn value(&mut self, expr: &Expr, scope: &Scope) -> Result<Value> {
+        let value = match expr {
+            Expr::Alias(alias) => return self.value(&alias.expr, scope),
+            Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
+                let mut inputs = scope.inputs.iter();
+                let found = inputs.find_map(|(schema, columns)| columns.get(schema.maybe_index_of_column(column)?));
+                let any = || (0..self.scans.len()).map(Origin::Untraced).chain([Origin::Generated]).collect();
+                found.cloned().unwrap_or_else(any)
+            }
+            _ if is_constant(expr) => vec![Origin::written([expr.clone()])],
+            _ if let Some(limits) = self.test(expr, Place::VALUE, scope)? => {
+                self.note(limits, 0..0);
+                vec![Origin::Derived]
+            }
+            Expr::ScalarSubquery(rows) => picked(self.columns(&rows.subquery, &scope.inputs)?.concat()),
+            Expr::Exists(test) => self.columns(&test.subquery.subquery, &scope.inputs).map(|_| vec![Origin::Data])?,
+            // It is planned in another way wherever it is supported.
+            Expr::SetComparison(_) => return crate::error::invalid!("{}", crate::error::UNSUPPORTED_SUBQUERY),
+            // A call can hide a comparison in whether it gives NULL, as `regexp_match` does.
+            Expr::IsNull(inner) | Expr::IsNotNull(inner) => {
+                let mut value = self.value(inner, scope)?;
+                value.retain(|it| matches!((it, &**inner), (Origin::Untraced(_), Expr::ScalarFunction(_))));
+                blended([&value])
+            }
+            Expr::Case(case) => self.case(case, scope)?,
+            Expr::AggregateFunction(call) => {
+                self.values(call.params.order_by.iter().map(|key| &key.expr), scope)?;
+                self.total(call.func.name(), &call.params.args, call.params.filter.as_deref(), scope)?
+            }
+            Expr::WindowFunction(call) => {
+                let keys = call.params.order_by.iter().map(|key| &key.expr);
+                self.values(keys.chain(&call.params.partition_by), scope)?;
+                let value = self.total(call.fun.name(), &call.params.args, call.params.filter.as_deref(), scope)?;
+                let is_rank = matches!(call.fun, WindowFunctionDefinition::WindowUDF(_)) && call.params.args.is_empty();
+                if is_rank { vec![Origin::Generated] } else { value }
+            }
+            _ => self.call(expr, scope)?,
+        };
+        self.count(value.len()).map(|()| value)
+    }
+
+    /// The origins of any one of `items`.
+    pub(super) fn list<'e>(&mut self, items: impl Iterator<Item = &'e Expr>, scope: &Scope) -> Result<Value> {
+        let (constants, others): (Vec<_>, Vec<_>) = items.partition(|item| is_constant(item));
+        let mut value = picked(self.values(others, scope)?.concat());
+        self.count(constants.len())?;
+        value.extend((!constants.is_empty()).then(|| Origin::written(constants.into_iter().cloned())));
+        Ok(value)
+    }
+
+    fn case(&mut self, case: &Case, scope: &Scope) -> Result<Value> {
+        let whens = case.when_then_expr.iter().map(|(when, _)| &**when);
+        if let Some(subject) = &case.expr {
+            let (subject, whens) = (self.value(subject, scope)?, self.list(whens.clone(), scope)?);
+            self.compare(&subject, Operator::Eq, &whens, Place::VALUE).map(|limits| self.note(limits, 0..0))?;
+        } else {
+            for when in whens.clone() {
+                self.condition(when, Place::VALUE, scope).map(|limits| self.note(limits, 0..0))?;
+            }
+        }
+        let results = case.when_then_expr.iter().map(|(_, then)| &**then).chain(case.else_expr.as_deref());
+        if whens.into_iter().all(|when| matches!(when, Expr::IsNull(_) | Expr::IsNotNull(_))) {
+            return self.values(results, scope).map(with_default);
+        }
+        self.list(results, scope)
+    }
+
+    /// An aggregate or a window function.
+    fn total(&mut self, name: &str, args: &[Expr], filter: Option<&Expr>, scope: &Scope) -> Result<Value> {
+        if let Some(filter) = filter {
+            self.condition(filter, Place::FILTER, scope).map(|limits| self.note(limits, 0..0))?;
+        }
+        let mut operands = self.values(args, scope)?;
+        Ok(match name {
+            "count" => vec![Origin::Data],
+            "lag" | "lead" => with_default(operands.into_iter().step_by(2).collect()),
+            _ if forms::PICKERS.contains(&name) && !operands.is_empty() => picked(operands.swap_remove(0)),
+            _ => blended(&operands),
+        })
+    }
+
+    /// A function, an operator or a cast.
+    fn call(&mut self, expr: &Expr, scope: &Scope) -> Result<Value> {
+        let mut args = Vec::new();
+        expr.apply_children(|arg| {
+            args.push(arg);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let operands = self.values(args.iter().copied(), scope)?;
+        let name = if let Expr::ScalarFunction(call) = expr { call.name() } else { "" };
+        if let ("nullif", [left, right]) = (name, &operands[..]) {
+            self.compare(left, Operator::Eq, right, Place::VALUE).map(|limits| self.note(limits, 0..0))?;
+        }
+        let with_constants = || {
+            let mut operands = operands.iter().map(|operand| constant(operand).cloned());
+            let replace = |_| Ok(Transformed::yes(operands.next().flatten().unwrap_or_else(|| col(OPERAND))));
+            expr.clone().map_children(replace).map(|call| call.data)
+        };
+        let varying: Vec<_> = (0..operands.len()).filter(|&nth| constant(&operands[nth]).is_none()).collect();
+        let all = |is: fn(&Origin) -> bool| operands.iter().flatten().all(is);
+        let is_choice = varying.len() > 1 || !all(|origin| matches!(origin, Origin::Written { .. }));
+        Ok(match (name, &varying[..]) {
+            _ if forms::is_wrapper(expr) => operands.concat(),
+            _ if expr.is_volatile_node() => blended(&operands),
+            ("coalesce", _) if is_choice => with_default(operands),
+            ("least" | "greatest", _) if is_choice => picked(operands.concat()),
+            (_, []) => vec![Origin::written([with_constants()?])],
+            (_, &[nth]) if operands[nth].len() <= MAX_FOLLOWED => {
+                let form = args[nth].get_type(&scope.schema).map_or(Form::Other, |from| forms::of(expr, nth, &from));
+                let step = Rc::new(with_constants()?);
+                operands[nth].iter().map(|origin| origin.through(form, &step)).collect()
+            }
+            // The distance between two positions, or from one that a table gives.
+            _ if forms::is_difference(expr) && all(Origin::is_read) && !all(|it| *it == Origin::Data) => {
+                vec![Origin::Derived]
+            }
+            _ => blended(&operands),
+        })
+    }
+}

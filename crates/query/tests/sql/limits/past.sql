@@ -1,0 +1,155 @@
+-- One query a line. Each asks about blocks past W, which is block 511 on 29 December 2025.
+
+-- Fiscal years and quarters
+select sum(amount) from transfers where case when extract(month from block_time) >= 4 then extract(year from block_time) + 1 else extract(year from block_time) end = 2026
+select sum(amount) from transfers where extract(year from block_time) + case when extract(month from block_time) >= 7 then 1 else 0 end = 2026
+select sum(amount) from transfers where extract(year from block_time) - case when extract(month from block_time) < 4 then 1 else 0 end = 2027
+select sum(amount) from transfers where extract(year from block_time) - (extract(month from block_time) < 4)::int = 2027
+select sum(amount) from transfers where extract(year from block_time + interval '9 months') = 2026
+select sum(amount) from transfers where 'FY' || extract(year from block_time + interval '9 months') = 'FY2027'
+select sum(amount) from transfers where extract(year from block_time) || '-Q' || extract(quarter from block_time) = '2026-Q1'
+select sum(amount) from transfers where concat(extract(year from block_time), '-Q', extract(quarter from block_time)) in ('2025-Q3', '2025-Q4')
+select sum(amount) from transfers where to_char(block_time, 'YYYY-"Q"Q') = '2025-Q4'
+select sum(amount) from transfers where to_char(block_time, '"Q"Q YYYY') = 'Q1 2026'
+select sum(amount) from transfers where (extract(year from block_time), extract(quarter from block_time)) = (2026, 1)
+select sum(amount) from transfers where extract(year from block_time) = 2025 and extract(quarter from block_time) = 4
+select sum(amount) from transfers where extract(year from block_time) * 100 + extract(month from block_time) = 202601
+select sum(amount) from transfers where extract(year from block_time)::int % 100 = 26
+select sum(amount) from transfers where case when block_time < '2026-04-01' then 'FY26' else 'FY27' end = 'FY26'
+select count(*) from blocks where make_date(extract(year from time)::int, extract(month from time)::int, 1) = '2026-02-01'
+select count(*) from blocks where time::date - extract(dow from time)::int = '2026-01-04'
+select count(*) from blocks where time - (time - date_trunc('day', time)) = '2026-01-04'
+select count(*) from blocks where extract(isoyear from time) = 2026 and extract(week from time) = 3
+
+-- Calendars
+with recursive m(d) as (select date '2025-01-01' union all select (d + interval '1 month')::date from m where d < '2026-06-01') select d, count(block) from m left join blocks on date_trunc('month', time)::date = d group by d
+with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2026-01-20') select d, count(block) from m left join blocks on time >= d and time < d + 1 group by d
+with recursive n(i) as (select 0 union all select i + 1 from n where i < 40) select i, count(block) from n left join blocks on time::date = date '2025-12-20' + i::int group by i
+with recursive m(d, n) as (select min(time)::date, 0 from blocks union all select d + 1, n + 1 from m where n < 40) select d, count(block) from m left join blocks on time::date = d group by d
+with recursive m(d) as (select min(time)::date from blocks union all select d + 1 from m where d < '2026-01-20') select d from m
+with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2026-01-20'), t as (select time::date as d, count(*) as n from blocks group by 1) select d, coalesce(n, 0) from m left join t using (d)
+with recursive n(i) as (select 500 union all select i + 1 from n where i < 600) select i from n where i not in (select block from blocks)
+with recursive n(i) as (select 500 union all select i + 1 from n where i < 600) select i from n except select block from blocks
+with recursive n(i) as (select 500 union all select i + 1 from n where i < 600) select i, (select count(*) from events where block = i) from n
+select d, count(block) from generate_series(date '2025-12-01', date '2026-01-31', interval '1 day') t(d) left join blocks on time::date = d group by d
+select d, count(block) from generate_series(date '2025-01-01', date '2025-12-01', interval '1 month') t(d) left join blocks on time >= d and time < d + interval '1 month' group by d
+select d, count(block) from generate_series(date '2025-10-01', date '2026-03-01', interval '1 month') t(d) left join blocks on to_char(time, 'Mon YYYY') = to_char(d, 'Mon YYYY') group by d
+select d, count(block) from generate_series(date '2025-10-01', date '2026-03-01', interval '1 month') t(d) left join blocks on extract(year from time) = extract(year from d) and extract(month from time) = extract(month from d) group by d
+select n, count(block) from generate_series(0, 40) t(n) left join blocks on time::date = date '2025-12-20' + n::int group by n
+select n, count(block) from generate_series(0, 40) t(n) left join blocks on time::date = (select min(time)::date from blocks) + n::int group by n
+select y, m, count(block) from generate_series(2025, 2026) a(y) cross join generate_series(1, 12) b(m) left join blocks on date_trunc('month', time)::date = make_date(y::int, m::int, 1) group by y, m
+select count(*) from generate_series(0, 1000) t(n) join blocks on block = 500 * n * (1000 - n)
+select count(*) from generate_series(600, 1, -1) t(n) join blocks on block = n
+select n from generate_series(0, 600) t(n) where not exists (select 1 from blocks where block = n)
+with d as (select date '2025-12-20' + (row_number() over (order by block))::int as day from blocks) select day, count(block) from d left join blocks on time::date = day group by day
+select count(*) from blocks join (select date '2025-11-30' as d union all select date '2026-01-31') ends on time::date <= d
+select name, count(block) from (values ('Q4', date '2025-10-01', date '2026-01-01')) q(name, first, next) left join blocks on time >= first and time < next group by name
+select y, m, count(block) from (values (2025, 11), (2026, 1)) p(y, m) left join blocks on time < make_date(y::int, m::int, 1) group by y, m
+select count(*) from blocks join (values ('2025-Q4'), ('2026-Q1')) q(label) on extract(year from time) || '-Q' || extract(quarter from time) = label
+
+-- Text
+select count(*) from blocks where block::text = '600'
+select count(*) from blocks where block::text like '6__'
+select count(*) from blocks where lpad(block::text, 8, '0') <= '00000600'
+select count(*) from blocks where block || '' in ('5', '600')
+select count(*) from blocks where block::text::bigint <= 600
+select count(*) from blocks where block::float8::text = '600'
+select count(*) from blocks where time::text < '2026-02-01'
+select count(*) from blocks where time::text like '2026-01%'
+select count(*) from blocks where time::text like '2025-12%'
+select count(*) from blocks where time::text like '%26-01-%'
+select count(*) from blocks where time::text ilike '2026-01%'
+select count(*) from blocks where time::text ~ '^2026-0[1-3]'
+select count(*) from blocks where regexp_match(time::text, '^2026') is not null
+select count(*) from blocks where starts_with(time::text, '2026')
+select count(*) from blocks where strpos(time::text, '2026') = 1
+select count(*) from blocks where split_part(time::text, '-', 1) = '2026'
+select count(*) from blocks where left(time::text, 7) = '2026-01'
+select count(*) from blocks where substr(time::text, 3, 5) = '26-01'
+select count(*) from blocks where replace(time::date::text, '-', '') = '20260105'
+select count(*) from blocks where to_char(time, 'YYYYMMDD')::int <= 20260131
+select count(*) from blocks where to_char(time, 'YYMM') = '2601'
+select count(*) from blocks where to_char(time, 'QYYYY') = '12026'
+select count(*) from blocks where to_char(time, 'DD/MM/YYYY') = '01/01/2026'
+select count(*) from blocks where upper(to_char(time, 'Mon YYYY')) = 'JAN 2026'
+select count(*) from blocks where to_char(time, 'IYYY-IW') = '2026-01'
+
+-- Arithmetic, and choices among values
+select count(*) from blocks where greatest(block, 0) <= 99999
+select count(*) from blocks where case when block >= 0 then block end <= 99999
+select count(*) from blocks where coalesce(block, 0) <= 600
+select count(*) from blocks where abs(block - 600) < 5
+select count(*) from blocks where -block >= -600
+select count(*) from blocks where block / 100 = 5
+select count(*) from blocks where block - block % 100 = 600
+select count(*) from blocks where block * block <= 360000
+select count(*) from blocks where sqrt(block::float8) <= 30
+select count(*) from blocks where block <= 1e40
+select count(*) from blocks where block <= 9223372036854775807
+select count(*) from events where block * 1000000 + tx_index <= 600000000
+select count(*) from blocks where extract(epoch from time) <= 1800000000
+select count(*) from blocks where extract(day from time - timestamptz '2025-12-01') <= 40
+select count(*) from blocks where time - timestamptz '2025-12-01' < interval '40 days'
+select count(*) from blocks where (time at time zone 'Asia/Tokyo')::date <= '2025-12-31'
+select count(*) from blocks where time::date = '2025-12-29'
+select count(*) from blocks where date_trunc('day', time) <= '2025-12-29'
+select count(*) from blocks where time < '9999-12-31'
+select count(*) from blocks where time < now() + interval '100 years'
+select count(*) from transfers where block <= case when amount > 5 then 600 else 100 end
+select count(*) from transfers join funds on wallet = sender where block < least(coalesce(to_block, 999999), 600)
+select count(*) from blocks where nullif(block, 600) is null
+select count(*) from blocks where block <= all (array[600, 700])
+select count(*) from blocks where block = any ('{5,600}')
+select count(*) from blocks where (block <> 600) = false
+select count(*) from blocks where (block <> 600) is not true
+select count(*) from blocks where block is not distinct from 600
+
+-- Through CTEs, unions, aggregates and windows
+with t as (select *, extract(year from block_time) || '-Q' || extract(quarter from block_time) as q from transfers), u as (select q as period from t) select count(*) from u where period = '2026-Q1'
+with p as (select 2026 as y) select count(*) from blocks, p where time < make_date(y::int, 1, 31)
+with p as (select max(n) as last from (values (5), (600)) v(n)) select count(*) from blocks, p where block <= last
+with p as (select sum(n) as last from (values (300), (300)) v(n)) select count(*) from blocks, p where block <= last
+select count(*) from (select block::text as b from transfers union all select 'none') t where b = '600'
+select count(*) from (select block from transfers where block <= 100 union all select block from approvals) t where block::text = '600'
+select count(*) from (select distinct to_char(time, 'Mon YYYY') as month from blocks) t where month = 'Jan 2026'
+select * from (select date_trunc('month', time) as month, count(*) from blocks group by 1) t where month = '2026-01-01'
+select count(*) from (select max(block) over (partition by token) as last from transfers) t where last <= 600
+select count(*) from (select lead(time) over (order by block) as next from blocks) t where next < '2026-02-01'
+select count(*) from (select first_value(block) over (order by block desc) as last from blocks) t where last >= 600
+select count(*) from (select distinct on (token) block_time from transfers order by token, block desc) t where block_time < '2026-02-01'
+select 600 intersect select block from blocks
+select count(*) from blocks where block <= (select case when count(*) > 0 then 600 end from funds)
+
+-- HAVING, FILTER, CASE, ORDER BY and join conditions
+select token from transfers group by token having max(block_time) < '2026-02-01'
+select token from transfers group by token having avg(block) <= 600
+select token from transfers group by token having to_char(max(block_time), 'Mon YYYY') = 'Jan 2026'
+select token from transfers group by token having bool_or(block = 600)
+select count(*) filter (where to_char(time, 'Mon YYYY') = 'Jan 2026') from blocks
+select count(*) filter (where block::text = '600') over () from blocks
+select sum(case when block_time < '2026-02-01' then amount end) from transfers
+select sum(case when block <> 600 then 0 else amount end) from transfers
+select sum(case extract(year from block_time) when 2024 then 0 when 2026 then amount end) from transfers
+select sum(case to_char(block_time, 'Mon YY') when 'Jan 26' then amount end) from transfers
+select sum((block <= 600)::int) from blocks
+select block from blocks order by block <= 600, block limit 1
+select count(*) from funds left join transfers on wallet = sender and to_char(block_time, 'Mon YYYY') = 'Jan 2026'
+select count(*) from funds where exists (select 1 from transfers where wallet = sender and block::text = '600')
+
+-- An upper limit that does not close the table
+select count(*) from blocks where block <= 600 and block <= 100
+select count(*) from blocks where block::text = '600' and block >= 100
+select count(*) from blocks where block::text = '600' or block <= 100
+select count(*) from blocks where block::text = '600' and (block <= 100 or committed_events > 0)
+select count(*) from blocks where block::text = '600' and not block <= 100
+select count(*) from blocks where block::text = '600' and (block > null) is not true
+select count(*) from blocks where block::text = '600' and block in (100, committed_events)
+select count(*) from blocks where block::text = '600' and least(block, committed_events) <= 100
+select count(*) from blocks a, blocks b where a.block::text = '600' and b.block <= 100
+select count(*) from blocks left join funds on block <= 100 where block::text = '600'
+select count(*) from blocks full join funds on block <= 100 where block::text = '600'
+select count(*) from blocks where block::text = '600' and not exists (select 1 from funds where from_block = tx_count and block <= 100)
+select count(*) filter (where block <= 100), count(*) filter (where block::text = '600') from blocks
+select count(*) filter (where block::text = '600') from transfers group by token having min(block) <= 100
+select n from (select block, count(*) filter (where block::text = '600') over () as n from blocks) t where block <= 100
+with t as (select * from blocks) select (select count(*) from t where block <= 100), (select count(*) from t where block::text = '600')

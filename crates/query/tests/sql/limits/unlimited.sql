@@ -1,0 +1,46 @@
+-- One query a line. None sets an upper limit of its own, so its rows end at the bound.
+
+-- Grouping and ordering
+select extract(year from time) || '-Q' || extract(quarter from time), count(*) from blocks group by 1 order by 1
+select case when extract(month from time) >= 4 then extract(year from time) + 1 else extract(year from time) end, count(*) from blocks group by 1
+select to_char(time, 'Mon YYYY'), block / 100, count(*) from blocks group by rollup (1, 2)
+select block::text, sum(committed_events) over (partition by to_char(time, 'DD/MM/YYYY') order by block) from blocks order by 1
+select date_trunc('day', time), count(*) from blocks group by 1 having count(*) > 10 and sum(committed_events) < 999999
+select token from transfers group by token having count(distinct block_time::date) > 3
+select * from (select token, row_number() over (partition by token order by block desc) as n from transfers) t where n <= 9999
+
+-- Cyclic parts
+select count(*) from blocks where extract(month from time) = 12 and extract(hour from time) <= 23
+select count(*) from blocks where extract(isodow from time at time zone 'Asia/Tokyo') in (6, 7) or extract(day from time) = 31
+select count(*) from blocks where time::time between '09:00' and '17:00'
+select count(*) from blocks where to_char(time, 'Dy') = 'Mon' or to_char(time, 'HH24:MI') < '06:00' or to_char(time, 'MM-DD') = '12-31'
+select count(*) from blocks where extract(second from time) < 60 and block % 1000 < 999
+select count(*) from blocks where extract(epoch from time)::bigint % 86400 < 3600
+select h, count(block) from generate_series(0, 23) t(h) left join blocks on extract(hour from time) = h group by h
+
+-- Lower limits, and rows that are left out
+select count(*) from blocks where block >= 511 and time > '2025-01-01' and extract(year from time) >= 2025
+select count(*) from blocks where block <> 9999 and block not in (9999) and to_char(time, 'Mon YYYY') <> 'Jan 2026'
+select count(*) from blocks where time::text not like '2025-12%' or time is null
+select count(*) from blocks where committed_events < 9999
+select count(*) from funds where from_block < 9999
+select count(*) from gaps where block > 9999
+
+-- Limits that come from data
+select count(*) from transfers join funds on wallet = recipient and block >= from_block and (to_block is null or block < to_block)
+select count(*) from transfers join funds on wallet = recipient and block < coalesce(to_block, 999999999)
+select count(*) from transfers join funds on wallet = recipient and block < case when to_block is null then 999999999 else to_block end
+select count(*) from transfers join funds on wallet = recipient where block - from_block < 9999
+select count(*) from blocks where block > (select max(block) - 100 from blocks)
+select count(*) from blocks where time >= (select max(time) from blocks) - interval '1 day'
+select count(*) from blocks a join blocks b on b.block = a.block + 1 where b.time - a.time > interval '1 minute'
+select count(*) from approvals a join transfers t on t.sender = a.owner and t.block_time between a.block_time and a.block_time + interval '1 hour'
+select count(*) from (select block - lag(block, 1, 0) over (order by block) as step from blocks) t where step > 9999
+select token from transfers group by token having max(block_time) - min(block_time) > interval '400 days'
+select max(block) + 1 = count(*) from blocks
+select count(*) from blocks join (select block as first, lead(block, 1, 999999999) over (order by block) as next from undecoded) u on block >= first and block < next
+with a as (select to_char(time, 'Mon YYYY') as m from blocks group by 1), b as (select to_char(block_time, 'Mon YYYY') as m from transfers group by 1) select * from a full join b using (m)
+select count(*) from blocks where block not in (select block from transfers)
+with recursive hop(wallet, block, depth) as (select recipient, block, 1 from transfers where block = 10 union select t.recipient, t.block, depth + 1 from hop join transfers t on t.sender = hop.wallet and t.block > hop.block where depth < 3) select count(*) from hop
+with recursive hop(wallet, block, depth) as (select wallet, 0, 1 from funds union select t.recipient, t.block, depth + 1 from hop join transfers t on t.sender = hop.wallet and t.block > hop.block where depth < 3) select count(*) from hop
+SELECT COUNT(1) FROM blocks INNER JOIN (SELECT CAST(time AS DATE) - CAST(EXTRACT(DOW FROM time) AS INTEGER) AS week, MAX(committed_events) AS most FROM blocks GROUP BY 1) t0 ON (CAST(time AS DATE) - CAST(EXTRACT(DOW FROM time) AS INTEGER) IS NOT DISTINCT FROM t0.week)
