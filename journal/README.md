@@ -42,6 +42,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
 - [holdings-at-scale](holdings-at-scale.md): folding ahead of W, and which nodes sum a question
 - [undecoded-counts](undecoded-counts.md): keeping counts of undecoded events repeatable as ABIs are added
+- [marks-and-rules](marks-and-rules.md): warnings that no ABI removes, and rules that cost nothing to change
 - [query-bounds](query-bounds.md): finding the limits in a query that reach past W
 - [exact-numbers](exact-numbers.md): 256-bit amounts in SQL with no rounding
 - [distributed-scans](distributed-scans.md): running scans where the data is

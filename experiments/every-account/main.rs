@@ -65,7 +65,7 @@ fn index(sim: &Simulator, view: &State, dictionary: &Dictionary, span: Span) -> 
     let sealed = segment::seal(&blocks, &[], &[segment::Decoder::of(&view.decoders, view.decoders.active)?])?;
     let tokens = dictionary.numbers(sealed.transfers.contracts.iter().copied());
     let clock = ThreadTime::now();
-    let by_fund = holdings::index_segment(view, span, view.decoders.active, &sealed.transfers)?;
+    let by_fund = holdings::index_segment(view, span, view.decoders.active, &sealed.transfers, None)?;
     let first = clock.elapsed();
     let by_account = design::File::of_segment(span.start, &sealed.transfers, &tokens);
     let segment = (sealed.summary, sealed.outcomes[0].decoding(ledger::FileId { epoch: ledger::Epoch(0), seq: 0 }));

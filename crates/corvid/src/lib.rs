@@ -6,6 +6,7 @@ mod checkpoint;
 pub mod fingerprint;
 mod header;
 mod span;
+pub mod token;
 pub mod varint;
 pub mod wire;
 pub mod word;

@@ -46,11 +46,6 @@ impl Amount {
         U256::from_limbs([a, b, c, d])
     }
 
-    /// A count that is kept as an amount.
-    pub(crate) fn as_count(&self) -> u64 {
-        self.0.low_u64()
-    }
-
     #[inline]
     fn absolute(&self) -> Magnitude {
         if self.is_negative() { -*self } else { *self }.0.into_raw()
@@ -78,7 +73,7 @@ impl Amount {
     }
 
     #[inline]
-    fn from_small(value: i128) -> Self {
+    pub(crate) fn from_small(value: i128) -> Self {
         let sign = (value >> 127) as u64;
         Self(Wide::from_limbs([value as u64, (value >> 64) as u64, sign, sign, sign]))
     }

@@ -2,18 +2,85 @@
 
 use crate::Amount;
 use corvid::{Address, B256, Height};
+use ledger::TokenRule;
 use serde::{Deserialize, Serialize};
+use std::ops::Not;
 
-/// What the token list says of a token. It is for display, and never enters a sum.
+/// What the token list says of a token, and its marks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub symbol: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decimals: Option<u8>,
+    /// Unless it is the standard one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule: Option<TokenRule>,
+    #[serde(flatten)]
+    pub marks: Marks,
 }
 
-/// Events through the bound that no ABI explains. They are in no balance, and may have moved one.
+/// Which of the events in [`Warnings`] a token has emitted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub undecoded: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub unexplained: bool,
+}
+
+/// The events through the bound that may have moved a balance, and are in none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warnings {
+    pub undecoded: Undecoded,
+    pub unexplained: Unexplained,
+}
+
+impl Warnings {
+    /// Each of an answer's tokens is counted once.
+    pub(crate) fn count_token(&mut self, marks: Marks) {
+        self.undecoded.tokens += u64::from(marks.undecoded);
+        self.unexplained.tokens += u64::from(marks.unexplained);
+    }
+}
+
+/// Tokens' events that are not on the list of harmless ones, and that the token's rule puts in no balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unexplained {
+    /// How many name one of the answer's wallets.
+    pub wallet_events: u64,
+    /// How many of the answer's tokens have emitted any. Their rows are marked `unexplained`.
+    pub tokens: u64,
+    /// The version of the list of harmless events.
+    pub harmless_version: u64,
+}
+
+impl Default for Unexplained {
+    fn default() -> Self {
+        Self { wallet_events: 0, tokens: 0, harmless_version: corvid::token::HARMLESS_VERSION }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnexplainedEvents {
+    /// In chain order.
+    pub events: Vec<UnexplainedEvent>,
+    /// The cursor of the next page, or `None` after the last.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnexplainedEvent {
+    pub block: Height,
+    pub tx_index: u32,
+    pub event_index: u32,
+    pub tx_hash: B256,
+    pub token: Address,
+    pub topics: Vec<B256>,
+    pub data: alloy_primitives::Bytes,
+}
+
+/// Events that no ABI decodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Undecoded {
     /// How many name one of the answer's wallets in a topic.
@@ -26,7 +93,8 @@ pub struct Undecoded {
 pub struct Balances {
     /// By token, without zero balances.
     pub holdings: Vec<Holding>,
-    pub undecoded: Undecoded,
+    #[serde(flatten)]
+    pub warnings: Warnings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,8 +103,6 @@ pub struct Holding {
     pub amount: Amount,
     #[serde(flatten)]
     pub label: Label,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub undecoded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +111,8 @@ pub struct Statement {
     pub from_block: Height,
     /// By token: those with a balance or a movement.
     pub lines: Vec<StatementLine>,
-    pub undecoded: Undecoded,
+    #[serde(flatten)]
+    pub warnings: Warnings,
 }
 
 /// `opening + in - out + joined - left = closing`.
@@ -66,8 +133,6 @@ pub struct StatementLine {
     pub internal: Amount,
     #[serde(flatten)]
     pub label: Label,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub undecoded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +141,8 @@ pub struct Movements {
     pub movements: Vec<Movement>,
     /// The cursor of the next page, or `None` after the last.
     pub next: Option<String>,
-    pub undecoded: Undecoded,
+    #[serde(flatten)]
+    pub warnings: Warnings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -101,12 +167,13 @@ pub struct Movement {
     pub sender: Option<Address>,
     pub recipient: Option<Address>,
     pub amount: Amount,
+    /// Which item moved, of a token that is not fungible.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<Amount>,
     /// The subject's balance of `token` after this row.
     pub balance: Amount,
     #[serde(flatten)]
     pub label: Label,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub undecoded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +186,8 @@ pub struct Reconciliation {
     pub breaks: Vec<Break>,
     /// Registered funds that were not compared, because the books do not mention them.
     pub not_in_books: Vec<String>,
-    pub undecoded: Undecoded,
+    #[serde(flatten)]
+    pub warnings: Warnings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +209,4 @@ pub struct Break {
     pub difference: Amount,
     #[serde(flatten)]
     pub label: Label,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub undecoded: bool,
 }

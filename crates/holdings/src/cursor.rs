@@ -1,4 +1,4 @@
-//! A place in a list of movements. It holds the whole question, so any node can serve the next page.
+//! A place in a list of movements, or of unexplained events. It holds the whole question, so any node can serve the next page.
 
 use crate::{AsOf, HoldingsError, Subject};
 use alloy_primitives::hex;
@@ -9,13 +9,20 @@ use std::{fmt, str::FromStr};
 
 const FORMAT_VERSION: u8 = 2;
 
+/// The most rows in a page.
+pub const MAX_PAGE_ROWS: usize = 10_000;
+
+/// The most segments whose events one page reads. A page of a quiet fund is cut short there, to bound its time.
+pub const MAX_PAGE_SEGMENTS: usize = 256;
+
 /// Bytes of a hash after the fields, so that a cursor that was cut or mistyped is refused.
 const CHECK_BYTES: usize = 4;
 
 /// To go on, resolve the bound and versions named here, check that the user may see `subject`, and pass it back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
-    pub subject: Subject,
+    /// Only a token's unexplained events can do without one.
+    pub subject: Option<Subject>,
     pub block: Height,
     pub block_hash: B256,
     pub funds: FundsVersion,
@@ -29,14 +36,41 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    /// The start of the movements from `from_block` through the bound, of one token or all.
-    pub fn first(as_of: &AsOf, subject: Subject, from_block: Height, token: Option<Address>) -> Self {
+    /// The start of the rows from `from_block` through the bound, of one token or all.
+    pub fn first(as_of: &AsOf, subject: Option<Subject>, from_block: Height, token: Option<Address>) -> Self {
         let AsOf { block, block_hash, funds, tokens, decoder, .. } = *as_of;
         Self { subject, block, block_hash, funds, tokens, decoder, token, from_block, skip: 0 }
     }
 
+    /// How many rows from `from_block` on make a page of `limit`: those given before, its own, and one that shows
+    /// whether there is another page.
+    pub(crate) fn rows_wanted(&self, as_of: &AsOf, limit: usize) -> Result<usize, HoldingsError> {
+        if !(1..=MAX_PAGE_ROWS).contains(&limit) {
+            return Err(HoldingsError::Invalid(format!("a page has from 1 to {MAX_PAGE_ROWS} rows")));
+        }
+        self.check(as_of)?;
+        Ok((self.skip as usize).saturating_add(limit + 1))
+    }
+
+    /// The page and its `next`, from the first `wanted` rows or more, or from all rows before block `end`.
+    pub(crate) fn page<T>(
+        &self,
+        mut rows: Vec<T>,
+        wanted: usize,
+        end: Height,
+        block_of: impl Fn(&T) -> Height,
+    ) -> (Vec<T>, Option<String>) {
+        let next = match rows.get(wanted - 1).map(&block_of) {
+            Some(block) => Some((block, wanted - 1 - rows.partition_point(|row| block_of(row) < block))),
+            None => (end <= self.block).then_some((end, 0)),
+        };
+        rows.truncate(wanted - 1);
+        let next = next.map(|(from_block, skip)| Self { from_block, skip: skip as u64, ..self.clone() }.to_string());
+        (rows.split_off(rows.len().min(self.skip as usize)), next)
+    }
+
     /// Refuses a bound other than the one that the earlier pages had.
-    pub(crate) fn check(&self, as_of: &AsOf) -> Result<(), HoldingsError> {
+    fn check(&self, as_of: &AsOf) -> Result<(), HoldingsError> {
         if (self.block, self.block_hash, self.funds, self.tokens, self.decoder)
             != (as_of.block, as_of.block_hash, as_of.funds, as_of.tokens, as_of.decoder)
         {
@@ -79,7 +113,7 @@ mod tests {
 
     fn sound() -> Cursor {
         Cursor {
-            subject: Subject::Fund("oak".into()),
+            subject: Some(Subject::Fund("oak".into())),
             block: 9000,
             block_hash: B256::repeat_byte(1),
             funds: FundsVersion(2),
@@ -110,7 +144,7 @@ mod tests {
 
     #[test]
     fn an_oversized_cursor_gets_a_short_refusal() {
-        let endless_name = with_check(&[&[FORMAT_VERSION, 0][..], &[0xff; 9], &[1]].concat());
+        let endless_name = with_check(&[&[FORMAT_VERSION, 1, 0][..], &[0xff; 9], &[1]].concat());
         for text in [endless_name, "01".repeat(1_000_000)] {
             assert!(text.parse::<Cursor>().unwrap_err().to_string().len() < 100);
         }

@@ -18,7 +18,7 @@ pub enum Name {
         since: FundsVersion,
     },
     Wallet(Address),
-    /// Not a holder: its section lists the contracts that emitted undecoded events.
+    /// Not a holder: its section says when each contract first emitted each kind of event that marks an answer.
     Emitters,
 }
 
@@ -66,7 +66,7 @@ impl fmt::Display for Name {
         match self {
             Name::Fund { name, .. } => write!(f, "fund {name}"),
             Name::Wallet(wallet) => write!(f, "wallet {wallet:#x}"),
-            Name::Emitters => f.write_str("the list of undecoded events"),
+            Name::Emitters => f.write_str("the list of tokens' marks"),
         }
     }
 }
@@ -109,9 +109,13 @@ impl Definition {
         Some(Self { name, key, stakes })
     }
 
+    pub fn stakes_on(&self, wallet: Address) -> impl Iterator<Item = &Ownership> {
+        let first = self.stakes.partition_point(|stake| stake.wallet < wallet);
+        self.stakes[first..].iter().take_while(move |stake| stake.wallet == wallet)
+    }
+
     pub fn owns(&self, wallet: Address, block: Height) -> bool {
-        let after = self.stakes.partition_point(|stake| (stake.wallet, stake.from_block) <= (wallet, block));
-        self.stakes[..after].last().is_some_and(|stake| stake.wallet == wallet && stake.covers(block))
+        self.stakes_on(wallet).any(|stake| stake.covers(block))
     }
 }
 

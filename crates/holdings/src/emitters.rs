@@ -1,16 +1,18 @@
-//! Which contracts have emitted undecoded events by a block, at the cost of one probe for each token of an answer.
+//! Which contracts are tokens by a block, and which have emitted events that mark an answer, at a probe for each.
 //!
 //! Every file lists its emitters, and most are not new. So in a large cluster one keeper reads the lists, and tells the
 //! nodes that take questions only the news.
 
 use crate::definition::Name;
+use crate::first_blocks::{Fact, FirstBlocks};
 use crate::gather::{Gatherer, PATIENCE};
 use crate::plan::Detail;
+use crate::posting::Kind;
 use crate::remote::Patience;
 use crate::{AsOf, HoldingsError, keepers, section};
-use corvid::{Address, Height, Span};
+use corvid::{Address, Height, Span, token::Form};
 use foldhash::HashMap;
-use futures::future::{self, BoxFuture, FutureExt, Shared};
+use futures::future::{self, BoxFuture, FutureExt, Shared, TryFutureExt};
 use ledger::{DecoderVersion, IndexEdition, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
@@ -22,10 +24,10 @@ use tokio::task::JoinError;
 /// Decoder versions kept in memory: the active one, and a few older ones that questions name.
 const VERSIONS_KEPT: u64 = 4;
 
-/// For each contract, the first block with an undecoded event.
-type Firsts = HashMap<Address, Height>;
+/// Some facts, each with its first block in some span.
+type Firsts = Vec<(Fact, Height)>;
 
-/// The reply has the contracts whose first undecoded event is in `span`, which is certified.
+/// The reply has the facts whose first block is in `span`, which is certified.
 #[derive(Serialize, Deserialize)]
 pub struct News {
     decoder: DecoderVersion,
@@ -47,18 +49,14 @@ pub struct Emitters {
 /// the map only grows.
 #[derive(Default)]
 struct Version {
-    known: Known,
+    firsts: Arc<FirstBlocks>,
+    /// Every fact from below this block is among them.
+    end: Height,
     /// The last extension that is under way, and the block that it goes up to. Each ends after the one before.
     extending: Option<(Height, Extension)>,
 }
 
-#[derive(Clone, Default)]
-struct Known {
-    end: Height,
-    firsts: Arc<Firsts>,
-}
-
-type Extension = Shared<BoxFuture<'static, Result<Arc<Firsts>, HoldingsError>>>;
+type Extension = Shared<BoxFuture<'static, Result<(), HoldingsError>>>;
 
 /// For whom the list is wanted.
 #[derive(Clone, Copy, PartialEq)]
@@ -68,19 +66,20 @@ enum Asker {
     OtherNode,
 }
 
-/// The contracts that had emitted undecoded events by one block.
+/// What contracts had emitted by one block.
 #[derive(Clone)]
 pub struct Emitted {
     /// It may reach further than `certified_end`, and there be of another branch than the question's.
-    certified: Arc<Firsts>,
+    certified: Arc<FirstBlocks>,
     certified_end: Height,
-    above_watermark: Arc<Firsts>,
+    above_watermark: Arc<HashMap<Fact, Height>>,
 }
 
 impl Emitted {
-    pub fn by(&self, contract: &Address) -> bool {
-        self.certified.get(contract).is_some_and(|&first| first < self.certified_end)
-            || self.above_watermark.contains_key(contract)
+    pub fn first(&self, contract: &Address, kind: Kind, form: Form) -> Option<Height> {
+        let fact = Fact::new(contract, kind, form);
+        let certified = self.certified.get(fact).filter(|&first| first < self.certified_end);
+        certified.or_else(|| self.above_watermark.get(&fact).copied())
     }
 }
 
@@ -96,12 +95,12 @@ impl Emitters {
             self.known_through(as_of.decoder, as_of.view.index_edition, certified_end, Asker::Question),
             read(&self.gatherer, &as_of.view, as_of.decoder, Span::new(certified_end, as_of.block + 1)),
         )?;
-        Ok(Emitted { certified, certified_end, above_watermark: Arc::new(above_watermark) })
+        Ok(Emitted { certified, certified_end, above_watermark: Arc::new(above_watermark.into_iter().collect()) })
     }
 
     pub async fn serve(&self, News { decoder, span, edition }: News) -> Result<Firsts, HoldingsError> {
         let firsts = self.known_through(decoder, edition, span.end, Asker::OtherNode).await?;
-        let news = move || firsts.iter().filter(|(_, first)| span.contains(**first)).map(|(&a, &b)| (a, b)).collect();
+        let news = move || firsts.iter().filter(|(_, first)| span.contains(*first)).collect();
         Ok(blocking(news).await)
     }
 
@@ -117,7 +116,7 @@ impl Emitters {
                 .known_through(view.decoders.active, view.index_edition, view.log.watermark_end(), Asker::Question)
                 .await
         {
-            tracing::debug!(%error, "the undecoded events are left to the first question");
+            tracing::debug!(%error, "the list of emitters is left to the first question");
         }
     }
 
@@ -127,49 +126,52 @@ impl Emitters {
         edition: IndexEdition,
         end: Height,
         asker: Asker,
-    ) -> Result<Arc<Firsts>, HoldingsError> {
+    ) -> Result<Arc<FirstBlocks>, HoldingsError> {
         let view = keepers::view_for(&self.gatherer.remote, end, decoder, edition).await?;
+        let version = self.versions.get_with((decoder, view.index_edition), Arc::default);
         let not_ready = |_| HoldingsError::NotReady(Name::Emitters.to_string());
-        let firsts = async {
-            match self.reach(view.clone(), decoder, end, asker).await {
+        let reached = async {
+            match self.reach(&version, view.clone(), decoder, end, asker).await {
                 // What could not be read may lie above `end`.
-                Err(HoldingsError::Unavailable(_)) => self.reach_alone(&view, decoder, end).await,
+                Err(HoldingsError::Unavailable(_)) => self.reach_alone(&version, &view, decoder, end).await,
                 result => result,
             }
         };
-        tokio::time::timeout(PATIENCE, firsts).await.map_err(not_ready)?
+        tokio::time::timeout(PATIENCE, reached).await.map_err(not_ready)??;
+        Ok(version.lock().firsts.clone())
     }
 
     /// Reads the blocks below `end` that are not known, and no others, whoever else is reading them.
     async fn reach_alone(
         &self,
+        version: &Mutex<Version>,
         view: &View,
         decoder: DecoderVersion,
         end: Height,
-    ) -> Result<Arc<Firsts>, HoldingsError> {
-        let version = self.versions.get_with((decoder, view.index_edition), Arc::default);
-        let known = version.lock().known.clone();
-        let news = read(&self.gatherer, view, decoder, Span::new(known.end.min(end), end)).await?;
-        let firsts = Ok(blocking(move || with_news(known.firsts, news)).await);
-        version.lock().finish(end, &firsts);
-        firsts
+    ) -> Result<(), HoldingsError> {
+        let (start, firsts) = {
+            let version = version.lock();
+            (version.end.min(end), version.firsts.clone())
+        };
+        add(firsts, read(&self.gatherer, view, decoder, Span::new(start, end)).await?).await;
+        version.lock().finish(end, true);
+        Ok(())
     }
 
     /// Starts to read the blocks below `end` that nobody is reading yet. It does not wait for earlier reads to end,
     /// because during backfill nearly every question at W finds one under way.
     fn reach(
         &self,
+        shared: &Arc<Mutex<Version>>,
         view: View,
         decoder: DecoderVersion,
         end: Height,
         asker: Asker,
-    ) -> BoxFuture<'static, Result<Arc<Firsts>, HoldingsError>> {
-        let shared = self.versions.get_with((decoder, view.index_edition), Arc::default);
+    ) -> BoxFuture<'static, Result<(), HoldingsError>> {
         let mut version = shared.lock();
-        let known = future::ready(Ok(version.known.firsts.clone())).boxed();
         let (start, before) = match &version.extending {
-            Some((start, extension)) if version.known.end < end => (*start, extension.clone().boxed()),
-            _ => (version.known.end, known),
+            Some((start, extension)) if version.end < end => (*start, extension.clone().boxed()),
+            _ => (version.end, future::ok(()).boxed()),
         };
         if end <= start {
             return before;
@@ -177,15 +179,12 @@ impl Emitters {
         // Going on to W spares the questions that follow. An older version is scanned, so it goes no further than asked.
         let span = Span::new(start, if decoder == view.decoders.active { view.log.watermark_end() } else { end });
         let (news, shared) = (news(self.gatherer.clone(), view, decoder, span, asker), shared.clone());
+        let firsts = version.firsts.clone();
         // In a task, since it must go on if this question is given up.
         let task = tokio::spawn(async move {
-            let firsts = async {
-                let (firsts, news) = futures::try_join!(before, news)?;
-                Ok(blocking(move || with_news(firsts, news)).await)
-            };
-            let firsts = firsts.await;
-            shared.lock().finish(span.end, &firsts);
-            firsts
+            let result = futures::try_join!(before, news.and_then(|news| add(firsts, news).map(Ok))).map(drop);
+            shared.lock().finish(span.end, result.is_ok());
+            result
         });
         let ended = |task: Result<_, JoinError>| task.map_err(|error| HoldingsError::Unavailable(error.to_string()))?;
         version.extending.insert((span.end, task.map(ended).boxed().shared())).1.clone().boxed()
@@ -194,26 +193,19 @@ impl Emitters {
 
 impl Version {
     /// A failure ends the extensions behind it too, so the next question starts again from what is known.
-    fn finish(&mut self, end: Height, result: &Result<Arc<Firsts>, HoldingsError>) {
-        match result {
-            Ok(firsts) if self.known.end < end => self.known = Known { end, firsts: firsts.clone() },
-            Ok(_) => {}
-            Err(_) => self.extending = None,
+    fn finish(&mut self, end: Height, is_done: bool) {
+        if is_done {
+            self.end = self.end.max(end);
         }
-        self.extending.take_if(|(last_end, _)| *last_end <= self.known.end);
+        self.extending.take_if(|(last_end, _)| !is_done || *last_end <= self.end);
     }
 }
 
-/// `news` is of the blocks that follow those of `firsts`.
-fn with_news(mut firsts: Arc<Firsts>, mut news: Firsts) -> Arc<Firsts> {
-    news.retain(|contract, _| !firsts.contains_key(contract));
-    if !news.is_empty() {
-        Arc::make_mut(&mut firsts).extend(news);
-    }
-    firsts
+async fn add(firsts: Arc<FirstBlocks>, news: Firsts) {
+    blocking(move || news.into_iter().for_each(|(fact, block)| _ = firsts.note(fact, block))).await
 }
 
-/// At least the contracts whose first undecoded event is in `span`.
+/// At least the facts whose first block is in `span`.
 async fn news(
     gatherer: Arc<Gatherer>,
     view: View,
@@ -227,7 +219,7 @@ async fn news(
     gatherer.remote.call_or(keeper, || News { decoder, span, edition: view.index_edition }, patience, here).await
 }
 
-/// Every emitter in `span`, with its first block there.
+/// The facts that the index lists for `span`, each with its first block there.
 async fn read(
     gatherer: &Arc<Gatherer>,
     view: &View,
@@ -242,7 +234,9 @@ async fn read(
     blocking(move || {
         let mut firsts = Firsts::default();
         section::merge(&pieces, |contract, postings| {
-            firsts.extend(postings.iter().map(|posting| (contract, posting.source)).min());
+            postings.sort_unstable();
+            postings.dedup_by_key(|posting| (posting.kind, posting.form));
+            firsts.extend(postings.iter().map(|posting| (Fact::of(&contract, posting), posting.source)));
         })?;
         Ok(firsts)
     })

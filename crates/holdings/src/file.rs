@@ -6,7 +6,7 @@ use bytes::Bytes;
 use std::ops::Range;
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"LPH\x01";
+const MAGIC: [u8; 4] = *b"LPH\x02";
 const HEADER_BYTES: usize = 8;
 
 /// A key, and the offset at which its section ends.
@@ -68,8 +68,9 @@ impl Head {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::section::{Kind, Piece, Posting, SectionWriter, merge};
-    use corvid::{Address, Span, U256};
+    use crate::posting::{Kind, Posting};
+    use crate::section::{Piece, SectionWriter, merge};
+    use corvid::{Address, Span, U256, token::Form};
     use proptest::{collection::vec, prelude::*};
 
     const KEYS: [Key; 2] = [3, 8];
@@ -77,7 +78,8 @@ mod tests {
     fn sound() -> Vec<u8> {
         let mut writer = SectionWriter::new(1000);
         for (token, kind, effective, amount) in [(1, Kind::In, 1200, U256::MAX), (2, Kind::Left, 9000, U256::from(7))] {
-            let posting = Posting { kind, source: 1200, effective, amount: amount.into() };
+            let posting =
+                Posting { kind, form: Form::Wrapping, source: 1200, effective, amount: amount.into(), count: -3 };
             writer.push(Address::repeat_byte(token), [posting].into_iter());
         }
         let section = writer.finish();

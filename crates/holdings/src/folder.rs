@@ -154,7 +154,7 @@ impl Folder {
         let (segment, decoder) = (&view.log.segments[&span.start], view.decoders.active);
         let transfers = scan::transfers(&*self.store, view, segment, decoder, span, None).await?;
         let view = view.clone();
-        let indexed = blocking(move || index_segment(&view, span, decoder, &transfers)).await?;
+        let indexed = blocking(move || index_segment(&view, span, decoder, &transfers, None)).await?;
         let name = grant.next_name();
         let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await?;
         Ok((files, IndexWork::Segment(indexed.entry(name))))

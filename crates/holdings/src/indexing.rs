@@ -2,6 +2,8 @@
 
 use crate::definition::{Definition, Name, whole_registry};
 use crate::file::{self, Head};
+use crate::first_blocks::FirstBlocks;
+use crate::posting::Kind;
 use crate::roster::Roster;
 use crate::section::{Malformed, Piece};
 use bytes::Bytes;
@@ -33,18 +35,20 @@ pub struct IndexMismatch(pub Span);
 
 /// Indexes all of a segment's transfers for every fund that `view` has. Pure CPU.
 ///
-/// `decoder` is the version that `transfers` come from. Another may have taken over in `view` since.
+/// `decoder` is the version that `transfers` come from. Another may have taken over in `view` since. Only signed
+/// blocks may come with `earlier`, which remembers their contracts so that later files need not list them again.
 pub fn index_segment(
     view: &State,
     span: Span,
     decoder: DecoderVersion,
     transfers: &Transfers,
+    earlier: Option<&FirstBlocks>,
 ) -> Result<Indexed, IndexMismatch> {
     let roster = roster_of(&view.funds, view.funds.version);
     let touches = roster.touches(transfers);
     let keys = roster.definitions.iter().map(|definition| definition.key);
-    let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches)).collect::<Vec<_>>());
-    check(&roster, span, &bytes, |sections| roster.agrees(sections, transfers, &touches))?;
+    let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches, earlier)).collect::<Vec<_>>());
+    check(&roster, span, &bytes, |sections| roster.agrees(sections, &touches))?;
     Ok(Indexed { bytes, funds: view.funds.version, decoder })
 }
 
@@ -61,8 +65,9 @@ pub fn audit_segment(
     let Some(index) = &segment.index else { return Ok(()) };
     let roster = roster_of(&view.funds, index.funds);
     check(&roster, segment.span(), bytes, |sections| {
-        Ok(roster.agrees(sections, transfers, &roster.touches(transfers))?
-            && (decoder != index.decoder || roster.counts_agree(sections, transfers)?))
+        let is_checked = |kind| kind != Kind::Undecoded || decoder == index.decoder;
+        Ok(roster.agrees(sections, &roster.touches(transfers))?
+            && roster.marks_agree(sections, transfers, is_checked)?)
     })
 }
 

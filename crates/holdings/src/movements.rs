@@ -1,36 +1,27 @@
 //! Pages of movements. The index gives the balances and says where to look, and the stored events give the rows.
 
+use crate::cursor::MAX_PAGE_SEGMENTS;
 use crate::definition::Definition;
-use crate::plan::Detail;
-use crate::scan;
-use crate::section::{self, Kind, Malformed, Piece, Posting};
-use crate::service::label;
+use crate::legs::Legs;
+use crate::posting::{Kind, Posting};
+use crate::section::{Malformed, Piece};
+use crate::tokens::Tokens;
 use crate::totals::Totals;
-use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements, Undecoded};
+use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements};
 use corvid::{Address, Height, Position, Span, U256};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use ledger::Segment;
+use ledger::{Segment, TokenRule};
 use segment::{Reader, WholeTransfer};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use store::blocking;
 
-/// The most rows in a page of movements.
-pub const MAX_PAGE_ROWS: usize = 10_000;
-
-/// The most segments whose legs are fetched at once. The number starts at one and doubles, so a busy fund reads few.
-/// It starts again after a quiet stretch longer than this, since the next is likely to be as long.
-const MAX_WINDOW_SEGMENTS: usize = 32;
-
-/// The most segments whose events one page reads. A page of a quiet fund is cut short there, to bound its time.
-const MAX_PAGE_SEGMENTS: usize = 256;
-
 const SEGMENTS_AT_ONCE: usize = 8;
 
 /// What the index says of the blocks that a page may reach.
-#[derive(Default)]
 struct Outline {
+    tokens: Tokens,
     /// The page's first block, and the end of those outlined so far.
     span: Span,
     token: Option<Address>,
@@ -43,23 +34,21 @@ struct Outline {
 }
 
 impl Outline {
-    fn postings(&self, pieces: &[Piece], mut each: impl FnMut(Address, &Posting)) -> Result<(), Malformed> {
-        let only = self.token;
-        section::merge(pieces, |token, postings| {
-            let wanted = postings.iter().filter(|posting| posting.kind != Kind::Undecoded);
-            wanted.filter(|_| only.is_none_or(|only| only == token)).for_each(|posting| each(token, posting));
-        })
-    }
-
     /// Takes in pieces that end at `end`. They may be sums only if they lie before the page.
     fn add(mut self, pieces: &[Piece], end: Height) -> Result<Self, Malformed> {
-        let only = Outline { token: self.token, ..Outline::default() };
-        only.postings(pieces, |token, posting| match posting.kind {
-            _ if posting.effective < self.span.start => *self.balances.entry(token).or_default() += posting.change(),
-            kind if kind.is_transfer() => {
-                self.transfers.entry(posting.source).or_default().push(posting.amount.as_word())
+        let Self { tokens, span, token: only, balances, transfers, carried } = &mut self;
+        tokens.merge(pieces, |token, rule, postings| {
+            for posting in postings.iter().filter(|posting| is_wanted(*only, token, posting)) {
+                match posting.kind {
+                    _ if posting.effective < span.start => {
+                        *balances.entry(token).or_default() += posting.change_under(rule)
+                    }
+                    kind if kind.is_transfer() => {
+                        transfers.entry(posting.source).or_default().push(posting.amount.as_word())
+                    }
+                    kind => *carried.entry((posting.effective, kind, token)).or_default() += posting.size_under(rule),
+                }
             }
-            kind => *self.carried.entry((posting.effective, kind, token)).or_default() += posting.amount,
         })?;
         self.span.end = end;
         Ok(self)
@@ -79,71 +68,50 @@ impl Outline {
     }
 }
 
+fn is_wanted(only: Option<Address>, token: Address, posting: &Posting) -> bool {
+    !posting.kind.is_count() && only.is_none_or(|only| only == token)
+}
+
 impl Holdings {
     /// Up to `limit` movements, from [`Cursor::first`] or from a page's `next`. A page may be short and not the last.
     pub async fn movements(&self, as_of: &AsOf, cursor: &Cursor, limit: usize) -> Result<Movements, HoldingsError> {
-        if !(1..=MAX_PAGE_ROWS).contains(&limit) {
-            return Err(HoldingsError::Invalid(format!("a page has from 1 to {MAX_PAGE_ROWS} rows")));
-        }
-        cursor.check(as_of)?;
-        let definition = self.definition(as_of, &cursor.subject).await?;
-        let skip = usize::try_from(cursor.skip).unwrap_or(usize::MAX);
-        // One row more than the page shows whether there is another page.
-        let wanted = skip.saturating_add(limit + 1);
-        let outline = self.outline(as_of, &definition, cursor, limit).await?;
+        let wanted = cursor.rows_wanted(as_of, limit)?;
+        let subject =
+            cursor.subject.as_ref().ok_or_else(|| HoldingsError::Invalid("name a fund or a wallet".into()))?;
+        let (definition, tokens) = futures::try_join!(self.definition(as_of, subject), self.tokens(as_of))?;
+        let outline = self.outline(as_of, &definition, &tokens, cursor, limit).await?;
         let end = outline.span.end;
-        let mut rows = self.rows(as_of, &definition, outline, wanted).await?;
-        let next = match rows.get(wanted - 1).map(|row| row.block) {
-            Some(block) => Some((block, wanted - 1 - rows.partition_point(|row| row.block < block))),
-            None => (end <= as_of.block).then_some((end, 0)),
-        };
-        rows.truncate(wanted - 1);
-        let mut movements = rows.split_off(skip.min(rows.len()));
-        movements.iter_mut().for_each(|row| row.label = label(as_of, &row.token));
+        let rows = self.rows(as_of, &definition, outline, wanted).await?;
+        let (mut movements, next) = cursor.page(rows, wanted, end, |row| row.block);
+        movements.iter_mut().for_each(|row| row.label = tokens.label(&row.token));
 
-        let pieces = self.pieces_below(as_of, &definition, as_of.block + 1).await?;
-        let block = as_of.block;
-        let wallet_events = blocking(move || Totals::at(&pieces, block)).await?.undecoded_events;
-        let emitted = self.emitters.at(as_of).await?;
-        movements.iter_mut().for_each(|row| row.undecoded = emitted.by(&row.token));
-        let tokens = movements.iter().filter(|row| row.undecoded).map(|row| row.token).unique().count() as u64;
-        let next =
-            next.map(|(from_block, skip)| Cursor { from_block, skip: skip as u64, ..cursor.clone() }.to_string());
-        Ok(Movements { movements, next, undecoded: Undecoded { wallet_events, tokens } })
+        let (pieces, block) = (self.pieces_below(as_of, &definition, as_of.block + 1).await?, as_of.block);
+        let mut warnings = blocking(move || Totals::at(&tokens, &pieces, block)).await?.warnings;
+        movements.iter().unique_by(|row| row.token).for_each(|row| warnings.count_token(row.label.marks));
+        Ok(Movements { movements, next, warnings })
     }
 
     async fn outline(
         &self,
         as_of: &AsOf,
         definition: &Arc<Definition>,
+        tokens: &Tokens,
         cursor: &Cursor,
         limit: usize,
     ) -> Result<Outline, HoldingsError> {
-        let (start, end) = (cursor.from_block, as_of.block + 1);
-        let outline = Outline { span: Span::new(start, start), token: cursor.token, ..Outline::default() };
+        let (start, token, (balances, transfers, carried)) = (cursor.from_block, cursor.token, Default::default());
+        let outline =
+            Outline { tokens: tokens.clone(), span: Span::new(start, start), token, balances, transfers, carried };
         let before = self.pieces_below(as_of, definition, start).await?;
         let mut outline = blocking(move || outline.add(&before, start)).await?;
-        let mut width = 1;
-        while outline.span.end < end
-            && !outline.cut_after(limit)
+        let mut legs = Legs { holdings: self, as_of, definition, tokens, end: start, width: 1 };
+        while !outline.cut_after(limit)
             && active_segments(as_of, &outline).len() < MAX_PAGE_SEGMENTS
+            && let Some(pieces) = legs.next(move |of, posting| is_wanted(token, of, posting)).await?
         {
-            // Sums keep their first block, so a quiet stretch of any length is crossed in one step.
-            let ahead = self.pieces(as_of, definition, Span::new(outline.span.end, end)).await?;
-            let (only, mut next) = (Outline { token: cursor.token, ..Outline::default() }, end);
-            let next =
-                blocking(move || only.postings(&ahead, |_, posting| next = next.min(posting.source)).map(|()| next));
-            let mut window = Span::new(next.await?, end);
-            if as_of.view.log.segments_in(Span::new(outline.span.end, window.start)).nth(MAX_WINDOW_SEGMENTS).is_some()
-            {
-                width = 1;
-            }
-            window.end = as_of.view.log.segments_in(window).nth(width).map_or(end, |beyond| beyond.span().start);
-            let legs = self.gatherer.pieces(&as_of.view, definition, as_of.decoder, window, Detail::Legs).await?;
-            outline = blocking(move || outline.add(&legs, window.end)).await?;
-            width = MAX_WINDOW_SEGMENTS.min(width * 2);
+            let end = legs.end;
+            outline = blocking(move || outline.add(&pieces, end)).await?;
         }
-        outline.cut_after(limit);
         Ok(outline)
     }
 
@@ -191,9 +159,10 @@ impl Holdings {
     ) -> Result<Vec<Movement>, HoldingsError> {
         let blocks = outline.transfers.range(span.heights());
         let wanted = blocks.flat_map(|(&block, amounts)| amounts.iter().map(move |&amount| (block, amount))).collect();
-        let decoder = scan::decoder(&as_of.view, as_of.decoder)?;
-        let found = Reader::new(&*self.store, &as_of.view, segment).transfers_of(&decoder, wanted).await?;
-        let movement = |WholeTransfer { position, tx_hash, token, sender, recipient, amount }| {
+        let found = Reader::new(&*self.store, &as_of.view, segment).transfers_of(wanted).await?;
+        let movement = |WholeTransfer { position, tx_hash, token, form, sender, recipient, amount }| {
+            let rule = Some(outline.tokens.rule(&token)).filter(|rule| rule.counts(form))?;
+            let token_id = (rule == TokenRule::NonFungible).then_some(amount.into());
             let Position { block, tx_index, event_index } = position;
             let kind = match (definition.owns(sender, block), definition.owns(recipient, block)) {
                 (true, true) => MovementKind::Internal,
@@ -209,7 +178,8 @@ impl Holdings {
                 tx_hash,
                 sender,
                 recipient,
-                ..row(block, kind, token, amount.into())
+                token_id,
+                ..row(block, kind, token, token_id.map_or(amount.into(), |_| Amount::ONE))
             })
         };
         let found = found.into_iter().filter(|transfer| outline.token.is_none_or(|only| only == transfer.token));
@@ -240,8 +210,8 @@ fn row(block: Height, kind: MovementKind, token: Address, amount: Amount) -> Mov
         sender: None,
         recipient: None,
         amount,
+        token_id: None,
         balance: Amount::ZERO,
         label: Label::default(),
-        undecoded: false,
     }
 }

@@ -1,12 +1,11 @@
 //! Compares books with the chain.
 
 use crate::definition::Name;
-use crate::emitters::Emitted;
 use crate::keepers;
 use crate::section::rank;
-use crate::service::label;
+use crate::tokens::Tokens;
 use crate::totals::Totals;
-use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Reconciliation, Subject};
+use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Marks, Reconciliation, Subject, Warnings};
 use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
@@ -32,8 +31,9 @@ pub struct Books {
 struct Compared {
     matched: u64,
     breaks: Vec<Break>,
-    undecoded_events: u64,
-    undecoded_tokens: Vec<Address>,
+    /// Of its wallets only, since funds share tokens.
+    warnings: Warnings,
+    marked: Vec<(Address, Marks)>,
 }
 
 impl Holdings {
@@ -44,17 +44,17 @@ impl Holdings {
         let not_in_books = unlisted.map(|(name, _)| name.to_owned()).collect();
         let names = books.funds.keys().map(|name| Name::of(&Subject::Fund(name.clone()), registry, as_of.funds));
         let definitions = self.gatherer.define(&as_of.view, names.collect::<Result<_, _>>()?).await?;
-        let emitted = self.emitters.at(as_of).await?;
+        let tokens = self.tokens(as_of).await?;
 
         // In the order of their keys, a batch's sections lie side by side in every file.
         let funds = definitions.into_iter().zip(books.funds).sorted_unstable_by_key(|(definition, _)| definition.key);
         let batches: Vec<(Vec<_>, Vec<_>)> = funds.chunks(FUNDS_PER_BATCH).into_iter().map(Iterator::unzip).collect();
         let compare_batch = |(definitions, books): (Vec<_>, Vec<(String, Vec<_>)>)| {
-            let (as_of, block, emitted) = (as_of.clone(), as_of.block, emitted.clone());
+            let (block, tokens) = (as_of.block, tokens.clone());
             async move {
-                let pieces = self.openings.pieces(&as_of, &definitions, block + 1).await?;
+                let pieces = self.openings.pieces(as_of, &definitions, block + 1).await?;
                 let compare = move |(pieces, (fund, books)): (Vec<_>, (String, Vec<_>))| {
-                    let compared = compare(&as_of, &emitted, &fund, &books, Totals::at(&pieces, block)?);
+                    let compared = compare(&tokens, &fund, &books, Totals::at(&tokens, &pieces, block)?);
                     Ok::<_, HoldingsError>((fund, compared))
                 };
                 blocking(|| pieces.into_iter().zip(books).map(compare).collect::<Result<Vec<_>, _>>()).await
@@ -68,8 +68,8 @@ impl Holdings {
     }
 }
 
-fn compare(as_of: &AsOf, emitted: &Emitted, fund: &str, books: &[(Address, Amount)], chain: Totals) -> Compared {
-    let mut compared = Compared { undecoded_events: chain.undecoded_events, ..Compared::default() };
+fn compare(tokens: &Tokens, fund: &str, books: &[(Address, Amount)], chain: Totals) -> Compared {
+    let mut compared = Compared { warnings: chain.warnings, ..Compared::default() };
     for pair in books.iter().copied().merge_join_by(chain.balances, |books, chain| rank(&books.0).cmp(&rank(&chain.0)))
     {
         let (token, kind, books, chain) = match pair {
@@ -77,13 +77,13 @@ fn compare(as_of: &AsOf, emitted: &Emitted, fund: &str, books: &[(Address, Amoun
             EitherOrBoth::Left((token, books)) => (token, BreakKind::OnlyInBooks, books, Amount::ZERO),
             EitherOrBoth::Right((token, chain)) => (token, BreakKind::OnlyOnChain, Amount::ZERO, chain),
         };
-        let undecoded = emitted.by(&token);
-        compared.undecoded_tokens.extend(undecoded.then_some(token));
+        let marks = tokens.marks(&token);
+        compared.marked.extend((marks != Marks::default()).then_some((token, marks)));
         if books == chain {
             compared.matched += 1;
         } else {
-            let (fund, difference, label) = (fund.to_owned(), books - chain, label(as_of, &token));
-            compared.breaks.push(Break { fund, token, kind, books, chain, difference, label, undecoded });
+            let (fund, difference, label) = (fund.to_owned(), books - chain, tokens.label(&token));
+            compared.breaks.push(Break { fund, token, kind, books, chain, difference, label });
         }
     }
     compared
@@ -92,12 +92,15 @@ fn compare(as_of: &AsOf, emitted: &Emitted, fund: &str, books: &[(Address, Amoun
 fn report(mut funds: Vec<(String, Compared)>, not_in_books: Vec<String>) -> Reconciliation {
     funds.sort_unstable_by(|a, b| a.0.cmp(&b.0));
     let all = || funds.iter().map(|(_, compared)| compared);
-    let tokens: foldhash::HashSet<&Address> = all().flat_map(|fund| &fund.undecoded_tokens).collect();
-    let wallet_events = all().map(|fund| fund.undecoded_events).sum();
+    let mut warnings = Warnings::default();
+    let marked: foldhash::HashMap<Address, Marks> = all().flat_map(|fund| fund.marked.iter().copied()).collect();
+    marked.into_values().for_each(|marks| warnings.count_token(marks));
+    warnings.undecoded.wallet_events = all().map(|fund| fund.warnings.undecoded.wallet_events).sum();
+    warnings.unexplained.wallet_events = all().map(|fund| fund.warnings.unexplained.wallet_events).sum();
     Reconciliation {
         funds: funds.len() as u64,
         matched: all().map(|fund| fund.matched).sum(),
-        undecoded: crate::Undecoded { wallet_events, tokens: tokens.len() as u64 },
+        warnings,
         breaks: funds.into_iter().flat_map(|(_, compared)| compared.breaks).collect(),
         not_in_books,
     }

@@ -3,10 +3,13 @@
 use crate::Amount;
 use crate::claims::{Claim, Claims};
 use crate::definition::{Definition, Name};
-use crate::section::{self, Kind, Malformed, Piece, Posting, SectionWriter, rank};
+use crate::first_blocks::FirstBlocks;
+use crate::marks::{self, Mark};
+use crate::posting::{Kind, Posting};
+use crate::section::{self, Malformed, Piece, SectionWriter, rank};
 use bytes::Bytes;
-use corvid::{Address, Height, Span};
-use foldhash::{HashSet, quality::FixedState};
+use corvid::{Address, Height, Span, token::Form};
+use foldhash::quality::FixedState;
 use itertools::Itertools;
 use segment::Transfers;
 use std::hash::BuildHasher;
@@ -20,7 +23,8 @@ pub struct Roster {
 
 /// A transfer that touches a claimed wallet, with the claims on its two sides.
 pub struct Touch<'a> {
-    token: u32,
+    token: Address,
+    form: Form,
     block: Height,
     amount: Amount,
     sender: &'a [Claim],
@@ -44,7 +48,7 @@ impl Roster {
         self.definitions.iter().position(|definition| definition.name == Name::Emitters).map(|nth| nth as u32)
     }
 
-    /// By token, and then in chain order.
+    /// By token.
     pub fn touches(&self, transfers: &Transfers) -> Vec<Touch<'_>> {
         // Few accounts are claimed, and small numbers for them fit the processor's cache where slices would not.
         let mut claimed: Vec<&[Claim]> = vec![&[]];
@@ -64,25 +68,40 @@ impl Roster {
         let touch = |place: u64| {
             let row = &transfers.rows[place as u32 as usize];
             let [sender, recipient] = [row.sender, row.recipient].map(|id| claimed[numbers[id as usize] as usize]);
-            Touch { token: row.token, block: row.position.block, amount: row.amount.into(), sender, recipient }
+            let (token, block) = (transfers.contracts[row.token as usize], row.position.block);
+            Touch { token, form: Form::Transfer, block, amount: row.amount.into(), sender, recipient }
         };
-        order.into_iter().map(touch).collect()
+        let irregular = transfers.irregular.iter().filter_map(|event| {
+            let &(sender, recipient, value) = event.movement.as_deref()?;
+            let (token, form, block) = (event.contract, event.form, event.position.block);
+            let [sender, recipient] = [sender, recipient].map(|party| self.claims.on(&party));
+            let touch = || Touch { token, form, block, amount: value.into(), sender, recipient };
+            (sender.len() + recipient.len() > 0).then(touch)
+        });
+        let irregular = irregular.sorted_by_key(|touch| rank(&touch.token));
+        order.into_iter().map(touch).merge_by(irregular, |a, b| rank(&a.token) <= rank(&b.token)).collect()
     }
 
     /// A section for each definition, with a posting for every leg. `span` holds all of `transfers`.
-    pub fn sections(&self, span: Span, transfers: &Transfers, touches: &[Touch<'_>]) -> Vec<Bytes> {
-        let undecoded = self.draft_undecoded(transfers);
-        let undecoded = undecoded.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, same));
-        let touches = touches.chunk_by(|a, b| a.token == b.token);
-        let touches = touches.map(|same| (transfers.contracts[same[0].token as usize], same));
+    pub fn sections(
+        &self,
+        span: Span,
+        transfers: &Transfers,
+        touches: &[Touch<'_>],
+        earlier: Option<&FirstBlocks>,
+    ) -> Vec<Bytes> {
+        let mut marks = self.marks(transfers, earlier);
+        marks.sort_by_cached_key(|(contract, ..)| rank(contract));
+        let marks = marks.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, same));
+        let touches = touches.chunk_by(|a, b| a.token == b.token).map(|same| (same[0].token, same));
         let mut writers: Vec<_> = self.definitions.iter().map(|_| SectionWriter::new(span.start)).collect();
         let (mut drafts, mut order) = (Vec::<Draft>::new(), Vec::<u64>::new());
-        for either in touches.merge_join_by(undecoded, |a, b| rank(&a.0).cmp(&rank(&b.0))) {
+        for either in touches.merge_join_by(marks, |a, b| rank(&a.0).cmp(&rank(&b.0))) {
             let token = either.as_ref().map_any(|left| left.0, |right| right.0).into_left();
-            let (touches, undecoded) = either.map_any(|left| left.1, |right| right.1).or_default();
+            let (touches, marks) = either.map_any(|left| left.1, |right| right.1).or_default();
             drafts.clear();
             touches.iter().for_each(|touch| touch.draft(&mut drafts));
-            drafts.extend(undecoded.iter().map(|(_, draft)| *draft));
+            drafts.extend(marks.iter().map(|&(_, definition, posting)| (definition, posting)));
             order.clear();
             order.extend((0..).zip(&drafts).map(|(nth, draft)| u64::from(draft.0) << 32 | nth));
             order.sort_unstable();
@@ -94,40 +113,26 @@ impl Roster {
         writers.into_iter().map(SectionWriter::finish).collect()
     }
 
-    /// Counts an event once for each definition that has one of its parties then or later. The result is by token.
-    ///
-    /// Answers give only a holder's total, so all of its counts stand under the zero address.
-    fn draft_undecoded(&self, transfers: &Transfers) -> Vec<(Address, Draft)> {
-        let (emitters, mut seen) = (self.emitters(), HashSet::default());
-        let (mut drafts, mut owners) = (Vec::new(), Vec::new());
-        for event in &transfers.undecoded {
-            let source = event.position.block;
-            let claims = event.parties.iter().flatten().flat_map(|party| self.claims.on(party));
-            let claims = claims.filter(|claim| source < claim.blocks.end);
-            owners.extend(claims.map(|claim| (claim.definition, source.max(claim.blocks.start))));
-            owners.sort_unstable();
-            owners.dedup_by_key(|&mut (definition, _)| definition);
-            let count = |effective| Posting { kind: Kind::Undecoded, source, effective, amount: Amount::ONE };
-            drafts.extend(owners.drain(..).map(|(owner, effective)| (Address::ZERO, (owner, count(effective)))));
-            let emitters = emitters.filter(|_| seen.insert(event.contract));
-            drafts.extend(emitters.map(|emitters| (event.contract, (emitters, count(source)))));
-        }
-        drafts.sort_by_cached_key(|(contract, _)| rank(contract));
-        drafts
+    fn marks(&self, transfers: &Transfers, earlier: Option<&FirstBlocks>) -> Vec<Mark> {
+        let mut marks = marks::of_wallets(&self.claims, transfers);
+        marks.extend(self.emitters().into_iter().flat_map(|emitters| marks::of_emitters(emitters, transfers, earlier)));
+        marks
     }
 
     /// Whether written sections change every balance, at every block, just as the transfers do.
     ///
     /// Each side adds up a hash of every change. This side of it knows nothing of kinds, order or encoding.
-    pub fn agrees(&self, sections: &[Piece], transfers: &Transfers, touches: &[Touch<'_>]) -> Result<bool, Malformed> {
+    pub fn agrees(&self, sections: &[Piece], touches: &[Touch<'_>]) -> Result<bool, Malformed> {
         let hasher = FixedState::default();
         let hash = |definition: u32, token: u64, source: Height, effective: Height, amount: u64| {
             hasher.hash_one((definition, token, source, effective)).wrapping_mul(amount)
         };
+        // An event of no amount still changes the count.
+        let digest = |(amount, count): (Amount, i64)| amount.digest().wrapping_add((count as u64).wrapping_mul(2));
         let mut difference = 0u64;
         for touch in touches {
-            let (block, amount) = (touch.block, touch.amount.digest());
-            let token = hasher.hash_one(transfers.contracts[touch.token as usize]);
+            let (block, amount) = (touch.block, digest((touch.amount, 1)));
+            let token = hasher.hash_one((touch.token, touch.form));
             for (claims, amount) in [(touch.recipient, amount), (touch.sender, amount.wrapping_neg())] {
                 for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
                     difference =
@@ -140,9 +145,9 @@ impl Roster {
         }
         for (definition, piece) in (0..).zip(sections) {
             section::merge(std::slice::from_ref(piece), |token, postings| {
-                let token = hasher.hash_one(token);
-                for posting in postings {
-                    let change = hash(definition, token, posting.source, posting.effective, posting.change().digest());
+                for posting in postings.iter().filter(|posting| !posting.kind.is_count()) {
+                    let token = hasher.hash_one((token, posting.form));
+                    let change = hash(definition, token, posting.source, posting.effective, digest(posting.change()));
                     difference = difference.wrapping_sub(change);
                 }
             })?;
@@ -150,46 +155,52 @@ impl Roster {
         Ok(difference == 0)
     }
 
-    /// Whether written sections count just the undecoded events that `transfers` has.
-    pub fn counts_agree(&self, sections: &[Piece], transfers: &Transfers) -> Result<bool, Malformed> {
-        let emitters = self.emitters();
-        let count = |(token, (definition, posting)): (Address, Draft)| {
-            let contract = Some(token).filter(|_| Some(definition) == emitters);
-            (definition, contract, posting.source, posting.effective, posting.amount)
-        };
+    /// Whether written sections have just the marks that `transfers` call for, of the kinds that are checked.
+    pub fn marks_agree(
+        &self,
+        sections: &[Piece],
+        transfers: &Transfers,
+        is_checked: impl Fn(Kind) -> bool,
+    ) -> Result<bool, Malformed> {
         let mut written = Vec::new();
         for (definition, piece) in (0..).zip(sections) {
             section::merge(std::slice::from_ref(piece), |token, postings| {
-                let counts = postings.iter().filter(|posting| posting.kind == Kind::Undecoded);
-                written.extend(counts.map(|&posting| count((token, (definition, posting)))));
+                let counts = postings.iter().filter(|posting| posting.kind.is_count() && is_checked(posting.kind));
+                written.extend(counts.map(|&posting| (token, definition, posting)));
             })?;
         }
         written.sort_unstable();
-        Ok(self.draft_undecoded(transfers).into_iter().map(count).sorted_unstable().eq(written))
+        let emitters = self.emitters();
+        let is_due = |mark: &Mark| {
+            let (_, definition, Posting { kind, .. }) = *mark;
+            let is_optional = Some(definition) == emitters && marks::may_be_left_out(kind);
+            is_checked(kind) && (!is_optional || written.binary_search(mark).is_ok())
+        };
+        Ok(self.marks(transfers, None).into_iter().filter(is_due).sorted_unstable().eq(written.iter().copied()))
     }
 }
 
 impl Touch<'_> {
     /// A leg counts from when its wallet is owned, and is taken back out when the wallet leaves.
     fn draft(&self, drafts: &mut Vec<Draft>) {
-        let Touch { block, amount, sender, recipient, .. } = *self;
+        let Touch { form, block, amount, sender, recipient, .. } = *self;
         for (is_sender, claims, opposite) in [(true, sender, recipient), (false, recipient, sender)] {
             for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
-                let mut draft = |kind, effective, amount| {
-                    drafts.push((definition, Posting { kind, source: block, effective, amount }))
+                let mut draft = |kind, effective, is_negated: bool| {
+                    let (amount, count) = if is_negated { (-amount, -1) } else { (amount, 1) };
+                    drafts.push((definition, Posting { kind, form, source: block, effective, amount, count }))
                 };
-                let change = || if is_sender { -amount } else { amount };
                 let is_internal =
                     opposite.iter().any(|other| other.definition == definition && other.blocks.contains(block));
                 match (block < blocks.start, is_internal, is_sender) {
-                    (true, ..) => draft(Kind::Joined, blocks.start, change()),
-                    (false, true, true) => draft(Kind::Internal, block, amount),
+                    (true, ..) => draft(Kind::Joined, blocks.start, is_sender),
+                    (false, true, true) => draft(Kind::Internal, block, false),
                     (false, true, false) => {}
-                    (false, false, true) => draft(Kind::Out, block, amount),
-                    (false, false, false) => draft(Kind::In, block, amount),
+                    (false, false, true) => draft(Kind::Out, block, false),
+                    (false, false, false) => draft(Kind::In, block, false),
                 }
                 if blocks.end != Height::MAX {
-                    draft(Kind::Left, blocks.end, change());
+                    draft(Kind::Left, blocks.end, is_sender);
                 }
             }
         }

@@ -173,7 +173,7 @@ pub fn decoder(view: &State, version: DecoderVersion) -> Result<Arc<Decoder>, Ho
 }
 
 fn sections(roster: &Roster, target: Target, transfers: &Transfers) -> Result<Vec<Bytes>, HoldingsError> {
-    let sections = roster.sections(target.span, transfers, &roster.touches(transfers));
+    let sections = roster.sections(target.span, transfers, &roster.touches(transfers), None);
     if !target.summed {
         return Ok(sections);
     }

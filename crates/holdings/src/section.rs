@@ -1,68 +1,20 @@
 //! One definition's postings over some blocks, by token. Segments' files, folds and scans all use this form.
-//!
-//! A posting has two blocks: that of the event it comes from, and that from which it counts. They differ when a wallet
-//! joins or leaves later. So a segment is indexed knowing nothing of earlier balances, and any spans can be summed in
-//! any order.
 
+use crate::posting::{Kind, Posting};
 use crate::{Amount, HoldingsError};
 use bytes::Bytes;
-use corvid::{Address, Height, Span, varint};
+use corvid::{Address, Height, Span, token::Form, varint};
 use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    In,
-    Out,
-    /// Between two wallets that are both owned.
-    Internal,
-    /// Part of the balance that a wallet brings.
-    Joined,
-    /// Part of the balance that a wallet takes away.
-    Left,
-    /// A count of undecoded events. Its token matters only in the list of emitters, where it is the contract.
-    Undecoded,
-}
-
-const KINDS: [Kind; 6] = [Kind::In, Kind::Out, Kind::Internal, Kind::Joined, Kind::Left, Kind::Undecoded];
 const KIND_BITS: u32 = 3;
+const FORM_BITS: u32 = 2;
+/// Flags in a posting's `size`.
 const NEGATIVE: u8 = 0x80;
+const HAS_COUNT: u8 = 0x40;
 
 /// Pieces smaller than this together are summed on the async thread. It takes less time than changing threads.
 const INLINE_BYTES: usize = 32 << 10;
-
-impl Kind {
-    /// Whether it stands for a transfer, and so counts from its own block.
-    pub fn is_transfer(self) -> bool {
-        self <= Kind::Internal
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Posting {
-    pub kind: Kind,
-    /// The event's block. In a sum, the first of them.
-    pub source: Height,
-    /// The first block at which it counts.
-    pub effective: Height,
-    pub amount: Amount,
-}
-
-impl Posting {
-    pub fn undecoded_events(&self) -> u64 {
-        if self.kind == Kind::Undecoded { self.amount.as_count() } else { 0 }
-    }
-
-    /// What it adds to a balance.
-    #[inline]
-    pub fn change(&self) -> Amount {
-        match self.kind {
-            Kind::In | Kind::Joined => self.amount,
-            Kind::Out | Kind::Left => -self.amount,
-            Kind::Internal | Kind::Undecoded => Amount::ZERO,
-        }
-    }
-}
 
 /// Bytes that passed the store's hash check and still cannot be read: they are of a later format, or written wrongly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -96,12 +48,19 @@ impl SectionWriter {
         bytes.extend_from_slice(token.as_slice());
         varint::put(postings.len() as u64, bytes);
         for posting in postings {
-            varint::put((posting.source - self.origin) << KIND_BITS | posting.kind as u64, bytes);
+            let head = (posting.source - self.origin) << FORM_BITS | posting.form as u64;
+            varint::put(head << KIND_BITS | posting.kind as u64, bytes);
             if !posting.kind.is_transfer() {
                 varint::put(posting.effective - posting.source, bytes);
             }
             let (magnitude, length) = posting.amount.magnitude();
-            bytes.push(length as u8 | if posting.amount.is_negative() { NEGATIVE } else { 0 });
+            let has_count = posting.count != 1;
+            bytes.push(
+                length as u8 | (NEGATIVE * u8::from(posting.amount.is_negative())) | (HAS_COUNT * u8::from(has_count)),
+            );
+            if has_count {
+                varint::put((posting.count << 1 ^ posting.count >> 63) as u64, bytes);
+            }
             // A copy of fixed size is several times faster than one of `length` bytes.
             bytes.extend_from_slice(&magnitude);
             bytes.truncate(bytes.len() - magnitude.len() + length);
@@ -165,16 +124,19 @@ impl SectionReader<'_> {
     fn postings(&mut self, into: &mut Vec<Posting>) -> Result<(), Malformed> {
         for _ in 0..self.varint()? {
             let head = self.varint()?;
-            let kind = *KINDS.get(head as usize % (1 << KIND_BITS)).ok_or(Malformed)?;
-            let source = self.origin.checked_add(head >> KIND_BITS).ok_or(Malformed)?;
+            let kind = Kind::ALL[head as usize % (1 << KIND_BITS)];
+            let form = Form::ALL[(head >> KIND_BITS) as usize % (1 << FORM_BITS)];
+            let source = self.origin.checked_add(head >> (KIND_BITS + FORM_BITS)).ok_or(Malformed)?;
             let delay = if kind.is_transfer() { 0 } else { self.varint()? };
             let effective = source.checked_add(delay).ok_or(Malformed)?;
             let size = self.byte()?;
-            let length = usize::from(size & !NEGATIVE);
+            let zigzag = if size & HAS_COUNT == 0 { 2 } else { self.varint()? };
+            let count = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
+            let length = usize::from(size & !(NEGATIVE | HAS_COUNT));
             let amount = Amount::from_magnitude(self.rest, length, size & NEGATIVE != 0).ok_or(Malformed)?;
             self.rest = &self.rest[length..];
             if self.sources.contains(source) {
-                into.push(Posting { kind, source, effective, amount });
+                into.push(Posting { kind, form, source, effective, amount, count });
             }
         }
         Ok(())
@@ -218,19 +180,19 @@ pub fn join(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
 
 /// Sums pieces of `span` into one section, which is right for any block from the span's last on.
 ///
-/// Each token keeps one posting of each kind, and one more for each later block at which some take effect.
+/// Each token keeps one posting of each kind and form, and one more for each later block at which some take effect.
 pub fn sum(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
     sum_as(pieces, span, Height::MAX, |posting| *posting, |_| true)
 }
 
-/// Like [`sum`], but all that has changed a balance within the span becomes one signed [`Kind::In`], or nothing if that
+/// Like [`sum`], but all that has changed a balance within the span becomes one signed [`Kind::In`] of each form, or nothing if that
 /// is zero. What takes effect only after `until` is left out.
 pub fn net(pieces: &[Piece], span: Span, until: Height) -> Result<Bytes, Malformed> {
-    let counted_as = |posting: &Posting| match posting.kind {
-        Kind::Undecoded => *posting,
-        _ => Posting { kind: Kind::In, amount: posting.change(), ..*posting },
+    let counted_as = |posting: &Posting| {
+        let (amount, count) = posting.change();
+        if posting.kind.is_count() { *posting } else { Posting { kind: Kind::In, amount, count, ..*posting } }
     };
-    sum_as(pieces, span, until, counted_as, |sum| !sum.amount.is_zero())
+    sum_as(pieces, span, until, counted_as, |sum| !sum.amount.is_zero() || sum.count != 0)
 }
 
 /// Applies `combine` to each definition's pieces, off the async thread unless there is next to nothing to do.
@@ -252,10 +214,6 @@ fn sum_as(
 ) -> Result<Bytes, Malformed> {
     let mut writer = SectionWriter::new(span.start);
     let (mut sums, mut later) = (Vec::<Posting>::new(), Vec::new());
-    let add = |sum: &mut Posting, posting: &Posting| {
-        sum.amount += posting.amount;
-        sum.source = sum.source.min(posting.source);
-    };
     merge(pieces, |token, postings| {
         for posting in postings.iter() {
             if posting.effective >= span.end {
@@ -263,16 +221,17 @@ fn sum_as(
                 continue;
             }
             let posting = counted_as(posting);
-            match sums.iter_mut().find(|sum| sum.kind == posting.kind) {
-                Some(sum) => add(sum, &posting),
+            match sums.iter_mut().find(|sum| (sum.kind, sum.form) == (posting.kind, posting.form)) {
+                Some(sum) => sum.add(&posting),
                 None => sums.push(posting),
             }
         }
         sums.iter_mut().for_each(|sum| sum.effective = sum.source);
-        later.sort_unstable_by_key(|posting: &Posting| (posting.effective, posting.kind));
-        for same in later.chunk_by(|a, b| (a.effective, a.kind) == (b.effective, b.kind)) {
+        let group = |posting: &Posting| (posting.effective, posting.kind, posting.form);
+        later.sort_unstable_by_key(group);
+        for same in later.chunk_by(|a, b| group(a) == group(b)) {
             let mut sum = same[0];
-            same[1..].iter().for_each(|posting| add(&mut sum, posting));
+            same[1..].iter().for_each(|posting| sum.add(posting));
             sums.push(sum);
         }
         later.clear();

@@ -11,9 +11,10 @@ use crate::plan::Detail;
 use crate::remote::Remote;
 use crate::scan::Scan;
 use crate::section::{self, Piece};
+use crate::tokens::Tokens;
 use crate::totals::{self, Totals};
-use crate::{AsOf, Balances, Holding, HoldingsError, Label, Statement, Subject, Undecoded};
-use corvid::{Address, Height, Span};
+use crate::{AsOf, Balances, Holding, HoldingsError, Statement, Subject};
+use corvid::{Height, Span};
 use ledger::Ledger;
 use std::{sync::Arc, time::Duration};
 use store::{Store, blocking};
@@ -104,21 +105,15 @@ impl Holdings {
     }
 
     pub async fn holdings(&self, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {
-        let definition = self.definition(as_of, subject).await?;
-        let pieces = self.pieces_below(as_of, &definition, as_of.block + 1);
-        let (pieces, emitted) = futures::try_join!(pieces, self.emitters.at(as_of))?;
-        let (as_of, block) = (as_of.clone(), as_of.block);
+        let (definition, block) = (self.definition(as_of, subject).await?, as_of.block);
+        let (pieces, tokens) =
+            futures::try_join!(self.pieces_below(as_of, &definition, block + 1), self.tokens(as_of))?;
         let answer = move |pieces: &[Piece]| {
-            let totals = Totals::at(pieces, block)?;
-            let holding = |(token, amount)| Holding {
-                token,
-                amount,
-                label: label(&as_of, &token),
-                undecoded: emitted.by(&token),
-            };
-            let holdings: Vec<Holding> = totals.balances.into_iter().map(holding).collect();
-            let tokens = holdings.iter().filter(|holding| holding.undecoded).count() as u64;
-            Ok(Balances { holdings, undecoded: Undecoded { wallet_events: totals.undecoded_events, tokens } })
+            let Totals { balances, mut warnings } = Totals::at(&tokens, pieces, block)?;
+            let holding = |(token, amount)| Holding { token, amount, label: tokens.label(&token) };
+            let holdings: Vec<Holding> = balances.into_iter().map(holding).collect();
+            holdings.iter().for_each(|holding| warnings.count_token(holding.label.marks));
+            Ok(Balances { holdings, warnings })
         };
         Ok(section::combine_each(vec![pieces], answer).await?.remove(0))
     }
@@ -132,22 +127,19 @@ impl Holdings {
     ) -> Result<Statement, HoldingsError> {
         as_of.check_start(from_block)?;
         let definition = self.definition(as_of, subject).await?;
-        let (mut pieces, period, emitted) = futures::try_join!(
+        let (mut pieces, period, tokens) = futures::try_join!(
             self.pieces_below(as_of, &definition, from_block),
             self.pieces(as_of, &definition, Span::new(from_block, as_of.block + 1)),
-            self.emitters.at(as_of),
+            self.tokens(as_of),
         )?;
         pieces.extend(period);
-        let (as_of, block) = (as_of.clone(), as_of.block);
-        blocking(move || {
-            let (mut lines, wallet_events) = totals::roll_forward(&pieces, from_block, block)?;
-            lines
-                .iter_mut()
-                .for_each(|line| (line.label, line.undecoded) = (label(&as_of, &line.token), emitted.by(&line.token)));
-            let tokens = lines.iter().filter(|line| line.undecoded).count() as u64;
-            Ok(Statement { from_block, lines, undecoded: Undecoded { wallet_events, tokens } })
-        })
-        .await
+        let block = as_of.block;
+        let (lines, warnings) = blocking(move || totals::roll_forward(&tokens, &pieces, from_block, block)).await?;
+        Ok(Statement { from_block, lines, warnings })
+    }
+
+    pub(crate) async fn tokens(&self, as_of: &AsOf) -> Result<Tokens, HoldingsError> {
+        Ok(Tokens::new(as_of, self.emitters.at(as_of).await?))
     }
 
     pub(crate) async fn definition(&self, as_of: &AsOf, subject: &Subject) -> Result<Arc<Definition>, HoldingsError> {
@@ -174,9 +166,4 @@ impl Holdings {
     ) -> Result<Vec<Piece>, HoldingsError> {
         self.gatherer.pieces(&as_of.view, definition, as_of.decoder, span, Detail::SUMS).await
     }
-}
-
-pub(crate) fn label(as_of: &AsOf, token: &Address) -> Label {
-    let label = |token: &ledger::Token| Label { symbol: Some(token.symbol.clone()), decimals: Some(token.decimals) };
-    as_of.view.tokens.get(token, as_of.tokens).map(label).unwrap_or_default()
 }

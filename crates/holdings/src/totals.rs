@@ -1,66 +1,91 @@
 //! Balances and statements from pieces.
 
-use crate::section::{self, Kind, Malformed, Piece, Posting};
-use crate::{Amount, Label, StatementLine};
+use crate::posting::{Kind, Posting};
+use crate::section::{Malformed, Piece};
+use crate::tokens::Tokens;
+use crate::{Amount, Label, StatementLine, Warnings};
 use corvid::{Address, Height};
+use ledger::TokenRule;
 
 /// What a definition holds at a block.
 #[derive(Default)]
 pub struct Totals {
     /// By token, without zeros.
     pub balances: Vec<(Address, Amount)>,
-    pub undecoded_events: u64,
+    /// Of the wallets only: no token is counted yet.
+    pub warnings: Warnings,
 }
 
 impl Totals {
     /// `pieces` must cover the blocks from 0 through `block`.
-    pub fn at(pieces: &[Piece], block: Height) -> Result<Self, Malformed> {
-        let mut totals = Self::default();
-        section::merge(pieces, |token, postings| {
-            let mut balance = Amount::ZERO;
-            for posting in postings.iter().filter(|posting| posting.effective <= block) {
-                balance += posting.change();
-                totals.undecoded_events += posting.undecoded_events();
-            }
-            if !balance.is_zero() {
-                totals.balances.push((token, balance));
-            }
+    pub fn at(tokens: &Tokens, pieces: &[Piece], block: Height) -> Result<Self, Malformed> {
+        let mut balances = Vec::new();
+        let warnings = through(tokens, pieces, block, |token, rule, postings| {
+            let balance = postings.iter().fold(Amount::ZERO, |sum, posting| sum + posting.change_under(rule));
+            balances.extend((!balance.is_zero()).then_some((token, balance)));
         })?;
-        Ok(totals)
+        Ok(Self { balances, warnings })
     }
 }
 
-/// The lines for the blocks from `first` through `last`, and the undecoded events through `last`.
+/// The lines for the blocks from `first` through `last`, and the warnings through `last`.
 ///
 /// `pieces` must cover the blocks from 0 through `last`, and none may be a sum across `first`.
-pub fn roll_forward(pieces: &[Piece], first: Height, last: Height) -> Result<(Vec<StatementLine>, u64), Malformed> {
-    let (mut lines, mut undecoded_events) = (Vec::new(), 0);
-    section::merge(pieces, |token, postings| {
-        postings.retain(|posting| posting.effective <= last);
-        undecoded_events += postings.iter().map(Posting::undecoded_events).sum::<u64>();
-        let line = line(token, postings, first);
+pub fn roll_forward(
+    tokens: &Tokens,
+    pieces: &[Piece],
+    first: Height,
+    last: Height,
+) -> Result<(Vec<StatementLine>, Warnings), Malformed> {
+    let mut lines = Vec::new();
+    let mut warnings = through(tokens, pieces, last, |token, rule, postings| {
+        let line = line(token, rule, postings, first);
         let amounts = [line.opening, line.inflow, line.outflow, line.joined, line.left, line.internal];
         if amounts.iter().any(|amount| !amount.is_zero()) {
-            lines.push(line);
+            lines.push(StatementLine { label: tokens.label(&token), ..line });
         }
     })?;
-    Ok((lines, undecoded_events))
+    lines.iter().for_each(|line| warnings.count_token(line.label.marks));
+    Ok((lines, warnings))
 }
 
-fn line(token: Address, postings: &[Posting], first: Height) -> StatementLine {
+/// Gives `each` a token's postings that count by `block`, and adds up the events that name the wallets.
+fn through(
+    tokens: &Tokens,
+    pieces: &[Piece],
+    block: Height,
+    mut each: impl FnMut(Address, TokenRule, &[Posting]),
+) -> Result<Warnings, Malformed> {
+    let mut warnings = Warnings::default();
+    tokens.merge(pieces, |token, rule, postings| {
+        postings.retain(|posting| posting.effective <= block);
+        for posting in postings.iter() {
+            match posting.kind {
+                Kind::Undecoded => warnings.undecoded.wallet_events += posting.count.unsigned_abs(),
+                Kind::Irregular => warnings.unexplained.wallet_events += posting.count.unsigned_abs(),
+                _ => {}
+            }
+        }
+        each(token, rule, postings);
+    })?;
+    Ok(warnings)
+}
+
+fn line(token: Address, rule: TokenRule, postings: &[Posting], first: Height) -> StatementLine {
     let [opening, inflow, outflow, joined, left, closing, internal] = [Amount::ZERO; 7];
-    let (label, undecoded) = (Label::default(), false);
-    let mut line = StatementLine { token, opening, inflow, outflow, joined, left, closing, internal, label, undecoded };
+    let label = Label::default();
+    let mut line = StatementLine { token, opening, inflow, outflow, joined, left, closing, internal, label };
     for posting in postings {
-        line.closing += posting.change();
+        let (size, change) = (posting.size_under(rule), posting.change_under(rule));
+        line.closing += change;
         match posting.kind {
-            _ if posting.effective < first => line.opening += posting.change(),
-            Kind::In => line.inflow += posting.amount,
-            Kind::Out => line.outflow += posting.amount,
-            Kind::Internal => line.internal += posting.amount,
-            Kind::Joined => line.joined += posting.amount,
-            Kind::Left => line.left += posting.amount,
-            Kind::Undecoded => {}
+            _ if posting.effective < first => line.opening += change,
+            Kind::In => line.inflow += size,
+            Kind::Out => line.outflow += size,
+            Kind::Internal => line.internal += size,
+            Kind::Joined => line.joined += size,
+            Kind::Left => line.left += size,
+            Kind::Undecoded | Kind::Irregular | Kind::Token => {}
         }
     }
     line

@@ -116,6 +116,8 @@ pub struct Ingest {
     sizes: Sizes,
     workers: usize,
     watch_checkpoints: bool,
+    /// What this node's backfill has seen contracts emit.
+    emitters: holdings::FirstBlocks,
 }
 
 /// Starts this node's share of ingest on the current runtime. Dropping the result stops nothing.
@@ -135,7 +137,17 @@ impl Ingest {
     pub fn new(parts: Parts) -> Arc<Self> {
         let Parts { ledger, store, endpoints, cpu, decoders, sizes, workers, watch_checkpoints } = parts;
         let source = Source::new(endpoints, ledger.clone());
-        Arc::new(Self { ledger, store, source, cpu, decoders, sizes, workers, watch_checkpoints })
+        Arc::new(Self {
+            ledger,
+            store,
+            source,
+            cpu,
+            decoders,
+            sizes,
+            workers,
+            watch_checkpoints,
+            emitters: Default::default(),
+        })
     }
 
     /// Everything that there is to run. Each waits until the ledger is founded and this node registered, and none ends.

@@ -48,10 +48,10 @@ pub(crate) struct Packed {
 }
 
 impl Packed {
-    /// Indexes a sealed segment. Pure CPU.
-    pub fn new(view: &View, sealed: Sealed) -> Self {
+    /// Indexes a sealed segment. Pure CPU. Only a signed one may come with `earlier`.
+    pub fn new(view: &View, sealed: Sealed, earlier: Option<&holdings::FirstBlocks>) -> Self {
         let Sealed { summary, records, events, outcomes, transfers } = sealed;
-        let index = holdings::index_segment(view, summary.span(), outcomes[0].version, &transfers);
+        let index = holdings::index_segment(view, summary.span(), outcomes[0].version, &transfers, earlier);
         // The index is derived data, and a segment without one gets it later.
         let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
         Self { summary, records, events, outcomes, index }
@@ -117,7 +117,7 @@ impl Ingest {
                 result => break result?,
             }
         };
-        Ok(Packed::new(&view, sealed))
+        Ok(Packed::new(&view, sealed, None))
     }
 
     /// Packs each run as one segment. If that fails, it packs every `unit` blocks apart, and reports those that fail.

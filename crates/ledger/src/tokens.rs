@@ -1,7 +1,7 @@
 //! The versioned list of tokens: how each is displayed, and which of its events move balances.
 
 use crate::{TokensVersion, digest::digest};
-use corvid::{Address, B256};
+use corvid::{Address, B256, token::Form};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,19 @@ pub enum TokenRule {
     NonFungible,
     /// It is fungible, though its transfers have the amount in a topic.
     IndexedAmount,
+}
+
+impl TokenRule {
+    /// Whether events of this form enter the token's balances.
+    #[inline]
+    pub fn counts(self, form: Form) -> bool {
+        match form {
+            Form::Transfer => true,
+            Form::IndexedTransfer => matches!(self, TokenRule::NonFungible | TokenRule::IndexedAmount),
+            Form::Wrapping => self == TokenRule::Wrapped,
+            Form::Other => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -101,7 +101,7 @@ async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
     let token = transfers.contracts[transfers.rows[transfers.rows.len() / 2].token as usize].into_word();
     let of_token = AnyOf { columns: columns(&all, &["token"]), values: vec![token] };
     let row = transfers.rows[transfers.rows.len() / 2];
-    let alike = reader.transfers_of(decoder, [(row.position.block, row.amount)].into()).await?;
+    let alike = reader.transfers_of([(row.position.block, row.amount)].into()).await?;
     let hashes = vec![alike[0].tx_hash];
     let of_tx = AnyOf { columns: columns(&all, &["tx_hash"]), values: hashes };
     for (name, scan) in [

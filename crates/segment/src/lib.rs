@@ -23,7 +23,7 @@ pub use read::{AnyOf, Reader, Scan, Wallets, WholeTransfer, scan};
 pub use records::Record;
 pub use seal::{Outcomes, Sealed, Sealer, checkpoints, redecode, seal, unseal, verify};
 pub use table::{Column, Kind, Table};
-pub use transfers::{Transfer, Transfers, Undecoded};
+pub use transfers::{Irregular, Transfer, Transfers, Undecoded};
 
 /// The events that a segment of history should hold. Larger ones share more addresses; smaller ones are quicker to
 /// look into.

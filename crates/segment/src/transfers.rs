@@ -1,11 +1,12 @@
-//! A segment's ERC-20 transfers in the form that the holdings index wants.
+//! The events of a segment that bear on balances, in the form that the holdings index wants.
 
 use crate::decode::types::{Word, address};
 use crate::error::bad;
 use crate::events::{ADDRESS, CONTRACT, Index};
 use crate::pages::{Entries, File};
 use crate::{Damage, Outcome};
-use corvid::{Address, Position, U256, body::Event};
+use corvid::{Address, Position, U256, body::Event, token::Form};
+use std::ops::Range;
 
 /// Transfers whose addresses are dense IDs, so that each distinct address is looked up once.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -14,8 +15,12 @@ pub struct Transfers {
     pub contracts: Vec<Address>,
     /// The rows' senders and recipients, sorted and distinct.
     pub accounts: Vec<Address>,
-    /// In chain order.
+    /// The ERC-20 transfers, in chain order.
     pub rows: Vec<Transfer>,
+    /// The other events that are not harmless, in chain order.
+    pub irregular: Vec<Irregular>,
+    /// The addresses that those name, end to end.
+    pub names: Vec<Address>,
     /// The events that the decoder skipped, in chain order. Unlike `rows`, they depend on its version.
     pub undecoded: Vec<Undecoded>,
 }
@@ -29,6 +34,20 @@ pub struct Transfer {
     pub sender: u32,
     pub recipient: u32,
     pub amount: U256,
+}
+
+/// An event that enters a balance only under some rule for its token, or under none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Irregular {
+    pub position: Position,
+    pub contract: Address,
+    pub form: Form,
+    /// Whether it shows its contract to be a token.
+    pub is_of_token: bool,
+    /// Its sender, recipient and value, unless its form is [`Form::Other`].
+    pub movement: Option<Box<(Address, Address, U256)>>,
+    /// Its part of [`Transfers::names`].
+    pub names: Range<usize>,
 }
 
 /// An event that has no ABI or failed to decode.
@@ -48,7 +67,7 @@ impl Collector {
         Self(Transfers { rows: Vec::with_capacity(rows), ..Transfers::default() })
     }
 
-    /// Takes the event with this number in its page, unless it is a row of another table.
+    /// Takes the event with this number in its page.
     #[inline]
     pub fn push(&mut self, index: &Index, number: u32, event: &Event<'_>, outcome: Outcome) -> Result<(), Damage> {
         if outcome == Outcome::TRANSFER {
@@ -57,7 +76,23 @@ impl Collector {
             };
             let (position, token) = (index.position(number), index.contracts[number as usize]);
             self.0.rows.push(Transfer { position, token, sender, recipient, amount: U256::from_be_bytes(amount) });
-        } else if !matches!(outcome, Outcome::Decoded(_)) {
+            return Ok(());
+        }
+        if let Some(form) = event.form() {
+            let (start, names) = (self.0.names.len(), &mut self.0.names);
+            let movement =
+                event.movement().map(|it| (it.sender.into(), it.recipient.into(), U256::from_be_bytes(*it.value)));
+            names.extend(event.names().map(Address::from));
+            self.0.irregular.push(Irregular {
+                position: index.position(number),
+                contract: event.contract.into(),
+                form,
+                is_of_token: event.is_of_token(),
+                movement: movement.map(Box::new),
+                names: start..names.len(),
+            });
+        }
+        if !matches!(outcome, Outcome::Decoded(_)) {
             let parties = [1, 2, 3].map(|nth| event.topics.get(nth).and_then(address).map(Address::from));
             self.0.undecoded.push(Undecoded {
                 position: index.position(number),
@@ -70,18 +105,19 @@ impl Collector {
 
     /// `dictionaries` must have every address that the rows use at hand.
     pub fn finish(self, dictionaries: &File) -> Result<Transfers, Damage> {
-        let Transfers { mut rows, undecoded, .. } = self.0;
+        let mut found = self.0;
+        let rows = &mut found.rows;
         if rows.is_empty() {
-            return Ok(Transfers { undecoded, ..Transfers::default() });
+            return Ok(found);
         }
         let (contracts, tokens) = renumber(&dictionaries.entries(CONTRACT)?, rows.iter().map(|row| row.token))?;
         let (accounts, parties) =
             renumber(&dictionaries.entries(ADDRESS)?, rows.iter().flat_map(|row| [row.sender, row.recipient]))?;
-        for row in &mut rows {
+        for row in rows {
             row.token = tokens[row.token as usize];
             (row.sender, row.recipient) = (parties[row.sender as usize], parties[row.recipient as usize]);
         }
-        Ok(Transfers { contracts, accounts, rows, undecoded })
+        Ok(Transfers { contracts, accounts, ..found })
     }
 }
 

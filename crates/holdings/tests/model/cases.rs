@@ -73,7 +73,11 @@ async fn a_statement_shows_joining_leaving_and_internal_moves_apart() {
         "opening": "100", "in": "0", "out": "32", "joined": "30", "left": "65", "closing": "33", "internal": "6",
     });
     let undecoded = json!({"wallet_events": 0, "tokens": 0});
-    assert_eq!(json!(statement), json!({"from_block": 8, "lines": [line], "undecoded": undecoded}));
+    let unexplained = json!({"wallet_events": 0, "tokens": 0, "harmless_version": 1});
+    assert_eq!(
+        json!(statement),
+        json!({"from_block": 8, "lines": [line], "undecoded": undecoded, "unexplained": unexplained})
+    );
 }
 
 /// A busy machine can make any one question late, so the world is made anew, and no question is repeated.
@@ -86,7 +90,7 @@ async fn small_questions_are_answered_at_the_first_try() {
             node.holdings(&as_of, &fund("oak")).await.map(drop),
             node.holdings(&as_of, &Subject::Wallet(STRANGER)).await.map(drop),
             node.statement(&as_of, &fund("oak"), 8).await.map(drop),
-            node.movements(&as_of, &Cursor::first(&as_of, fund("oak"), 0, None), 1).await.map(drop),
+            node.movements(&as_of, &Cursor::first(&as_of, Some(fund("oak")), 0, None), 1).await.map(drop),
             node.reconcile(&as_of, Books { funds: [("yew".into(), Vec::new())].into() }).await.map(drop),
         ];
         if !answers.iter().any(|answer| matches!(answer, Err(HoldingsError::NotReady(_)))) {
@@ -117,8 +121,8 @@ async fn an_answer_is_qualified_from_the_block_of_an_undecoded_event() {
         (Subject::Wallet(STRANGER), 600, 1, 0),
     ] {
         let answer = ready(async || world.nodes[0].holdings(&at(&world, block), &subject).await).await;
-        assert_eq!(answer.undecoded, holdings::Undecoded { wallet_events, tokens }, "{subject:?} at {block}");
-        assert!(answer.holdings.iter().all(|row| row.undecoded == (row.token == TOKEN && block >= 50)));
+        assert_eq!(answer.warnings.undecoded, holdings::Undecoded { wallet_events, tokens }, "{subject:?} at {block}");
+        assert!(answer.holdings.iter().all(|row| row.label.marks.undecoded == (row.token == TOKEN && block >= 50)));
     }
 }
 
@@ -149,7 +153,7 @@ async fn reconciliation_lists_every_break() {
 async fn pages_of_one_row_join_up_within_a_block() {
     let world = oak().await;
     let (node, as_of) = (&world.nodes[0], at(&world, 45));
-    let (mut next, mut balances) = (Some(Cursor::first(&as_of, fund("oak"), 0, None)), Vec::new());
+    let (mut next, mut balances) = (Some(Cursor::first(&as_of, Some(fund("oak")), 0, None)), Vec::new());
     while let Some(cursor) = next {
         let page = ready(async || node.movements(&as_of, &cursor, 1).await).await;
         balances.extend(page.movements.iter().map(|row| row.balance.to_string()));
@@ -173,7 +177,7 @@ async fn movements_are_told_from_other_events_with_the_same_amount() {
     let mut world = World::new(1, &events, false).await;
     world.backfill(2).await;
     let as_of = world.as_of(100, FundsVersion(0));
-    let cursor = Cursor::first(&as_of, Subject::Wallet(ONE), 0, Some(TOKEN));
+    let cursor = Cursor::first(&as_of, Some(Subject::Wallet(ONE)), 0, Some(TOKEN));
     let page = ready(async || world.nodes[0].movements(&as_of, &cursor, 100).await).await;
     let expected = amounts.iter().flat_map(|&amount| [(TOKEN, Some(ONE), amount.into()); 2]);
     assert!(page.movements.iter().map(|row| (row.token, row.recipient, row.amount)).eq(expected), "{page:?}");
@@ -183,7 +187,7 @@ async fn movements_are_told_from_other_events_with_the_same_amount() {
 async fn bad_questions_are_refused() {
     let world = oak().await;
     let (node, as_of) = (&world.nodes[0], at(&world, 45));
-    let cursor = Cursor::first(&as_of, fund("oak"), 0, None);
+    let cursor = Cursor::first(&as_of, Some(fund("oak")), 0, None);
     let refusals = [
         node.movements(&at(&world, 46), &cursor, 10).await.unwrap_err(),
         node.movements(&as_of, &cursor, 0).await.unwrap_err(),
@@ -218,7 +222,10 @@ async fn blocks_that_cannot_be_read_fail_only_the_questions_that_reach_them() {
     for node in &world.nodes {
         for (block, undecoded) in [(69, false), (127, true)] {
             let answer = ready(async || node.holdings(&at(&world, block), &fund("oak")).await).await;
-            assert_eq!((answer.holdings[0].amount, answer.holdings[0].undecoded), (U256::from(9).into(), undecoded));
+            assert_eq!(
+                (answer.holdings[0].amount, answer.holdings[0].label.marks.undecoded),
+                (U256::from(9).into(), undecoded)
+            );
         }
         assert_eq!(node.holdings(&at(&world, 128), &fund("oak")).await.unwrap_err().code(), "unavailable");
     }
@@ -236,7 +243,7 @@ async fn a_provisional_answer_has_no_mark_from_the_branch_that_replaced_its_own(
     world.settle();
     for (as_of, undecoded) in [(world.as_of(131, FundsVersion(0)), true), (orphaned, false)] {
         let answer = ready(async || world.nodes[0].holdings(&as_of, &Subject::Wallet(ONE)).await).await;
-        assert_eq!(answer.holdings[0].undecoded, undecoded);
+        assert_eq!(answer.holdings[0].label.marks.undecoded, undecoded);
     }
 }
 
@@ -247,7 +254,7 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
     let (segment, span) = (&view.log.segments[&0], Span::new(0, 64));
     let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
     let transfers = segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
-    let bytes = holdings::index_segment(&view, span, decoder.version(), &transfers).unwrap().bytes;
+    let bytes = holdings::index_segment(&view, span, decoder.version(), &transfers, None).unwrap().bytes;
     let audit = |bytes: &_, transfers: &_| holdings::audit_segment(&view, segment, bytes, decoder.version(), transfers);
     assert_eq!(audit(&bytes, &transfers), Ok(()));
 
@@ -310,9 +317,9 @@ async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
                 (U256::from(amount).into(), holdings::Undecoded { wallet_events: undecoded, tokens: undecoded });
             for node in &world.nodes {
                 let answer = ready(async || node.holdings(&as_of, &fund("oak")).await).await;
-                assert_eq!((answer.holdings[0].amount, answer.undecoded), expected);
+                assert_eq!((answer.holdings[0].amount, answer.warnings.undecoded), expected);
                 let statement = ready(async || node.statement(&as_of, &fund("oak"), 0).await).await;
-                assert_eq!((statement.lines[0].closing, statement.undecoded), expected);
+                assert_eq!((statement.lines[0].closing, statement.warnings.undecoded), expected);
             }
         };
         let count_folds = || world.view().index.levels.each_ref().map(|level| level.len());

@@ -93,9 +93,9 @@ async fn questions_that_overlap_while_w_rises_get_their_own_blocks_marks() {
     let (transfers, mut marked) = (naive::transfers(&trial.world.blocks), 0);
     for question in questions {
         let (as_of, answer) = question.await.unwrap();
-        let marks = answer.holdings.iter().map(|row| (row.token, row.undecoded));
-        check_undecoded(&answer.undecoded, marks, &trial.skipped(&as_of), &Naive::new(&stakes, &transfers));
-        marked += answer.undecoded.tokens;
+        let marks = answer.holdings.iter().map(|row| (row.token, row.label.marks.undecoded));
+        check_undecoded(&answer.warnings.undecoded, marks, &trial.skipped(&as_of), &Naive::new(&stakes, &transfers));
+        marked += answer.warnings.undecoded.tokens;
     }
     assert!(marked > 0);
 }

@@ -4,6 +4,7 @@ mod cases;
 mod cluster;
 mod lagging;
 mod naive;
+mod rules;
 mod world;
 
 use alloy_primitives::Address;
@@ -58,7 +59,10 @@ impl Trial {
     }
 
     async fn of_layout(seed: u64, folds: bool, layout: Layout) -> Self {
-        let world = World::of_layout(seed, "", folds, layout).await;
+        Self::of_world(World::of_layout(seed, "", folds, layout).await, seed)
+    }
+
+    fn of_world(world: World, seed: u64) -> Self {
         let sample: Vec<_> = world.sim.blocks(Span::new(HISTORY - 128, HISTORY)).collect();
         let wallets =
             naive::transfers(&sample).iter().flat_map(|transfer| [transfer.sender, transfer.recipient]).collect();
@@ -182,16 +186,16 @@ impl Trial {
         assert_eq!(holdings_of(node, as_of, subject).await, closing, "{question}");
         let (answer, skipped) = (ready(async || node.holdings(as_of, subject).await).await, self.skipped(as_of));
         check_undecoded(
-            &answer.undecoded,
-            answer.holdings.iter().map(|row| (row.token, row.undecoded)),
+            &answer.warnings.undecoded,
+            answer.holdings.iter().map(|row| (row.token, row.label.marks.undecoded)),
             &skipped,
             naive,
         );
 
         let (opening, mut rows) = (naive.opening(first), naive.movements(first, as_of.block));
         let statement = ready(async || node.statement(as_of, subject, first).await).await;
-        let marks = statement.lines.iter().map(|line| (line.token, line.undecoded));
-        check_undecoded(&statement.undecoded, marks, &skipped, naive);
+        let marks = statement.lines.iter().map(|line| (line.token, line.label.marks.undecoded));
+        check_undecoded(&statement.warnings.undecoded, marks, &skipped, naive);
         for line in &statement.lines {
             let total = |kind| {
                 let rows = rows.iter().filter(|row| (row.2, row.3) == (kind, line.token));
@@ -212,7 +216,7 @@ impl Trial {
         rows.retain(|row| token.is_none_or(|token| row.3 == token));
         let limit = 1 + rows.len() / self.rng.random_range(1..6);
         assert_eq!(
-            self.pages(as_of, Cursor::first(as_of, subject.clone(), first, token), limit, naive).await,
+            self.pages(as_of, Cursor::first(as_of, Some(subject.clone()), first, token), limit, naive).await,
             rows,
             "{question}"
         );
@@ -226,8 +230,8 @@ impl Trial {
             let page = ready(async || node.movements(as_of, &cursor, limit.min(holdings::MAX_PAGE_ROWS)).await).await;
             assert!(page.movements.len() <= limit);
             check_undecoded(
-                &page.undecoded,
-                page.movements.iter().map(|row| (row.token, row.undecoded)),
+                &page.warnings.undecoded,
+                page.movements.iter().map(|row| (row.token, row.label.marks.undecoded)),
                 &skipped,
                 naive,
             );
@@ -251,7 +255,7 @@ impl Trial {
         let wallet_events = as_of.view.funds.iter(as_of.funds).map(|(_, stakes)| skipped.naming(&stakes)).sum();
         let tokens: BTreeSet<Address> = books.funds.values().flatten().map(|&(token, _)| token).collect();
         let tokens = tokens.intersection(&skipped.contracts).count() as u64;
-        assert_eq!(report.undecoded, Undecoded { wallet_events, tokens });
+        assert_eq!(report.warnings.undecoded, Undecoded { wallet_events, tokens });
         assert_eq!(report.matched, books.funds.values().map(|rows| rows.len() as u64).sum::<u64>());
     }
 
@@ -380,8 +384,8 @@ async fn an_added_abi_lowers_the_new_versions_counts_and_leaves_the_old_ones() {
     let count = async |trial: &Trial, decoder| {
         let as_of = AsOf { decoder: DecoderVersion(decoder), ..trial.world.as_of(HISTORY - 1, FundsVersion(1)) };
         let answer = ready(async || trial.world.nodes[0].holdings(&as_of, &Subject::Fund("giant".into())).await).await;
-        assert_eq!(answer.undecoded.wallet_events, trial.skipped(&as_of).naming(&stakes));
-        answer.undecoded.wallet_events
+        assert_eq!(answer.warnings.undecoded.wallet_events, trial.skipped(&as_of).naming(&stakes));
+        answer.warnings.undecoded.wallet_events
     };
     let before = count(&trial, 0).await;
     trial.add_abi().await;

@@ -216,7 +216,7 @@ impl World {
             segment::seal(&blocks, &[], &[Decoder::of(&view.decoders, view.decoders.active).unwrap()]).unwrap()
         };
         let index = |view: &View, sealed: &Sealed| {
-            holdings::index_segment(view, span, view.decoders.active, &sealed.transfers).unwrap()
+            holdings::index_segment(view, span, view.decoders.active, &sealed.transfers, None).unwrap()
         };
         let sealed = seal(&view);
         let indexed = match (self.layout, span.start % 7, self.pinned.first()) {
@@ -319,7 +319,7 @@ impl World {
         let mut transfers = reader.transfers(&decoder, span, None).await.unwrap();
         change(&mut transfers);
         let (indexed, name) =
-            (holdings::index_segment(&view, span, decoder.version(), &transfers).unwrap(), grant.next_name());
+            (holdings::index_segment(&view, span, decoder.version(), &transfers, None).unwrap(), grant.next_name());
         let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await.unwrap();
         grant.commit(files, Work::Index(IndexWork::Segment(indexed.entry(name)))).await.unwrap();
         name

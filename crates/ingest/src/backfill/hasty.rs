@@ -152,7 +152,7 @@ impl Intake {
     fn seal(mut self) -> Option<SealedHaul> {
         self.encode()?;
         let sealed = self.sealer?.finish(&self.signers).ok()?;
-        let packed = vec![Packed::new(&self.ingest.ledger.view(), sealed)];
+        let packed = vec![Packed::new(&self.ingest.ledger.view(), sealed, Some(&self.ingest.emitters))];
         Some(SealedHaul { through: self.next, packed, signers: self.signers, gaps: Vec::new() })
     }
 }

@@ -87,6 +87,8 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         let is_backfilling = is_busy(&view);
         if is_backfilling {
             last_busy = Instant::now();
+        } else if last_busy.elapsed() > QUIET {
+            ingest.emitters.clear();
         }
         let lost = lost_files(&view, &mut stranded);
         let planner = Planner { view: &view, sizes: &ingest.sizes, lost: &lost, is_quiet: last_busy.elapsed() > QUIET };

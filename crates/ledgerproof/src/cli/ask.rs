@@ -53,6 +53,22 @@ pub enum Ask {
         #[command(flatten)]
         bound: BoundOptions,
     },
+    /// Lists the tokens' events that are in no balance: those that name a fund or wallet, those of a token, or both
+    Unexplained {
+        #[arg(required_unless_present_any = ["wallet", "of_token"], conflicts_with = "wallet")]
+        fund: Option<String>,
+        /// Any address, in place of a fund
+        #[arg(long, value_name = "ADDRESS")]
+        wallet: Option<String>,
+        /// Lists only this token's events
+        #[arg(long, value_name = "ADDRESS")]
+        of_token: Option<String>,
+        /// Lists only the events after this block, date or time
+        #[arg(long)]
+        after: Option<String>,
+        #[command(flatten)]
+        bound: BoundOptions,
+    },
     /// Compares a books file with the chain, and exits 1 if there is a break
     Reconcile {
         /// A CSV file with the columns fund, token and amount
@@ -113,16 +129,21 @@ impl Ask {
             Ask::Sql { query, books, bound } => sql(client, format, query, books, bound).await?,
             Ask::Holdings { subject, bound } => {
                 let reply = client.json(&bound.add_to(subject.add_to(Call::get("holdings")))).await?;
-                print_answer(format, &reply, "holdings", "token amount symbol decimals undecoded")?;
+                print_answer(format, &reply, "holdings", "token amount symbol decimals undecoded unexplained")?;
             }
             Ask::Statement { subject, after, movements: false, bound, .. } => {
                 let call = bound.add_to(subject.add_to(Call::get("statement"))).with("after", after);
-                let columns = "token opening in out joined left closing internal symbol decimals undecoded";
+                let columns = "token opening in out joined left closing internal symbol decimals undecoded unexplained";
                 print_answer(format, &client.json(&call).await?, "lines", columns)?;
             }
             Ask::Statement { subject, after, movements: true, of_token, bound } => {
                 let question = |call| bound.add_to(subject.add_to(call)).with("after", after).with("token", of_token);
                 pages::movements(client, format, question).await?;
+            }
+            Ask::Unexplained { fund, wallet, of_token, after, bound } => {
+                let subject = SubjectOptions { fund, wallet };
+                let question = |call| bound.add_to(subject.add_to(call)).with("after", after).with("token", of_token);
+                pages::unexplained(client, format, question).await?;
             }
             Ask::Reconcile { books, fund, bound } => {
                 let call = bound.add_to(Call::post("reconcile", read_upload(&books)?)).with("fund", fund);
@@ -181,7 +202,7 @@ fn print_table(answer: &[u8]) -> Result<()> {
 
 fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {
     format.print(reply, &Rows::pick(&reply[list], columns))?;
-    format.remark_on(&serde_json::from_value(reply["undecoded"].clone())?)
+    format.remark_on(&serde::Deserialize::deserialize(reply)?)
 }
 
 fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {
@@ -192,7 +213,7 @@ fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {
     if absent > 0 {
         totals += &format!(" Registered funds not in the books: {absent}.");
     }
-    let columns = "fund token kind books chain difference symbol undecoded";
+    let columns = "fund token kind books chain difference symbol undecoded unexplained";
     let printed = print_answer(format, reply, "breaks", columns).and_then(|()| format.remark(&totals));
     // A closed pipe must not turn a break into a success.
     if breaks > 0 { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }

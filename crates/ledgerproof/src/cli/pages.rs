@@ -1,17 +1,20 @@
-//! Lists that come in pages: gaps and movements.
+//! Lists that come in pages: gaps, movements and unexplained events.
 
 use super::client::{Call, Client};
 use super::print::{Format, Rows};
 use anyhow::{Context, Result};
 use futures::{Stream, TryStreamExt, stream};
-use holdings::Undecoded;
+use holdings::Warnings;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::io::Write;
 
 const GAP_COLUMNS: &str = "block tx_index event_index kind last_block note";
-const MOVEMENT_COLUMNS: &str = "block tx_index event_index kind token amount balance symbol sender recipient tx_hash";
+const MOVEMENT_COLUMNS: &str =
+    "block tx_index event_index kind token amount balance symbol sender recipient tx_hash token_id";
+const EVENT_COLUMNS: &str = "block tx_index event_index token topics data tx_hash";
+const MARKS: [&str; 2] = ["undecoded", "unexplained"];
 
 pub async fn gaps(client: &Client, format: Format) -> Result<()> {
     let pages = pages(client, Call::get("gaps"), |next| Call::get("gaps").with("after", Some(next)));
@@ -19,24 +22,43 @@ pub async fn gaps(client: &Client, format: Format) -> Result<()> {
     format.print(&reply, &Rows::pick(&reply["gaps"], GAP_COLUMNS))
 }
 
-/// CSV is written page by page, so it has no limit on size. `question` adds the first page's parameters.
+/// `question` adds the first page's parameters.
 pub async fn movements(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {
-    let page = || Call::get("movements").with("limit", Some(holdings::MAX_PAGE_ROWS));
     // Each page counts only its own tokens.
-    let mut marked = BTreeSet::new();
-    let pages = pages(client, question(page()), |next| page().with("cursor", Some(next))).inspect_ok(|page| {
-        let rows = page["movements"].as_array().into_iter().flatten().filter(|row| row["undecoded"] == true);
-        marked.extend(rows.map(|row| row["token"].to_string()));
+    let mut marked = MARKS.map(|_| BTreeSet::new());
+    let pages = cursor_pages(client, "movements", question).inspect_ok(|page| {
+        for (mark, marked) in MARKS.into_iter().zip(&mut marked) {
+            let rows = page["movements"].as_array().into_iter().flatten().filter(|row| row[mark] == true);
+            marked.extend(rows.map(|row| row["token"].to_string()));
+        }
     });
-    let mut reply = match format {
-        Format::Csv => write_csv(pages).await?,
-        _ => joined(pages, "movements").await?,
-    };
-    reply["undecoded"]["tokens"] = json!(marked.len());
-    if format != Format::Csv {
-        format.print(&reply, &Rows::pick(&reply["movements"], MOVEMENT_COLUMNS))?;
-    }
-    format.remark_on(&Undecoded::deserialize(&reply["undecoded"])?)
+    let mut reply = read(format, pages, "movements", MOVEMENT_COLUMNS).await?;
+    MARKS.into_iter().zip(marked).for_each(|(mark, marked)| reply[mark]["tokens"] = json!(marked.len()));
+    print_unless_csv(format, &reply, "movements", MOVEMENT_COLUMNS)?;
+    format.remark_on(&Warnings::deserialize(&reply)?)
+}
+
+pub async fn unexplained(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {
+    let reply = read(format, cursor_pages(client, "unexplained", question), "events", EVENT_COLUMNS).await?;
+    print_unless_csv(format, &reply, "events", EVENT_COLUMNS)
+}
+
+/// CSV is written page by page, so it has no limit on size. The other formats get all rows in one reply.
+async fn read(format: Format, pages: impl Stream<Item = Result<Value>>, list: &str, columns: &str) -> Result<Value> {
+    if format == Format::Csv { write_csv(pages, list, columns).await } else { joined(pages, list).await }
+}
+
+fn print_unless_csv(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {
+    if format == Format::Csv { Ok(()) } else { format.print(reply, &Rows::pick(&reply[list], columns)) }
+}
+
+fn cursor_pages(
+    client: &Client,
+    path: &'static str,
+    question: impl FnOnce(Call) -> Call,
+) -> impl Stream<Item = Result<Value>> {
+    let page = move || Call::get(path).with("limit", Some(holdings::MAX_PAGE_ROWS));
+    pages(client, question(page()), move |next| page().with("cursor", Some(next)))
 }
 
 fn pages(client: &Client, first: Call, after: impl Fn(&str) -> Call) -> impl Stream<Item = Result<Value>> {
@@ -60,12 +82,12 @@ async fn joined(pages: impl Stream<Item = Result<Value>>, list: &str) -> Result<
 }
 
 /// Returns the last page.
-async fn write_csv(pages: impl Stream<Item = Result<Value>>) -> Result<Value> {
+async fn write_csv(pages: impl Stream<Item = Result<Value>>, list: &str, columns: &str) -> Result<Value> {
     let mut pages = std::pin::pin!(pages);
     let mut page = pages.try_next().await?.context("there is no first page")?;
-    let mut csv = Rows::pick(&json!([]), MOVEMENT_COLUMNS).csv_heading(&page)?;
+    let mut csv = Rows::pick(&json!([]), columns).csv_heading(&page)?;
     loop {
-        std::io::stdout().write_all(&Rows::pick(&page["movements"], MOVEMENT_COLUMNS).add_to(&mut csv))?;
+        std::io::stdout().write_all(&Rows::pick(&page[list], columns).add_to(&mut csv))?;
         match pages.try_next().await.context("a later page failed, so discard this output")? {
             Some(next) => page = next,
             None => return Ok(page),

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use comfy_table::{CellAlignment, Table, presets};
-use holdings::Undecoded;
+use holdings::{Undecoded, Unexplained, Warnings};
 use serde::Deserialize;
 use serde_json::Value;
 use std::io::{Write, stdout};
@@ -71,14 +71,25 @@ impl Format {
         Ok(())
     }
 
-    /// Warns of undecoded events, if there are any. JSON has the counts already.
-    pub fn remark_on(self, Undecoded { wallet_events, tokens }: &Undecoded) -> Result<()> {
-        if self == Format::Json || wallet_events + tokens == 0 {
+    /// Warns of events that are in no balance, if there are any. JSON has the counts already.
+    pub fn remark_on(self, Warnings { undecoded, unexplained }: &Warnings) -> Result<()> {
+        if self == Format::Json {
             return Ok(());
         }
-        self.remark(&format!(
-            "Undecoded events are in no balance: {wallet_events} name these wallets, and {tokens} of these tokens have some."
-        ))
+        let Undecoded { wallet_events, tokens } = undecoded;
+        if wallet_events + tokens > 0 {
+            self.remark(&format!(
+                "Undecoded events: {wallet_events} name these wallets, and {tokens} of these tokens have some."
+            ))?;
+        }
+        let Unexplained { wallet_events, tokens, .. } = unexplained;
+        if wallet_events + tokens > 0 {
+            self.remark(&format!(
+                "Tokens' events that are in no balance: {wallet_events} name these wallets, and {tokens} of these tokens \
+                 have some. `ledgerproof unexplained` lists them."
+            ))?;
+        }
+        Ok(())
     }
 
     /// Prints a remark where a program that reads the rows will not trip over it.

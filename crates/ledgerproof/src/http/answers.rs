@@ -10,7 +10,6 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{Uri, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use holdings::Cursor;
 use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
@@ -28,6 +27,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(get_holdings))
         .routes(routes!(statement))
         .routes(routes!(movements))
+        .routes(routes!(unexplained))
         .routes(routes!(reconcile))
 }
 
@@ -133,7 +133,8 @@ fn books_table(file: &[u8]) -> Result<Extra> {
 
 /// The balances of a fund or a wallet.
 #[utoipa::path(get, path = "/v1/holdings", params(Question), responses(
-    (status = OK, body = Object, description = "The bound, `holdings` (`token` and `amount` of each) and `undecoded`."),
+    (status = OK, body = Object, description = "The bound, `holdings` (`token` and `amount` of each), `undecoded` \
+        and `unexplained`."),
     ApiError,
 ))]
 async fn get_holdings(
@@ -152,8 +153,8 @@ async fn get_holdings(
 
 /// A roll-forward of each token, from `after` through `at`.
 #[utoipa::path(get, path = "/v1/statement", params(Question), responses(
-    (status = OK, body = Object, description = "The bound, `from_block`, `undecoded`, and `lines`: `token`, \
-        `opening`, `in`, `out`, `joined`, `left`, `closing` and `internal` of each."),
+    (status = OK, body = Object, description = "The bound, `from_block`, `undecoded`, `unexplained`, and `lines`: \
+        `token`, `opening`, `in`, `out`, `joined`, `left`, `closing` and `internal` of each."),
     ApiError,
 ))]
 async fn statement(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
@@ -168,22 +169,35 @@ async fn statement(State(node): App, caller: Caller, uri: Uri, Params(question):
 
 /// A page of movements with running balances, from `after` through `at`. Any node can give the next page.
 #[utoipa::path(get, path = "/v1/movements", params(Question), responses(
-    (status = OK, body = Object, description = "The bound, `movements`, `undecoded`, and `next`: a cursor, or null."),
+    (status = OK, body = Object, description = "The bound, `movements`, `undecoded`, `unexplained`, and `next`: a \
+        cursor, or null."),
     ApiError,
 ))]
 async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
     logged(&node, &caller, uri.to_string(), async {
-        let (bound, cursor) = match &question.cursor {
-            Some(cursor) => question.resume(&node, &caller, cursor.parse()?).await?,
-            None => {
-                let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
-                let first = question.first_block(&node, &caller).await?;
-                let cursor = Cursor::first(&as_of(&bound), subject, first, question.token);
-                (bound, cursor)
-            }
-        };
+        let (bound, cursor) = question.page(&node, &caller).await?;
         let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
         stamped(&bound, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
+    })
+    .await
+}
+
+/// A page of the events behind the mark `unexplained`: those that name a fund or wallet, those of a token, or both.
+#[utoipa::path(get, path = "/v1/unexplained", params(Question), responses(
+    (status = OK, body = Object, description = "The bound, `next`, and `events`: `block`, `tx_index`, `event_index`, \
+        `tx_hash`, `token`, `topics` and `data` of each."),
+    ApiError,
+))]
+async fn unexplained(
+    State(node): App,
+    caller: Caller,
+    uri: Uri,
+    Params(question): Params<Question>,
+) -> Result<Response> {
+    logged(&node, &caller, uri.to_string(), async {
+        let (bound, cursor) = question.page(&node, &caller).await?;
+        let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+        stamped(&bound, node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?)
     })
     .await
 }
@@ -192,8 +206,8 @@ async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question):
 #[utoipa::path(post, path = "/v1/reconcile", params(Question),
     request_body(content = String, content_type = "text/csv", description = "`fund`, `token` and `amount`."),
     responses(
-        (status = OK, body = Object, description = "The bound, `funds`, `matched`, `not_in_books`, `undecoded`, and \
-            `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of each."),
+        (status = OK, body = Object, description = "The bound, `funds`, `matched`, `not_in_books`, `undecoded`, \
+            `unexplained`, and `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of each."),
         ApiError,
     ),
 )]

@@ -33,14 +33,14 @@ pub struct Question {
     pub tokens_version: Option<u64>,
     /// By default, the active one.
     pub decoder_version: Option<u64>,
-    /// For statements and movements: where the opening balances stand, in the form of `at`. By default, before block 0.
+    /// For statements and lists: where the opening balances stand, in the form of `at`. By default, before block 0.
     pub after: Option<String>,
-    /// For movements: only this token's.
+    /// For lists: only this token's rows.
     #[param(value_type = Option<String>)]
     pub token: Option<Address>,
-    /// For movements: the `next` of the page before, which stands for all other parameters but `limit`.
+    /// For lists: the `next` of the page before, which stands for all other parameters but `limit`.
     pub cursor: Option<String>,
-    /// For movements: the rows in a page. 1,000 by default, and 10,000 at most.
+    /// For lists: the rows in a page. 1,000 by default, and 10,000 at most.
     pub limit: Option<usize>,
 }
 
@@ -100,10 +100,24 @@ impl Question {
         Ok((bound, result))
     }
 
-    /// The bound that an earlier page of movements had. Whatever else is named must agree with its cursor.
-    pub async fn resume(&self, node: &Node, caller: &Caller, cursor: Cursor) -> Result<(Bound, Cursor)> {
-        let names_subject = self.fund.is_some() || self.wallet.is_some();
-        let contradicts = (names_subject && self.subject(caller)? != cursor.subject)
+    /// The subject, if one is named.
+    fn any_subject(&self, caller: &Caller) -> Result<Option<Subject>> {
+        (self.fund.is_some() || self.wallet.is_some()).then(|| self.subject(caller)).transpose()
+    }
+
+    /// The bound of a list that comes in pages, and where this page starts.
+    pub async fn page(&self, node: &Node, caller: &Caller) -> Result<(Bound, Cursor)> {
+        if let Some(cursor) = &self.cursor {
+            return self.resume(node, caller, cursor.parse()?).await;
+        }
+        let (subject, bound) = (self.any_subject(caller)?, self.bound(node, caller).await?);
+        let cursor = Cursor::first(&as_of(&bound), subject, self.first_block(node, caller).await?, self.token);
+        Ok((bound, cursor))
+    }
+
+    /// The bound that an earlier page had. Whatever else is named must agree with its cursor.
+    async fn resume(&self, node: &Node, caller: &Caller, cursor: Cursor) -> Result<(Bound, Cursor)> {
+        let contradicts = self.any_subject(caller)?.is_some_and(|subject| Some(subject) != cursor.subject)
             || (self.at.is_some() && self.bound(node, caller).await?.block != cursor.block)
             || (self.after.is_some() && self.first_block(node, caller).await? > cursor.from_block)
             || self.token.is_some_and(|token| Some(token) != cursor.token)
@@ -113,7 +127,7 @@ impl Question {
         if contradicts {
             return Err(ApiError::invalid("the cursor belongs to another fund, wallet, token, period or version"));
         }
-        if let Subject::Fund(fund) = &cursor.subject {
+        if let Some(Subject::Fund(fund)) = &cursor.subject {
             caller.check_fund(fund)?;
         }
         let (funds_version, decoder_version) = (Some(cursor.funds), Some(cursor.decoder));

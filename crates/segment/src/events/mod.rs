@@ -67,6 +67,11 @@ impl Shape {
         (usize::from(shape.topics) <= corvid::body::MAX_TOPICS && has_slots).then_some(shape)
     }
 
+    /// Whether such an event can name an address above 2^128 that is not stored as one.
+    pub fn may_hide_a_name(&self) -> bool {
+        self.words() > ADDRESS_SLOTS || (self.topic0 == corvid::token::TRANSFER && self.addresses & 0b11 != 0b11)
+    }
+
     #[inline]
     fn topic_words(&self) -> usize {
         usize::from(self.topics.saturating_sub(1))

@@ -17,7 +17,7 @@ use crate::pages::Content;
 use crate::table::Source;
 use crate::transfers::Collector;
 use crate::{Damage, Decoder, ReadError, Record, Transfers, records, unseal};
-use corvid::{Address, B256, Checkpoint, Height, Millis, Span, VerifiedBlock};
+use corvid::{Address, B256, Checkpoint, Height, Millis, Position, Span, VerifiedBlock, body::Event};
 use fetch::{BySize, Remote};
 use foldhash::HashSet;
 use ledger::{FileId, Segment, State};
@@ -102,7 +102,7 @@ impl<'a> Reader<'a> {
         Ok(blocking(move || unseal(&summary, &records, &events)).await.map_err(|error| Damage(error.to_string()))?)
     }
 
-    /// The transfers and undecoded events in `span`: all of them, or those with one of `wallets` as a party.
+    /// The events in `span` that bear on balances: all of them, or those that name one of `wallets`.
     pub async fn transfers(
         self,
         decoder: &Arc<Decoder>,
@@ -110,26 +110,63 @@ impl<'a> Reader<'a> {
         wallets: Option<&Wallets>,
     ) -> Result<Transfers, ReadError> {
         let wallets = wallets.map(|wallets| wallets.0.clone());
-        // Only an undecoded event has a party in its third topic.
         let sources = (1..=3).map(|nth| Source::Topic(nth, Scalar::Address)).collect();
-        let wanted = wallets.clone().map(|values| Wanted { sources, values }).into_iter().collect();
+        let wanted = wallets.clone().map(|values| Wanted { sources, values, is_by_name: true }).into_iter().collect();
         let needs = Needs { tx_hash: false, ..Needs::ALL };
-        let query = Query { decoder: decoder.clone(), span, keep: Keep::TransfersAndSkipped, needs, wanted };
+        let query = Query { decoder: decoder.clone(), span, keep: Keep::Any, needs, wanted };
         let (mut search, mut collector) = (Search::start(self, query).await?, Collector::new(0));
         while let Some(found) = search.next().await? {
             let wallets = wallets.clone();
             collector = blocking(move || collect(collector, &found, wallets.as_deref())).await?;
         }
         let dictionaries = search.dictionaries;
-        Ok(blocking(move || collector.finish(&dictionaries)).await?)
+        let mut found = blocking(move || collector.finish(&dictionaries)).await?;
+        if let Some(wallets) = wallets {
+            found
+                .undecoded
+                .retain(|event| event.parties.iter().flatten().any(|it| wallets.contains(&it.into_word().0)));
+        }
+        Ok(found)
+    }
+
+    /// What `pick` makes of the events that `contracts` emitted in `span`, in chain order. It stops soon after `enough`.
+    pub async fn events_of<T: Send + 'static>(
+        self,
+        decoder: &Arc<Decoder>,
+        span: Span,
+        contracts: &[Address],
+        enough: usize,
+        pick: impl Fn(Position, &Event<'_>) -> Option<T> + Clone + Send + 'static,
+    ) -> Result<Vec<T>, ReadError> {
+        let values = Wallets::new(contracts).0;
+        let wanted = vec![Wanted { sources: vec![Source::Contract], values, is_by_name: false }];
+        let query = Query { decoder: decoder.clone(), span, keep: Keep::All, needs: Needs::ALL, wanted };
+        let (mut search, mut picked) = (Search::start(self, query).await?, Vec::new());
+        while picked.len() < enough
+            && let Some(found) = search.next().await?
+        {
+            let pick = pick.clone();
+            let add = move || {
+                let added = found.each(|piece| {
+                    let events = piece.numbers.iter().zip(&piece.events);
+                    picked.extend(events.filter_map(|(&number, event)| pick(piece.index.position(number), event)));
+                    Ok(())
+                });
+                added.map(|()| picked)
+            };
+            picked = blocking(add).await?;
+        }
+        Ok(picked)
     }
 }
 
-/// Adds the events that have one of `wallets` as a party, or else all.
+/// Adds the events that name one of `wallets`, or else all.
 fn collect(mut collector: Collector, found: &Found, wallets: Option<&HashSet<Word>>) -> Result<Collector, Damage> {
     found.each(|piece| {
         for ((&number, event), outcome) in piece.numbers.iter().zip(&piece.events).zip(piece.outcomes) {
-            if wallets.is_none_or(|wallets| event.topics.iter().skip(1).any(|party| wallets.contains(party))) {
+            // A wrapped token's mints and burns do not name the zero address.
+            let mut names = event.names().chain(event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]));
+            if wallets.is_none_or(|wallets| names.any(|name| wallets.contains(&Address::from(name).into_word().0))) {
                 collector.push(piece.index, number, event, outcome)?;
             }
         }

@@ -7,42 +7,38 @@ use super::fetch::Remote;
 use super::search::STEP_PAGES;
 use crate::events::{Index, Needs, Shapes, Unpacked, Unpacker, UsedPieces, is_address};
 use crate::pages::{Content, File};
-use crate::{Damage, Decoder, Outcome, ReadError, Reader, decode::types::address};
-use corvid::{Address, B256, Height, Position, Span, U256, body::Event};
+use crate::{Damage, ReadError, Reader};
+use corvid::{Address, B256, Height, Position, Span, U256, body::Event, token::Form};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use store::blocking;
 
-/// An ERC-20 transfer with all its fields.
+/// An event that moves a balance under some rule, with all its fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WholeTransfer {
     pub position: Position,
     pub tx_hash: B256,
     pub token: Address,
+    pub form: Form,
     pub sender: Address,
     pub recipient: Address,
     pub amount: U256,
 }
 
 struct Picker {
-    decoder: Arc<Decoder>,
     shapes: Shapes,
     wanted: BTreeSet<(Height, U256)>,
 }
 
 impl Reader<'_> {
     /// Every transfer whose block and amount are among `wanted`, in chain order.
-    pub async fn transfers_of(
-        self,
-        decoder: &Arc<Decoder>,
-        wanted: BTreeSet<(Height, U256)>,
-    ) -> Result<Vec<WholeTransfer>, ReadError> {
+    pub async fn transfers_of(self, wanted: BTreeSet<(Height, U256)>) -> Result<Vec<WholeTransfer>, ReadError> {
         let events = Remote::open(self, self.segment.events, Content::Events).await?;
         let page_of = |&(block, _): &_| events.directory().page_of(block).ok_or_else(|| self.no_block(block));
         let mut pages: Vec<_> = wanted.iter().map(page_of).collect::<Result<_, _>>()?;
         pages.dedup();
         let (shapes, mut dictionaries) = events.shapes().await?;
-        let picker = Arc::new(Picker { decoder: decoder.clone(), shapes, wanted });
+        let picker = Arc::new(Picker { shapes, wanted });
         let (mut transfers, columns) = (Vec::new(), Needs::ALL.columns());
         for step in pages.chunks(STEP_PAGES).map(<[usize]>::to_vec) {
             let file = events.pages(step.iter().copied(), &columns).await?;
@@ -97,23 +93,21 @@ impl Picker {
     }
 
     fn transfer(&self, position: Position, event: &Event<'_>) -> Option<WholeTransfer> {
-        let amount = amount(event).filter(|&amount| self.wanted.contains(&(position.block, amount)))?;
-        let (sender, recipient) = (address(&event.topics[1])?.into(), address(&event.topics[2])?.into());
-        let (tx_hash, token) = (event.tx_hash.into(), event.contract.into());
-        (self.decoder.outcome(event) == Outcome::TRANSFER).then_some(WholeTransfer {
+        let (moved, amount) = (event.movement()?, amount(event)?);
+        self.wanted.contains(&(position.block, amount)).then(|| WholeTransfer {
             position,
-            tx_hash,
-            token,
-            sender,
-            recipient,
+            tx_hash: event.tx_hash.into(),
+            token: event.contract.into(),
+            form: moved.form,
+            sender: moved.sender.into(),
+            recipient: moved.recipient.into(),
             amount,
         })
     }
 }
 
-/// The data of an event that has a transfer's layout.
 fn amount(event: &Event<'_>) -> Option<U256> {
-    event.data.try_into().ok().filter(|_| event.topics.len() == 3).map(U256::from_be_bytes::<32>)
+    event.movement().map(|moved| U256::from_be_bytes(*moved.value))
 }
 
 /// How a transfer's amount reads before addresses are unpacked. One that looks like an address is stored as one.

@@ -64,6 +64,7 @@ impl Scan {
         let wanted = |filter: &AnyOf| Wanted {
             sources: filter.columns.iter().map(|&nth| columns[nth].source.clone()).collect(),
             values: Arc::new(filter.values.iter().map(|value| value.0).collect()),
+            is_by_name: false,
         };
         Ok(self.filters.iter().map(wanted).collect())
     }

@@ -29,17 +29,17 @@ pub enum Keep {
     All,
     Table(u32),
     Skipped,
-    TransfersAndSkipped,
+    /// All, and each with its outcome.
+    Any,
 }
 
 impl Keep {
     #[inline]
     fn takes(self, code: Code) -> bool {
         match self {
-            Keep::All => true,
+            Keep::All | Keep::Any => true,
             Keep::Table(table) => code == Outcome::Decoded(table).code(),
             Keep::Skipped => code.is_skip(),
-            Keep::TransfersAndSkipped => code.is_skip() | (code == Outcome::TRANSFER.code()),
         }
     }
 }

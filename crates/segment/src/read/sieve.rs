@@ -20,6 +20,8 @@ const SEARCH_COST: usize = 128;
 pub(crate) struct Wanted {
     pub sources: Vec<Source>,
     pub values: Arc<HashSet<Word>>,
+    /// Whether it also wants the events that name one of the values in any other way.
+    pub is_by_name: bool,
 }
 
 /// Passes every event that a [`Wanted`] does, and those that have one of its addresses in some other word.
@@ -59,13 +61,16 @@ impl Wanted {
         shapes: &Shapes,
     ) -> Result<Option<Sieve>, ReadError> {
         let columns: Option<BTreeSet<_>> = self.sources.iter().map(|it| self.column(it)).collect();
-        let Some(columns) = columns else { return Ok(None) };
+        let Some(mut columns) = columns else { return Ok(None) };
+        columns.extend(self.is_by_name.then_some(SHAPE));
         let mut sets = Vec::new();
         for column in columns {
             let ids: Vec<u32> = if column == SHAPE {
                 (0..)
                     .zip(shapes.iter())
-                    .filter(|(_, shape)| self.values.contains(&shape.topic0))
+                    .filter(|(_, shape)| {
+                        self.values.contains(&shape.topic0) || (self.is_by_name && shape.may_hide_a_name())
+                    })
                     .map(|(id, _)| id)
                     .collect()
             } else {

@@ -32,7 +32,7 @@ async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
     _ = reader.transfers(decoder, summary.span(), None).await;
     _ = reader.transfers(decoder, summary.span(), Some(&wallets)).await;
     _ = reader.record_at(summary.last_time).await;
-    _ = reader.transfers_of(decoder, [(summary.span().start, U256::from(5))].into()).await;
+    _ = reader.transfers_of([(summary.span().start, U256::from(5))].into()).await;
     let outcomes = [(decoder.clone(), sealed.outcomes[0].file.clone())];
     verify(&stored.segment, &sealed.records, &sealed.events, &outcomes).is_ok()
 }

@@ -177,7 +177,7 @@ async fn transfers_by_block_and_amount_come_with_their_transaction_hashes() {
         chain::events(&SIMULATED.blocks).map(|(at, event)| (at, B256::from(event.tx_hash))).collect();
     let expected = all.iter().filter(|it| wanted.contains(&(it.position.block, it.amount)));
     let expected: Vec<_> = expected.map(|it| (it.position, hashes[&it.position])).collect();
-    let found = stored.reader().transfers_of(decoder, wanted).await.unwrap();
+    let found = stored.reader().transfers_of(wanted).await.unwrap();
     assert!(expected.len() > 1);
     assert_eq!(found.iter().map(|it| (it.position, it.tx_hash)).collect::<Vec<_>>(), expected);
 }

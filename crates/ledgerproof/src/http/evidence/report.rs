@@ -15,10 +15,10 @@ pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Repor
         amount: amount(row.amount),
         symbol: row.label.symbol,
         decimals: row.label.decimals,
-        undecoded: row.undecoded,
+        undecoded: row.label.marks.undecoded,
     };
     let rows = balances.holdings.into_iter().map(row).collect();
-    report(bound, [subject], Answer::Holdings { rows }, balances.undecoded)
+    report(bound, [subject], Answer::Holdings { rows }, balances.warnings.undecoded)
 }
 
 pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Report {
@@ -33,10 +33,10 @@ pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Re
         internal: amount(row.internal),
         symbol: row.label.symbol,
         decimals: row.label.decimals,
-        undecoded: row.undecoded,
+        undecoded: row.label.marks.undecoded,
     };
     let (from_block, rows) = (statement.from_block, statement.lines.into_iter().map(row).collect());
-    report(bound, [subject], Answer::Statement { from_block, rows }, statement.undecoded)
+    report(bound, [subject], Answer::Statement { from_block, rows }, statement.warnings.undecoded)
 }
 
 /// `books` are those of the funds that were compared, as read from `file`.
@@ -54,7 +54,7 @@ pub fn of_reconciliation(bound: &Bound, file: &[u8], books: Books, result: Recon
         difference: amount(row.difference),
         symbol: row.label.symbol,
         decimals: row.label.decimals,
-        undecoded: row.undecoded,
+        undecoded: row.label.marks.undecoded,
     };
     let entries = books.funds.iter().flat_map(|(fund, balances)| {
         balances.iter().map(|&(token, booked)| BookEntry { fund: fund.clone(), token, amount: amount(booked) })
@@ -66,7 +66,7 @@ pub fn of_reconciliation(bound: &Bound, file: &[u8], books: Books, result: Recon
         not_in_books: result.not_in_books,
         books: entries.collect(),
     };
-    report(bound, books.funds.into_keys().map(Subject::Fund), answer, result.undecoded)
+    report(bound, books.funds.into_keys().map(Subject::Fund), answer, result.warnings.undecoded)
 }
 
 fn report(

@@ -1,0 +1,180 @@
+//! What a raw event says of token balances. No ABI enters into it, so adding one changes no balance and no mark.
+
+use crate::body::Event;
+use crate::word::{WORD, Word};
+use alloy_primitives::keccak256;
+use std::sync::LazyLock;
+
+/// The Keccak-256 of `Transfer(address,address,uint256)`.
+pub const TRANSFER: Word = alloy_primitives::hex!("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef");
+/// Of `Deposit(address,uint256)`.
+const DEPOSIT: Word = alloy_primitives::hex!("e1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c");
+/// Of `Withdrawal(address,uint256)`.
+const WITHDRAWAL: Word = alloy_primitives::hex!("7fcf532c15f0a6db0bd6d0e038bea71d30d808c7d98cb3bf7268a95bf5081b65");
+
+/// The version of [`HARMLESS`]. Stored indexes depend on the list, so a new one needs them built again.
+pub const HARMLESS_VERSION: u64 = 1;
+
+/// Events that move no balance of the contract that emits them. `Mint` and `Burn` are left out, since the signatures
+/// that pools use are also those of tokens that rebase.
+pub const HARMLESS: [&str; 19] = [
+    "Approval(address,address,uint256)",
+    "Swap(address,uint256,uint256,uint256,uint256,address)",
+    "Sync(uint112,uint112)",
+    "ApprovalForAll(address,address,bool)",
+    "AuthorizationCanceled(address,bytes32)",
+    "AuthorizationUsed(address,bytes32)",
+    "DelegateChanged(address,address,address)",
+    "DelegateVotesChanged(address,uint256,uint256)",
+    "EIP712DomainChanged()",
+    "Initialized(uint64)",
+    "Initialized(uint8)",
+    "OwnershipTransferStarted(address,address)",
+    "OwnershipTransferred(address,address)",
+    "Pause()",
+    "Paused(address)",
+    "RoleGranted(bytes32,address,address)",
+    "RoleRevoked(bytes32,address,address)",
+    "Unpause()",
+    "Unpaused(address)",
+];
+
+static HARMLESS_TOPICS: LazyLock<[Word; HARMLESS.len()]> = LazyLock::new(|| HARMLESS.map(|text| keccak256(text).0));
+
+type Address = [u8; 20];
+
+/// The kinds of event that are not harmless. A token's rule says which of them enter its balances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Form {
+    /// A well-formed `Transfer` with its value in the data, as in ERC-20.
+    Transfer,
+    /// A well-formed `Transfer` with its value in a topic, as in ERC-721.
+    IndexedTransfer,
+    /// A well-formed `Deposit` or `Withdrawal`, which is a wrapped token's mint or burn.
+    Wrapping,
+    /// Any other event. It enters no balance under any rule.
+    Other,
+}
+
+impl Form {
+    pub const ALL: [Form; 4] = [Form::Transfer, Form::IndexedTransfer, Form::Wrapping, Form::Other];
+}
+
+/// A value that passes from one address to another. The zero address sends a mint and receives a burn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Movement<'a> {
+    pub form: Form,
+    pub sender: &'a Address,
+    pub recipient: &'a Address,
+    /// An amount, or the ID of a token that is not fungible.
+    pub value: &'a Word,
+}
+
+impl<'a> Event<'a> {
+    /// What it moves, under a rule that counts its form.
+    #[inline]
+    pub fn movement(&self) -> Option<Movement<'a>> {
+        const NOBODY: &Address = &[0; 20];
+        let (form, sender, recipient, value) = match (self.topics, self.data.try_into()) {
+            ([TRANSFER, sender, recipient], Ok(value)) => (Form::Transfer, padded(sender)?, padded(recipient)?, value),
+            ([TRANSFER, sender, recipient, value], _) if self.data.is_empty() => {
+                (Form::IndexedTransfer, padded(sender)?, padded(recipient)?, value)
+            }
+            ([DEPOSIT, recipient], Ok(value)) => (Form::Wrapping, NOBODY, padded(recipient)?, value),
+            ([WITHDRAWAL, sender], Ok(value)) => (Form::Wrapping, padded(sender)?, NOBODY, value),
+            _ => return None,
+        };
+        Some(Movement { form, sender, recipient, value })
+    }
+
+    /// `None` if it is harmless.
+    #[inline]
+    pub fn form(&self) -> Option<Form> {
+        match self.movement() {
+            Some(movement) => Some(movement.form),
+            None => self.topics.first().is_none_or(|topic0| !is_harmless(topic0)).then_some(Form::Other),
+        }
+    }
+
+    /// Whether it shows its contract to be a token: it has a transfer's signature, or it wraps.
+    #[inline]
+    pub fn is_of_token(&self) -> bool {
+        self.topics.first() == Some(&TRANSFER) || self.movement().is_some()
+    }
+
+    /// The addresses that it names, some perhaps twice.
+    ///
+    /// A topic names one if it is padded with zeros, and so does a word of the data unless it is below 2^96, where
+    /// nearly all amounts are and no address that has a key. The first two words after a transfer's signature are its
+    /// parties, whatever their padding.
+    pub fn names(&self) -> impl Iterator<Item = &'a Address> + use<'a> {
+        let (topic0, topics) = self.topics.split_first().unwrap_or((&[0; WORD], &[]));
+        let parties = if *topic0 == TRANSFER { 2 } else { 0 };
+        let words = topics.iter().chain(self.data.as_chunks().0).enumerate();
+        words.filter_map(move |(nth, word)| match nth < parties {
+            true => word.last_chunk(),
+            false => padded(word).filter(|address| nth < topics.len() || address[..8] != [0; 8]),
+        })
+    }
+}
+
+#[inline]
+pub fn is_harmless(topic0: &Word) -> bool {
+    HARMLESS_TOPICS.contains(topic0)
+}
+
+#[inline]
+fn padded(word: &Word) -> Option<&Address> {
+    word.last_chunk().filter(|_| word[..12] == [0; 12])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ONE: Address = [1; 20];
+
+    fn word(address: Address) -> Word {
+        crate::Address::from(address).into_word().0
+    }
+
+    fn event<'a>(topics: &'a [Word], data: &'a [u8]) -> Event<'a> {
+        Event { tx_index: 0, event_index: 0, tx_hash: &[0; 32], contract: &[9; 20], topics, data }
+    }
+
+    #[test]
+    fn the_signatures_are_those_of_their_declarations() {
+        let declared = ["Transfer(address,address,uint256)", "Deposit(address,uint256)", "Withdrawal(address,uint256)"];
+        assert_eq!(declared.map(|text| keccak256(text).0), [TRANSFER, DEPOSIT, WITHDRAWAL]);
+    }
+
+    #[test]
+    fn only_well_formed_events_move_a_balance() {
+        let (one, dirty, approval) = (word(ONE), [1; 32], keccak256(HARMLESS[0]).0);
+        let cases: [(&[Word], &[u8], _); 10] = [
+            (&[TRANSFER, one, one], &one, Some(Form::Transfer)),
+            (&[TRANSFER, one, one, one], &[], Some(Form::IndexedTransfer)),
+            (&[DEPOSIT, one], &one, Some(Form::Wrapping)),
+            (&[WITHDRAWAL, one], &one, Some(Form::Wrapping)),
+            (&[TRANSFER, one, dirty], &one, Some(Form::Other)),
+            (&[TRANSFER, one, one], &[], Some(Form::Other)),
+            (&[TRANSFER, one, one, one], &one, Some(Form::Other)),
+            (&[DEPOSIT], &[one, one].concat(), Some(Form::Other)),
+            (&[], &[], Some(Form::Other)),
+            (&[approval, one, one], &one, None),
+        ];
+        for (topics, data, form) in cases {
+            assert_eq!(event(topics, data).form(), form, "{topics:?}");
+        }
+    }
+
+    #[test]
+    fn an_address_is_named_in_a_topic_in_the_data_or_under_a_transfers_dirty_padding() {
+        let (one, mut dirty, mut small) = (word(ONE), word(ONE), [0; 32]);
+        (dirty[0], small[31]) = (1, 7);
+        let names = |topics: &[Word], data: &[Word]| event(topics, data.as_flattened()).names().count();
+        assert_eq!(names(&[DEPOSIT, one, small], &[one, small, dirty]), 3);
+        assert_eq!(names(&[TRANSFER], &[small, dirty, dirty]), 2);
+        assert_eq!(event(&[TRANSFER, dirty], &[]).names().collect::<Vec<_>>(), [&ONE]);
+    }
+}

@@ -1,0 +1,135 @@
+//! Pages of the events behind the mark `unexplained`.
+
+use crate::cursor::MAX_PAGE_SEGMENTS;
+use crate::definition::{Definition, end_of};
+use crate::legs::Legs;
+use crate::posting::{Kind, Posting};
+use crate::tokens::Tokens;
+use crate::{AsOf, Cursor, Holdings, HoldingsError, UnexplainedEvent, UnexplainedEvents, scan};
+use corvid::{Address, Height, Position, Span, body::Event};
+use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
+use segment::Reader;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use store::blocking;
+
+const SEGMENTS_AT_ONCE: usize = 8;
+
+/// Where to look: blocks of one segment, and the tokens whose events are wanted there.
+type Place = (Span, Vec<Address>);
+
+impl Holdings {
+    /// Up to `limit` events that name the cursor's subject, or that its token emitted, or both. Pages are as movements'.
+    pub async fn unexplained(
+        &self,
+        as_of: &AsOf,
+        cursor: &Cursor,
+        limit: usize,
+    ) -> Result<UnexplainedEvents, HoldingsError> {
+        let (wanted, tokens) = (cursor.rows_wanted(as_of, limit)?, self.tokens(as_of).await?);
+        let (definition, (places, end)) = match (&cursor.subject, cursor.token) {
+            (Some(subject), _) => {
+                let definition = self.definition(as_of, subject).await?;
+                let places = self.places_naming(as_of, &definition, &tokens, cursor, wanted).await?;
+                (Some(definition), places)
+            }
+            (None, Some(token)) => (None, places_of(as_of, &tokens, token, cursor.from_block)),
+            (None, None) => return Err(HoldingsError::Invalid("name a fund, a wallet or a token".into())),
+        };
+        let (decoder, bound) = (scan::decoder(&as_of.view, as_of.decoder)?, as_of.block);
+        let read = |(span, contracts): Place| {
+            let (tokens, definition, decoder) = (tokens.clone(), definition.clone(), &decoder);
+            let (segment, contracts) = (as_of.view.log.segment_at(span.start), Arc::<[_]>::from(contracts));
+            let sought = contracts.clone();
+            let pick = move |position: Position, event: &Event<'_>| {
+                let token = Address::from(event.contract);
+                let is_unexplained = sought.binary_search(&token).is_ok()
+                    && event.form().is_some_and(|form| !tokens.rule(&token).counts(form))
+                    && definition.as_ref().is_none_or(|it| is_named(it, event, position.block, bound));
+                is_unexplained.then(|| row(position, event))
+            };
+            async move {
+                let segment = segment.ok_or_else(|| HoldingsError::Unavailable(format!("{span} is not stored")))?;
+                let reader = Reader::new(&*self.store, &as_of.view, segment);
+                Ok::<_, HoldingsError>(reader.events_of(decoder, span, &contracts, wanted, pick).await?)
+            }
+            .boxed()
+        };
+        let reads: Vec<_> = places.into_iter().map(read).collect();
+        let (mut reads, mut rows) = (stream::iter(reads).buffered(SEGMENTS_AT_ONCE), Vec::new());
+        while rows.len() < wanted
+            && let Some(more) = reads.next().await
+        {
+            rows.extend(more?);
+        }
+        let (events, next) = cursor.page(rows, wanted, end, |row| row.block);
+        Ok(UnexplainedEvents { events, next })
+    }
+
+    /// The places that hold the next `wanted` events, or fewer, and the end of the blocks that they account for.
+    async fn places_naming(
+        &self,
+        as_of: &AsOf,
+        definition: &Arc<Definition>,
+        tokens: &Tokens,
+        cursor: &Cursor,
+        wanted: usize,
+    ) -> Result<(Vec<Place>, Height), HoldingsError> {
+        let (only, bound) = (cursor.token, as_of.block);
+        let is_wanted = move |token, posting: &Posting| {
+            posting.kind == Kind::Irregular && posting.effective <= bound && only.is_none_or(|only| only == token)
+        };
+        let mut legs = Legs { holdings: self, as_of, definition, tokens, end: cursor.from_block, width: 1 };
+        let (mut places, mut found) = (BTreeMap::<Height, (Span, BTreeSet<Address>)>::new(), 0);
+        while found < wanted
+            && places.len() < MAX_PAGE_SEGMENTS
+            && let Some(pieces) = legs.next(is_wanted).await?
+        {
+            let (tokens, mut events) = (tokens.clone(), Vec::new());
+            let events = blocking(move || {
+                let merged = tokens.merge(&pieces, |token, _, postings| {
+                    events.extend(postings.iter().filter(|it| is_wanted(token, it)).map(|it| (it.source, token)));
+                });
+                merged.map(|()| events)
+            });
+            for (block, token) in events.await? {
+                let segment = as_of.view.log.segment_at(block).map_or(block, |segment| segment.span().start);
+                let (span, tokens) = places.entry(segment).or_insert((Span::single(block), BTreeSet::new()));
+                *span = Span::new(span.start.min(block), span.end.max(block + 1));
+                tokens.insert(token);
+                found += 1;
+            }
+        }
+        Ok((places.into_values().map(|(span, tokens)| (span, tokens.into_iter().collect())).collect(), legs.end))
+    }
+}
+
+/// The index has only a token's first such event, so the segments from there on are searched.
+fn places_of(as_of: &AsOf, tokens: &Tokens, token: Address, from_block: Height) -> (Vec<Place>, Height) {
+    let end = as_of.block + 1;
+    let rest = Span::new(tokens.first_unexplained(&token).map_or(end, |first| first.max(from_block)), end);
+    let clip = |span: Span| Span::new(span.start.max(rest.start), span.end.min(rest.end));
+    let segments = as_of.view.log.segments_in(rest).take(MAX_PAGE_SEGMENTS);
+    let places = segments.map(|segment| (clip(segment.span()), vec![token])).collect_vec();
+    let end = places.last().map_or(end, |(span, _)| span.end);
+    (places, end)
+}
+
+/// Whether it names a wallet that has joined by `bound`, and had not left by `block`.
+fn is_named(definition: &Definition, event: &Event<'_>, block: Height, bound: Height) -> bool {
+    let mut stakes = event.names().flat_map(|name| definition.stakes_on(name.into()));
+    stakes.any(|stake| stake.from_block <= bound && block < end_of(stake))
+}
+
+fn row(Position { block, tx_index, event_index }: Position, event: &Event<'_>) -> UnexplainedEvent {
+    UnexplainedEvent {
+        block,
+        tx_index,
+        event_index,
+        tx_hash: event.tx_hash.into(),
+        token: event.contract.into(),
+        topics: event.topics.iter().map(Into::into).collect(),
+        data: event.data.to_vec().into(),
+    }
+}
