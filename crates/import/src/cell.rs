@@ -1,13 +1,75 @@
 //! Reads single values. Each complaint completes a sentence that starts with the column and the value.
 
+use crate::number::{Mark, Notation, Number};
 use corvid::{Address, Height};
-use holdings::Amount;
-use std::borrow::Cow;
+use std::str::FromStr;
 
 /// The longest name of a fund or symbol, in bytes. Names are kept in every node's memory.
 const MAX_NAME_BYTES: usize = 200;
 
-type Parsed<T> = Result<T, &'static str>;
+const NOT_AN_ADDRESS: &str = "is not an address, which is 0x and 40 hexadecimal digits";
+
+pub type Parsed<T> = Result<T, &'static str>;
+
+/// One value, without the spaces around it. It is empty if the file lacks an optional column.
+#[derive(Clone, Copy)]
+pub struct Cell<'a> {
+    pub column: &'static str,
+    pub text: &'a str,
+    /// Whether the file has the column at all.
+    pub is_present: bool,
+    /// Whether a workbook holds it as a number, so that a point in it is a decimal mark.
+    pub is_numeric: bool,
+}
+
+impl<'a> Cell<'a> {
+    pub fn parse<T>(self, parser: impl FnOnce(&'a str) -> Parsed<T>) -> Result<T, String> {
+        parser(self.text).map_err(|cause| self.complaint(cause))
+    }
+
+    /// Names the column and the value.
+    pub fn complaint(self, cause: &str) -> String {
+        match self.text {
+            "" => format!("{} is empty", self.column),
+            text => format!("{} {} {cause}", self.column, quoted(text)),
+        }
+    }
+
+    pub fn number(self) -> Result<Number<'a>, String> {
+        let mut number = self.parse(Number::parse)?;
+        if self.is_numeric {
+            number = self.parse(|_| number.settled(|| Some(Mark::Point)))?;
+            // It says nothing of how the text cells beside it were typed.
+            number.notation = Notation::Silent;
+        }
+        Ok(number)
+    }
+
+    /// `None` for an empty cell, or the NULL that a database exports for one.
+    pub fn block(self) -> Result<Option<Height>, String> {
+        if self.text.is_empty() || self.text.eq_ignore_ascii_case("null") || self.text == "\\N" {
+            return Ok(None);
+        }
+        let block = self.integer()?.filter(|&block: &Height| i64::try_from(block).is_ok());
+        block.map(Some).ok_or_else(|| self.complaint("is not a block number"))
+    }
+
+    pub fn decimals(self) -> Result<u8, String> {
+        self.integer()?.ok_or_else(|| self.complaint("is not between 0 and 255"))
+    }
+
+    /// `None` if it is a number, but no `T`.
+    fn integer<T: FromStr>(self) -> Result<Option<T>, String> {
+        let number = self.number()?;
+        let integer = self.parse(|_| number.settled(|| None)?.integer())?;
+        Ok(integer.and_then(|integer| integer.to_string().parse().ok()))
+    }
+}
+
+/// The start of a user's text, for a message.
+pub fn quoted(text: &str) -> String {
+    format!("{:?}", text.chars().take(100).collect::<String>())
+}
 
 pub fn name(text: &str) -> Parsed<&str> {
     match text {
@@ -18,74 +80,33 @@ pub fn name(text: &str) -> Parsed<&str> {
     }
 }
 
-/// In any letter case. A checksum in the case is not checked, since spreadsheets and people change it freely.
-pub fn address(text: &str) -> Parsed<Address> {
+/// What follows `0x`, if the text starts as an address does.
+pub fn hex_digits(text: &str) -> Option<&str> {
     let text = as_text(text);
-    let digits = text.strip_prefix("0x").or_else(|| text.strip_prefix("0X")).filter(|digits| digits.len() == 40);
-    digits.and_then(|digits| digits.parse().ok()).ok_or("is not an address, which is 0x and 40 hexadecimal digits")
+    text.strip_prefix("0x").or_else(|| text.strip_prefix("0X"))
 }
 
-pub fn amount(text: &str) -> Parsed<Amount> {
-    text.parse().or_else(|_| whole_number(text)?.parse().map_err(|_| "has more than 95 digits"))
+/// Whether it has the form of an address, whatever its checksum.
+pub fn is_address(text: &str) -> bool {
+    hex_digits(text).is_some_and(|digits| digits.len() == 40 && digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
-/// `None` for an empty cell, or the NULL that a database exports for one.
-pub fn block(text: &str) -> Parsed<Option<Height>> {
-    if text.is_empty() || text.eq_ignore_ascii_case("null") || text == "\\N" {
-        return Ok(None);
+/// In one letter case, or in the mixed case that is its EIP-55 checksum.
+pub fn address(text: &str) -> Parsed<Address> {
+    let digits = hex_digits(text).filter(|digits| digits.len() == 40).ok_or(NOT_AN_ADDRESS)?;
+    let address: Address = digits.parse().map_err(|_| NOT_AN_ADDRESS)?;
+    let has = |is_case: fn(&u8) -> bool| digits.as_bytes().iter().fold(false, |has, byte| has | is_case(byte));
+    if has(u8::is_ascii_uppercase)
+        && has(u8::is_ascii_lowercase)
+        && address.to_checksum_buffer(None).as_str()[2..] != *digits
+    {
+        return Err("fails its EIP-55 checksum, so a character is mistyped: copy the address again from its source");
     }
-    let block = whole_number(text)?.parse().ok().filter(|&block: &Height| i64::try_from(block).is_ok());
-    block.map(Some).ok_or("is not a block number")
-}
-
-pub fn decimals(text: &str) -> Parsed<u8> {
-    whole_number(text)?.parse().map_err(|_| "is not between 0 and 255")
+    Ok(address)
 }
 
 /// Takes off what people add to keep a spreadsheet from treating a value as a number: `'1` or `="1"`.
-fn as_text(text: &str) -> &str {
+pub fn as_text(text: &str) -> &str {
     let formula = text.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
     formula.or_else(|| text.strip_prefix('\'')).unwrap_or(text)
-}
-
-/// The sign and digits of a number that can be read in one way only, whatever the writer's locale.
-fn whole_number(text: &str) -> Parsed<Cow<'_, str>> {
-    let text = as_text(text);
-    let bracketed = text.strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
-    match bracketed.or_else(|| text.strip_prefix(['-', '\u{2212}'])) {
-        Some(unsigned) => Ok(format!("-{}", digits(unsigned)?).into()),
-        None => digits(text.strip_prefix('+').unwrap_or(text)),
-    }
-}
-
-fn digits(text: &str) -> Parsed<Cow<'_, str>> {
-    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
-    if is_digits(text) {
-        return Ok(text.into());
-    }
-    // A column with blanks in it often comes back as floating point, which is exact up to 15 digits.
-    if let Some((whole, "0" | "00")) = text.split_once(['.', ','])
-        && is_digits(whole)
-        && whole.len() <= f64::DIGITS as usize
-    {
-        return Ok(whole.into());
-    }
-    if text.contains(['e', 'E']) && text.replace(',', ".").parse::<f64>().is_ok() {
-        return Err("was rounded by a spreadsheet: format the column as text and enter the exact value again");
-    }
-    let is_separator = |c: char| c.is_whitespace() || ",.'\u{2019}_".contains(c);
-    if !text.split(is_separator).all(is_digits) {
-        return Err("is not a whole number");
-    }
-    let separators: Vec<char> = text.chars().filter(|&c| is_separator(c)).collect();
-    let groups: Vec<&str> = text.split(is_separator).collect();
-    let is_grouped = groups[0].len() <= 3
-        && !groups[0].starts_with('0')
-        && groups[1..].iter().all(|group| group.len() == 3)
-        && separators.iter().all(|&separator| separator == separators[0]);
-    match separators[..] {
-        [',' | '.'] if is_grouped => Err("could have a decimal mark or a thousands separator: write it without either"),
-        _ if is_grouped => Ok(groups.concat().into()),
-        _ => Err("has a decimal mark, so it may be rounded or in other units: write the whole number in digits only"),
-    }
 }

@@ -133,8 +133,12 @@ impl Demo {
         };
         let sources = vec![format!("http://127.0.0.1:{port}")];
         let layout = Layout { dir: self.dir.clone(), sources, nodes: (1..=nodes).map(node).collect() };
-        let registries =
-            Registries { funds: Some(chain.funds_csv.clone()), tokens: Some(chain.tokens_csv), abis: chain.abis };
+        let registries = Registries {
+            funds: Some(chain.funds_csv.clone()),
+            tokens: Some(chain.tokens_csv),
+            files: Default::default(),
+            abis: chain.abis,
+        };
         let backup = registries.into_backup(Chain { id: chain.chain_id, key: chain.chain_key })?;
         let cluster = ClusterFile { funds_csv: Some(chain.funds_csv), ..found(&layout, backup, "admin")? };
         let settings = Settings { profile, port, cluster };

@@ -1,6 +1,6 @@
 // Compares an uploaded books file with the chain, for one fund or for all that it names.
 
-import { get } from "./api.js";
+import { ApiError, get } from "./api.js";
 import { boundFields, bounded } from "./bound.js";
 import { certificateTools } from "./certificate.js";
 import { field, fill, form, h, submitButton } from "./dom.js";
@@ -22,7 +22,9 @@ const COLUMNS = [
   { title: "Books − chain", numeric: true, cell: (row) => h("strong", {}, amount(row.difference, row)) },
 ];
 
-const HELP = "Choose a CSV file with the columns fund, token and amount. Amounts are in each token’s smallest unit.";
+const HELP = "Choose a CSV or .xlsx file with the columns fund, token and amount.";
+
+const UNITS = { "": "As the file shows", tokens: "Whole tokens", base: "Base units" };
 
 /** @type {Page} */
 export function reconcileAllPage(main, _params, signal) {
@@ -37,15 +39,25 @@ export function reconcileTab(panel, { fund }, signal) {
 /** @type {(fund: string | undefined, page: AbortSignal) => HTMLElement} */
 function reconciler(fund, page) {
   const [bound, result] = [boundFields(current().params), h("div", {}, empty(HELP))];
-  const picker = h("input", { type: "file", required: true, accept: ".csv,.tsv,.txt" });
+  const picker = h("input", { type: "file", required: true, accept: ".csv,.tsv,.txt,.xlsx" });
+  const unit = h("select", {}, ...Object.entries(UNITS).map(([value, name]) => h("option", { value }, name)));
+  const ignored = h("input", { type: "text", placeholder: "None" });
+  const sheet = h("input", { type: "text", size: 12, placeholder: "The only one" });
+
+  /** @returns {never} A browser will not read a file that was saved again after it was chosen. */
+  function chooseAgain() {
+    picker.value = "";
+    throw new ApiError("invalid", "the file has changed since it was chosen: choose it again");
+  }
 
   async function compare(/** @type {AbortSignal} */ signal) {
     const [{ at, provisional }, [file]] = [bound.asked(), picker.files ?? []];
     // A copy, so that the certificate is of the bytes that were compared even if the file is edited meanwhile.
-    const body = new Blob([await file.arrayBuffer()]);
+    const body = new Blob([await file.arrayBuffer().catch(chooseAgain)]);
+    const params = { fund, unit: unit.value, ignore_columns: ignored.value, sheet: sheet.value };
     /** @type {Reconciliation} */
-    const answer = await get("reconcile", { params: { fund, at, provisional }, body, signal });
-    const { buttons, outcome } = certificateTools(answer, "reconciliation", { params: { fund }, body, signal });
+    const answer = await get("reconcile", { params: { ...params, at, provisional }, body, signal });
+    const { buttons, outcome } = certificateTools(answer, "reconciliation", { params, body, signal });
     const { element } = pagedTable({
       name: "breaks",
       columns: COLUMNS.slice(fund === undefined ? 0 : 1),
@@ -61,6 +73,9 @@ function reconciler(fund, page) {
     "controls",
     () => load(result, page, compare),
     field("Books file", picker),
+    field("Unit", unit),
+    field("Columns to ignore", ignored),
+    field("Sheet", sheet),
     ...bound.elements,
     submitButton("Reconcile"),
   );

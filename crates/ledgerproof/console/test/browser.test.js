@@ -18,9 +18,9 @@ const MARKUP = "<img src=x onerror=alert(1)>";
 /** @type {() => Promise<Holding[]>} */
 const holdings = async () => (await demo.api(`holdings?fund=${FUND}&at=${BLOCK}`)).holdings;
 
-/** @type {(lines: string[]) => Promise<void>} */
-async function reconcile(lines) {
-  const buffer = Buffer.from(["fund,token,amount", ...lines].join("\n"));
+/** @type {(lines: string[], header?: string) => Promise<void>} */
+async function reconcile(lines, header = "fund,token,amount") {
+  const buffer = Buffer.from([header, ...lines].join("\n"));
   await page.getByLabel("Books file").setInputFiles({ name: "books.csv", mimeType: "text/csv", buffer });
   await user.press("Reconcile");
 }
@@ -180,6 +180,14 @@ test("a reconciliation finds a one-unit break, and names the line of a rounded a
   await user.sees("1 break");
   assert.equal(await page.locator("td strong .amount").getAttribute("title"), "1 in the smallest unit");
   await user.photograph("reconciliation");
+  assert.equal((await verifiedCertificate()).bound.block, BLOCK);
+  const noted = books(0n).map((line) => `${line},cold`);
+  await reconcile(noted, "fund,token,amount,Custody");
+  await user.sees(/unknown columns.*Custody/i);
+  await page.getByLabel("Columns to ignore").fill("Custody");
+  await page.getByLabel("Unit").selectOption("Base units");
+  await user.press("Reconcile");
+  await user.sees("The books agree with the chain");
   assert.equal((await verifiedCertificate()).bound.block, BLOCK);
   await user.follow("Reconcile");
   await user.sees("Reconcile every fund in a file");

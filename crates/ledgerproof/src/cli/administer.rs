@@ -2,6 +2,7 @@
 
 use super::Options;
 use super::client::{Call, read_upload};
+use super::files::upload;
 use super::print::Rows;
 use crate::setup::Backup;
 use anyhow::{Context, Result};
@@ -16,7 +17,7 @@ pub enum Administer {
     /// Lists or imports funds
     #[command(subcommand)]
     Funds(Funds),
-    /// Imports token symbols and decimals
+    /// Imports token symbols, decimals and rules
     #[command(subcommand)]
     Tokens(Tokens),
     /// Lists or adds ABIs
@@ -60,14 +61,22 @@ pub enum Administer {
 pub enum Funds {
     /// Lists the funds
     List,
-    /// Redefines the funds that a CSV file names, with the columns fund, wallet, from_block and to_block
-    Import { file: PathBuf },
+    /// Redefines the funds that a CSV or .xlsx file names, with the columns fund, wallet, from_block and to_block
+    Import {
+        file: PathBuf,
+        #[command(flatten)]
+        options: import::Options,
+    },
 }
 
 #[derive(clap::Subcommand)]
 pub enum Tokens {
-    /// Reads a CSV file with the columns token, symbol and decimals
-    Import { file: PathBuf },
+    /// Reads a CSV or .xlsx file with the columns token, symbol, decimals and optionally rule
+    Import {
+        file: PathBuf,
+        #[command(flatten)]
+        options: import::Options,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -171,10 +180,10 @@ impl Administer {
         let keys = Fields("chain_id chain_key cluster_keys");
         Ok(match self {
             A::Funds(Funds::List) => (Call::get("funds"), List("funds", "fund wallets")),
-            A::Funds(Funds::Import { file }) => {
-                (Call::post("funds", read_upload(file)?), Fields("funds_version funds wallets"))
+            A::Funds(Funds::Import { file, options }) => {
+                (upload("funds", file, options)?, Fields("funds_version funds wallets"))
             }
-            A::Tokens(Tokens::Import { file }) => (Call::post("tokens", read_upload(file)?), Fields("tokens")),
+            A::Tokens(Tokens::Import { file, options }) => (upload("tokens", file, options)?, Fields("tokens")),
             A::Abi(Abi::List) => (Call::get("abis"), List("abis", "name decoder_version active")),
             A::Abi(Abi::Add { file, name }) => {
                 let name = name.clone().or_else(|| Some(file.file_stem()?.to_string_lossy().into_owned()));

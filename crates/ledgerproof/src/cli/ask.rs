@@ -1,6 +1,7 @@
 //! Analysts' commands.
 
-use super::client::{Call, Client, read_upload};
+use super::client::{Call, Client};
+use super::files::BooksOptions;
 use super::print::{Format, Rows};
 use super::{Options, pages};
 use anyhow::{Context, Result};
@@ -25,8 +26,10 @@ pub enum Ask {
         #[arg(allow_hyphen_values = true)]
         query: String,
         /// A books file, which the query can read as the table `books`
-        #[arg(long, value_name = "CSV")]
+        #[arg(long, value_name = "FILE")]
         books: Option<PathBuf>,
+        #[command(flatten)]
+        books_options: BooksOptions,
         #[command(flatten)]
         bound: BoundOptions,
     },
@@ -71,8 +74,10 @@ pub enum Ask {
     },
     /// Compares a books file with the chain, and exits 1 if there is a break
     Reconcile {
-        /// A CSV file with the columns fund, token and amount
+        /// A CSV or .xlsx file with the columns fund, token and amount
         books: PathBuf,
+        #[command(flatten)]
+        books_options: BooksOptions,
         /// Compares only this fund
         #[arg(long)]
         fund: Option<String>,
@@ -126,7 +131,9 @@ impl Ask {
             Ask::Status { follow: true } => super::status::follow(client).await?,
             Ask::Status { follow: false } => super::status::show(client, format).await?,
             Ask::Gaps => pages::gaps(client, format).await?,
-            Ask::Sql { query, books, bound } => sql(client, format, query, books, bound).await?,
+            Ask::Sql { query, books, books_options, bound } => {
+                sql(client, format, query, books.map(|books| (books, books_options)), bound).await?
+            }
             Ask::Holdings { subject, bound } => {
                 let reply = client.json(&bound.add_to(subject.add_to(Call::get("holdings")))).await?;
                 print_answer(format, &reply, "holdings", "token amount symbol decimals undecoded unexplained")?;
@@ -145,8 +152,8 @@ impl Ask {
                 let question = |call| bound.add_to(subject.add_to(call)).with("after", after).with("token", of_token);
                 pages::unexplained(client, format, question).await?;
             }
-            Ask::Reconcile { books, fund, bound } => {
-                let call = bound.add_to(Call::post("reconcile", read_upload(&books)?)).with("fund", fund);
+            Ask::Reconcile { books, books_options, fund, bound } => {
+                let call = bound.add_to(books_options.upload("reconcile", &books)?).with("fund", fund);
                 return reconcile(format, &client.json(&call).await?);
             }
         }
@@ -158,13 +165,13 @@ async fn sql(
     client: &Client,
     format: Format,
     query: String,
-    books: Option<PathBuf>,
+    books: Option<(PathBuf, BooksOptions)>,
     bound: BoundOptions,
 ) -> Result<()> {
     let mut request = json!(bound);
     request["sql"] = query.into();
-    if let Some(books) = books {
-        request["books"] = String::from_utf8(read_upload(&books)?).context("save the books as UTF-8")?.into();
+    if let Some((books, options)) = books {
+        options.embed(&books, &mut request)?;
     }
     request["format"] = match format {
         Format::Table | Format::Json => "json".into(),

@@ -1,7 +1,8 @@
 //! Makes certificates and proofs, and checks them with no cluster.
 
 use super::Options;
-use super::client::{Call, read_upload};
+use super::client::Call;
+use super::files::BooksOptions;
 use super::print::Format;
 use crate::setup::read_start;
 use anyhow::{Context, Result, bail, ensure};
@@ -41,8 +42,10 @@ pub struct Certify {
     #[arg(long, requires = "statement")]
     after: Option<String>,
     /// Certifies the reconciliation of this books file: of FUND, or else of every fund in it
-    #[arg(long, value_name = "CSV", conflicts_with = "statement")]
+    #[arg(long, value_name = "FILE", conflicts_with = "statement")]
     books: Option<PathBuf>,
+    #[command(flatten)]
+    books_options: BooksOptions,
     /// Adds the proof that the log has only been appended to since this certificate
     #[arg(long, value_name = "EARLIER_CERTIFICATE")]
     since: Option<PathBuf>,
@@ -123,7 +126,7 @@ impl Certify {
     async fn run(self, options: &Options) -> Result<()> {
         let since = self.since.as_deref().map(head_of).transpose()?;
         let call = match &self.books {
-            Some(books) => Call::post("certificate", read_upload(books)?),
+            Some(books) => self.books_options.upload("certificate", books)?,
             None => Call::get("certificate").with("kind", self.statement.then_some("statement")),
         };
         let call =

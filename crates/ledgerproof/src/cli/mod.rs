@@ -4,6 +4,7 @@ mod administer;
 mod ask;
 mod client;
 mod evidence;
+mod files;
 mod pages;
 mod print;
 mod status;

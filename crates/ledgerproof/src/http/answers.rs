@@ -2,6 +2,7 @@
 
 use super::App;
 use super::error::{ApiError, Result};
+use super::files::{FileParams, WithFileParams, dated};
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Upload, parse_json};
 use crate::node::Node;
@@ -10,6 +11,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{Uri, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use holdings::Books;
 use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
@@ -77,6 +80,11 @@ struct SqlRequest {
     decoder_version: Option<u64>,
     /// The text of a books file, which the query can read as the table `books`.
     books: Option<String>,
+    /// In place of `books`: the bytes of a books file, such as a workbook.
+    books_base64: Option<String>,
+    #[serde(default)]
+    #[schema(inline)]
+    books_options: FileParams,
     #[serde(default)]
     #[schema(inline)]
     format: Format,
@@ -98,9 +106,25 @@ enum Format {
     ApiError,
 ))]
 async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload<Caller>) -> Result<Response> {
-    let SqlRequest { sql, at, provisional, funds_version, tokens_version, decoder_version, books, format } =
-        parse_json(&body)?;
-    let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(&sql, books.as_bytes()));
+    let SqlRequest {
+        sql,
+        at,
+        provisional,
+        funds_version,
+        tokens_version,
+        decoder_version,
+        books,
+        books_base64,
+        books_options,
+        format,
+    } = parse_json(&body)?;
+    let books = match (books, books_base64) {
+        (Some(text), None) => Some(text.into_bytes()),
+        (None, Some(bytes)) => Some(block_in_place(|| BASE64_STANDARD.decode(bytes)).map_err(ApiError::invalid)?),
+        (None, None) if books_options == FileParams::default() => None,
+        _ => return Err(ApiError::invalid("give one books file, as `books` or as `books_base64`")),
+    };
+    let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
     logged(&node, &caller, request, async {
         let (funds_version, decoder_version) = (funds_version.map(FundsVersion), decoder_version.map(DecoderVersion));
         let ask = Ask {
@@ -110,7 +134,10 @@ async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload
             tokens_version: tokens_version.map(TokensVersion),
             decoder_version,
         };
-        let books = books.map(|books| block_in_place(|| books_table(books.as_bytes()))).transpose()?;
+        let (ask, books) = match books.map(|file| books_options.books(&caller, ask, None, &file)).transpose()? {
+            Some(file) => (dated(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?)),
+            None => (ask, None),
+        };
         let answer = node.engine.sql(caller.view.clone(), &sql, ask, &caller.user, books.into_iter().collect()).await?;
         let stamp = answer.bound;
         let (content_type, body) = match format {
@@ -123,8 +150,7 @@ async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload
     .await
 }
 
-fn books_table(file: &[u8]) -> Result<Extra> {
-    let books = import::books(file)?;
+fn books_table(books: Books) -> Result<Extra> {
     let lines = books.funds.iter().flat_map(|(fund, balances)| {
         balances.iter().map(move |(token, amount)| (fund.clone(), *token, amount.to_string()))
     });
@@ -203,8 +229,8 @@ async fn unexplained(
 }
 
 /// Compares a books file with the chain: every fund in it, or only `fund`.
-#[utoipa::path(post, path = "/v1/reconcile", params(Question),
-    request_body(content = String, content_type = "text/csv", description = "`fund`, `token` and `amount`."),
+#[utoipa::path(post, path = "/v1/reconcile", params(Question, FileParams),
+    request_body(content = String, content_type = "text/csv", description = "Books, as CSV or .xlsx."),
     responses(
         (status = OK, body = Object, description = "The bound, `funds`, `matched`, `not_in_books`, `undecoded`, \
             `unexplained`, and `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of each."),
@@ -214,12 +240,12 @@ async fn unexplained(
 async fn reconcile(
     State(node): App,
     uri: Uri,
-    Params(question): Params<Question>,
+    WithFileParams(question, params): WithFileParams<Question>,
     Upload(caller, file): Upload<Caller>,
 ) -> Result<Response> {
     question.check_takes(&[])?;
     logged(&node, &caller, with_file(uri, &file), async {
-        let (bound, result) = question.reconcile(&node, &caller, question.books(&file)?).await?;
+        let (bound, result) = question.reconcile(&node, &caller, question.books(&caller, &params, &file)?).await?;
         block_in_place(|| stamped(&bound, result))
     })
     .await

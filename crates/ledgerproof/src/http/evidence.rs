@@ -6,6 +6,7 @@ mod report;
 use super::App;
 use super::answers::{logged, with_file};
 use super::error::{ApiError, Result};
+use super::files::{FileParams, WithFileParams};
 use super::question::Question;
 use super::request::{Caller, Params, Upload};
 use crate::node::Node;
@@ -111,23 +112,24 @@ async fn certify(
 }
 
 /// A certificate of a reconciliation.
-#[utoipa::path(post, path = "/v1/certificate", params(Order),
-    request_body(content = String, content_type = "text/csv", description = "`fund`, `token` and `amount`."),
+#[utoipa::path(post, path = "/v1/certificate", params(Order, FileParams),
+    request_body(content = String, content_type = "text/csv", description = "Books, as CSV or .xlsx."),
     responses((status = OK, body = Object, description = "The signed file, or its page."), ApiError),
 )]
 async fn certify_books(
     State(node): App,
     Extension(notary): Office,
     uri: Uri,
-    Params(order): Params<Order>,
+    WithFileParams(order, params): WithFileParams<Order>,
     Upload(caller, file): Upload<Caller>,
 ) -> Result<Response> {
     logged(&node, &caller, with_file(uri, &file), async {
         let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {
             return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
         };
-        let books = question.books(&file)?;
-        let (bound, result) = question.reconcile(&node, &caller, books.clone()).await?;
+        let read = question.books(&caller, &params, &file)?;
+        let books = read.books.clone();
+        let (bound, result) = question.reconcile(&node, &caller, read).await?;
         let report = block_in_place(|| report::of_reconciliation(&bound, &file, books, result));
         notary.issue(&*node.store, &bound, Content::Report(report), form).await
     })

@@ -5,6 +5,7 @@ mod answers;
 mod console;
 mod error;
 mod evidence;
+mod files;
 mod log;
 mod metrics;
 mod question;

@@ -1,11 +1,13 @@
 //! What a question names: whose balances, and at which bound. The caller's right to a fund is checked here.
 
 use super::error::{ApiError, Result};
+use super::files::{FileParams, dated};
 use super::request::Caller;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use corvid::{Address, Height};
-use holdings::{Books, Cursor, Reconciliation, Subject};
+use holdings::{Cursor, Reconciliation, Subject};
+use import::{BooksFile, UnitCheck};
 use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
@@ -83,19 +85,18 @@ impl Question {
     }
 
     /// The books in `file` of the fund that is asked about, or else of all.
-    pub fn books(&self, file: &[u8]) -> Result<Books> {
-        let mut books = block_in_place(|| import::books(file))?;
-        if let Some(fund) = &self.fund {
-            books.funds = [(fund.clone(), books.funds.remove(fund).unwrap_or_default())].into();
-        }
-        Ok(books)
+    pub fn books(&self, caller: &Caller, params: &FileParams, file: &[u8]) -> Result<BooksFile> {
+        params.books(caller, self.ask(None), self.fund.as_deref(), file)
     }
 
-    /// Compares `books` with the chain, if the caller may see every fund in them. The result names no other's.
-    pub async fn reconcile(&self, node: &Node, caller: &Caller, books: Books) -> Result<(Bound, Reconciliation)> {
-        books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?;
-        let bound = self.bound(node, caller).await?;
-        let mut result = node.holdings.reconcile(&as_of(&bound), books).await?;
+    /// Compares books with the chain, if the caller may see every fund in them. The result names no other's.
+    pub async fn reconcile(&self, node: &Node, caller: &Caller, file: BooksFile) -> Result<(Bound, Reconciliation)> {
+        file.books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?;
+        let ask = dated(node, caller, self.ask(self.at.as_deref().map(str::parse).transpose()?), &file).await?;
+        let bound = Bound::resolve(caller.view.clone(), &*node.store, ask).await?;
+        let unit = file.assumed_unit.map(|unit| block_in_place(|| UnitCheck::new(unit, &file.books)));
+        let mut result = node.holdings.reconcile(&as_of(&bound), file.books).await?;
+        unit.map_or(Ok(()), |unit| block_in_place(|| unit.judge(&result.breaks)))?;
         result.not_in_books.retain(|fund| self.fund.is_none() && caller.user.may_see(fund));
         Ok((bound, result))
     }
@@ -143,13 +144,16 @@ impl Question {
     }
 
     async fn resolve(&self, at: Option<At>, node: &Node, caller: &Caller) -> Result<Bound> {
-        let ask = Ask {
+        Ok(Bound::resolve(caller.view.clone(), &*node.store, self.ask(at)).await?)
+    }
+
+    fn ask(&self, at: Option<At>) -> Ask {
+        Ask {
             at,
             provisional: self.provisional,
             funds_version: self.funds_version.map(FundsVersion),
             tokens_version: self.tokens_version.map(TokensVersion),
             decoder_version: self.decoder_version.map(DecoderVersion),
-        };
-        Ok(Bound::resolve(caller.view.clone(), &*node.store, ask).await?)
+        }
     }
 }

@@ -4,6 +4,7 @@ use super::App;
 use super::admin::change;
 use super::answers::with_file;
 use super::error::{ApiError, Result};
+use super::files::FileParams;
 use super::request::{Admin, Caller, NoParams, Params, Upload};
 use crate::node::Node;
 use axum::Json;
@@ -54,19 +55,21 @@ struct FundsImported {
 }
 
 /// Redefines the funds that a file names, and leaves the others. All of it is imported, or none.
-#[utoipa::path(post, path = "/v1/funds",
+#[utoipa::path(post, path = "/v1/funds", params(FileParams),
     request_body(content = String, content_type = "text/csv", description = "`fund`, `wallet`, and optionally \
         `from_block` and `to_block`."),
     responses((status = OK, body = FundsImported), ApiError),
 )]
 async fn import_funds(
     State(node): App,
-    _: Params<NoParams>,
+    Params(params): Params<FileParams>,
     Upload(admin, file): Upload<Admin>,
 ) -> Result<Json<FundsImported>> {
-    let import = block_in_place(|| import::funds_beside(&file, &admin.0.view.funds))?;
+    let options = params.of_list()?;
+    let import = block_in_place(|| import::funds(&file, &options, &admin.0.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
-    let outcome = change(&node, &admin, with_file("import funds", &file), Command::ImportFunds(import)).await?;
+    let outcome =
+        change(&node, &admin, with_file(params.noted_on("import funds"), &file), Command::ImportFunds(import)).await?;
     let Outcome::Funds(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
     Ok(Json(FundsImported { funds_version: version.0, funds, wallets }))
 }
@@ -76,19 +79,21 @@ struct TokensImported {
     tokens: usize,
 }
 
-/// Sets the symbols and decimals that tokens are displayed with.
-#[utoipa::path(post, path = "/v1/tokens",
-    request_body(content = String, content_type = "text/csv", description = "`token`, `symbol` and `decimals`."),
+/// Sets the symbols, decimals and rules of the tokens that a file names, and leaves the others.
+#[utoipa::path(post, path = "/v1/tokens", params(FileParams),
+    request_body(content = String, content_type = "text/csv", description = "`token`, `symbol`, `decimals`, and optionally \
+        `rule`."),
     responses((status = OK, body = TokensImported), ApiError),
 )]
 async fn import_tokens(
     State(node): App,
-    _: Params<NoParams>,
+    Params(params): Params<FileParams>,
     Upload(admin, file): Upload<Admin>,
 ) -> Result<Json<TokensImported>> {
-    let import = block_in_place(|| import::tokens(&file))?;
+    let options = params.of_list()?;
+    let import = block_in_place(|| import::tokens(&file, &options, &admin.0.view.tokens))?;
     let tokens = import.len();
-    change(&node, &admin, with_file("import tokens", &file), Command::ImportTokens(import)).await?;
+    change(&node, &admin, with_file(params.noted_on("import tokens"), &file), Command::ImportTokens(import)).await?;
     Ok(Json(TokensImported { tokens }))
 }
 

@@ -27,12 +27,14 @@ pub struct Layout {
 /// What to register before the first block is fetched, which spares a second pass over history.
 #[derive(clap::Args)]
 pub struct Registries {
-    /// A CSV file of funds and their wallets
-    #[arg(long, value_name = "CSV")]
+    /// A CSV or .xlsx file of funds and their wallets
+    #[arg(long, value_name = "FILE")]
     pub funds: Option<PathBuf>,
-    /// A CSV file of token symbols and decimals
-    #[arg(long, value_name = "CSV")]
+    /// A CSV or .xlsx file of token symbols, decimals and rules
+    #[arg(long, value_name = "FILE")]
     pub tokens: Option<PathBuf>,
+    #[command(flatten)]
+    pub files: import::Options,
     /// A JSON ABI, named after its file. Give any number
     #[arg(long = "abi", value_name = "JSON", num_args = 1..)]
     pub abis: Vec<PathBuf>,
@@ -43,10 +45,12 @@ impl Registries {
         let mut genesis = Genesis { chain, ..Genesis::default() };
         genesis.access.rotate_key(B256::new(rand::random()));
         if let Some(path) = &self.funds {
-            genesis.funds.import(import::funds(&read(path)?).with_context(|| path.display().to_string())?);
+            let funds = import::funds(&read(path)?, &self.files, &genesis.funds);
+            genesis.funds.import(funds.with_context(|| path.display().to_string())?);
         }
         if let Some(path) = &self.tokens {
-            genesis.tokens.import(import::tokens(&read(path)?).with_context(|| path.display().to_string())?);
+            let tokens = import::tokens(&read(path)?, &self.files, &genesis.tokens);
+            genesis.tokens.import(tokens.with_context(|| path.display().to_string())?);
         }
         for path in &self.abis {
             let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();

@@ -1,6 +1,7 @@
 //! Real node processes against a simulated chain, judged by the harness's oracle.
 
 mod benchmarks;
+mod books;
 mod decoding;
 mod demo;
 mod disks;

@@ -1,0 +1,100 @@
+//! Reads the amounts of a books file, in the unit and with the decimal mark that the whole file shows.
+
+use super::{File, Unit};
+use crate::cell::Cell;
+use crate::number::{Mark, Notation, Number};
+use holdings::Amount;
+use std::cell::OnceCell;
+
+pub struct Amounts<'a> {
+    file: File<'a>,
+    stated: Option<Unit>,
+    assumed: Unit,
+    survey: OnceCell<Survey>,
+}
+
+impl<'a> Amounts<'a> {
+    pub fn new(file: File<'a>, stated: Option<Unit>) -> Self {
+        Self { file, stated, assumed: Unit::Base, survey: OnceCell::new() }
+    }
+
+    pub fn assumed_unit(&self) -> Option<Unit> {
+        self.stated.is_none().then_some(self.assumed)
+    }
+
+    /// The most digits that any amount has after its decimal mark.
+    pub fn places(&self) -> usize {
+        self.survey().places
+    }
+
+    pub fn as_written<'c>(&self, cell: Cell<'c>) -> Result<Number<'c>, String> {
+        cell.number()?.settled(|| self.survey().mark).map_err(|cause| cell.complaint(cause))
+    }
+
+    pub fn in_base_units(
+        &mut self,
+        cell: Cell,
+        decimals: impl FnOnce() -> Result<u8, String>,
+    ) -> Result<Amount, String> {
+        let number = self.as_written(cell)?;
+        if number.is_zero() {
+            return Ok(Amount::ZERO);
+        }
+        if self.stated.is_none() && !number.fraction.is_empty() {
+            if !self.survey().is_in_tokens {
+                return Err(cell.complaint(&format!("leaves the file's unit in doubt: {}", Unit::ADVICE)));
+            }
+            self.assumed = Unit::Tokens;
+        }
+        match self.stated.unwrap_or(self.assumed) {
+            Unit::Base => cell.parse(|_| number.integer()?.ok_or("has a fraction, which a base unit cannot have")),
+            Unit::Tokens => {
+                let decimals = decimals()?;
+                let too_fine = || cell.complaint(&format!("has more decimal places than the token's {decimals}"));
+                cell.parse(|_| number.scaled(decimals.into()))?.ok_or_else(too_fine)
+            }
+        }
+    }
+
+    fn survey(&self) -> &Survey {
+        self.survey.get_or_init(|| Survey::of(self.file))
+    }
+}
+
+/// What all of a file's amounts show together.
+struct Survey {
+    /// The decimal mark, if some amount shows it and none shows the other.
+    mark: Option<Mark>,
+    /// Some amount has a fraction, so it is not in base units, and every other but zero is written in the same way.
+    is_in_tokens: bool,
+    places: usize,
+}
+
+impl Survey {
+    fn of(file: File) -> Self {
+        let (mut shown, mut places) = ([false; 2], 0);
+        // For each mark that the file may turn out to have.
+        let (mut has_fraction, mut has_bare) = ([false; 2], [false; 2]);
+        // What is wrong with the file is reported by the pass that asked for this one.
+        _ = file.read(|_, [fund, token, amount, ..]| {
+            let Ok(number) = amount.number() else { return Ok(()) };
+            places = places.max(number.fraction.len());
+            if let Notation::Shows(mark) = number.notation {
+                shown[mark as usize] = true;
+            }
+            if !(number.is_zero() || fund.text.is_empty() || token.text.is_empty()) {
+                for mark in [Mark::Point, Mark::Comma] {
+                    let is_bare = number.fraction.is_empty() || number.notation == Notation::Ambiguous(mark.other());
+                    has_bare[mark as usize] |= is_bare;
+                    has_fraction[mark as usize] |= !is_bare && number.is_fractional();
+                }
+            }
+            Ok(())
+        });
+        let mark =
+            [Mark::Point, Mark::Comma].into_iter().find(|&mark| shown[mark as usize] && !shown[mark.other() as usize]);
+        // With no mark, an ambiguous amount is refused, and all others count alike under both.
+        let nth = mark.unwrap_or(Mark::Point) as usize;
+        Self { mark, is_in_tokens: has_fraction[nth] && !has_bare[nth], places }
+    }
+}

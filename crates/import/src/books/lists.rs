@@ -1,0 +1,143 @@
+//! Finds the funds and tokens that a books file names in the registered lists.
+
+use crate::cell::{self, Cell, quoted};
+use crate::names::{Names, as_typed, plain};
+use corvid::Address;
+use foldhash::HashMap;
+use ledger::{Tokens, TokensVersion};
+use std::cell::OnceCell;
+
+/// Spellings of tokens that are remembered, so that a checksum or a symbol is worked out once.
+const MAX_REMEMBERED: usize = 1 << 18;
+
+/// What books are read against.
+#[derive(Clone, Copy)]
+pub struct Lists<'a> {
+    /// The registered funds that the user may see.
+    pub funds: &'a [&'a str],
+    pub tokens: &'a Tokens,
+    pub tokens_version: TokensVersion,
+}
+
+/// Numbers a file's funds in order of appearance. All spellings of a name are one fund.
+pub struct FundNames<'a> {
+    registered: Names<'a, ()>,
+    names: Vec<String>,
+    by_written: HashMap<String, usize>,
+    /// By the registered name, or by the plain form of one that is not registered.
+    by_identity: HashMap<Result<&'a str, String>, usize>,
+}
+
+impl<'a> FundNames<'a> {
+    pub fn new(lists: Lists<'a>) -> Self {
+        let registered = lists.funds.iter().map(|&name| (name, ())).collect();
+        Self { registered, names: Vec::new(), by_written: HashMap::default(), by_identity: HashMap::default() }
+    }
+
+    pub fn knows(&self, name: &str) -> bool {
+        self.by_written.contains_key(name) || !self.registered.find(name).is_empty()
+    }
+
+    pub fn number(&mut self, fund: Cell) -> Result<usize, String> {
+        if let Some(&nth) = self.by_written.get(fund.text) {
+            return Ok(nth);
+        }
+        let written = fund.parse(cell::name)?;
+        let (identity, name) = match self.registered.find(written)[..] {
+            [] => (Err(plain(written)), as_typed(written)),
+            [&(name, ())] => (Ok(name), name.to_owned()),
+            [(a, ()), (b, ()), ..] => return Err(fund.complaint(&format!("could be {a:?} or {b:?}: spell it as one"))),
+        };
+        let nth = *self.by_identity.entry(identity).or_insert_with(|| {
+            self.names.push(name);
+            self.names.len() - 1
+        });
+        self.by_written.insert(written.to_owned(), nth);
+        Ok(nth)
+    }
+
+    pub fn into_names(self) -> Vec<String> {
+        self.names
+    }
+}
+
+pub struct TokenNames<'a> {
+    lists: Lists<'a>,
+    symbols: OnceCell<Names<'a, Address>>,
+    remembered: HashMap<String, Result<Address, String>>,
+}
+
+impl<'a> TokenNames<'a> {
+    pub fn new(lists: Lists<'a>) -> Self {
+        Self { lists, symbols: OnceCell::new(), remembered: HashMap::default() }
+    }
+
+    pub fn knows(&self, text: &str) -> bool {
+        cell::hex_digits(text).is_some() || !self.symbols().find(text).is_empty()
+    }
+
+    /// The token of a row, whose `symbol` and `decimals`, if it has them, must not contradict the list.
+    pub fn identify(&mut self, token: Cell, symbol: Cell, decimals: Cell) -> Result<Address, String> {
+        let address = self.find(token.text).map_err(|cause| token.complaint(&cause))?;
+        if !symbol.text.is_empty()
+            && let Some(other) = self.find(symbol.text).ok().filter(|&other| other != address)
+        {
+            return Err(symbol.complaint(&format!("stands for {other:#x}, but the row's token is {address:#x}")));
+        }
+        if !decimals.text.is_empty() {
+            let written = decimals.decimals()?;
+            if let Some(listed) = self.listed_decimals(address).filter(|&listed| listed != written) {
+                return Err(decimals.complaint(&format!("is {listed} in the token list: correct one of them")));
+            }
+        }
+        Ok(address)
+    }
+
+    pub fn decimals(&self, token: Address) -> Result<u8, String> {
+        self.listed_decimals(token).ok_or_else(|| {
+            format!("the decimals of {token:#x} are unknown: have it added to the token list, or use base units")
+        })
+    }
+
+    fn listed_decimals(&self, token: Address) -> Option<u8> {
+        self.lists.tokens.get(&token, self.lists.tokens_version).map(|token| token.decimals)
+    }
+
+    fn find(&mut self, text: &str) -> Result<Address, String> {
+        // With no capital there is no checksum, and decoding is quicker than looking up.
+        if text.starts_with("0x")
+            && !text.bytes().fold(false, |has, byte| has | byte.is_ascii_uppercase())
+            && let Ok(address) = cell::address(text)
+        {
+            return Ok(address);
+        }
+        if let Some(found) = self.remembered.get(text) {
+            return found.clone();
+        }
+        let found = self.look_up(text);
+        if self.remembered.len() < MAX_REMEMBERED {
+            self.remembered.insert(text.to_owned(), found.clone());
+        }
+        found
+    }
+
+    fn look_up(&self, text: &str) -> Result<Address, String> {
+        // An address is never taken for a symbol, which a token's maker chooses freely.
+        if cell::is_address(text) {
+            return Ok(cell::address(text)?);
+        }
+        match self.symbols().find(text)[..] {
+            [&(_, token)] => Ok(token),
+            [] if cell::hex_digits(text).is_some() => Ok(cell::address(text)?),
+            [] => Err("is neither an address nor a symbol in the token list".into()),
+            [(symbol, a), (_, b), ..] => {
+                Err(format!("could be {a:#x} or {b:#x}, both listed as {}: give the address", quoted(symbol)))
+            }
+        }
+    }
+
+    fn symbols(&self) -> &Names<'a, Address> {
+        let listed = || self.lists.tokens.iter(self.lists.tokens_version);
+        self.symbols.get_or_init(|| listed().map(|(address, token)| (token.symbol.as_str(), *address)).collect())
+    }
+}

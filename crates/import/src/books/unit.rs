@@ -1,0 +1,64 @@
+//! The unit of a books file, and a check of an assumed one against the chain.
+
+use crate::ImportError;
+use holdings::{Amount, Books, Break};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unit {
+    /// Each token's smallest unit, in which the chain counts
+    Base,
+    /// Whole tokens, by the decimals in the token list
+    Tokens,
+}
+
+impl Unit {
+    pub(super) const ADVICE: &str = "state the unit, as whole tokens (--unit tokens) or base units (--unit base)";
+}
+
+impl std::fmt::Display for Unit {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(if *self == Self::Base { "base" } else { "tokens" })
+    }
+}
+
+/// No spelling tells 50000 whole tokens from 50000 base units, but the chain's balances can.
+pub struct UnitCheck {
+    assumed: Unit,
+    /// How many balances in the books are not zero.
+    booked: usize,
+}
+
+impl UnitCheck {
+    pub fn new(assumed: Unit, books: &Books) -> Self {
+        Self { assumed, booked: books.funds.values().flatten().filter(|(_, amount)| !amount.is_zero()).count() }
+    }
+
+    /// Refuses the books if the other unit would mend more breaks than there are balances that agree.
+    pub fn judge(&self, breaks: &[Break]) -> Result<(), ImportError> {
+        let booked = || breaks.iter().filter(|row| !row.books.is_zero());
+        let agreed = self.booked - booked().count();
+        let is_mended = |row: &&Break| match (self.assumed, row.label.decimals) {
+            (_, None | Some(0)) => false,
+            (Unit::Base, Some(decimals)) => is_in_tokens(row.books, row.chain, decimals),
+            (Unit::Tokens, Some(decimals)) => is_in_tokens(row.chain, row.books, decimals),
+        };
+        let Some(Break { fund, token, .. }) = booked().filter(is_mended).nth(agreed) else { return Ok(()) };
+        let other = if self.assumed == Unit::Base { "whole tokens" } else { "base units" };
+        Err(ImportError::of_file(format!(
+            "the unit is in doubt, since more amounts agree with the chain if they are {other}, such as that of \
+             {token:#x} in {fund}: {}",
+            Unit::ADVICE
+        )))
+    }
+}
+
+/// Whether `tokens` is `base_units` in whole tokens, cut or rounded.
+fn is_in_tokens(tokens: Amount, base_units: Amount, decimals: u8) -> bool {
+    let digits = base_units.max(-base_units).to_string();
+    let Some(cut) = digits.len().checked_sub(decimals.into()) else { return false };
+    let (whole, fraction) = digits.split_at(cut);
+    let whole = whole.parse().unwrap_or(Amount::ZERO);
+    let tokens = if base_units.is_negative() { -tokens } else { tokens };
+    !tokens.is_zero() && (tokens == whole || (fraction >= "5" && tokens == whole + Amount::ONE))
+}

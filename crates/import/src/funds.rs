@@ -1,0 +1,61 @@
+//! The funds file.
+
+use crate::header::Column;
+use crate::names::{Names, as_typed, plain};
+use crate::table::read_rows;
+use crate::{ImportError, Options, cell};
+use foldhash::HashMap;
+use ledger::{Funds, Ownership};
+use std::collections::BTreeMap;
+
+pub const FUND: Column = Column::required("fund", &["fund", "fund name"]);
+
+const COLUMNS: [Column; 4] = [
+    FUND,
+    Column::required("wallet", &["wallet", "wallet address", "address"]),
+    Column::optional("from_block", &["from_block"]).of_numbers(),
+    Column::optional("to_block", &["to_block"]).of_numbers(),
+];
+
+/// Reads a file for [`ledger::Command::ImportFunds`]. A new name must not be another spelling of one in `registry`.
+pub fn funds(
+    bytes: &[u8],
+    options: &Options,
+    registry: &Funds,
+) -> Result<BTreeMap<String, Vec<Ownership>>, ImportError> {
+    let registered: Names<()> = registry.names(registry.version).map(|(name, _)| (name, ())).collect();
+    let mut spellings = BTreeMap::new();
+    // Taken as two funds, two spellings would each silently lack the other's wallets.
+    let mut name_of = |written: &str| {
+        let is_registered = registry.since(written, registry.version).is_some();
+        let fund = if is_registered { written.to_owned() } else { as_typed(written) };
+        cell::name(&fund).map_err(|cause| format!("fund {cause}"))?;
+        if let Some((other, ())) = registered.find(&fund).into_iter().find(|(other, ())| *other != fund) {
+            return Err(format!("fund {fund:?} is registered as {other:?}: use that spelling, or a different name"));
+        }
+        match spellings.insert(plain(&fund), fund.clone()).filter(|other| *other != fund) {
+            Some(other) => Err(format!("fund {fund:?} is spelled {other:?} on an earlier line: use one spelling")),
+            None => Ok(fund),
+        }
+    };
+    let mut by_written = HashMap::<String, (String, Vec<Ownership>)>::default();
+    read_rows(bytes, options, &COLUMNS, |_, [fund, wallet, from, to]| {
+        if !by_written.contains_key(fund.text) {
+            by_written.insert(fund.text.to_owned(), (name_of(fund.parse(cell::name)?)?, Vec::new()));
+        }
+        let (from_block, to_block) = (from.block()?.unwrap_or(0), to.block()?);
+        if let Some(to) = to_block.filter(|&to| to <= from_block) {
+            return Err(format!(
+                "to_block {to} must be above from_block {from_block}: it is the first block not owned"
+            ));
+        }
+        let (_, wallets) = by_written.get_mut(fund.text).expect("it was just added");
+        wallets.push(Ownership { wallet: wallet.parse(cell::address)?, from_block, to_block });
+        Ok(())
+    })?;
+    let mut funds = BTreeMap::<_, Vec<_>>::new();
+    for (fund, wallets) in BTreeMap::from_iter(by_written).into_values() {
+        funds.entry(fund).or_default().extend(wallets);
+    }
+    Ok(funds)
+}

@@ -1,0 +1,123 @@
+//! Finds the header row, and which heading names which column.
+
+use crate::cell::{self, quoted};
+use crate::table::{Row, Rows};
+use crate::{ImportError, Options};
+
+/// Rows that may stand above the header: titles, notes and blanks.
+const MAX_TITLE_ROWS: usize = 50;
+
+#[derive(Clone, Copy)]
+pub struct Column {
+    pub name: &'static str,
+    /// The headings that name it. If a file has several, the first here is taken.
+    headings: &'static [&'static str],
+    is_required: bool,
+    pub is_number: bool,
+}
+
+impl Column {
+    pub const fn required(name: &'static str, headings: &'static [&'static str]) -> Self {
+        Self { name, headings, is_required: true, is_number: false }
+    }
+
+    pub const fn optional(name: &'static str, headings: &'static [&'static str]) -> Self {
+        Self { name, headings, is_required: false, is_number: false }
+    }
+
+    pub const fn of_numbers(self) -> Self {
+        Self { is_number: true, ..self }
+    }
+}
+
+/// `From Block`, `from-block` and `FromBlock` are all the same.
+pub fn same_words(a: &str, b: &str) -> bool {
+    let letters = |text| str::chars(text).filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase);
+    letters(a).eq(letters(b))
+}
+
+pub struct Header<const N: usize> {
+    pub row: Row,
+    /// Where each column stands.
+    pub places: [Option<usize>; N],
+    /// Where the columns stand that are neither read nor to be ignored.
+    pub unknown: Vec<usize>,
+    /// The number of places up to the last that has a heading.
+    pub width: usize,
+}
+
+impl<const N: usize> Header<N> {
+    /// The header is the first row that names every required column. `rows` is left below it.
+    pub fn find(rows: &mut impl Rows, columns: &[Column; N], options: &Options) -> Result<Option<Self>, ImportError> {
+        let mut titles = Vec::new();
+        let mut row = Row::default();
+        while titles.len() <= MAX_TITLE_ROWS && rows.next(&mut row)? {
+            let is_ignored =
+                |place: &usize| options.ignore_columns.iter().any(|name| same_words(name, &label(&row, *place)));
+            let width = (0..row.cells.len()).rfind(|&place| !row.text(place).is_empty()).map_or(0, |last| last + 1);
+            let mut unknown: Vec<usize> = (0..width).filter(|place| !is_ignored(place)).collect();
+            let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));
+            if columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required) {
+                let header = Self { row, places, unknown, width };
+                return header.check(columns, &titles).map(|()| Some(header));
+            }
+            titles.push(std::mem::take(&mut row));
+        }
+        Ok(None)
+    }
+
+    pub fn missing(columns: &[Column; N]) -> ImportError {
+        let names: Vec<&str> = columns.iter().filter(|column| column.is_required).map(|column| column.name).collect();
+        ImportError::at(1, format!("no header row names the columns {}", names.join(", ")))
+    }
+
+    fn check(&self, columns: &[Column; N], titles: &[Row]) -> Result<(), ImportError> {
+        for (column, place) in columns.iter().zip(self.places) {
+            if let (Some(first), Some(second)) = (place, position(column, &self.row, &self.unknown)) {
+                let [first, second] = [first, self.unknown[second]].map(|place| quoted(self.row.text(place)));
+                let cause = format!("two columns are named {}, {first} and {second}: {IGNORE_ONE}", column.name);
+                return Err(ImportError::at(self.row.line, cause));
+            }
+        }
+        // Sorting a sheet can move its header down among the rows.
+        let required =
+            || columns.iter().zip(self.places).filter(|(column, _)| column.is_required).flat_map(|(_, at)| at);
+        let is_data = |row: &&Row| {
+            required().all(|place| !row.text(place).is_empty())
+                && required().any(|place| cell::is_address(row.text(place)))
+        };
+        match titles.iter().find(is_data) {
+            Some(row) => Err(ImportError::at(row.line, "this row stands above the header, and would be lost")),
+            None => Ok(()),
+        }
+    }
+
+    /// The refusal of unknown columns that hold values.
+    pub fn refuse(&self, places: &[usize], columns: &[Column; N]) -> ImportError {
+        let labels: Vec<String> = places.iter().map(|&place| label(&self.row, place).replace(',', " ")).collect();
+        let known: Vec<&str> = columns.iter().map(|column| column.name).collect();
+        let cause = format!(
+            "unknown columns could change what the file means: {}. Rename each to one of {}. Or, if they are only \
+             notes, give them as the columns to ignore (--ignore-columns {:?})",
+            labels.iter().map(|label| quoted(label)).collect::<Vec<_>>().join(", "),
+            known.join(", "),
+            labels.join(","),
+        );
+        ImportError::at(self.row.line, cause)
+    }
+}
+
+const IGNORE_ONE: &str = "remove one, or give it as a column to ignore (--ignore-columns)";
+
+/// Which of `free` has the column's best heading.
+fn position(column: &Column, row: &Row, free: &[usize]) -> Option<usize> {
+    column.headings.iter().find_map(|heading| free.iter().position(|&place| same_words(heading, row.text(place))))
+}
+
+/// What a user calls a column: its heading, or its number if the heading has no letter or digit.
+fn label(header: &Row, place: usize) -> String {
+    match header.text(place) {
+        heading if heading.contains(char::is_alphanumeric) => heading.to_owned(),
+        _ => format!("column {}", place + 1),
+    }
+}

@@ -1,0 +1,125 @@
+//! Reads the table in a saved spreadsheet, and lets no value in it go unread unless the user has said so.
+
+use crate::cell::Cell;
+use crate::header::{Column, Header};
+use crate::number::is_digits;
+use crate::text::Text;
+use crate::workbook::Workbook;
+use crate::{ImportError, Options};
+use csv::StringRecord;
+
+/// How a ZIP archive starts, and so a workbook.
+const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
+
+#[derive(Default)]
+pub struct Row {
+    pub line: u64,
+    pub cells: StringRecord,
+    /// The places that a workbook holds as numbers.
+    pub numeric: Vec<usize>,
+}
+
+impl Row {
+    pub fn text(&self, place: usize) -> &str {
+        self.cells.get(place).unwrap_or("").trim()
+    }
+}
+
+/// The rows of one file format.
+pub trait Rows {
+    /// Fills `row` with the next one, if there is one.
+    fn next(&mut self, row: &mut Row) -> Result<bool, ImportError>;
+
+    /// Whether the last row has these two values with only a comma between them.
+    fn joins_by_comma(&self, _first: &str, _second: &str) -> bool {
+        false
+    }
+}
+
+/// Calls `each` with the line number and cells of every row below the header that is not blank.
+pub fn read_rows<const N: usize>(
+    bytes: &[u8],
+    options: &Options,
+    columns: &[Column; N],
+    each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
+) -> Result<(), ImportError> {
+    if bytes.starts_with(ZIP_SIGNATURE) {
+        let mut workbook = Workbook::open(bytes)?;
+        let (sheet, header) = workbook.table(columns, options)?;
+        return read_below(sheet, &header, columns, each);
+    }
+    if options.sheet.is_some() {
+        return Err(ImportError::of_file("a sheet is named, but the file is not an .xlsx workbook"));
+    }
+    let text = Text::decode(bytes)?;
+    let (records, header) = text.table(columns, options)?;
+    read_below(records, &header, columns, each)
+}
+
+fn read_below<const N: usize>(
+    mut rows: impl Rows,
+    header: &Header<N>,
+    columns: &[Column; N],
+    mut each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
+) -> Result<(), ImportError> {
+    let (mut row, mut is_empty) = (Row::default(), true);
+    let mut unfilled = header.unknown.clone();
+    while rows.next(&mut row)? {
+        if (0..row.cells.len()).all(|place| row.text(place).is_empty()) || row.cells == header.row.cells {
+            continue;
+        }
+        unfilled.retain(|&place| row.text(place).is_empty());
+        let cells = std::array::from_fn(|nth| {
+            let place = header.places[nth];
+            Cell {
+                column: columns[nth].name,
+                text: place.map_or("", |place| row.text(place)),
+                is_present: place.is_some(),
+                is_numeric: place.is_some_and(|place| row.numeric.contains(&place)),
+            }
+        });
+        let read = check_unsplit(&rows, &row, header, columns).and_then(|()| each(row.line, cells));
+        read.map_err(|cause| ImportError::at(row.line, cause))?;
+        is_empty = false;
+    }
+    let filled: Vec<usize> = header.unknown.iter().copied().filter(|place| !unfilled.contains(place)).collect();
+    match () {
+        _ if is_empty => Err(ImportError::at(header.row.line, "there are no rows below the header")),
+        _ if !filled.is_empty() => Err(header.refuse(&filled, columns)),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a row in which a number may have been split at its own comma.
+fn check_unsplit<const N: usize>(
+    rows: &impl Rows,
+    row: &Row,
+    header: &Header<N>,
+    columns: &[Column; N],
+) -> Result<(), String> {
+    if (header.width..row.cells.len()).any(|place| !row.text(place).is_empty()) {
+        return Err("there are more values than headings: head every column, and quote a number with commas".into());
+    }
+    let is_too_wide = row.cells.len() > header.row.cells.len();
+    for (column, place) in columns.iter().zip(header.places).filter(|(column, _)| column.is_number) {
+        let Some(place) = place.filter(|place| place + 1 < row.cells.len()) else { continue };
+        let (first, second) = (row.text(place), row.text(place + 1));
+        let start = first.trim_start_matches(['-', '\u{2212}', '+', '(', '\'']);
+        let next = second.split(['.', ')']).next().unwrap_or("");
+        if !is_digits(start.rsplit(['.', ' ']).next().unwrap_or("")) || !is_digits(next) {
+            continue;
+        }
+        let is_thousands = start.len() <= 3 && !start.starts_with('0') && next.len() == 3;
+        let is_suspect = match header.places.contains(&Some(place + 1)) {
+            true => is_thousands && is_too_wide,
+            false => is_thousands || is_too_wide || (next.len() > 1 && next.starts_with('0')),
+        };
+        if is_suspect && rows.joins_by_comma(first, second) {
+            return Err(format!(
+                "{} {first},{second} may be one number that is split at its comma: put the value in quotation marks",
+                column.name
+            ));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! The rows of an .xlsx workbook, read one cell at a time.
+
+use crate::cell::quoted;
+use crate::header::{Column, Header};
+use crate::table::{Row, Rows};
+use crate::{ImportError, Options};
+use calamine::{DataRef, Reader, SheetType, Xlsx, XlsxCellFormulaMetadataRecord, XlsxCellReader};
+use std::borrow::Cow;
+use std::fmt::Display;
+use std::io::{self, Cursor, Read};
+
+/// The most that a workbook may unpack to, and that its cells may hold.
+const MAX_UNPACKED_BYTES: u64 = 512 << 20;
+
+/// Each sheet is searched for the header.
+const MAX_SHEETS: usize = 256;
+
+pub struct Workbook<'a>(Xlsx<Cursor<&'a [u8]>>);
+
+fn damaged(error: impl Display) -> ImportError {
+    ImportError::of_file(format!("this cannot be read as an .xlsx workbook ({error}): save it as .xlsx or as CSV"))
+}
+
+fn too_large() -> ImportError {
+    ImportError::of_file(format!("a workbook may unpack to {} MiB at most: save it as CSV", MAX_UNPACKED_BYTES >> 20))
+}
+
+impl<'a> Workbook<'a> {
+    pub fn open(bytes: &'a [u8]) -> Result<Self, ImportError> {
+        // Unpacking each part also checks its CRC, and does not rely on the size that it declares.
+        let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(damaged)?;
+        let mut left = MAX_UNPACKED_BYTES;
+        for nth in 0..archive.len() {
+            let mut part = archive.by_index(nth).map_err(damaged)?.take(left + 1);
+            left = left.checked_sub(io::copy(&mut part, &mut io::sink()).map_err(damaged)?).ok_or_else(too_large)?;
+        }
+        Xlsx::new(Cursor::new(bytes)).map(Self).map_err(damaged)
+    }
+
+    /// The rows below the header, in the sheet that is named or else the only one with a header.
+    pub fn table<const N: usize>(
+        &mut self,
+        columns: &[Column; N],
+        options: &Options,
+    ) -> Result<(Sheet<'_, 'a>, Header<N>), ImportError> {
+        let name = self.choose(columns, options)?;
+        let merged = self.0.merge_cells_by_sheet_name(&name).map_err(damaged)?;
+        let mut sheet = self.sheet(&name)?;
+        let header = Header::find(&mut sheet, columns, options)?.ok_or_else(|| Header::missing(columns))?;
+        // Only the first of the merged cells has the value, so the others would read as empty.
+        let hides_a_cell = |cells: &&calamine::Dimensions| {
+            let is_merged = |place: &usize| (cells.start.1 as usize..=cells.end.1 as usize).contains(place);
+            let is_below_header = u64::from(cells.start.0) >= header.row.line;
+            is_below_header && cells.start.0 < cells.end.0 && header.places.iter().flatten().any(is_merged)
+        };
+        match merged.iter().find(hides_a_cell) {
+            Some(cells) => {
+                Err(ImportError::at(u64::from(cells.start.0) + 1, "cells are merged: give each its own value"))
+            }
+            None => Ok((sheet, header)),
+        }
+    }
+
+    fn choose<const N: usize>(&mut self, columns: &[Column; N], options: &Options) -> Result<String, ImportError> {
+        let worksheets = self.0.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
+        let names: Vec<String> = worksheets.map(|sheet| sheet.name.clone()).collect();
+        let list = |names: &[String]| names.iter().map(|name| quoted(name)).collect::<Vec<_>>().join(", ");
+        if let Some(name) = &options.sheet {
+            let absent = || ImportError::of_file(format!("there is no sheet {}, only {}", quoted(name), list(&names)));
+            return names.contains(name).then(|| name.clone()).ok_or_else(absent);
+        }
+        if names.len() > MAX_SHEETS {
+            return Err(ImportError::of_file(format!("there are over {MAX_SHEETS} sheets: name one (--sheet)")));
+        }
+        let mut tables = Vec::new();
+        for name in names {
+            if Header::find(&mut self.sheet(&name)?, columns, options)?.is_some() {
+                tables.push(name);
+            }
+        }
+        if tables.len() > 1 {
+            let cause = format!("the sheets {} each have a table: name the sheet to read (--sheet)", list(&tables));
+            return Err(ImportError::of_file(cause));
+        }
+        tables.pop().ok_or_else(|| Header::missing(columns))
+    }
+
+    fn sheet(&mut self, name: &str) -> Result<Sheet<'_, 'a>, ImportError> {
+        let mut cells = self.0.worksheet_cells_reader(name).map_err(damaged)?;
+        let next = cells.next_cell_with_formula_metadata().map_err(damaged)?;
+        Ok(Sheet { cells, next, bytes: 0 })
+    }
+}
+
+pub struct Sheet<'a, 'file> {
+    cells: XlsxCellReader<'a, Cursor<&'file [u8]>>,
+    next: Option<XlsxCellFormulaMetadataRecord<'a>>,
+    /// What the rows so far would take as CSV. A small file can repeat a long text, or leave wide gaps.
+    bytes: u64,
+}
+
+impl Rows for Sheet<'_, '_> {
+    fn next(&mut self, row: &mut Row) -> Result<bool, ImportError> {
+        let Some((line, _)) = self.next.as_ref().map(|cell| cell.pos) else { return Ok(false) };
+        row.line = u64::from(line) + 1;
+        row.cells.clear();
+        row.numeric.clear();
+        while let Some(cell) = self.next.take_if(|cell| cell.pos.0 == line) {
+            let (place, text) = (cell.pos.1 as usize, text_of(&cell));
+            if !text.is_empty() {
+                let gap = place.checked_sub(row.cells.len()).ok_or_else(|| damaged("its cells are out of order"))?;
+                self.bytes += (gap + text.len()) as u64;
+                if self.bytes > MAX_UNPACKED_BYTES {
+                    return Err(too_large());
+                }
+                row.cells.extend(std::iter::repeat_n("", gap).chain([&*text]));
+                row.numeric.extend(matches!(cell.value, DataRef::Float(_) | DataRef::Int(_)).then_some(place));
+            }
+            self.next = self.cells.next_cell_with_formula_metadata().map_err(damaged)?;
+        }
+        Ok(true)
+    }
+}
+
+fn text_of<'a>(cell: &'a XlsxCellFormulaMetadataRecord<'_>) -> Cow<'a, str> {
+    match &cell.value {
+        DataRef::Empty if cell.formula.is_some() => "=(a formula with no saved result)".into(),
+        DataRef::Empty => "".into(),
+        DataRef::SharedString(text) => (*text).into(),
+        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.into(),
+        DataRef::Float(number) => digits_of(*number).into(),
+        DataRef::Int(number) => number.to_string().into(),
+        DataRef::Bool(value) => value.to_string().into(),
+        DataRef::Error(error) => error.to_string().into(),
+        DataRef::DateTime(time) => match time.to_ymd_hms_milli() {
+            (year, month, day, 0, 0, 0, 0) => format!("{year:04}-{month:02}-{day:02}").into(),
+            (year, month, day, hour, minute, second, _) => {
+                format!("{year:04}-{month:02}-{day:02}T{hour:02}:{minute:02}:{second:02}").into()
+            }
+        },
+    }
+}
+
+/// A number's digits, or its scientific notation if it has used up a spreadsheet's 15 and so may have had more.
+fn digits_of(number: f64) -> String {
+    let (text, kept) = (number.to_string(), f64::DIGITS as usize);
+    let digits = text.trim_start_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).count();
+    if digits < kept || (digits == kept && number.fract() == 0.0) { text } else { format!("{number:.14E}") }
+}

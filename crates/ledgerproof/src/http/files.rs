@@ -1,0 +1,111 @@
+//! What a user says of an uploaded file, and how a books file is read for a question.
+
+use super::error::{ApiError, Result};
+use super::request::Caller;
+use crate::node::Node;
+use axum::extract::{FromRequestParts, Query};
+use axum::http::{Uri, request::Parts};
+use import::{BooksFile, Lists, Unit};
+use query::{Ask, At, Bound};
+use serde::{Deserialize, de::DeserializeOwned};
+use tokio::task::block_in_place;
+use utoipa::{IntoParams, ToSchema};
+
+/// How many of a file's funds are named when the one that was asked about is not among them.
+const FUNDS_IN_A_HINT: usize = 5;
+
+#[derive(Debug, Default, PartialEq, Deserialize, IntoParams, ToSchema)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct FileParams {
+    /// Headings of columns that are only notes, with commas between. Any other unknown column is refused.
+    ignore_columns: Option<String>,
+    /// The sheet of a workbook. By default, the only one that has the table.
+    sheet: Option<String>,
+    /// For books: whether amounts are in `base` units or whole `tokens`. Without it, a unit in doubt is refused.
+    #[param(value_type = Option<String>)]
+    #[schema(value_type = Option<String>)]
+    unit: Option<Unit>,
+}
+
+/// A query string that has [`FileParams`] beside the parameters `T`.
+pub struct WithFileParams<T>(pub T, pub FileParams);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for WithFileParams<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        // A struct that refuses unknown fields cannot have another flattened into it.
+        let is_of_file = |pair: &&str| matches!(pair.split('=').next(), Some("ignore_columns" | "sheet" | "unit"));
+        let (of_file, others): (Vec<_>, Vec<_>) = parts.uri.query().unwrap_or("").split('&').partition(is_of_file);
+        let uri = |pairs: Vec<&str>| format!("/?{}", pairs.join("&")).parse::<Uri>().map_err(ApiError::invalid);
+        Ok(Self(Query::try_from_uri(&uri(others)?)?.0, Query::try_from_uri(&uri(of_file)?)?.0))
+    }
+}
+
+impl FileParams {
+    fn options(&self) -> import::Options {
+        let ignore_columns = self.ignore_columns.iter().flat_map(|list| list.split(',')).map(Into::into).collect();
+        import::Options { ignore_columns, sheet: self.sheet.clone() }
+    }
+
+    /// For a funds or a tokens file.
+    pub fn of_list(&self) -> Result<import::Options> {
+        match self.unit {
+            Some(_) => Err(ApiError::invalid("this call does not take `unit`")),
+            None => Ok(self.options()),
+        }
+    }
+
+    /// How the query log names a request, with what the user said of its file.
+    pub fn noted_on(&self, request: &str) -> String {
+        let unit = self.unit.map(|unit| unit.to_string());
+        let said = [("ignore_columns", &self.ignore_columns), ("sheet", &self.sheet), ("unit", &unit)];
+        let said = said.into_iter().filter_map(|(name, value)| Some(format!(" ({name} {:?})", value.as_ref()?)));
+        std::iter::once(request.to_owned()).chain(said).collect()
+    }
+
+    /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one.
+    pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: &[u8]) -> Result<BooksFile> {
+        let view = &caller.view;
+        let registered = view.funds.names(ask.funds_version.unwrap_or(view.funds.version)).map(|(name, _)| name);
+        let funds: Vec<&str> = registered.filter(|name| caller.user.may_see(name)).collect();
+        let tokens_version = ask.tokens_version.unwrap_or(view.tokens.version);
+        let lists = Lists { funds: &funds, tokens: &view.tokens, tokens_version };
+        let mut file = block_in_place(|| import::books(file, &self.options(), self.unit, lists))?;
+        if let Some(fund) = fund {
+            let balances = file.books.funds.remove(fund);
+            // A fund that is unknown or forbidden is refused as such, later.
+            if balances.is_none() && funds.contains(&fund) {
+                let some: Vec<_> = file.books.funds.keys().take(FUNDS_IN_A_HINT).collect();
+                return Err(ApiError::invalid(format!(
+                    "the books have no row of the fund {fund:?}, but of others such as {some:?}. \
+                     If it holds nothing, give it a row with the amount 0"
+                )));
+            }
+            file.books.funds = [(fund.to_owned(), balances.unwrap_or_default())].into();
+        }
+        Ok(file)
+    }
+}
+
+/// Bounds a question by the `as_of` of its books. If it has a bound of its own, they must come to the same block.
+pub async fn dated(node: &Node, caller: &Caller, ask: Ask, file: &BooksFile) -> Result<Ask> {
+    let Some(as_of) = &file.as_of else { return Ok(ask) };
+    let refuse = |cause: String| {
+        let advice = "or give the bound yourself (--at) and have the column ignored (--ignore-columns as_of)";
+        ApiError::invalid(format!("the books' as_of is {as_of:?}, {cause}, {advice}"))
+    };
+    let unread = |_| refuse("which is no block, and no date or time with its zone: write it as in 2026-12-31Z".into());
+    let of_books = Ask { at: Some(as_of.parse::<At>().map_err(unread)?), ..ask };
+    if ask.at.is_none() || ask.at == of_books.at {
+        return Ok(of_books);
+    }
+    let block = async |ask| Bound::resolve(caller.view.clone(), &*node.store, ask).await.map(|bound| bound.block);
+    match (block(of_books).await?, block(ask).await?) {
+        (booked, asked) if booked == asked => Ok(ask),
+        (booked, asked) => {
+            Err(refuse(format!("which is block {booked}, but block {asked} was asked for: leave that out")))
+        }
+    }
+}

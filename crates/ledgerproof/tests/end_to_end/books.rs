@@ -1,0 +1,94 @@
+//! Files mean the same on every path that takes one.
+
+use crate::operations::{assert_refused, cli, text};
+use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
+use anyhow::Result;
+use harness::oracle::TRANSFER_TOPIC;
+use serde_json::{Value, json};
+
+const CASH: &str = "0x0606060606060606060606060606060606060606";
+const WALLET: &str = "0xa3a3a3a3a3a3a3a3a3a3a3a3a3a3a3a3a3a3a3a3";
+
+/// The fund `Oak I` gets 2,500 whole `CASH`, of 6 decimals, in block 100.
+async fn oak() -> Result<World> {
+    let turn = Turn::take().await?;
+    let word = |hex: &str| format!("0x{hex:0>64}");
+    let topics = [TRANSFER_TOPIC.to_owned(), word("0"), word(&WALLET[2..])];
+    let mint = json!({"block": 100, "address": CASH, "topics": topics, "data": word("9502f900")});
+    turn.site.write("logs.jsonl", &format!("{mint}\n"))?;
+    let world = World::in_turn(turn, &format!("{SMALL_CHAIN}extra_events = \"logs.jsonl\""), THREE_NODES).await?;
+    world.cluster.start()?;
+    world.cluster.certified(world.chain.history_end()).await?;
+    let lists = [
+        ("funds", format!("fund,wallet,Closed\nOak I,{WALLET},50"), "closed"),
+        ("tokens", format!("token,symbol,decimals,Name\n{CASH},CASH,6,Cash"), "name"),
+    ];
+    for (list, rows, column) in lists {
+        let (admin, file) = (&world.cluster.manifest, world.turn.site.write("list.csv", &rows)?);
+        assert_refused(cli(admin, &[list, "import", text(&file)]).await, "unknown columns");
+        cli(admin, &[list, "import", text(&file), "--ignore-columns", column]).await?;
+    }
+    Ok(world)
+}
+
+/// Sends `books` to `reconcile`, `certify` and `sql`, and gives the block of each answer that found no break.
+async fn on_every_path(world: &World, books: &[u8], options: &[&str]) -> Result<[Result<Value>; 3]> {
+    let (file, certificate) = (world.turn.site.dir.join("books"), world.turn.site.dir.join("certificate.json"));
+    std::fs::write(&file, books)?;
+    let run = async |command: &[&str]| cli(&world.cluster.manifest, &[command, &[text(&file)], options].concat()).await;
+    let reconciled = run(&["reconcile"]).await.map(|reply| reply["block"].clone());
+    let certified = run(&["certify", "--out", text(&certificate), "--books"]).await.and_then(|_| {
+        let document = evidence::Document::parse(&std::fs::read(&certificate)?)?;
+        let signed = evidence::verify(&std::fs::read(&certificate)?, &document.own_keys())?;
+        let evidence::Claim::Certificate(bound, report) = signed.claim() else { panic!("it is no certificate") };
+        assert!(matches!(&report.answer, evidence::Answer::Reconciliation { rows, .. } if rows.is_empty()));
+        Ok(json!(bound.block))
+    });
+    let query = "select count(*) from books b join holdings('Oak I') h on b.token = h.token and b.amount = h.amount \
+        where b.fund = 'Oak I'";
+    let joined = run(&["sql", query, "--books"]).await;
+    Ok([
+        reconciled,
+        certified,
+        joined.map(|reply| if reply["rows"] == json!([[1]]) { reply["block"].clone() } else { reply }),
+    ])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
+    let world = oak().await?;
+    let dated = |as_of: &str| format!("fund,token,amount,as_of\nOak I,CASH,2500000000,{as_of}").into_bytes();
+    let of_cash = |amount: &str| format!("fund,token,amount\nOak I,{CASH},{amount}").into_bytes();
+    let noted = "\u{feff}Fund Name\tSymbol\tBalance\tNote\nOak\u{a0}I\tCASH\t2.500,00\tx\nTotal\t\t2.500";
+    let noted: Vec<u8> = noted.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for (books, options) in [
+        (&dated("200"), &[][..]),
+        (&dated("200"), &["--at", "200"]),
+        (&dated("last year"), &["--at", "200", "--ignore-columns", "as_of"]),
+        (&of_cash("2500"), &["--at", "200", "--unit", "tokens"]),
+        (&noted, &["--at", "200", "--unit", "tokens", "--ignore-columns", "note"]),
+    ] {
+        for block in on_every_path(&world, books, options).await? {
+            assert_eq!(block?, 200, "{options:?}");
+        }
+    }
+    for (books, options, cause) in [
+        (&dated("200"), &["--at", "300"][..], "but block 300 was asked for"),
+        (&dated("2026-12-31"), &[], "with its zone"),
+        (&dated("99999999"), &[], "[past_watermark]"),
+        (&of_cash("2500.00"), &[], "--unit tokens"),
+        (&noted, &["--unit", "tokens"], "--ignore-columns \"Note\""),
+    ] {
+        on_every_path(&world, books, options).await?.into_iter().for_each(|answer| assert_refused(answer, cause));
+    }
+    let [reconciled, certified, _] = on_every_path(&world, &of_cash("2500"), &[]).await?;
+    [reconciled, certified].into_iter().for_each(|answer| assert_refused(answer, "if they are whole tokens"));
+
+    let (admin, other) = (&world.cluster.manifest, &world.chain.funds()?.names()[0]);
+    let (books, out) = (world.turn.site.dir.join("books"), world.turn.site.dir.join("certificate.json"));
+    assert_refused(cli(admin, &["reconcile", text(&books), "--unit", "base"]).await, "Breaks: 1.");
+    assert_refused(cli(admin, &["reconcile", text(&books), "--fund", other]).await, "no row of the fund");
+    let certify = ["certify", other, "--books", text(&books), "--out", text(&out)];
+    assert_refused(cli(admin, &certify).await, "no row of the fund");
+    Ok(())
+}
