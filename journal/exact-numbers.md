@@ -29,8 +29,8 @@ DataFusion's coercion, and a second refuses any cast to or from our types that a
 ## Division
 
 PostgreSQL rounds a quotient to about 16 significant digits, so `amount / 1e18` can lose the last digits of a large
-amount. Here a quotient that ends is given whole. One that never ends is cut toward zero at 30 places, not rounded,
-since rounding a cut quotient to fewer places gives the same as rounding the true one.
+amount. Here a quotient that ends is given whole. One that never ends is rounded at 30 places. It was cut at
+first, which [lost a cent](postgres-types.md) once the quotient was multiplied again.
 
 ## Speed
 

@@ -203,7 +203,7 @@ async fn mistakes_are_refused_and_the_connection_lives_on() -> Result<()> {
         (&format!("COPY blocks TO '{}'", file.display()), "25006"),
         ("SET datafusion.sql_parser.parse_float_as_decimal = false", "42704"),
         ("SELECT * FROM information_schema.df_settings", "42P01"),
-        ("SET TIME ZONE 'Asia/Tokyo'", "22023"),
+        ("SET TIME ZONE 'Mars/Olympus'", "22023"),
         ("SET at = 'soon'", "22023"),
         ("SET at = 0x10", "22023"),
         ("COPY blocks TO STDOUT (FORMAT csv, NULL 'a,b')", "22023"),
@@ -446,7 +446,7 @@ async fn values_have_the_types_that_the_client_last_heard() -> Result<()> {
     let (of_statement, of_portal) = (|| b"DSs\0".to_vec(), || b"DP\0".to_vec());
     let (with, run) = (|value| bind("", "s", &[value]), || execute("", 0));
     for (messages, wanted) in [
-        (vec![of_statement(), with("2.0"), run(), with("0.25"), run()], "20 0A000"),
+        (vec![of_statement(), with("2"), run(), with("0.25"), run()], "20 22P02"),
         // JDBC describes only a statement's first portal.
         (vec![with("2"), of_portal(), run(), with("0.5"), run(), with("0.25"), run()], "20 5 0A000"),
         (vec![with("2"), of_portal(), run(), with("0.25"), of_portal(), run(), with("0.75"), run()], "20 2.5 7.5"),
@@ -454,9 +454,40 @@ async fn values_have_the_types_that_the_client_last_heard() -> Result<()> {
         let messages = [&[parse("s", "SELECT 10 * $1")], &messages[..], &[b"S".into()]].concat();
         assert_eq!(transcript(&config, &messages).await?, wanted);
     }
+    let session = Session::of_admin(&world).await?;
+    for (condition, wanted) in [
+        ("sum(block) > $1", Type::NUMERIC),
+        ("max(extract(hour FROM time)) = $1", Type::NUMERIC),
+        ("$1 * sum(block) > 1", Type::NUMERIC),
+        ("avg(block) / $1 > 1", Type::NUMERIC),
+        ("round(avg(block), $1) > 1", Type::INT8),
+        ("max(block) - $1 > count(*)", Type::INT8),
+        ("max(block::float) * $1 > 1", Type::FLOAT8),
+        ("max(time) > $1::timestamp", Type::TIMESTAMP),
+    ] {
+        let statement = session.client.prepare(&format!("SELECT 1 FROM blocks HAVING {condition}")).await;
+        assert_eq!(statement.context(condition)?.params(), [wanted], "{condition}");
+    }
     let ancient = "SELECT DATE '0001-01-01' - 1, DATE '9999-12-31' + 1, TIMESTAMPTZ '0001-01-01' - INTERVAL '2 years'";
-    let ancient = Session::of_admin(&world).await?.rows(ancient).await?;
+    let ancient = session.rows(ancient).await?;
     assert_eq!(ancient, ["0001-12-31 BC|10000-01-01|0002-01-01 00:00:00+00 BC"]);
+    times_are_in_the_sessions_zone(config).await
+}
+
+async fn times_are_in_the_sessions_zone(mut config: Config) -> Result<()> {
+    let session = Session::open(config.options("-c TimeZone=asia/tokyo")).await?;
+    for (setting, wanted) in [
+        ("", "Asia/Tokyo|2025-04-01 05:00:00+09"),
+        ("SET TIME ZONE 'America/St_Johns'", "America/St_Johns|2025-03-31 17:30:00-02:30"),
+        ("BEGIN; SET timezone = 'UTC'; ROLLBACK", "America/St_Johns|2025-03-31 17:30:00-02:30"),
+        ("SET TIME ZONE -8", "<-08>+08|2025-03-31 12:00:00-08"),
+        ("SET TIME ZONE LOCAL", "Asia/Tokyo|2025-04-01 05:00:00+09"),
+    ] {
+        let sql = format!("{setting}; SELECT current_setting('TimeZone'), TIMESTAMPTZ '2025-03-31 20:00Z'");
+        assert_eq!(session.rows(&sql).await?, [wanted]);
+    }
+    let unknown = Session::open(config.options("-c TimeZone=Mars/Olympus")).await.err().context("it was accepted")?;
+    assert_starts(&state_and_message(unknown), "22023");
     Ok(())
 }
 
@@ -580,6 +611,10 @@ async fn psql_works_and_needs_tls_off_loopback() -> Result<()> {
         let printed = psql(url(&world), command).await.context(command)?;
         assert!(printed.contains(wanted), "{command} printed {printed}");
     }
+
+    let midnight = ["-XAt", url(&world), "-c", "SELECT TIMESTAMPTZ '2025-07-01'"];
+    let printed = output(Command::new("psql").env("PGTZ", "Europe/London").args(midnight)).await?;
+    assert_starts(&printed, "2025-07-01 00:00:00+01");
 
     let verified = format!("{guarded}?sslmode=verify-full&sslrootcert={}", folder.join("n4.keys/ca.pem").display());
     until("a connection over TLS", || psql(&verified, "SELECT 1")).await?;

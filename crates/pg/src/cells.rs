@@ -11,6 +11,7 @@ use datafusion::arrow::datatypes::{
     TimeUnit, TimestampMicrosecondType,
 };
 use pgwire::api::Type;
+use query::Zone;
 use std::borrow::Cow;
 use std::io::Write;
 use std::sync::Arc;
@@ -41,7 +42,7 @@ pub fn type_of(data_type: &DataType) -> (Type, &'static str, i16) {
 }
 
 /// The column as values of `kind`, which the client was promised. Parameters can make its own type differ from that.
-fn as_promised(column: &ArrayRef, kind: &Type) -> Result<ArrayRef> {
+fn as_promised(column: &ArrayRef, kind: &Type, zone: &Zone) -> Result<ArrayRef> {
     let (own, name, _) = type_of(column.data_type());
     let changed = || {
         let message = format_args!("a column that was described as {kind} is now {name}: cast the parameters");
@@ -51,6 +52,7 @@ fn as_promised(column: &ArrayRef, kind: &Type) -> Result<ArrayRef> {
         _ if own == *kind || column.logical_null_count() == column.len() => Ok(column.clone()),
         (&Type::NUMERIC | &Type::TEXT, &Type::INT8) => cast(column, &DataType::Int64).map_err(|_| changed()),
         (&Type::TEXT, &Type::NUMERIC | &Type::JSON) => Err(changed()),
+        (&Type::TIMESTAMPTZ, _) | (_, &Type::TIMESTAMPTZ) if !zone.is_utc() => Err(changed()),
         (&Type::TEXT, _)
         | (_, &Type::TEXT)
         | (&Type::INT8 | &Type::NUMERIC, &Type::NUMERIC | &Type::FLOAT8)
@@ -61,8 +63,8 @@ fn as_promised(column: &ArrayRef, kind: &Type) -> Result<ArrayRef> {
     }
 }
 
-pub fn cells(column: &ArrayRef, kind: &Type, is_binary: bool) -> Result<BinaryArray> {
-    let column = &as_promised(column, kind)?;
+pub fn cells(column: &ArrayRef, kind: &Type, is_binary: bool, zone: &Zone) -> Result<BinaryArray> {
+    let column = &as_promised(column, kind, zone)?;
     match (kind, is_binary) {
         (&Type::BOOL, _) => {
             let cell = |value| if is_binary { [u8::from(value)] } else { *if value { b"t" } else { b"f" } };
@@ -80,7 +82,9 @@ pub fn cells(column: &ArrayRef, kind: &Type, is_binary: bool) -> Result<BinaryAr
         (&Type::INTERVAL, _) => {
             Ok(written(query::intervals(column)?.iter(), |span, out| write_interval(span, is_binary, out)))
         }
-        (&Type::TIMESTAMPTZ | &Type::TIMESTAMP, _) => timestamps(column, *kind == Type::TIMESTAMPTZ, is_binary),
+        (&Type::TIMESTAMPTZ | &Type::TIMESTAMP, _) => {
+            timestamps(column, (*kind == Type::TIMESTAMPTZ).then_some(zone), is_binary)
+        }
         _ => Ok(text(column)?.into()),
     }
 }
@@ -136,19 +140,19 @@ fn with_era(date: &str) -> Cow<'_, str> {
     }
 }
 
-fn timestamps(column: &ArrayRef, has_zone: bool, is_binary: bool) -> Result<BinaryArray> {
-    let column = cast(column, &DataType::Timestamp(TimeUnit::Microsecond, has_zone.then(|| "+00:00".into())))?;
+fn timestamps(column: &ArrayRef, zone: Option<&Zone>, is_binary: bool) -> Result<BinaryArray> {
+    let column = cast(column, &DataType::Timestamp(TimeUnit::Microsecond, zone.map(|_| "+00:00".into())))?;
     let column = column.as_primitive::<TimestampMicrosecondType>();
     if is_binary {
         return Ok(written(column.iter(), |micros, out| out.put_i64(micros.saturating_sub(EPOCH_MICROS))));
     }
     // The events of one block share its time, so most rows repeat the one before.
-    let (mut cells, mut last, mut text) = (BinaryBuilder::new(), None, ArrayVec::<u8, 40>::new());
+    let (mut cells, mut last, mut text) = (BinaryBuilder::new(), None, ArrayVec::<u8, 48>::new());
     for micros in column {
         if let Some(micros) = micros.filter(|&micros| last.replace(micros) != Some(micros)) {
             let time = jiff::Timestamp::from_microsecond(micros).map_err(|error| Error::invalid("22008", error))?;
             text.clear();
-            text.write_all(with_era(&query::postgres_time(time, has_zone).to_string()).as_bytes())?;
+            text.write_all(with_era(&query::postgres_time(time, zone)).as_bytes())?;
         }
         cells.append_option(micros.and(Some(&text)));
     }

@@ -5,7 +5,7 @@ use crate::execute::{Cursor, Started};
 use crate::params::{self, Parameter};
 use crate::rows::{self, Columns};
 use crate::server::Seat;
-use crate::settings::{REPORTED, Settings};
+use crate::settings::{REPORTED, Settings, TIME_ZONE};
 use crate::statement::{self, Statement};
 use crate::transaction::Transaction;
 use crate::wire::{Bind, Formats, MAX_MESSAGE_BYTES, Reader, Request, Target, Writer};
@@ -71,12 +71,23 @@ pub struct Connection {
     pub cursors: HashMap<String, Cursor>,
     /// What to log if the present message fails.
     pub request: Option<Arc<str>>,
+    /// The time zone that the client was last told. Drivers give times in it.
+    reported_zone: String,
 }
 
 impl Connection {
     pub fn new(seat: Seat, settings: Settings, writer: Writer) -> Self {
-        let (prepared, portals, cursors) = Default::default();
-        Self { seat, writer, transaction: Transaction::new(settings), prepared, portals, cursors, request: None }
+        let (prepared, portals, cursors, request, reported_zone) = Default::default();
+        Self {
+            seat,
+            writer,
+            transaction: Transaction::new(settings),
+            prepared,
+            portals,
+            cursors,
+            request,
+            reported_zone,
+        }
     }
 
     pub async fn run(mut self, reader: Reader) {
@@ -146,6 +157,11 @@ impl Connection {
     async fn ready(&mut self) -> Result<()> {
         if self.transaction.status == Status::Idle {
             self.end(true);
+        }
+        let zone = self.transaction.settings().zone.name();
+        if self.reported_zone != zone {
+            self.reported_zone = zone.into();
+            self.writer.send(ParameterStatus::new(TIME_ZONE.into(), zone.into()))?;
         }
         self.writer.send(ReadyForQuery::new(self.transaction.status))?;
         self.writer.flush().await

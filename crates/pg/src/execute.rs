@@ -110,6 +110,7 @@ impl Connection {
             false => self.transaction.schema_snapshot(&self.seat).await?,
         };
         let session = self.seat.server.engine.session(snapshot, &self.seat.user(&self.seat.server.ledger.view())?);
+        let session = session.in_zone(self.transaction.settings().zone.clone());
         if reads_catalog {
             catalog::install(&session, self.transaction.settings())?;
         }
@@ -123,8 +124,10 @@ impl Connection {
     async fn run_query(&mut self, mut query: Ast, params: Vec<Param>, request: &str) -> Result<Started> {
         let (session, has_bound) = self.session(&mut query, Some(&params)).await?;
         let answer = session.run(query, params).await?;
-        let (bound, rows) = (has_bound.then_some(answer.bound), Rows::new(answer)?);
-        self.record(request, Ok(bound)).await?;
+        let zone = self.transaction.settings().zone.clone();
+        let request = if zone.is_utc() { request.into() } else { format!("{request} -- in {}", zone.name()) };
+        let (bound, rows) = (has_bound.then_some(answer.bound), Rows::new(answer, zone)?);
+        self.record(&request, Ok(bound)).await?;
         Ok(Started { rows, bound })
     }
 

@@ -70,6 +70,7 @@ fn written_type(data_type: &ast::DataType) -> Option<Type> {
         Bool | Boolean => Type::BOOL,
         Date => Type::DATE,
         Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TIMESTAMPTZ,
+        Timestamp(..) => Type::TIMESTAMP,
         Interval { fields: None, .. } => Type::INTERVAL,
         _ if lists::item_type(data_type) == Some(&Text) => Type::TEXT_ARRAY,
         _ if data_type.to_string().eq_ignore_ascii_case("oid[]") => Type::OID_ARRAY,
@@ -213,7 +214,8 @@ fn from_binary(mut bytes: &[u8], kind: &Type) -> Result<Param> {
         (&Type::OID, _) => bytes.try_get_u32()?.to_string(),
         (&Type::FLOAT4, _) => f64::from(bytes.try_get_f32()?).to_string(),
         (&Type::FLOAT8, _) => bytes.try_get_f64()?.to_string(),
-        (&Type::TIMESTAMPTZ | &Type::TIMESTAMP, _) => time(bytes.try_get_i64()?)?.to_string(),
+        (&Type::TIMESTAMPTZ, _) => time(bytes.try_get_i64()?)?.to_string(),
+        (&Type::TIMESTAMP, _) => query::postgres_time(time(bytes.try_get_i64()?)?, None),
         (&Type::DATE, _) => {
             time(i64::from(bytes.try_get_i32()?).saturating_mul(86_400_000_000))?.strftime("%F").to_string()
         }

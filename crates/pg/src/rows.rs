@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use pgwire::api::Type;
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use query::{Answer, QueryError};
+use query::{Answer, QueryError, Zone};
 use std::sync::Arc;
 
 /// PostgreSQL's own limit.
@@ -65,11 +65,13 @@ pub struct Rows {
     batches: BoxStream<'static, Result<RecordBatch, QueryError>>,
     /// The part of a batch that a row limit cut off.
     rest: Option<RecordBatch>,
+    /// Times are written in it.
+    zone: Zone,
 }
 
 impl Rows {
-    pub fn new(answer: Answer) -> Result<Self> {
-        Ok(Self { columns: columns(&answer.columns)?, batches: answer.batches.fuse().boxed(), rest: None })
+    pub fn new(answer: Answer, zone: Zone) -> Result<Self> {
+        Ok(Self { columns: columns(&answer.columns)?, batches: answer.batches.fuse().boxed(), rest: None, zone })
     }
 
     /// Rows of text, given by column.
@@ -77,7 +79,12 @@ impl Rows {
         let batch = RecordBatch::try_from_iter(
             named.map(|(name, cells)| (name, Arc::new(StringArray::from(cells)) as ArrayRef)),
         )?;
-        Ok(Self { columns: columns(&batch.schema())?, batches: stream::empty().boxed(), rest: Some(batch) })
+        Ok(Self {
+            columns: columns(&batch.schema())?,
+            batches: stream::empty().boxed(),
+            rest: Some(batch),
+            zone: Zone::default(),
+        })
     }
 
     /// Returns how many rows it sent. After an error, some rows may be lost, so the rest must be dropped.
@@ -100,7 +107,7 @@ impl Rows {
     }
 
     async fn stream(&mut self, layout: Layout, limit: usize, writer: &mut Writer) -> Result<usize> {
-        let (columns, mut count) = (self.columns.clone(), 0);
+        let (columns, zone, mut count) = (self.columns.clone(), self.zone.clone(), 0);
         let batches = stream::try_unfold((self, limit), |(rows, left)| async move {
             Ok::<_, Error>(
                 rows.take(left)
@@ -110,8 +117,8 @@ impl Rows {
             )
         });
         let encoded = batches.map_ok(|batch| {
-            let (rows, columns, layout) = (batch.num_rows(), columns.clone(), layout.clone());
-            let work = async move { Ok::<_, Error>((rows, encode(&batch, &columns, &layout)?)) };
+            let (rows, columns, layout, zone) = (batch.num_rows(), columns.clone(), layout.clone(), zone.clone());
+            let work = async move { Ok::<_, Error>((rows, encode(&batch, &columns, &layout, &zone)?)) };
             async move { if rows <= INLINE_ROWS { work.await } else { tokio::spawn(work).await? } }
         });
         let mut encoded = encoded.try_buffered(BATCHES_AHEAD).boxed();
@@ -141,11 +148,11 @@ impl Rows {
     }
 }
 
-fn encode(batch: &RecordBatch, columns: &[Column], layout: &Layout) -> Result<BytesMut> {
+fn encode(batch: &RecordBatch, columns: &[Column], layout: &Layout, zone: &Zone) -> Result<BytesMut> {
     let column = |(nth, (array, column)): (usize, (&ArrayRef, &Column))| {
         let is_binary = matches!(layout, Layout::Rows(formats) if formats.is_binary(nth));
         let is_free_text = matches!(query::type_name(array.data_type()), "text" | "json");
-        Ok((cells(array, &column.kind, is_binary)?, is_free_text))
+        Ok((cells(array, &column.kind, is_binary, zone)?, is_free_text))
     };
     let cells = batch.columns().iter().zip(columns).enumerate().map(column).collect::<Result<Vec<_>>>()?;
     let size = |(cells, _): &(BinaryArray, bool)| cells.value_data().len() + 4 * cells.len();

@@ -2,7 +2,7 @@
 
 use crate::error::{Error, Result};
 use ledger::{DecoderVersion, FundsVersion};
-use query::Ask;
+use query::{Ask, Zone};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ const PROVISIONAL: &str = "ledgerproof.provisional";
 const FUNDS_VERSION: &str = "ledgerproof.funds_version";
 const DECODER_VERSION: &str = "ledgerproof.decoder_version";
 const TIMEOUT: &str = "statement_timeout";
+pub const TIME_ZONE: &str = "TimeZone";
 const MESSAGES: &str = "client_min_messages";
 
 #[derive(Clone, Copy)]
@@ -30,8 +31,6 @@ enum Change {
 }
 
 use Change::{Any, Ignored, Only};
-
-const UTC: Change = Only(&["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00:00", "local"]);
 
 /// Each setting's name, its default, and how it may be changed.
 const SETTINGS: &[(&str, &str, Change)] = &[
@@ -65,13 +64,13 @@ const SETTINGS: &[(&str, &str, Change)] = &[
     ("server_version", SERVER_VERSION, Only(&[])),
     ("server_version_num", "140000", Only(&[])),
     ("standard_conforming_strings", "on", Only(&["on", "true"])),
-    ("TimeZone", "UTC", UTC),
+    (TIME_ZONE, "UTC", Any),
     ("transaction_isolation", "repeatable read", Ignored),
     ("transaction_read_only", "on", Ignored),
 ];
 
-/// What a client is told as it connects.
-pub const REPORTED: [&str; 9] = [
+/// What a client is told as it connects, besides its time zone.
+pub const REPORTED: [&str; 8] = [
     "client_encoding",
     "DateStyle",
     "integer_datetimes",
@@ -80,13 +79,13 @@ pub const REPORTED: [&str; 9] = [
     "server_encoding",
     "server_version",
     "standard_conforming_strings",
-    "TimeZone",
 ];
 
 #[derive(Clone, Default)]
 pub struct Settings {
     values: BTreeMap<&'static str, String>,
     pub ask: Ask,
+    pub zone: Zone,
     pub timeout: Option<Duration>,
 }
 
@@ -97,7 +96,7 @@ fn find(name: &str) -> Result<(&'static str, &'static str, Change)> {
         "provisional" => PROVISIONAL,
         "funds_version" => FUNDS_VERSION,
         "decoder_version" => DECODER_VERSION,
-        "time zone" => "TimeZone",
+        "time zone" => TIME_ZONE,
         "transaction isolation level" => "transaction_isolation",
         _ => name,
     };
@@ -120,7 +119,7 @@ fn duration(text: &str) -> Option<Duration> {
 }
 
 impl Settings {
-    /// Drivers send their machine's zone and encoding unasked, so those are let pass: the client is told ours.
+    /// Drivers send their machine's encoding unasked, so that is let pass: the client is told ours.
     pub fn at_startup(parameters: &[(String, String)]) -> Result<Self> {
         let mut settings = Self::default();
         for (name, value) in parameters {
@@ -131,7 +130,7 @@ impl Settings {
                 }
                 "user" | "database" => {}
                 "options" => settings.set_options(value)?,
-                _ if matches!(find(name)?, ("TimeZone" | "client_encoding", ..)) => {}
+                _ if matches!(find(name)?, ("client_encoding", ..)) => {}
                 _ => settings.set(name, value)?,
             }
         }
@@ -170,6 +169,10 @@ impl Settings {
             }
             FUNDS_VERSION => self.ask.funds_version = version()?.map(FundsVersion),
             DECODER_VERSION => self.ask.decoder_version = version()?.map(DecoderVersion),
+            TIME_ZONE => {
+                self.zone = Zone::new(value).map_err(|_| wrong("write UTC, or a name such as Europe/London"))?;
+                shown = self.zone.name();
+            }
             TIMEOUT => {
                 let timeout = duration(value).ok_or_else(|| wrong("write milliseconds, or a time such as '30s'"))?;
                 self.timeout = Some(timeout).filter(|timeout| !timeout.is_zero());

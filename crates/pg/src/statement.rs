@@ -2,6 +2,7 @@
 
 use crate::error::{Error, Result};
 use crate::rows::Delimited;
+use crate::settings::TIME_ZONE;
 use datafusion::sql::sqlparser::ast::{
     CloseCursor, ContextModifier, CopyLegacyCsvOption, CopyLegacyOption, CopyOption, CopySource, CopyTarget, Declare,
     DiscardObject, Expr, FetchDirection, Ident, Reset, Set, Statement as Ast, Value,
@@ -105,7 +106,10 @@ fn set(assignment: Set) -> Result<Statement> {
         Set::SingleAssignment { scope, variable, values, .. } => {
             (unquoted(variable), values, scope == Some(ContextModifier::Local))
         }
-        Set::SetTimeZone { local, value } => ("TimeZone".into(), vec![value], local),
+        Set::SetTimeZone { local, value: Expr::Identifier(word) } if normalized(&word) == "local" => {
+            return Ok(Statement::Set { name: TIME_ZONE.into(), value: None, is_local: local, tag: "SET" });
+        }
+        Set::SetTimeZone { local, value } => (TIME_ZONE.into(), vec![value], local),
         Set::SetNames { charset_name, .. } => ("client_encoding".into(), vec![Expr::Identifier(charset_name)], false),
         Set::SetTransaction { snapshot: None, .. } => return Ok(Statement::Granted("SET")),
         other => return Err(Error::unsupported(other)),

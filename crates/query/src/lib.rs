@@ -25,7 +25,7 @@ pub use bound::{Ask, Bound, Stamp};
 pub use engine::{Config, Engine};
 pub use error::QueryError;
 pub use exact::interval::{intervals, postgres_interval};
-pub use exact::{ADDRESS, HASH, NUMERIC, time::postgres_time};
+pub use exact::{ADDRESS, HASH, NUMERIC, time::postgres_time, zone::Zone};
 pub use gaps::{GapCursor, GapPage, GapRow, gaps};
 pub use plan::{lists::list_items, names::normalized, parsing::parse, syntax::Param};
 pub use render::{Answer, Csv, defused, text, type_name};

@@ -1,25 +1,22 @@
 //! Plans and runs one user's statements at one bound.
 
-use crate::exact::function::Exact;
-use crate::plan::{exactness, finish::finished, limits, names, narrowing::narrow, size, syntax};
+use crate::plan::{exactness, finish::finished, limits, names, narrowing::narrow, parameters, size, syntax, zones};
 use crate::scatter::Scattering;
-use crate::tables::{Tables, registries::HoldingsFunction, scan::work};
+use crate::tables::{Tables, registries::HoldingsFunction, scan::work, series::SeriesPlanner};
 use crate::threads::{forward, produce_on, run_on};
-use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, error::invalid};
+use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, Zone, error::invalid};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList, SchemaProvider,
 };
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::{SessionState, context::SQLOptions};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::sql::{parser, sqlparser::ast::Statement};
 use futures::{StreamExt, stream::BoxStream};
 use ledger::User;
-use std::collections::HashMap;
 use std::sync::Arc;
 use tokio::sync::mpsc::Sender;
 use tokio::time::{Instant, timeout_at};
@@ -66,6 +63,7 @@ pub struct Session {
     tables: Arc<Tables>,
     catalog: Arc<MemoryCatalogProvider>,
     state: Arc<SessionState>,
+    zone: Zone,
 }
 
 impl Session {
@@ -87,9 +85,16 @@ impl Session {
         catalogs.register_catalog(CATALOG.into(), catalog.clone());
         state.register_catalog_list(Arc::new(catalogs));
         let tables = Arc::new(Tables { snapshot, user: user.clone(), extra: Default::default() });
-        let session = Self { engine, tables, catalog, state: Arc::new(state) };
+        let session = Self { engine, tables, catalog, state: Arc::new(state), zone: Zone::default() };
         session.add_schema(SCHEMA, session.tables.clone());
-        session
+        session.in_zone(Zone::default())
+    }
+
+    /// Days begin at this zone's midnight, and a time that is written with no zone is in it.
+    pub fn in_zone(mut self, zone: Zone) -> Self {
+        let series = Arc::new(SeriesPlanner(zone.clone()));
+        Arc::make_mut(&mut self.state).register_relation_planner(series).expect("a state takes any planner");
+        Self { zone, ..self }
     }
 
     pub fn snapshot(&self) -> &Snapshot {
@@ -121,7 +126,7 @@ impl Session {
             let plan = session.parse(sql, None).await?;
             let mut types = plan.get_parameter_types()?;
             let plan = session.coerce(exactness::make_exact(plan)?)?;
-            widen_parameters(&plan, &mut types)?;
+            parameters::complete(&plan, &mut types)?;
             let count = types.keys().filter_map(|name| name.strip_prefix('$')?.parse::<u16>().ok()).max().unwrap_or(0);
             let parameters = (1..=count).map(|nth| types.get(&format!("${nth}")).cloned().flatten()).collect();
             Ok(Description { columns: shown(plan.schema().as_arrow()), parameters })
@@ -228,10 +233,12 @@ impl Session {
 
     async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
         let plan = exactness::make_exact(self.parse(sql, Some(&params)).await?)?;
+        let plan = zones::localize(plan, &self.zone)?.data;
         let (plan, is_explained) = match self.coerce(plan)? {
             LogicalPlan::Explain(explain) => (Arc::unwrap_or_clone(explain.plan), true),
             other => (other, false),
         };
+        zones::check(&plan, &self.zone)?;
         if let Some(horizon) = self.snapshot().horizon {
             limits::check(&plan, horizon, &self.state)?;
         }
@@ -247,27 +254,6 @@ impl Session {
         let planner = Scattering { state, cluster: self.engine.cluster.clone() };
         Ok(planner.plan(narrow(plan, &planner).await?).await?)
     }
-}
-
-/// The planner types a parameter by a first guess at what it meets, which may be an integer where the end has fractions.
-fn widen_parameters(plan: &LogicalPlan, types: &mut HashMap<String, Option<DataType>>) -> Result<(), QueryError> {
-    let mut widen = |expr: &Expr| {
-        let (operand, to) = match (expr, Exact::of(expr)) {
-            (Expr::Cast(cast), _) => (&*cast.expr, cast.field.data_type()),
-            (_, Some((Exact::Cast(to), [operand]))) => (operand, to),
-            _ => return Ok(TreeNodeRecursion::Continue),
-        };
-        if let Expr::Placeholder(parameter) = operand
-            && let Some(Some(from)) = types.get_mut(&parameter.id)
-            && from.is_integer()
-            && (*to == crate::NUMERIC || to.is_floating())
-        {
-            *from = to.clone();
-        }
-        Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut widen)))?;
-    Ok(())
 }
 
 /// A row for each line of the plan.

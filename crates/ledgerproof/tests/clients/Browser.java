@@ -16,6 +16,23 @@ public class Browser {
             exchangeNumbers(connection);
             readInPages(connection, Long.parseLong(arguments[1]), new BigDecimal(arguments[2]));
         }
+        for (String zone : List.of("Asia/Tokyo", "GMT+09:00")) {
+            TimeZone.setDefault(TimeZone.getTimeZone(zone));
+            try (Connection connection = DriverManager.getConnection(address, login[0], login[1])) {
+                readLocalDay(connection);
+            }
+        }
+    }
+
+    /** The driver names the JVM's zone as it connects. */
+    static void readLocalDay(Connection connection) throws SQLException {
+        try (PreparedStatement day = connection.prepareStatement("SELECT TIMESTAMPTZ '2025-03-31 20:00Z'::date, CAST(? AS timestamptz)")) {
+            day.setObject(1, java.time.LocalDateTime.parse("2025-04-01T05:00"));
+            ResultSet row = day.executeQuery();
+            row.next();
+            expect("2025-04-01", row.getString(1));
+            expect(java.time.Instant.parse("2025-03-31T20:00:00Z"), row.getTimestamp(2).toInstant());
+        }
     }
 
     static void browse(DatabaseMetaData about) throws SQLException {

@@ -104,11 +104,30 @@ async def asyncpg_sends_arrays(url: str) -> None:
     await connection.close()
 
 
+async def asyncpg_keeps_fractions_and_its_zone(url: str) -> None:
+    connection = await asyncpg.connect(url, server_settings={"timezone": "Asia/Tokyo"})
+    assert await connection.fetchval("SELECT sum(block) >= $1 FROM blocks WHERE block < 3", Decimal("3.5")) is False
+    assert await connection.fetchval("SELECT sum(block) * $1 FROM blocks WHERE block < 3", Decimal("0.5")) == 1.5
+    evening = datetime(2025, 3, 31, 20, tzinfo=UTC)
+    assert await connection.fetchval("SELECT $1::timestamptz::date", evening) == date(2025, 4, 1)
+    assert await connection.fetchval("SELECT $1::timestamp::timestamptz", datetime(2025, 4, 1, 5)) == evening
+    await connection.close()
+
+
+def psycopg_follows_the_zone(url: str) -> None:
+    with psycopg.connect(url) as connection:
+        connection.execute("SET TIME ZONE 'America/New_York'")
+        [(noon,)] = connection.execute("SELECT TIMESTAMPTZ '2025-03-08 12:00' + %s", [timedelta(days=1)]).fetchall()
+        assert noon.isoformat() == "2025-03-09T12:00:00-04:00", noon
+
+
 def main(url: str, block: str, total: str) -> None:
     values_are_exact(url)
     bounds_hold(url, int(block), int(total))
     a_query_is_cancelled(url)
     asyncio.run(asyncpg_sends_arrays(url))
+    asyncio.run(asyncpg_keeps_fractions_and_its_zone(url))
+    psycopg_follows_the_zone(url)
     pandas_reads(url, int(block), int(total))
 
 

@@ -1,19 +1,19 @@
 //! Arithmetic that is exact or fails.
 
-use super::convert::{convert, strict_cast};
+use super::convert::{convert, fitted, strict_cast};
 use super::number::{self, MAX_PLACES, Number, POWERS_OF_TEN, Small};
-use super::{NUMERIC, numbers};
+use super::{NUMERIC, WHOLE, is_whole, numbers};
 use crate::{QueryError, error::invalid};
 use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive, Zero};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
 use datafusion::arrow::compute::try_binary;
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int64Type};
 use datafusion::arrow::error::ArrowError;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// A quotient that never ends is cut after this many places, or this many significant digits if that is later.
+/// A quotient that never ends is rounded to this many places, or this many significant digits if that is later.
 const QUOTIENT_DIGITS: i64 = 30;
 /// A power with more bits than this could not be stored, so it is refused before it is worked out.
 const MAX_POWER_BITS: u64 = 8192;
@@ -35,6 +35,8 @@ pub(crate) enum Operation {
     Trunc,
     Floor,
     Ceil,
+    /// The first, if it has no more digits before the point than the second says.
+    Fit,
 }
 
 impl Operation {
@@ -53,23 +55,29 @@ impl Operation {
             Self::Trunc => "trunc",
             Self::Floor => "floor",
             Self::Ceil => "ceil",
+            Self::Fit => "fit",
         }
     }
 
-    /// Integers stay integers as in PostgreSQL, so their quotient has no fraction.
+    /// The operators keep integers as in PostgreSQL, so their quotient has no fraction. The roundings do not.
     pub fn result_type(self, operands: &[DataType]) -> DataType {
-        let keeps_integers = !matches!(self, Self::Power | Self::Div);
         // The type in which DataFusion lets a rank, which is unsigned, meet other integers.
         let mixed = DataType::Decimal128(20, 0);
-        let are_integers =
-            operands.iter().all(|operand| operand.is_integer() || operand.is_null() || *operand == mixed);
-        if keeps_integers && are_integers { DataType::Int64 } else { NUMERIC }
+        let are_whole = operands.iter().all(|operand| is_whole(operand) || operand.is_null() || *operand == mixed);
+        match (self, operands.contains(&WHOLE)) {
+            _ if !are_whole => NUMERIC,
+            (Self::Power | Self::Div | Self::Fit, _) | (Self::Divide, true) => NUMERIC,
+            (Self::Sign | Self::Round | Self::Trunc | Self::Floor | Self::Ceil, _) | (_, true) => WHOLE,
+            _ => DataType::Int64,
+        }
     }
 
     /// `left` and `right` have `rows` values, or one that stands for all.
     pub fn apply(self, left: &ArrayRef, right: &ArrayRef, rows: usize) -> Result<ArrayRef, QueryError> {
-        if self.result_type(&[left.data_type().clone(), right.data_type().clone()]) == DataType::Int64 {
-            return self.on_integers(left, right, rows);
+        match self.result_type(&[left.data_type().clone(), right.data_type().clone()]) {
+            DataType::Int64 => return self.on_integers::<Int64Type>([left, right], rows, DataType::Int64),
+            WHOLE => return self.on_integers::<Decimal128Type>([left, right], rows, WHOLE),
+            _ => {}
         }
         let (left, right) = (convert(left, &NUMERIC)?, convert(right, &NUMERIC)?);
         let (left, right) = (left.as_binary::<i64>(), right.as_binary::<i64>());
@@ -87,25 +95,26 @@ impl Operation {
         })
     }
 
-    fn on_integers(self, left: &ArrayRef, right: &ArrayRef, rows: usize) -> Result<ArrayRef, QueryError> {
-        let spread = |array: &ArrayRef| -> Result<Int64Array, QueryError> {
-            let array = strict_cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().clone();
-            Ok(if array.len() == rows {
-                array
-            } else {
-                std::iter::repeat_n(array.iter().next().flatten(), rows).collect()
+    fn on_integers<T>(self, [left, right]: [&ArrayRef; 2], rows: usize, to: DataType) -> Result<ArrayRef, QueryError>
+    where
+        T: ArrowPrimitiveType<Native: Into<i128> + TryFrom<i128>>,
+    {
+        let spread = |array: &ArrayRef| -> Result<PrimitiveArray<T>, QueryError> {
+            let array = strict_cast(array, &to)?.as_primitive::<T>().clone();
+            Ok(match array.len() == rows {
+                true => array,
+                false => std::iter::repeat_n(array.iter().next().flatten(), rows).collect(),
             })
         };
         let operation = if self == Self::Divide { Self::Div } else { self };
-        let one = |a: i64, b: i64| -> Result<i64, QueryError> {
-            let result = match operation.on_whole(a.into(), b.into()) {
-                Some(small) => small.to_i64(),
-                None => operation.on_any(a.into(), b.into())?.to_i64(),
-            };
-            result.map_or_else(|| invalid!("the result does not fit in 64 bits: cast an operand to NUMERIC"), Ok)
+        let one = |a: i128, b: i128| match operation.on_whole(a, b) {
+            Some(whole) => fitted(Some(whole)),
+            None => fitted(operation.on_any(a.into(), b.into())?.to_i128()),
         };
-        let checked = |a, b| one(a, b).map_err(|error| ArrowError::ExternalError(error.into()));
-        Ok(Arc::new(try_binary::<_, _, _, Int64Type>(&spread(left)?, &spread(right)?, checked)?))
+        let checked = |a: T::Native, b: T::Native| {
+            one(a.into(), b.into()).map_err(|error| ArrowError::ExternalError(error.into()))
+        };
+        Ok(Arc::new(try_binary::<_, _, _, T>(&spread(left)?, &spread(right)?, checked)?.with_data_type(to)))
     }
 
     /// The fast path. `None` leaves the case to [`Self::on_any`].
@@ -136,7 +145,7 @@ impl Operation {
             Self::Abs => a.checked_abs(),
             Self::Sign => Some(a.signum()),
             Self::Round | Self::Trunc | Self::Floor | Self::Ceil => (b >= 0).then_some(a),
-            Self::Divide | Self::Power => None,
+            Self::Divide | Self::Power | Self::Fit => None,
         }
     }
 
@@ -157,6 +166,8 @@ impl Operation {
             Self::Trunc => rounded(RoundingMode::Down),
             Self::Floor => rounded(RoundingMode::Floor),
             Self::Ceil => rounded(RoundingMode::Ceiling),
+            Self::Fit if a.is_zero() || b > a.order_of_magnitude() => Ok(a),
+            Self::Fit => invalid!("numeric field overflow: this numeric(p, s) holds less than 10^{b}"),
         }
     }
 }
@@ -177,7 +188,7 @@ fn power(base: BigDecimal, exponent: i64) -> Result<BigDecimal, QueryError> {
     if exponent < 0 { Operation::Divide.on_any(1.into(), raised) } else { Ok(raised) }
 }
 
-/// The whole quotient if it ends. If not, it is cut toward zero, so that rounding it to fewer places is still right.
+/// The whole quotient if it ends. If not, it is rounded, and has at least as many places as PostgreSQL's.
 pub(crate) fn divide(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {
     let shift = a.fractional_digit_count() - b.fractional_digit_count();
     // A quotient that ends has at most as many more places as the divisor has factors of two or of five.
@@ -187,14 +198,19 @@ pub(crate) fn divide(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {
     let ends_within = divisor.trailing_zeros().unwrap_or(0).max(fives.count() as u64 - 1) as i64 + shift;
     match divide_to(a, b, ends_within) {
         (quotient, true) => quotient,
-        _ => divide_to(a, b, QUOTIENT_DIGITS + (b.order_of_magnitude() - a.order_of_magnitude()).max(0)).0,
+        _ => {
+            let places = QUOTIENT_DIGITS + (b.order_of_magnitude() - a.order_of_magnitude()).max(0);
+            let places = [a, b].map(|it| it.normalized().fractional_digit_count()).into_iter().fold(places, i64::max);
+            divide_to(a, b, places + 1).0.with_scale_round(places, RoundingMode::HalfUp)
+        }
     }
 }
 
-/// The square root of a quotient that is not negative, cut as a quotient that never ends is.
+/// The square root of a quotient that is not negative, rounded as a quotient that never ends is.
 pub(crate) fn root_of_quotient(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {
     let places = QUOTIENT_DIGITS + (b.order_of_magnitude() - a.order_of_magnitude() + 1).max(0) / 2;
-    BigDecimal::new(divide_to(a, b, 2 * places).0.into_bigint_and_exponent().0.sqrt(), places)
+    let digits = divide_to(a, b, 2 * (places + 1)).0.into_bigint_and_exponent().0.sqrt();
+    BigDecimal::new(digits, places + 1).with_scale_round(places, RoundingMode::HalfUp)
 }
 
 /// The quotient cut after `places`, and whether nothing was cut.

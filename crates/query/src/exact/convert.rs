@@ -1,15 +1,15 @@
 //! Conversions to and from exact numbers, addresses, hashes and bytes.
 
 use super::number::{self, Number};
-use super::{NUMERIC, float, is_hex, numbers};
+use super::{NUMERIC, WHOLE, float, is_hex, is_whole, numbers};
 use crate::{QueryError, error::invalid};
 use alloy_primitives::hex;
-use bigdecimal::{BigDecimal, RoundingMode, num_bigint::BigInt, num_bigint::Sign};
+use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive, num_bigint::BigInt, num_bigint::Sign};
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, Int64Array, StringBuilder, new_null_array,
+    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, PrimitiveArray, StringBuilder, new_null_array,
 };
 use datafusion::arrow::compute::{CastOptions, cast_with_options, concat};
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int64Type};
 use std::sync::Arc;
 
 /// Arrow's cast, but failing where its default gives NULL.
@@ -42,7 +42,11 @@ pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Query
     } else if to.is_integer() && from.is_floating() {
         strict_cast(&float::round(array)?, to)
     } else if to.is_integer() {
-        strict_cast(&to_integers(&convert(array, &NUMERIC)?)?, to)
+        strict_cast(&to_integers::<Int64Type>(array)?, to)
+    } else if *to == WHOLE {
+        Ok(Arc::new(to_integers::<Decimal128Type>(array)?.with_data_type(WHOLE)))
+    } else if to.is_string() && is_whole(from) {
+        strict_cast(array, to)
     } else if to.is_string() && from.is_floating() {
         strict_cast(&float::to_text(array)?, to)
     } else if to.is_floating() && from.is_numeric() {
@@ -75,12 +79,12 @@ pub(crate) fn from_words(words: &FixedSizeBinaryArray, signed: bool) -> Result<A
 }
 
 fn to_numbers(array: &ArrayRef) -> Result<ArrayRef, QueryError> {
-    if array.data_type().is_signed_integer() {
-        let integers = strict_cast(array, &DataType::Int64)?;
-        let integers = integers.as_primitive::<Int64Type>();
+    if is_whole(array.data_type()) {
+        let integers = strict_cast(array, &WHOLE)?;
+        let integers = integers.as_primitive::<Decimal128Type>();
         return numbers(array.len(), |row, out| {
             if integers.is_valid(row) {
-                number::write_i128(integers.value(row).into(), out);
+                number::write_i128(integers.value(row), out);
             }
             Ok(())
         });
@@ -101,14 +105,22 @@ fn to_numbers(array: &ArrayRef) -> Result<ArrayRef, QueryError> {
 }
 
 /// Rounds half away from zero, as PostgreSQL's cast does.
-fn to_integers(array: &ArrayRef) -> Result<Int64Array, QueryError> {
+fn to_integers<T: ArrowPrimitiveType<Native: TryFrom<i128>>>(
+    array: &ArrayRef,
+) -> Result<PrimitiveArray<T>, QueryError> {
     let integer = |bytes| {
         let number = Number::read(bytes)?;
-        let rounded = || number.to_decimal().with_scale_round(0, RoundingMode::HalfUp).into_bigint_and_exponent().0;
-        let fitted = number.to_i128().map_or_else(|| rounded().try_into().ok(), |small| small.try_into().ok());
-        fitted.map_or_else(|| invalid!("{} does not fit in 64 bits", number.to_decimal().to_plain_string()), Ok)
+        fitted(number.to_i128().or_else(|| number.to_decimal().with_scale_round(0, RoundingMode::HalfUp).to_i128()))
     };
-    array.as_binary::<i64>().iter().map(|bytes| bytes.map(integer).transpose()).collect()
+    convert(array, &NUMERIC)?.as_binary::<i64>().iter().map(|bytes| bytes.map(integer).transpose()).collect()
+}
+
+/// A value of a `bigint` or a [`WHOLE`]. `None` is too large for either.
+pub(super) fn fitted<T: TryFrom<i128>>(value: Option<i128>) -> Result<T, QueryError> {
+    let value = value.filter(|value| value.unsigned_abs() < number::POWERS_OF_TEN[38] as u128);
+    let room = if size_of::<T>() == size_of::<i64>() { "64 bits" } else { "38 digits" };
+    let too_large = || invalid!("a number does not fit in {room}: cast it, or an operand, to NUMERIC");
+    value.and_then(|value| value.try_into().ok()).map_or_else(too_large, Ok)
 }
 
 fn to_text(array: &ArrayRef) -> Result<ArrayRef, QueryError> {

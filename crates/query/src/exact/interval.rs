@@ -1,13 +1,12 @@
 //! Intervals as PostgreSQL reads, writes and multiplies them. Arrow drops fractions, and reads no `01:30:00`.
 
-use super::convert::{convert, strict_cast};
+use super::convert::strict_cast;
 use super::time::{DAY_MICROS, INTERVAL};
-use super::{NUMERIC, number, number::Number, numbers};
+use super::{number, numbers};
 use crate::{QueryError, error::invalid};
-use bigdecimal::num_bigint::BigInt;
+use bigdecimal::{BigDecimal, ToPrimitive, num_bigint::BigInt};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray};
 use datafusion::arrow::datatypes::{DataType, DurationMicrosecondType, IntervalMonthDayNano as Interval, TimeUnit};
-use std::sync::Arc;
 
 const SECOND: i64 = 1_000_000_000;
 
@@ -41,45 +40,39 @@ pub fn intervals(column: &dyn Array) -> Result<IntervalMonthDayNanoArray, QueryE
 }
 
 /// The room that each part of an interval has within one number. No sum of 2^63 of them overflows it.
-const PART_BITS: u32 = 128;
+const PART_BITS: u32 = i128::BITS;
 
-/// Numbers that add up as these values do. DataFusion's sums of intervals wrap.
+/// Numbers that add up as these intervals do, each part by itself. DataFusion's sums of intervals wrap.
 pub(super) fn as_terms(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
-    match values.data_type() {
-        DataType::Duration(_) => convert(&strict_cast(values, &DataType::Int64)?, &NUMERIC),
-        DataType::Interval(_) => {
-            let intervals = intervals(values)?;
-            numbers(values.len(), |row, out| {
-                let Interval { months, days, nanoseconds } = intervals.value(row);
-                let term = (((BigInt::from(months) << PART_BITS) + days) << PART_BITS) + nanoseconds;
-                if intervals.is_valid(row) { number::write_decimal(&term.into(), out) } else { Ok(()) }
-            })
+    let intervals = intervals(values)?;
+    numbers(values.len(), |row, out| {
+        let Interval { months, days, nanoseconds } = intervals.value(row);
+        // A negative part borrows from the next.
+        let days = i128::from(days) - i128::from(nanoseconds < 0);
+        let months = i128::from(months) - i128::from(days < 0);
+        if intervals.is_valid(row) {
+            let parts = [months, days, nanoseconds.into()].map(i128::to_be_bytes);
+            number::write_whole(months < 0, parts.as_flattened(), out);
         }
-        _ => convert(values, &NUMERIC),
-    }
+        Ok(())
+    })
 }
 
-/// The reverse of [`as_terms`].
-pub(super) fn from_terms(totals: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
-    let interval = |bytes| {
-        let mut rest = Number::read(bytes)?.to_decimal().with_scale(0).into_bigint_and_exponent().0;
-        let mut next_part = || {
-            let higher: BigInt = (&rest + (BigInt::from(1) << (PART_BITS - 1))) >> PART_BITS;
-            std::mem::replace(&mut rest, higher.clone()) - (higher << PART_BITS)
-        };
-        match (next_part().try_into(), next_part().try_into(), next_part().try_into()) {
-            (Ok(nanoseconds), Ok(days), Ok(months)) => Ok(Interval::new(months, days, nanoseconds)),
-            _ => invalid!("an interval is too long"),
+/// The interval that a sum of [`as_terms`] stands for, or its quotient.
+pub(super) fn of_total(total: &BigDecimal, divisor: Option<i64>) -> Result<Interval, QueryError> {
+    let mut rest = total.with_scale(0).into_bigint_and_exponent().0;
+    let mut next_part = || {
+        let higher: BigInt = (&rest + (BigInt::from(1) << (PART_BITS - 1))) >> PART_BITS;
+        (std::mem::replace(&mut rest, higher.clone()) - (higher << PART_BITS)).to_i128()
+    };
+    let mut interval = || {
+        let (nanoseconds, days, months) = (next_part()?, next_part()?, next_part()?);
+        match divisor {
+            Some(divisor) => of_parts([months, days, nanoseconds / 1000].map(|part| part as f64 / divisor as f64)),
+            None => Some(Interval::new(months.try_into().ok()?, days.try_into().ok()?, nanoseconds.try_into().ok()?)),
         }
     };
-    match to {
-        DataType::Duration(_) => strict_cast(&convert(totals, &DataType::Int64)?, to),
-        DataType::Interval(_) => {
-            let all = totals.as_binary::<i64>().iter().map(|bytes| bytes.map(interval).transpose());
-            Ok(Arc::new(all.collect::<Result<IntervalMonthDayNanoArray, QueryError>>()?))
-        }
-        _ => convert(totals, to),
-    }
+    interval().map_or_else(|| invalid!("an interval is too long: add up extract(epoch from ...)"), Ok)
 }
 
 /// An interval as PostgreSQL writes it, such as `1 mon 2 days 03:00:00`.
@@ -101,15 +94,19 @@ pub fn postgres_interval(Interval { months, days, nanoseconds }: Interval) -> St
     parts.join(" ")
 }
 
-/// Applies a multiplication or a division to each part. What is left of a month goes to the days, and of a day to the time.
+/// Applies a multiplication or a division to each part.
 pub(super) fn scaled(interval: Interval, scale: impl Fn(f64) -> f64) -> Option<Interval> {
+    of_parts([interval.months.into(), interval.days.into(), (interval.nanoseconds / 1000) as f64].map(scale))
+}
+
+/// What is left of a month goes to the days, and of a day to the time.
+fn of_parts([months, days, micros]: [f64; 3]) -> Option<Interval> {
     let to_six_places = |value: f64| (value * 1e6).round_ties_even() / 1e6;
     let whole = |value: f64| (value.abs() < 9e18).then_some(value as i64);
-    let (months, days) = (scale(interval.months.into()), scale(interval.days.into()));
     let more_days = to_six_places(months.fract() * 30.0);
     let seconds = to_six_places((days.fract() + more_days.fract()) * 86_400.0);
     let days = days.trunc() + more_days.trunc() + (seconds / 86_400.0).trunc();
-    let micros = (scale((interval.nanoseconds / 1000) as f64) + seconds % 86_400.0 * 1e6).round_ties_even();
+    let micros = (micros + seconds % 86_400.0 * 1e6).round_ties_even();
     let (months, days) = (whole(months)?.try_into().ok()?, whole(days)?.try_into().ok()?);
     Some(Interval::new(months, days, whole(micros)?.checked_mul(1000)?))
 }

@@ -15,6 +15,7 @@ pub(crate) mod spread;
 pub(crate) mod sum;
 pub(crate) mod time;
 pub(crate) mod written;
+pub(crate) mod zone;
 
 use crate::QueryError;
 use datafusion::arrow::array::{ArrayRef, BooleanArray, LargeBinaryArray};
@@ -24,8 +25,14 @@ use std::sync::Arc;
 
 /// The Arrow type of an exact number. No other value has it.
 pub const NUMERIC: DataType = DataType::LargeBinary;
+/// A `numeric` that is made of integers alone, such as their sum. JSON has it as a number.
+pub(crate) const WHOLE: DataType = DataType::Decimal128(38, 0);
 pub const ADDRESS: DataType = DataType::FixedSizeBinary(20);
 pub const HASH: DataType = DataType::FixedSizeBinary(32);
+
+pub(crate) fn is_whole(data_type: &DataType) -> bool {
+    data_type.is_integer() || *data_type == WHOLE
+}
 
 /// Whether values of this type are written and shown as `0x` hex.
 pub(crate) fn is_hex(data_type: &DataType) -> bool {

@@ -2,15 +2,13 @@
 
 use super::arithmetic::{Operation, divide, root_of_quotient};
 use super::convert::convert;
-use super::sum::{Total, merge, partial_state};
-use super::{NUMERIC, number, numbers};
+use super::sum::{Total, as_terms, merge, partial_state};
+use super::{number, numbers};
 use bigdecimal::BigDecimal;
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
-use datafusion::functions_aggregate::{stddev, variance};
-use datafusion::logical_expr::{Accumulator, AggregateUDF};
-use std::sync::Arc;
+use datafusion::logical_expr::Accumulator;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Spread {
@@ -33,15 +31,6 @@ impl Spread {
         }
     }
 
-    pub fn of_floats(self) -> Arc<AggregateUDF> {
-        match self {
-            Self::SampleVariance => variance::var_samp_udaf(),
-            Self::Variance => variance::var_pop_udaf(),
-            Self::SampleDeviation => stddev::stddev_udaf(),
-            Self::Deviation => stddev::stddev_pop_udaf(),
-        }
-    }
-
     pub fn accumulator(self, data_type: DataType) -> Box<dyn Accumulator> {
         Box::new(Moments { spread: self, data_type, totals: Default::default() })
     }
@@ -57,7 +46,7 @@ struct Moments {
 
 impl Moments {
     fn add(&mut self, values: &ArrayRef, step: i64) -> Result<()> {
-        let values = convert(values, &NUMERIC)?;
+        let values = as_terms(values)?;
         let squares = Operation::Multiply.apply(&values, &values, values.len())?;
         for (total, terms) in self.totals.iter_mut().zip([values, squares]) {
             (0..terms.len()).try_for_each(|row| total.add_row(terms.as_binary(), row, step))?;

@@ -1,23 +1,22 @@
 //! `sum` and `avg` that never wrap or round: plain, grouped, distinct and over windows.
 
 use super::arithmetic::divide;
+use super::convert::{convert, strict_cast};
 use super::function::AS_GIVEN;
-use super::interval::{as_terms, from_terms};
 use super::number::{self, Number};
 use super::spread::Spread;
-use super::{NUMERIC, numbers, passing, time::INTERVAL};
+use super::{NUMERIC, WHOLE, interval, is_whole, numbers, passing, time::INTERVAL};
 use crate::{QueryError, error::invalid};
 use alloy_primitives::Uint;
 use bigdecimal::{BigDecimal, num_bigint::BigInt};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, LargeBinaryArray};
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Int64Array, IntervalMonthDayNanoArray, LargeBinaryArray,
+};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Int64Type};
 use datafusion::common::{Result, ScalarValue, utils::SingleRowListArrayBuilder};
-use datafusion::functions_aggregate::{average::avg_udaf, sum::sum_udaf};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
-use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature,
-};
+use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature};
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
@@ -30,6 +29,8 @@ const PLACES: usize = 18;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Summing {
     Sum,
+    /// The sum of what PostgreSQL holds in 32 bits, which is a `bigint`.
+    SumOfInt4,
     Average,
     /// The sum of numbers, with its point then moved left by this many places.
     Shifted(u8),
@@ -39,7 +40,7 @@ pub(crate) enum Summing {
 impl AggregateUDFImpl for Summing {
     fn name(&self) -> &str {
         match self {
-            Self::Sum | Self::Shifted(_) => "sum",
+            Self::Sum | Self::SumOfInt4 | Self::Shifted(_) => "sum",
             Self::Average => "avg",
             Self::Spread(spread) => spread.names()[0],
         }
@@ -55,16 +56,17 @@ impl AggregateUDFImpl for Summing {
         &AS_GIVEN
     }
 
-    /// A sum of integers is a count, and stays an integer, and their spread is rounded to a float. The planner hands
-    /// floats to DataFusion.
+    /// The spread of whole numbers is rounded to a float, which JSON has as a number.
     fn return_type(&self, args: &[DataType]) -> Result<DataType> {
         match args {
-            [arg] if arg.is_integer() && *self == Self::Sum => Ok(DataType::Int64),
-            [arg] if arg.is_integer() && matches!(self, Self::Spread(_)) => Ok(DataType::Float64),
+            [_] if *self == Self::SumOfInt4 => Ok(DataType::Int64),
+            [arg] if is_whole(arg) && *self == Self::Sum => Ok(WHOLE),
+            [arg] if is_whole(arg) && matches!(self, Self::Spread(_)) => Ok(DataType::Float64),
             [arg] if *arg == NUMERIC || arg.is_integer() || arg.is_decimal() || arg.is_null() => Ok(NUMERIC),
             [arg] if arg.is_floating() => Ok(DataType::Float64),
-            [arg @ DataType::Duration(_)] if matches!(self, Self::Sum | Self::Average) => Ok(arg.clone()),
-            [DataType::Interval(_)] if *self == Self::Sum => Ok(INTERVAL),
+            [DataType::Duration(_) | DataType::Interval(_)] if matches!(self, Self::Sum | Self::Average) => {
+                Ok(INTERVAL)
+            }
             _ => invalid!("{} takes one number", self.name()),
         }
     }
@@ -107,15 +109,6 @@ impl AggregateUDFImpl for Summing {
 }
 
 impl Summing {
-    /// DataFusion's own, for floats.
-    pub fn inexact(self) -> Arc<AggregateUDF> {
-        match self {
-            Self::Sum | Self::Shifted(_) => sum_udaf(),
-            Self::Average => avg_udaf(),
-            Self::Spread(spread) => spread.of_floats(),
-        }
-    }
-
     fn output(self, args: &AccumulatorArgs) -> Output {
         Output { summing: self, data_type: args.return_field.data_type().clone() }
     }
@@ -129,8 +122,37 @@ struct Output {
 
 impl Output {
     fn of(&self, totals: &[Total]) -> Result<ArrayRef> {
+        if self.data_type == INTERVAL {
+            let divisor = |total: &Total| (self.summing == Summing::Average).then_some(total.count);
+            let one = |total: &Total| (total.count > 0).then(|| interval::of_total(&total.value(), divisor(total)));
+            let intervals: Result<IntervalMonthDayNanoArray, _> = totals.iter().map(|it| one(it).transpose()).collect();
+            return Ok(Arc::new(intervals?));
+        }
         let results = numbers(totals.len(), |row, out| totals[row].write(self.summing, out))?;
-        Ok(from_terms(&results, &self.data_type)?)
+        Ok(convert(&results, &self.data_type)?)
+    }
+}
+
+/// Numbers that add up as these values do. Floats count at their exact value, so that no order of rows changes a total.
+pub(super) fn as_terms(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
+    match values.data_type() {
+        DataType::Duration(_) | DataType::Interval(_) => interval::as_terms(values),
+        float if float.is_floating() => {
+            let floats = strict_cast(values, &DataType::Float64)?;
+            let floats = floats.as_primitive::<Float64Type>();
+            numbers(floats.len(), |row, out| match floats.value(row) {
+                _ if floats.is_null(row) => Ok(()),
+                whole if whole == whole as i32 as f64 => {
+                    number::write_i128(whole as i128, out);
+                    Ok(())
+                }
+                other => match BigDecimal::try_from(other) {
+                    Ok(exact) => number::write_decimal(&exact, out),
+                    Err(_) => invalid!("a total of floats cannot take in {other}"),
+                },
+            })
+        }
+        _ => convert(values, &NUMERIC),
     }
 }
 
@@ -178,7 +200,7 @@ impl Total {
         if self.count == 0 {
             return Ok(());
         }
-        if self.rest.is_none() && self.fractions == 0 && summing == Summing::Sum {
+        if self.rest.is_none() && self.fractions == 0 && matches!(summing, Summing::Sum | Summing::SumOfInt4) {
             match i128::try_from(self.wide) {
                 Ok(short) => number::write_i128(short, out),
                 Err(_) => number::write_whole(self.wide.bit(Wide::BITS - 1), &self.wide.to_be_bytes::<40>(), out),
@@ -214,7 +236,7 @@ pub(super) fn merge(state: &[ArrayRef], totals: &mut [Total], groups: impl Itera
 }
 
 fn operands(values: &ArrayRef, filter: Option<&BooleanArray>) -> Result<ArrayRef> {
-    Ok(passing(&as_terms(values)?, filter)?)
+    Ok(as_terms(&passing(values, filter)?)?)
 }
 
 struct Grouped {

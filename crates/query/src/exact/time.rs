@@ -1,7 +1,7 @@
 //! Times and intervals as PostgreSQL treats them.
 
 use super::interval::{intervals, postgres_interval, scaled};
-use super::{convert::strict_cast, written::EPOCH, written::Written};
+use super::{convert::strict_cast, written::EPOCH, written::Written, zone::Zone, zone::instant_of};
 use crate::{QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringArray};
 use datafusion::arrow::compute::{kernels::cmp::eq, nullif, try_binary};
@@ -10,9 +10,9 @@ use datafusion::arrow::datatypes::{
     TimestampMicrosecondType,
 };
 use datafusion::arrow::error::ArrowError;
-use jiff::{Timestamp, fmt::strtime, tz::Offset, tz::TimeZone};
+use jiff::{SignedDuration, Span, Timestamp, fmt::strtime, tz::Offset};
 use serde::{Deserialize, Serialize};
-use std::{fmt::Display, sync::Arc};
+use std::sync::Arc;
 
 pub(super) const DAY_MICROS: i64 = 86_400_000_000;
 /// What a year has beyond twelve months of 30 days.
@@ -38,11 +38,27 @@ pub(crate) enum Clock {
         is_compared: bool,
     },
     Text,
+    /// An instant as text, in this zone.
+    TextIn(String),
     /// The value that text stands for.
     Read(Written),
+    /// The instant that text stands for, in this zone unless it names one.
+    ReadIn(String),
+    /// An instant and an interval, whose months and days are those of the zone's calendar.
+    Add {
+        zone: String,
+        subtracts: bool,
+    },
+    /// The start of an instant's hour or minute, by the offset that the zone then had.
+    Truncate {
+        zone: String,
+        micros: i64,
+    },
+    /// A year, unless it is before 1. Arrow has a year 0, and so numbers earlier ones differently.
+    Year,
     /// The date of an instant in UTC.
     Day,
-    /// The instant that text stands for in this `strftime` format.
+    /// The reading of a clock that text stands for in this `strftime` format.
     Parse(String),
     /// A difference of times, as days and the rest.
     Split,
@@ -59,12 +75,13 @@ pub(crate) enum Clock {
 impl Clock {
     pub fn result_type(&self, first: &DataType) -> DataType {
         match self {
-            Self::ToWall(_) => WALL_TIME,
-            Self::FromWall(_) | Self::Parse(_) => instant_type(),
+            Self::ToWall(_) | Self::Parse(_) => WALL_TIME,
+            Self::FromWall(_) | Self::ReadIn(_) | Self::Add { .. } | Self::Truncate { .. } => instant_type(),
+            Self::Year => DataType::Int32,
             Self::Split | Self::Scale { .. } => INTERVAL,
             Self::Unless => first.clone(),
             Self::Length { .. } | Self::WithinMinute => DataType::Int64,
-            Self::Text => DataType::Utf8,
+            Self::Text | Self::TextIn(_) => DataType::Utf8,
             Self::Read(written) => written.data_type(),
             Self::Day => DataType::Date32,
         }
@@ -74,16 +91,33 @@ impl Clock {
     pub fn apply(&self, args: &[ArrayRef]) -> Result<ArrayRef, QueryError> {
         let values = &args[0];
         let micros: Int64Array = match self {
-            Self::ToWall(name) => {
-                let zone = zone(name)?;
-                each_time(values, |time| {
-                    Offset::UTC.to_timestamp(zone.to_datetime(time)).map(Timestamp::as_microsecond)
-                })?
+            Self::ToWall(zone) => {
+                let zone = Zone::new(zone)?;
+                each_time(values, |time| Ok(wall_micros(time, &zone)))?
             }
-            Self::FromWall(name) => {
-                let zone = zone(name)?;
-                let instant = |wall| zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(wall)).later();
-                each_time(values, |wall| instant(wall).map(Timestamp::as_microsecond))?
+            Self::FromWall(zone) => {
+                let zone = Zone::new(zone)?;
+                let wall = |micros| EPOCH.checked_add(SignedDuration::from_micros(micros));
+                let instants = micros_of(values)?.try_unary(|micros| Ok(instant_of(wall(micros)?, zone.rules())));
+                instants.map_err(|error: jiff::Error| QueryError::Invalid(error.to_string()))?
+            }
+            Self::Truncate { zone, micros } => {
+                let zone = Zone::new(zone)?;
+                each_time(values, |time| Ok(time.as_microsecond() - wall_micros(time, &zone).rem_euclid(*micros)))?
+            }
+            Self::Add { zone, subtracts } => {
+                let (zone, sign) = (Zone::new(zone)?, if *subtracts { -1 } else { 1 });
+                let add = |time, interval| {
+                    added(time, interval, sign, &zone).map_err(|error| ArrowError::ComputeError(error.to_string()))
+                };
+                try_binary(&micros_of(values)?, &intervals(&args[1])?, add)?
+            }
+            Self::Year => {
+                let years = strict_cast(values, &DataType::Int64)?.as_primitive::<Int64Type>().clone();
+                if years.iter().flatten().any(|year| year < 1) {
+                    return invalid!("make_date takes no year before 1");
+                }
+                years
             }
             Self::Length { is_compared } => lengths(values, *is_compared)?,
             Self::Parse(format) => {
@@ -102,20 +136,39 @@ impl Clock {
                 return Ok(Arc::<IntervalMonthDayNanoArray>::new(try_binary(&intervals(values)?, factors, scale)?));
             }
             Self::Unless => return Ok(nullif(values, &eq(&lengths(values, true)?, &lengths(&args[1], true)?)?)?),
-            Self::Read(written) => return written.read(values),
+            Self::Read(written) => return written.read(values, &Zone::default()),
+            Self::ReadIn(zone) => return Written::Instant.read(values, &Zone::new(zone)?),
             Self::Day => {
                 let day = |micros: i64| micros.div_euclid(DAY_MICROS) as i32;
                 return Ok(Arc::new(values.as_primitive::<TimestampMicrosecondType>().unary::<_, Date32Type>(day)));
             }
-            Self::Text => return Ok(Arc::new(texts(values)?)),
+            Self::Text => return Ok(Arc::new(texts(values, &Zone::default())?)),
+            Self::TextIn(zone) => return Ok(Arc::new(texts(values, &Zone::new(zone)?)?)),
         };
         strict_cast(&micros, &self.result_type(values.data_type()))
     }
 }
 
-fn texts(values: &ArrayRef) -> Result<StringArray, QueryError> {
+fn wall_micros(time: Timestamp, zone: &Zone) -> i64 {
+    time.as_microsecond() + i64::from(zone.rules().to_offset(time).seconds()) * 1_000_000
+}
+
+/// PostgreSQL adds the months, then the days, and then the rest.
+pub(crate) fn added(micros: i64, interval: IntervalMonthDayNano, sign: i64, zone: &Zone) -> Result<i64, jiff::Error> {
+    let mut time = Timestamp::from_microsecond(micros)?;
+    let [months, days] = [interval.months, interval.days].map(|count| sign * i64::from(count));
+    for step in [Span::new().try_months(months)?, Span::new().try_days(days)?] {
+        if !step.is_zero() {
+            let wall = zone.rules().to_datetime(time).checked_add(step)?;
+            time = Timestamp::from_microsecond(instant_of(wall, zone.rules()))?;
+        }
+    }
+    Ok(time.checked_add(SignedDuration::from_micros(sign * (interval.nanoseconds / 1000)))?.as_microsecond())
+}
+
+pub(crate) fn texts(values: &ArrayRef, zone: &Zone) -> Result<StringArray, QueryError> {
     match values.data_type() {
-        DataType::Timestamp(_, zone) => each_time(values, |time| Ok(postgres_time(time, zone.is_some()).to_string())),
+        DataType::Timestamp(_, own) => each_time(values, |time| Ok(postgres_time(time, own.as_ref().and(Some(zone))))),
         DataType::Time64(_) => {
             let since_midnight = strict_cast(values, &DataType::Time64(TimeUnit::Microsecond))?;
             each_time(&strict_cast(&since_midnight, &DataType::Int64)?, |time| Ok(time.strftime("%T%.f").to_string()))
@@ -137,27 +190,24 @@ fn parse(format: &str, text: &str) -> Result<i64, QueryError> {
     micros().map_or_else(|| invalid!("'{text:.100}' is not a date with a year in the format that was given"), Ok)
 }
 
-/// A time as PostgreSQL writes it in UTC, such as `2025-03-31 17:00:00.5+00`.
-pub fn postgres_time(time: Timestamp, is_zoned: bool) -> impl Display {
-    time.strftime(if is_zoned { "%F %T%.f+00" } else { "%F %T%.f" })
+/// A time as PostgreSQL writes it, such as `2025-03-31 17:00:00.5+09`. One with no zone is the reading of a clock.
+pub fn postgres_time(time: Timestamp, zone: Option<&Zone>) -> String {
+    let offset = zone.map(|zone| zone.rules().to_offset(time));
+    let wall = offset.unwrap_or(Offset::UTC).to_datetime(time).strftime("%F %T%.f");
+    offset.map_or_else(|| wall.to_string(), |offset| format!("{wall}{offset}"))
 }
 
-/// PostgreSQL reads `+09:00` as west of Greenwich, and `CET` as having no summer time. Few users expect either.
-pub(crate) fn zone(name: &str) -> Result<TimeZone, QueryError> {
-    let is_plain = name.contains('/') || ["utc", "gmt"].contains(&&*name.to_lowercase());
-    match TimeZone::get(name) {
-        Ok(zone) if is_plain => Ok(zone),
-        _ => invalid!("'{name:.100}' is not UTC or the name of a time zone, such as Europe/London"),
-    }
+/// Since 1970. A date or the reading of a clock counts as if it were in UTC.
+fn micros_of(times: &ArrayRef) -> Result<Int64Array, QueryError> {
+    Ok(strict_cast(&strict_cast(times, &instant_type())?, &DataType::Int64)?.as_primitive().clone())
 }
 
 fn each_time<T, A: FromIterator<Option<T>>>(
     times: &ArrayRef,
     result: impl Fn(Timestamp) -> Result<T, jiff::Error>,
 ) -> Result<A, QueryError> {
-    let micros = strict_cast(&strict_cast(times, &instant_type())?, &DataType::Int64)?;
     let one = |micros| Timestamp::from_microsecond(micros).and_then(&result);
-    let all: Result<A, _> = micros.as_primitive::<Int64Type>().iter().map(|time| time.map(one).transpose()).collect();
+    let all: Result<A, _> = micros_of(times)?.iter().map(|time| time.map(one).transpose()).collect();
     all.map_err(|error| QueryError::Invalid(error.to_string()))
 }
 

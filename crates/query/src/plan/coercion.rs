@@ -6,7 +6,7 @@ use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
 use crate::exact::number::Number;
-use crate::exact::{NUMERIC, is_hex, is_ours};
+use crate::exact::{NUMERIC, WHOLE, is_hex, is_ours, is_whole, time::instant_type};
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{ExprSchema, Result, ScalarValue, TableReference};
@@ -46,10 +46,19 @@ pub(super) fn coerce(expr: &mut Expr, to: &DataType, schema: &dyn ExprSchema) ->
     Ok(())
 }
 
-/// The type in which values meet, if one of them has a type of ours or is a `real`.
+/// The type in which values meet, where DataFusion must not choose it.
 pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
     if floats::is_real_mixed(types) {
         return Some(DataType::Float64);
+    }
+    if times::needs_zone(types) {
+        return Some(instant_type());
+    }
+    if types.contains(&WHOLE) && types.iter().any(DataType::is_floating) {
+        return Some(DataType::Float64);
+    }
+    if types.contains(&WHOLE) && types.iter().any(DataType::is_string) {
+        return Some(NUMERIC);
     }
     let ours = types.iter().filter(|data_type| is_ours(data_type));
     let widest = ours.max_by_key(|data_type| match data_type {
@@ -88,6 +97,9 @@ fn chosen_type(types: &[DataType], is_quoted_as: impl Fn(usize, &DataType) -> bo
     if let Some(plain) = plain.filter(|to| is_mixed && (0..types.len()).all(|nth| fits(nth, to))) {
         return Some(plain);
     }
+    if is_mixed && types.contains(&WHOLE) && known().all(is_whole) {
+        return Some(WHOLE);
+    }
     let are_differences = known().all(|it| matches!(it, DataType::Duration(_)));
     common_type(types).or_else(|| times::common_type(types).filter(|_| is_mixed && !are_differences))
 }
@@ -111,7 +123,7 @@ pub(super) fn choose_among(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Re
 /// Unifies values that are compared with one another.
 pub(super) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
     let types = types_of(&exprs, schema)?;
-    let has_integer = types.iter().any(DataType::is_integer);
+    let has_integer = types.iter().any(is_whole);
     times::compare(&mut exprs, &types)?;
     for expr in &mut exprs {
         match &**expr {

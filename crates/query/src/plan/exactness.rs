@@ -9,10 +9,9 @@ use super::coercion::{is_constant, lower_hex_literals, with_types};
 use super::functions::Deferred;
 use super::lineage::Scope;
 use super::membership::{Place, as_result, with_unknowns};
-use super::{correlated, floats, guards, intervals, lists, logic, quotients, refusals, repeats, texts, times, windows};
+use super::{correlated, floats, guards, intervals, lists, logic, refusals, repeats, texts, times, widths, windows};
 use crate::error::invalid;
 use crate::exact::function::Exact;
-use crate::exact::sum::Summing;
 use crate::exact::{is_hex, is_ours, time::INTERVAL};
 use crate::memory::values::Size;
 use datafusion::arrow::datatypes::DataType;
@@ -22,14 +21,19 @@ use datafusion::logical_expr::expr::{InSubquery, SetComparison, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    AggregateUDF, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, TryCast, Union,
-    WindowFrameUnits, WindowFunctionDefinition,
+    Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, TryCast, Union, WindowFrameUnits,
+    WindowFunctionDefinition,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use std::sync::Arc;
 
 pub(crate) fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
     exact_plan(plan, &[]).map(|plan| plan.data)
+}
+
+/// The same for an expression that names no column.
+pub(crate) fn exact_constant(expr: Expr) -> Result<Expr> {
+    Ok(expr.transform_up(|part| exact_expr(part, &DFSchema::empty()).map(Transformed::yes))?.data)
 }
 
 /// `outer` has the final inputs of the enclosing queries.
@@ -49,8 +53,7 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     let has_results = matches!(plan, LogicalPlan::Projection(_));
     let exact_part = |part| {
         let mut part = retyped(part, outer);
-        quotients::widen_operands(&mut part, &scope, &schema)?;
-        intervals::check_extract(&part, &scope, &schema)?;
+        widths::settle(&mut part, &scope, &schema)?;
         let part = exact_expr(part, &schema)?;
         Ok(Transformed::yes(if has_results { as_result(part, &schema)? } else { part }))
     };
@@ -67,7 +70,11 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
         LogicalPlan::Subquery(lateral) => {
             correlated::check(&lateral, false).map(|()| LogicalPlan::Subquery(lateral))?
         }
-        LogicalPlan::Sort(sort) => refusals::check_order(&sort).map(|()| LogicalPlan::Sort(sort))?,
+        LogicalPlan::Sort(mut sort) => {
+            refusals::check_order(&sort)?;
+            intervals::order_by_length(&mut sort.expr, &schema);
+            LogicalPlan::Sort(sort)
+        }
         LogicalPlan::Limit(limit) => repeats::keep_order(limit),
         LogicalPlan::Union(union) => exact_union(union)?,
         LogicalPlan::Filter(mut filter) => {
@@ -106,9 +113,6 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
         windows::check_order_is_stated(node)?;
         intervals::check_keys(node, &schema)?;
         lists::check_unnest(node)?;
-        if let LogicalPlan::Sort(sort) = node {
-            intervals::check_ordered(sort.expr.iter().map(|key| &key.expr), &schema)?;
-        }
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
                 intervals::check_ordered(ordered_by(expr), &schema)?;
@@ -246,10 +250,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => exact_subquery(expr, subquery, schema)?,
         Expr::ScalarSubquery(subquery) => return correlated::scalar(subquery.clone()),
         Expr::Exists(test) => correlated::check(&test.subquery, true)?,
-        Expr::AggregateFunction(call) => {
-            floats::keep_extremes_finite(call, schema)?;
-            exact_aggregate(&mut call.func, &mut call.params.args, schema)?
-        }
+        Expr::AggregateFunction(call) => floats::keep_extremes_finite(call, schema)?,
         Expr::WindowFunction(call) => exact_window(call, schema)?,
         _ => {}
     }
@@ -308,23 +309,13 @@ fn exact_union(union: Union) -> Result<LogicalPlan> {
     TypeCoercionRewriter::coerce_union(Union::try_new_with_loose_types(inputs)?)
 }
 
-fn exact_aggregate(function: &mut Arc<AggregateUDF>, args: &mut [Expr], schema: &DFSchema) -> Result<()> {
-    let (Some(summing), [arg]) = (function.inner().downcast_ref::<Summing>(), args) else { return Ok(()) };
-    if arg.get_type(schema)?.is_floating() {
-        *function = summing.inexact();
-    }
-    Ok(())
-}
-
 fn exact_window(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
-    let params = &mut call.params;
-    match (&mut call.fun, &mut params.args[..]) {
-        (WindowFunctionDefinition::AggregateUDF(function), args) => exact_aggregate(function, args, schema)?,
-        // The default of `lag` and `lead`.
-        (WindowFunctionDefinition::WindowUDF(_), [value, _, default]) => choose_among(vec![value, default], schema)?,
-        _ => {}
+    // The default of `lag` and `lead`.
+    if let (WindowFunctionDefinition::WindowUDF(_), [value, _, default]) = (&call.fun, &mut call.params.args[..]) {
+        choose_among(vec![value, default], schema)?;
     }
     windows::widen_range(call, schema)?;
+    intervals::order_by_length(&mut call.params.order_by, schema);
     // DataFusion has no RANGE over bytes. With no offsets, GROUPS is the same frame.
     let frame = &mut call.params.window_frame;
     let first_key = call.params.order_by.first().map(|sort| sort.expr.get_type(schema)).transpose()?;

@@ -61,7 +61,7 @@ pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
         "ceil" => Arc::new(Arc::unwrap_or_clone(function).with_aliases(["ceiling"])),
         _ => function,
     });
-    let ours = [Operation::Div, Operation::Remainder, Operation::Sign].map(Deferred::Operation);
+    let ours = [Operation::Div, Operation::Fit, Operation::Remainder, Operation::Sign].map(Deferred::Operation);
     let all = offered.map(Deferred::Function).chain(ours).chain([Deferred::Negate, Deferred::Zone]);
     all.map(|function| Arc::new(function.into())).collect()
 }

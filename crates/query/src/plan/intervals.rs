@@ -1,17 +1,16 @@
 //! Operations on intervals that DataFusion would answer differently from PostgreSQL.
 //!
-//! A difference of two times is a `Duration`, which has only a length and so can be ordered. Any other interval keeps
-//! months, days and time apart, as all of PostgreSQL's do.
+//! A difference of two times is a `Duration`, which has only a length and so can be ordered. Any other interval, a
+//! total of differences too, keeps months, days and time apart, as all of PostgreSQL's do.
 
-use super::lineage::{self, Scope, Source};
-use super::times::{clock, converted, unit_of};
+use super::times::{clock, converted};
 use crate::error::invalid;
 use crate::exact::{function::Exact, time::Clock, time::INTERVAL};
 use datafusion::arrow::datatypes::DataType::{self, Duration, Float64, Interval};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, ExprSchema, Result};
-use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr};
 
 pub(super) fn is_span(data_type: &DataType) -> bool {
     matches!(data_type, Duration(_) | Interval(_))
@@ -22,7 +21,14 @@ pub(super) fn length(expr: Expr) -> Expr {
     clock(Clock::Length { is_compared: true }, expr)
 }
 
-/// Only comparisons can order intervals by their length. Differences of times have a type that always does.
+/// Makes the keys of a sort or a window order intervals by their length.
+pub(super) fn order_by_length(keys: &mut [SortExpr], schema: &dyn ExprSchema) {
+    for key in keys.iter_mut().filter(|key| matches!(key.expr.get_type(schema), Ok(Interval(_)))) {
+        key.expr = length(std::mem::take(&mut key.expr));
+    }
+}
+
+/// Functions cannot order intervals by their length. Differences of times have a type that always does.
 pub(super) fn check_ordered<'a>(keys: impl IntoIterator<Item = &'a Expr>, schema: &dyn ExprSchema) -> Result<()> {
     if keys.into_iter().any(|key| matches!(key.get_type(schema), Ok(Interval(_)))) {
         return invalid!("these intervals cannot be ordered: use extract(epoch from ...)");
@@ -72,41 +78,4 @@ pub(super) fn scaled(operator: Operator, args: &[Expr], types: &[DataType]) -> R
     let factor = Exact::Cast(Float64).call(vec![args[number].clone()]);
     let span = converted(args[span].clone(), &types[span], &INTERVAL)?;
     Ok(Some(Exact::Time(Clock::Scale { divides: operator == Operator::Divide }).call(vec![span, factor])))
-}
-
-/// Refuses a part of a total of differences. PostgreSQL adds their days and their hours apart, and a length cannot tell
-/// how many of each there were.
-pub(super) fn check_extract(expr: &Expr, scope: &Scope, schema: &DFSchema) -> Result<()> {
-    if let Expr::ScalarFunction(call) = expr
-        && let ("date_part", [unit, span]) = (call.name(), &call.args[..])
-        && unit_of(unit).is_some_and(|unit| unit != "epoch")
-        && has_total(span, scope, schema)
-    {
-        return invalid!("this interval is a total, whose days and hours are not known: divide its epoch by 86400");
-    }
-    Ok(())
-}
-
-fn has_total(expr: &Expr, scope: &Scope, schema: &DFSchema) -> bool {
-    let is_difference = |expr: &Expr| matches!(expr.get_type(schema), Ok(Duration(_)));
-    let picks_one = |name: &str| matches!(name, "min" | "max" | "lag" | "lead") || name.ends_with("_value");
-    let is_total = |source: &Source| match source {
-        Source::Computed(expr, step) => has_total(expr, &step.inputs(), &merge_schema(&step.inputs())),
-        Source::Given(..) => true,
-    };
-    let find = |part: &Expr| {
-        let is_found = match part {
-            _ if !part.get_type(schema).is_ok_and(|it| is_span(&it)) => return Ok(TreeNodeRecursion::Jump),
-            Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
-                lineage::of_column(column, scope).iter().any(is_total)
-            }
-            Expr::ScalarSubquery(value) => lineage::of_output(&value.subquery, 0).iter().any(is_total),
-            Expr::AggregateFunction(call) => is_difference(part) && !picks_one(call.func.name()),
-            Expr::WindowFunction(call) => is_difference(part) && !picks_one(call.fun.name()),
-            Expr::BinaryExpr(binary) => is_difference(&binary.left) && is_difference(&binary.right),
-            _ => false,
-        };
-        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    };
-    !matches!(expr.apply(find), Ok(TreeNodeRecursion::Continue | TreeNodeRecursion::Jump))
 }

@@ -2,17 +2,16 @@
 
 use super::names::normalized;
 use crate::error::{QueryError, invalid};
-use crate::exact::written;
 use crate::memory::values::MAX_CONSTANT_BYTES;
 use datafusion::common::Column;
 use datafusion::logical_expr::{
     self as planned, Distinct, LogicalPlan, Sort, expr::Alias, utils::find_aggregate_exprs,
 };
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Interval,
-    Select, SelectItem, TableFactor, TimezoneInfo, UnaryOperator, Value, visit_expressions,
+    BinaryOperator, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Interval, Select,
+    SelectItem, TableFactor, UnaryOperator, Value,
 };
-use std::{collections::HashSet, ops::ControlFlow};
+use std::collections::HashSet;
 
 pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
     match expr {
@@ -77,27 +76,7 @@ pub(super) fn check_relation(relation: &TableFactor) -> Result<(), QueryError> {
         TableFactor::Table { with_ordinality: true, .. } | TableFactor::Function { with_ordinality: true, .. } => {
             invalid!("WITH ORDINALITY is not supported: use row_number()")
         }
-        TableFactor::Table { args: Some(list), .. } if visit_expressions(&list.args, drops_zone).is_break() => {
-            invalid!("a date or timestamp in a table function cannot have a zone: leave it out, or use timestamptz")
-        }
         _ => Ok(()),
-    }
-}
-
-/// The arguments of a table function are worked out by DataFusion alone, which would apply the zone.
-fn drops_zone(expr: &Expr) -> ControlFlow<()> {
-    let (value, data_type) = match expr {
-        Expr::TypedString(typed) => (&typed.value, &typed.data_type),
-        Expr::Cast { expr, data_type, .. } if let Expr::Value(value) = &**expr => (value, data_type),
-        _ => return ControlFlow::Continue(()),
-    };
-    let is_unzoned = matches!(
-        data_type,
-        DataType::Date | DataType::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone)
-    );
-    match &value.value {
-        Value::SingleQuotedString(text) if is_unzoned && written::is_zoned(text) => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
     }
 }
 

@@ -4,7 +4,7 @@ use super::refusals;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Fetch, Interval, LimitClause,
-    Query, SetExpr, Statement, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
+    Query, SetExpr, Statement, TableFactor, TimezoneInfo, TypedString, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 use std::ops::ControlFlow;
 
@@ -170,10 +170,10 @@ impl Preparer<'_> {
             Expr::Cast { kind, expr, data_type, array, format } => {
                 let fitting = fitting(&data_type);
                 let cast = Expr::Cast { kind, expr, data_type, array, format };
-                match fitting {
-                    Some((function, size)) => super::names::call(function, vec![cast, number(size.to_string())]),
-                    None => cast,
-                }
+                let fit = |value, (function, size): (&str, i128)| {
+                    super::names::call(function, vec![value, number(size.to_string())])
+                };
+                fitting.into_iter().flatten().fold(cast, fit)
             }
             other => super::conditions::rewrite(other)?,
         })
@@ -226,21 +226,22 @@ pub(crate) fn exact_number_info(data_type: &DataType) -> Option<&ExactNumberInfo
     None
 }
 
-/// The function that fits a value to the size that a type declares, and that size.
-fn fitting(data_type: &DataType) -> Option<(&'static str, i128)> {
+/// The functions that fit a value to the size that a type declares, each with its second argument.
+fn fitting(data_type: &DataType) -> Option<Vec<(&'static str, i128)>> {
     use DataType::{Char, CharVarying, Character, CharacterVarying, Varchar};
     if let Char(size) | Character(size) | Varchar(size) | CharVarying(size) | CharacterVarying(size) = data_type {
         if matches!(data_type, Char(None)) {
-            return Some(("left", 1));
+            return Some(vec![("left", 1)]);
         }
         let CharacterLength::IntegerLength { length, .. } = (*size)? else { return None };
-        return Some(("left", length.into()));
+        return Some(vec![("left", length.into())]);
     }
-    match exact_number_info(data_type)? {
-        ExactNumberInfo::None => None,
-        ExactNumberInfo::Precision(_) => Some(("round", 0)),
-        ExactNumberInfo::PrecisionAndScale(_, places) => Some(("round", (*places).into())),
-    }
+    let (digits, places) = match *exact_number_info(data_type)? {
+        ExactNumberInfo::None => return None,
+        ExactNumberInfo::Precision(digits) => (digits, 0),
+        ExactNumberInfo::PrecisionAndScale(digits, places) => (digits, i128::from(places)),
+    };
+    Some(vec![("round", places), ("fit", i128::from(digits) - places)])
 }
 
 /// DataFusion has no `FETCH FIRST`.
@@ -254,7 +255,7 @@ fn fetch_as_limit(query: &mut Query) {
     }
 }
 
-/// Makes a whole column of `VALUES` NUMERIC if one of its cells is.
+/// Makes a whole column of `VALUES` a float, NUMERIC or a time with a zone if one of its cells is.
 fn widen_values(body: &mut SetExpr) {
     fn is_numeric(cell: &Expr) -> bool {
         match cell {
@@ -268,10 +269,19 @@ fn widen_values(body: &mut SetExpr) {
                 super::functions::NEGATE | "round" => {
                     super::names::arguments(call).next().flatten().is_some_and(is_numeric)
                 }
-                name => name == "power",
+                name => ["power", "fit"].contains(&name),
             },
             _ => false,
         }
+    }
+    fn widest(cell: &Expr) -> Option<DataType> {
+        let (Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. })) = cell else {
+            return None;
+        };
+        use DataType::{DoublePrecision, Float, Float8, Timestamp};
+        let is_widest = matches!(data_type, DoublePrecision | Float8 | Float(ExactNumberInfo::None))
+            || matches!(data_type, Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone));
+        is_widest.then(|| data_type.clone())
     }
     let values = match body {
         SetExpr::Values(values) => values,
@@ -281,9 +291,10 @@ fn widen_values(body: &mut SetExpr) {
         _ => return,
     };
     for column in 0..values.rows.first().map_or(0, |row| row.len()) {
-        if values.rows.iter().any(|row| row.get(column).is_some_and(is_numeric)) {
+        let cells = || values.rows.iter().filter_map(|row| row.get(column));
+        if let Some(to) = cells().find_map(widest).or_else(|| cells().any(is_numeric).then_some(NUMERIC)) {
             for cell in values.rows.iter_mut().filter_map(|row| row.get_mut(column)) {
-                *cell = cast(cell.clone(), NUMERIC);
+                *cell = cast(cell.clone(), to.clone());
             }
         }
     }

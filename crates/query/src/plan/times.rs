@@ -3,13 +3,14 @@
 use super::formats;
 use super::intervals::{self, is_span};
 use crate::error::invalid;
-use crate::exact::time::{self, Clock, INTERVAL, WALL_TIME, instant_type};
-use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, written::Written};
+use crate::exact::time::{Clock, INTERVAL, WALL_TIME, instant_type};
+use crate::exact::{NUMERIC, WHOLE, arithmetic::Operation, function::Exact, written::Written, zone::Zone};
 use datafusion::arrow::datatypes::DataType::{self, Date32, Duration, Int64, Interval, Time64, Timestamp};
+use datafusion::arrow::datatypes::TimeUnit;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, ScalarUDF, binary_expr, cast, lit};
 
-pub(super) fn text_of(expr: &Expr) -> Option<&str> {
+pub(crate) fn text_of(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
 }
 
@@ -22,11 +23,16 @@ pub(super) fn in_zone(args: &[Expr], types: &[DataType]) -> Result<Expr> {
     let (Some(zone), [_, time]) = (args.first().and_then(text_of), args) else {
         return invalid!("a time zone must be written as a literal");
     };
-    time::zone(zone)?;
+    Zone::written(zone)?;
     Ok(match &types[1] {
         Timestamp(_, None) => clock(Clock::FromWall(zone.into()), time.clone()),
         from => clock(Clock::ToWall(zone.into()), converted(time.clone(), from, &instant_type())?),
     })
+}
+
+/// DataFusion's has no zone, and is the time in UTC.
+pub(super) fn now() -> Expr {
+    clock(Clock::FromWall("UTC".into()), datafusion::functions::datetime::expr_fn::now())
 }
 
 /// `to_timestamp` of a number. DataFusion's has no zone, and stops at the year 2262.
@@ -45,9 +51,12 @@ pub(crate) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Ex
         _ if from.is_string()
             && let Some(written) = Written::of(to) =>
         {
-            match expr {
-                Expr::Literal(text, _) => lit(ScalarValue::try_from_array(&written.read(&text.to_array()?)?, 0)?),
-                other => clock(Clock::Read(written), other),
+            // A malformed literal is an error even where no row would reach it. An instant waits for the session's zone.
+            let read = |text: &ScalarValue| Ok(written.read(&text.to_array()?, &Zone::default())?);
+            let value: Result<_> = expr.as_literal().map(read).transpose();
+            match value? {
+                Some(value) if written != Written::Instant => lit(ScalarValue::try_from_array(&value, 0)?),
+                _ => clock(Clock::Read(written), expr),
             }
         }
         _ if to.is_string() && has_own_text(from) => clock(Clock::Text, expr),
@@ -78,6 +87,12 @@ pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
     })
 }
 
+/// Whether an instant meets a date or a time with no zone, which the session's zone then places.
+pub(super) fn needs_zone(types: &[DataType]) -> bool {
+    types.iter().any(|it| matches!(it, Timestamp(_, Some(_))))
+        && types.iter().any(|it| matches!(it, Date32 | Timestamp(_, None)))
+}
+
 /// Readies values that are compared. DataFusion would turn a date into nanoseconds, which end in 2262.
 pub(super) fn compare(exprs: &mut [&mut Expr], types: &[DataType]) -> Result<()> {
     let Some(common) = common_type(types) else { return Ok(()) };
@@ -102,7 +117,8 @@ pub(super) fn arithmetic(operator: Operator, mut args: Vec<Expr>, types: &[DataT
         let to = match (&types[nth], &types[1 - nth]) {
             // DataFusion would drop the hours.
             (Date32, Duration(_) | Interval(_)) => WALL_TIME,
-            (Duration(_), Interval(_)) => INTERVAL,
+            (Date32 | Timestamp(_, None), Timestamp(_, Some(_))) => instant_type(),
+            (Duration(_), Duration(_) | Interval(_)) => INTERVAL,
             (_, Duration(_) | Interval(_)) if text_of(arg).is_some() => INTERVAL,
             (_, Timestamp(..)) if text_of(arg).is_some() && operator == Operator::Plus => INTERVAL,
             (_, other @ (Timestamp(..) | Date32)) if text_of(arg).is_some() && operator == Operator::Minus => {
@@ -121,8 +137,7 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
     // A date that stands for a time has a zone, unless it meets a time with none.
     let time_type = |types| common_type(types).filter(|it| *it == WALL_TIME).unwrap_or_else(instant_type);
     Ok(Some(match (function.name(), types) {
-        // DataFusion's has no zone, so `AT TIME ZONE` would move it the wrong way.
-        ("now", []) => cast(function.call(Vec::new()), instant_type()),
+        ("now", []) => now(),
         ("date_part", [_, from]) if let Some(unit) = unit_of(&args[0]) => part(function, &unit, args, from)?,
         ("date_trunc", [_, from @ (Timestamp(..) | Date32), rest @ ..]) => {
             let unit = unit_of(&args[0]).unwrap_or_default();
@@ -151,21 +166,19 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
             _ => return invalid!("to_char takes a time or a date, and a literal format"),
         },
         (name @ ("to_date" | "to_timestamp"), [from, _])
-            if let Some(format) =
-                text_of(&args[1]).filter(|format| from.is_string() && !formats::is_strftime(format)) =>
+            if let Some(format) = text_of(&args[1]).filter(|_| from.is_string()) =>
         {
             let time = clock(Clock::Parse(formats::to_read(format)?), args[0].clone());
-            if name == "to_date" { cast(time, Date32) } else { time }
+            cast(time, if name == "to_date" { Date32 } else { instant_type() })
         }
-        ("to_timestamp", [_, _]) if text_of(&args[1]).is_some_and(|it| it.contains("%H") && !it.contains("%M")) => {
-            return invalid!("an hour with no minutes would be dropped: write the format with HH24");
-        }
+        ("make_date", [_, _, _]) => function.call([&[clock(Clock::Year, args[0].clone())], &args[1..]].concat()),
         // The result has the type of the first.
         ("nullif", [first, _]) if is_span(first) => {
             Exact::Time(Clock::Unless).call(vec![args[0].clone(), as_type(1, &INTERVAL)?])
         }
         ("nullif", [first @ (Date32 | Timestamp(..)), second @ (Date32 | Timestamp(..))]) if first != second => {
-            cast(function.call(vec![as_type(0, &instant_type())?, as_type(1, &instant_type())?]), first.clone())
+            let to = time_type(types);
+            cast(function.call(vec![as_type(0, &to)?, as_type(1, &to)?]), first.clone())
         }
         _ => return Ok(None),
     }))
@@ -176,7 +189,7 @@ pub(super) fn unit_of(expr: &Expr) -> Option<String> {
     text_of(expr).map(|unit| unit.trim_matches('\'').to_lowercase())
 }
 
-/// `extract`, with its fractions.
+/// `extract`, which gives a `numeric`.
 fn part(function: &ScalarUDF, unit: &str, args: &[Expr], from: &DataType) -> Result<Expr> {
     let over = |micros: Expr, unit: i64| {
         Exact::Apply(Operation::Divide).call(vec![Exact::Cast(NUMERIC).call(vec![micros]), lit(unit)])
@@ -189,12 +202,14 @@ fn part(function: &ScalarUDF, unit: &str, args: &[Expr], from: &DataType) -> Res
     let is_of_span = ["year", "month", "day", "hour", "minute"].contains(&unit.trim_end_matches('s'));
     Ok(match (unit, from) {
         ("epoch", _) if is_span(from) => over(clock(Clock::Length { is_compared: false }, time), 1_000_000),
-        ("epoch", Timestamp(..) | Date32) => over(cast(cast(time, instant_type()), Int64), 1_000_000),
+        ("epoch", Timestamp(_, Some(_))) => over(cast(cast(time, instant_type()), Int64), 1_000_000),
+        ("epoch", Timestamp(..) | Date32) => over(cast(cast(time, WALL_TIME), Int64), 1_000_000),
+        ("epoch", Time64(_)) => over(cast(cast(time, Time64(TimeUnit::Microsecond)), Int64), 1_000_000),
         ("s" | "sec" | "secs" | "second" | "seconds", _) => over(within_minute(time), 1_000_000),
         ("ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecond" | "milliseconds", _) => {
             over(within_minute(time), 1000)
         }
         _ if is_span(from) && !is_of_span => return invalid!("{unit:.20} cannot be extracted from an interval"),
-        _ => function.call(vec![args[0].clone(), time]),
+        _ => cast(function.call(vec![args[0].clone(), time]), WHOLE),
     })
 }

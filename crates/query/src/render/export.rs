@@ -63,7 +63,11 @@ impl Answer {
 
 /// Whether Parquet has the type as it is.
 fn is_kept(data_type: &DataType) -> bool {
-    matches!(type_name(data_type), "bigint" | "double precision" | "boolean" | "timestamptz" | "timestamp" | "date")
+    *data_type == crate::exact::WHOLE
+        || matches!(
+            type_name(data_type),
+            "bigint" | "double precision" | "boolean" | "timestamptz" | "timestamp" | "date"
+        )
 }
 
 /// Repeated names are numbered, since readers need them to differ.

@@ -1,7 +1,8 @@
-//! Answers as JSON. Exact numbers are strings, since most parsers would round them; integers are numbers.
+//! Answers as JSON. Exact numbers are strings, since most parsers would round them. Integers are numbers, and
+//! so is what is made of integers alone and fits in 64 bits.
 
 use super::{Answer, text, type_name};
-use crate::{QueryError, error::invalid, exact::convert::strict_cast, threads::run_on};
+use crate::{QueryError, error::invalid, exact::WHOLE, exact::convert::strict_cast, threads::run_on};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use datafusion::arrow::datatypes::DataType;
 use futures::TryStreamExt;
@@ -58,11 +59,13 @@ fn close(bracket: u8, out: &mut Vec<u8>) {
 struct Cells {
     texts: StringArray,
     type_name: &'static str,
+    is_whole: bool,
 }
 
 impl Cells {
     fn new(column: &ArrayRef) -> Result<Self, QueryError> {
-        Ok(Self { texts: text(column)?, type_name: type_name(column.data_type()) })
+        let is_whole = *column.data_type() == WHOLE;
+        Ok(Self { texts: text(column)?, type_name: type_name(column.data_type()), is_whole })
     }
 
     /// Appends a value and a comma.
@@ -71,6 +74,7 @@ impl Cells {
         match self.type_name {
             _ if self.texts.is_null(row) => out.extend(b"null"),
             "bigint" | "boolean" | "json" => out.extend(text.as_bytes()),
+            "numeric" if self.is_whole && text.parse::<i64>().is_ok() => out.extend(text.as_bytes()),
             "double precision" if text.ends_with(|last: char| last.is_ascii_digit()) => out.extend(text.as_bytes()),
             "numeric" | "address" | "hash" | "bytea" => {
                 ["\"", text, "\""].iter().for_each(|part| out.extend(part.as_bytes()))

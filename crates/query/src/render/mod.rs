@@ -6,7 +6,7 @@ mod json;
 
 pub use csv::{Csv, defused};
 
-use crate::exact::{convert::convert, is_ours};
+use crate::exact::{convert::convert, is_ours, time::texts, zone::Zone};
 use crate::{QueryError, Stamp};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
@@ -22,11 +22,13 @@ pub struct Answer {
     pub(crate) json_bytes: usize,
 }
 
-/// Any column as text: numbers in plain decimal, bytes in `0x` hex, times in RFC 3339, and lists and structs in JSON.
+/// Any column as text: numbers in plain decimal, bytes in `0x` hex, times in RFC 3339, intervals as PostgreSQL
+/// writes them, and lists and structs in JSON.
 pub fn text(column: &ArrayRef) -> Result<StringArray, QueryError> {
     let text = match column.data_type() {
         ours if is_ours(ours) => convert(column, &DataType::Utf8)?,
         DataType::Dictionary(_, values) => return text(&crate::exact::convert::strict_cast(column, values)?),
+        DataType::Duration(_) | DataType::Interval(_) => return texts(column, &Zone::default()),
         nested if nested.is_nested() => return json::nested(column),
         _ => crate::exact::convert::strict_cast(column, &DataType::Utf8)?,
     };

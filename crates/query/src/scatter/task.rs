@@ -36,8 +36,7 @@ pub(super) enum Progress {
 }
 
 impl net::Call for RunFragment {
-    /// A node that plans or encodes numbers differently must use another name. Its tasks then run where they are led.
-    const NAME: &'static str = "query.fragment.6";
+    const NAME: &'static str = "query.fragment";
     type Reply = Progress;
 }
 

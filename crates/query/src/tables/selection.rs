@@ -1,10 +1,12 @@
 //! What a query's filters say about the blocks and values to read.
 
+use crate::exact::{function::Exact, time::Clock, zone::Zone};
 use corvid::{B256, Height, Span};
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{Expr, Operator};
+use jiff::{Timestamp, tz::Offset};
 use segment::{AnyOf, Kind, Table};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -79,10 +81,23 @@ pub(crate) fn times(filter: &Expr) -> Passing<Spans> {
             ScalarValue::TimestampNanosecond(Some(nanos), _) => exactly(nanos, 1_000_000),
             _ => return None,
         };
+        let (column, position) = match Exact::of(column) {
+            Some((Exact::Time(Clock::ToWall(zone)), [time])) => (time, in_zone(position, &Zone::new(zone).ok()?)?),
+            _ => (column, position),
+        };
         let is_time =
             matches!(column, Expr::Column(column) if ["time", super::scan::BLOCK_TIME].contains(&&*column.name));
         is_time.then_some(position)
     })
+}
+
+/// A position among the readings of a zone's clocks, as one among instants. A reading that they skip or repeat has none.
+fn in_zone((floor, ceiling): (i128, i128), zone: &Zone) -> Option<(i128, i128)> {
+    let instant = |millis: i128| {
+        let wall = Offset::UTC.to_datetime(Timestamp::from_millisecond(millis.try_into().ok()?).ok()?);
+        Some(i128::from(zone.rules().to_ambiguous_timestamp(wall).unambiguous().ok()?.as_millisecond()))
+    };
+    Some((instant(floor + 1)? - 1, instant(ceiling)?))
 }
 
 fn keeps_time(to: &DataType) -> bool {

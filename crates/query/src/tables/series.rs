@@ -1,15 +1,23 @@
 //! `generate_series` and `range`, with their ends kept where the check of limits can find them.
 
 use crate::error::invalid;
-use crate::exact::time::{INTERVAL, WALL_TIME, instant_type};
-use crate::plan::times::{common_type, converted};
+use crate::exact::time::{INTERVAL, WALL_TIME, added, instant_type};
+use crate::exact::{WHOLE, is_whole, zone::Zone};
+use crate::plan::times::{common_type, converted, text_of};
+use crate::plan::{exactness::exact_constant, widths::is_int4, zones::localize_expr};
 use async_trait::async_trait;
+use datafusion::arrow::array::{RecordBatch, TimestampNanosecondArray};
 use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
-use datafusion::catalog::{Session, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, TableType, cast, lit};
+use datafusion::catalog::{MemTable, Session, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
+use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
+use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlanBuilder, TableType, cast, lit};
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableFactor, TableFunctionArgs as Arguments};
 use std::sync::Arc;
+
+/// The ends and the step. [`SeriesPlanner`] may add the name of a zone.
+const MAX_ARGUMENTS: usize = 3;
 
 #[derive(Debug)]
 pub(crate) struct SeriesFunction(Arc<TableFunction>);
@@ -22,11 +30,16 @@ impl SeriesFunction {
 
 impl TableFunctionImpl for SeriesFunction {
     fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
-        let mut written = with_one_type(args.exprs())?;
+        let mut written = args.exprs().to_vec();
+        let zone = written.split_off(written.len().min(MAX_ARGUMENTS)).pop();
         if written.iter().any(goes_both_ways) {
             return invalid!("the parts of a series' step must have one sign: subtract from its values instead");
         }
         let rows = self.0.function().call_with_args(TableFunctionArgs::new(&written, args.session()))?;
+        let rows = match zone.as_ref().and_then(text_of) {
+            Some(zone) => on_calendar(&written, &Zone::new(zone)?, rows.schema())?.unwrap_or(rows),
+            None => rows,
+        };
         written.truncate(2);
         let data_type = rows.schema().field(0).data_type().clone();
         let mut ends: Vec<Expr> = written.into_iter().map(|end| cast(end, data_type.clone())).collect();
@@ -45,20 +58,91 @@ fn goes_both_ways(step: &Expr) -> bool {
     parts.iter().any(|&part| part < 0) && parts.iter().any(|&part| part > 0)
 }
 
-/// A series of dates is one of times with a zone, as in PostgreSQL. DataFusion's take times only in nanoseconds.
-fn with_one_type(args: &[Expr]) -> Result<Vec<Expr>> {
-    let types: Vec<_> = args.iter().filter_map(Expr::as_literal).map(ScalarValue::data_type).collect();
-    let Some(common) = types.get(..2).and_then(common_type).filter(|_| types.len() == args.len()) else {
-        return Ok(args.to_vec());
-    };
-    let (time, zone) = if common == WALL_TIME { (common, None) } else { (instant_type(), Some("UTC".into())) };
-    let in_nanoseconds = DataType::Timestamp(TimeUnit::Nanosecond, zone);
-    let typed = |(nth, arg): (usize, &Expr)| {
-        let (read_as, to) = if nth < 2 { (&time, &in_nanoseconds) } else { (&INTERVAL, &INTERVAL) };
-        let read = converted(arg.clone(), &types[nth], read_as)?;
-        read.as_literal().or(arg.as_literal()).map_or(Ok(arg.clone()), |value| value.cast_to(to).map(lit))
-    };
-    args.iter().enumerate().map(typed).collect()
+/// A series of days or months of a zone, which has at most the 213,504 days that nanoseconds span. DataFusion's would end at
+/// the first time that the clocks skip or repeat.
+fn on_calendar(args: &[Expr], zone: &Zone, schema: SchemaRef) -> Result<Option<Arc<dyn TableProvider>>> {
+    use ScalarValue::{IntervalMonthDayNano as Step, TimestampNanosecond as End};
+    let values: Vec<_> = args.iter().filter_map(Expr::as_literal).collect();
+    let [&End(Some(first), _), &End(Some(last), _), &Step(Some(step))] = values[..] else { return Ok(None) };
+    let sign = i64::from(step.months.signum() + step.days.signum()).signum();
+    if sign == 0 {
+        return Ok(None);
+    }
+    let (mut times, mut time) = (Vec::new(), first / 1000);
+    while (last / 1000 - time) * sign >= 0 {
+        times.push(time * 1000);
+        time = match added(time, step, 1, zone) {
+            Ok(next) if (next - time) * sign > 0 => next,
+            _ => return invalid!("a series cannot take this step in {}", zone.name()),
+        };
+    }
+    let times = TimestampNanosecondArray::from(times).with_data_type(schema.field(0).data_type().clone());
+    let rows = RecordBatch::try_new(schema.clone(), vec![Arc::new(times)])?;
+    Ok(Some(Arc::new(MemTable::try_new(schema, vec![vec![rows]])?)))
+}
+
+/// Plans `generate_series` in a session's zone. DataFusion would work its arguments out by its own rules, and in UTC.
+#[derive(Debug)]
+pub(crate) struct SeriesPlanner(pub Zone);
+
+impl RelationPlanner for SeriesPlanner {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        const NAME: &str = "generate_series";
+        let (args, alias) = match relation {
+            TableFactor::Table { name, alias, args: Some(Arguments { args, .. }), .. }
+            | TableFactor::Function { name, alias, args, .. }
+                if name.to_string() == NAME =>
+            {
+                (args, alias)
+            }
+            other => return Ok(RelationPlanning::Original(Box::new(other))),
+        };
+        let is_short = args.len() <= MAX_ARGUMENTS;
+        let exact = |arg| match arg {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(arg)) if is_short => {
+                exact_constant(context.sql_expr_to_logical_expr(arg, &DFSchema::empty())?)
+            }
+            _ => invalid!("{NAME} takes two ends and a step"),
+        };
+        let (args, shown_as) = self.with_one_type(args.into_iter().map(exact).collect::<Result<_>>()?)?;
+        let source = context.context_provider().get_table_function_source(NAME, args)?;
+        let table = TableReference::bare(format!("{NAME}()"));
+        let mut rows = LogicalPlanBuilder::scan(table.clone(), source, None)?;
+        if let Some(to) = shown_as {
+            let value = rows.schema().columns().remove(0);
+            rows = rows.project([cast(value.clone().into(), to).alias_qualified(Some(table), value.name)])?;
+        }
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(rows.build()?, alias))))
+    }
+}
+
+impl SeriesPlanner {
+    /// The arguments as DataFusion takes them, and the type that PostgreSQL gives to the values, if that is another.
+    /// A series of dates is one of times with a zone.
+    fn with_one_type(&self, args: Vec<Expr>) -> Result<(Vec<Expr>, Option<DataType>)> {
+        let schema = DFSchema::empty();
+        let local = |arg| localize_expr(arg, &self.0, &schema).map(|arg| arg.data);
+        let types = args.iter().map(|arg| arg.get_type(&schema)).collect::<Result<Vec<_>>>()?;
+        let Some(common) = types.get(..2).and_then(common_type) else {
+            let narrow = args.iter().all(|arg| is_int4(arg, &[])).then_some(DataType::Int32);
+            let widened = |(arg, from)| local(if is_whole(from) { cast(arg, DataType::Int64) } else { arg });
+            let args = args.into_iter().zip(&types).map(widened).collect::<Result<_>>()?;
+            return Ok((args, types.contains(&WHOLE).then_some(WHOLE).or(narrow)));
+        };
+        let time = if common == WALL_TIME { WALL_TIME } else { instant_type() };
+        let stepped = DataType::Timestamp(TimeUnit::Nanosecond, (time != WALL_TIME).then(|| "UTC".into()));
+        let typed = |(nth, arg): (usize, Expr)| match nth {
+            0 | 1 => Ok(cast(local(converted(arg, &types[nth], &time)?)?, stepped.clone())),
+            _ => local(converted(arg, &types[nth], &INTERVAL)?),
+        };
+        let zone =
+            (time != WALL_TIME && !self.0.is_utc() && args.len() == MAX_ARGUMENTS).then(|| Ok(lit(self.0.name())));
+        Ok((args.into_iter().enumerate().map(typed).chain(zone).collect::<Result<_>>()?, Some(time)))
+    }
 }
 
 #[derive(Debug)]

@@ -12,3 +12,4 @@ mod scalars;
 mod scans;
 mod shapes;
 mod standard;
+mod zones;

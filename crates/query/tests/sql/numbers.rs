@@ -50,8 +50,9 @@ async fn sums_pass_256_bits() {
         ("select sum(amount) over (order by amount), rank() over (order by amount desc) from m", "3MAX 1"),
         ("select max(amount) over (order by block rows 1 preceding) from e order by block offset 5", "MAX"),
         ("select sum(amount), avg(amount) from e where block = 0", "null null"),
-        ("select sum(9223372036854775807) from m", "!64 bits"),
-        ("select sum(9223372036854775807) from m group by token", "!64 bits"),
+        ("select sum(9223372036854775807) from m", "27670116110564327421"),
+        ("select sum(9223372036854775807) from m group by token", "27670116110564327421"),
+        ("select sum(9223372036854775807) * sum(9223372036854775807) from m", "!38 digits"),
         (
             "select sum(9223372036854775807::numeric), sum(block), avg(block % 2) from m",
             "27670116110564327421 39 0.333333333333333333333333333333",
@@ -171,6 +172,9 @@ async fn numbers_meet_other_types_without_loss() {
         ("select array_to_string(array_agg(amount), ',') from m", "!cast its items"),
         ("select 1 union all values (3), (4.5) order by 1 desc offset 0 fetch first row only", "4.5"),
         ("select count(*) from (select amount from m except all select MAX) t", "2"),
+        ("select x / 2 from (select 1 x except select sum(3::bigint) from m) t", "0.5"),
+        ("select max(x) / 2 from generate_series(1::int, extract(day from date '2025-01-03')) x", "1.5"),
+        ("select sum(x) from (values (0.1::float), (0.7)) v(x)", "0.7999999999999999"),
         ("select 0 intersect select amount from e", "0"),
         ("select sum(x) from (values (1), (MAX), (-1.0)) v(x)", "MAX"),
         ("select array_agg(amount), string_agg(amount, '+') from m where block = 12", r#"["MAX"] MAX"#),
@@ -192,7 +196,7 @@ async fn json_has_counts_as_numbers_and_amounts_as_strings() {
     let answer = Cluster::new().await.ask(&sql, Default::default()).await.unwrap();
     assert_eq!(answer["rows"], json!([[10, "0", 1, 0, 10]]));
     assert_eq!(answer["columns"], json!(["block", "amount", "count", "sum", "block"]));
-    assert_eq!(answer["types"], json!(["bigint", "numeric", "bigint", "bigint", "bigint"]));
+    assert_eq!(answer["types"], json!(["bigint", "numeric", "bigint", "numeric", "bigint"]));
 }
 
 #[tokio::test]
@@ -247,7 +251,7 @@ async fn statistics_of_exact_numbers_are_exact() {
         ("select variance(amount - block), stddev(amount - block), stddev_pop(amount) from m group by token", "1 1 0"),
         (
             "select var_pop(block * 1.0), stddev_pop(block / 1e20) * 1e20 from m",
-            "0.666666666666666666666666666666 0.816496580927726032732428024901",
+            "0.666666666666666666666666666667 0.816496580927726032732428024902",
         ),
         ("select stddev(amount), var_pop(amount), stddev(block::float) from m where block = 12", "null 0 null"),
         ("select var_pop(amount), mode() within group (order by amount) from e where block = 0", "null null"),
@@ -315,6 +319,126 @@ async fn sums_of_small_integers_divide_as_integers() {
         (&over_four("sum(octet_length(block::text))"), "1"),
         (&over_four("mode() within group (order by round(block + 1))"), "3.25"),
     ]);
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn a_share_that_postgres_would_cut_is_refused() {
+    let ones = "sum(case when block > 12 then 1 else 0 end)";
+    let cases = over_edges(&[
+        (&format!("select {ones} / count(*) from m"), "!sum(...)::numeric"),
+        (&format!("select 100 * coalesce({ones}, 0) / nullif(count(*), 0) from m"), "!sum(...)::numeric"),
+        (&format!("select token from m group by 1 having count(*) / {ones} > 1"), "!sum(...)::numeric"),
+        (&format!("select token from m group by 1 order by {ones} / count(*)"), "!sum(...)::numeric"),
+        (&format!("select {ones} over () / 3 from m"), "!sum(...)::numeric"),
+        ("select sum(flag) / count(*) from (select (block > 12)::int flag from m) t", "!sum(...)::numeric"),
+        ("select sum(n) / 2 from generate_series(1, 2) n", "!sum(...)::numeric"),
+        ("select sum(n) / 2 from unnest(array[1, 2]) n", "!sum(...)::numeric"),
+        (&format!("select {ones}::numeric / 4, {ones}::bigint / 4, 1.0 * {ones} / 4 from m"), "0.5 0 0.5"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn quotients_are_rounded_and_declared_sizes_hold() {
+    let cases = over_edges(&[
+        ("select trunc(200 / 3.0 * 0.03, 2), 2.0 / 3 * 3 >= 2", "2 true"),
+        ("select -2.0 / 3", "-0.666666666666666666666666666667"),
+        ("select (1 + 1e-40) / 3 * 3 - 1 < 1e-39, (2 + 3e-40) / 3 > 2.0 / 3 - 1e-30", "true true"),
+        (
+            "select 999.994::numeric(5, 2), 0.004::numeric(2, 3), 0::numeric(2, 2), (-99)::numeric(2)",
+            "999.99 0.004 0 -99",
+        ),
+        ("select 999.995::numeric(5, 2)", "!numeric field overflow"),
+        ("select (-block)::numeric(1) from m", "!numeric field overflow"),
+        ("select amount::numeric(77, 0) from m", "!numeric field overflow"),
+        ("select sum(x) from (values (1), (2.55::numeric(3, 1))) v(x)", "3.6"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn totals_of_floats_do_not_depend_on_the_order_of_rows() {
+    let cases = over_edges(&[
+        ("select sum(case block when 12 then 1e20 when 13 then 1 else -1e20 end::float) from m", "1.0"),
+        ("select sum((block - 11) / 10::float) from m where block < 14", "0.30000000000000004"),
+        ("select stddev((block + 1e15)::float), avg(block / 4::float) from m group by token", "1.0 3.25"),
+        ("select var_pop(x) from (values ('NaN'::float8)) v(x)", "!NaN"),
+    ]);
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+/// Each value of a group of blocks, with whether JSON has it as a number.
+const TYPED: [(&str, bool); 34] = [
+    ("sum(block)", true),
+    ("sum(1)", true),
+    ("sum(3000000000)", true),
+    ("sum(block::int)", true),
+    ("sum(distinct block % 7)", true),
+    ("sum(case when block > 9 then 1 else 0 end)", true),
+    ("sum(case when block > 9 then block else 0 end)", true),
+    ("sum(count(*)) over ()", true),
+    ("sum(sum(1)) over ()", true),
+    ("sum(sum(block)) over (order by sum(block))", true),
+    ("-sum(block) * 2 + count(*) % 5", true),
+    ("abs(sum(block) - 70000) % 1000", true),
+    ("coalesce(sum(block) filter (where block < 0), 0)", true),
+    ("case when count(*) > 255 then sum(block) else rank() over (order by sum(block)) end", true),
+    ("greatest(sum(block), 5, count(*))", true),
+    ("nullif(sum(block), 65280)", true),
+    ("lag(sum(block), 1, 0) over (order by sum(block))", true),
+    ("round(sum(block), -2)", true),
+    ("round(count(*), 1)", true),
+    ("sum(block)::bigint / 7", true),
+    ("sum(block) * 0.5::float + 0.25", true),
+    ("sum(extract(day from time))", true),
+    ("max(extract(hour from time)) + 1", true),
+    ("sum(block) / 512", false),
+    ("sum(block) * 0.5", false),
+    ("avg(extract(hour from time) * 256)", false),
+    ("ceil(max(extract(month from time)) / 5)", false),
+    ("extract(epoch from max(time)::time)", false),
+    ("sum(block) > 65280.5 or sum(block) = '7' or sum(block) in (1, 2.5) or sum(block) < 1::float", false),
+    ("sum(block) || 'x'", false),
+    ("sum(time - '2025-01-01 17:00Z')", false),
+    ("avg(time - '2025-01-01 17:00Z')", false),
+    ("max(time) - min(time) + (max(time) - min(time))", false),
+    ("extract(day from sum(time - '2025-01-01 17:00Z'))", true),
+];
+
+#[tokio::test]
+#[ignore = "needs a PostgreSQL server"]
+async fn sums_and_parts_of_times_have_the_types_of_postgres() {
+    use crate::postgres::{our_answer, postgres_answers};
+    let of = |value: &str| format!("select {value} from blocks where block <= {W} group by block % 2 order by 1");
+    let questions = TYPED.map(|(value, _)| [of(value), of(&format!("pg_typeof({value})::text"))]);
+    let answers: Vec<_> = postgres_answers(questions.as_flattened()).into_iter().map(Option::unwrap).collect();
+    let mut wrong = Vec::new();
+    for cluster in [Cluster::new().await, Cluster::wide().await] {
+        for ((value, is_number), theirs) in TYPED.into_iter().zip(answers.chunks(2)) {
+            let json = cluster.ask(&of(value), Default::default()).await.unwrap_or_default();
+            let ours = (our_answer(&cluster, &of(value)).await, &json["types"][0], json["rows"][0][0].is_number());
+            if (ours.0.as_ref().ok(), ours.1, ours.2) != (Some(&theirs[0]), &json!(theirs[1][0]), is_number) {
+                wrong.push(format!("{value}: {ours:?}, and in PostgreSQL {theirs:?}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[tokio::test]
+async fn times_are_read_and_written_as_in_postgres() {
+    let cases = [
+        ("select '2025-01-01 00:00:00.0000005'::timestamp::text", "2025-01-01 00:00:00"),
+        ("select '2025-01-01 23:59:59.9999996'::timestamp::text", "2025-01-02 00:00:00"),
+        ("select '10:00:00.1234567'::time", "!microsecond"),
+        ("select make_date(-1, 1, 1)", "!before 1"),
+        (
+            "select interval '1 day 2 hours', timestamp '2025-01-02 03:00' - '2025-01-01'",
+            "1 day 02:00:00 1 day 03:00:00",
+        ),
+    ];
     Cluster::new().await.expect(&cases).await;
 }
 

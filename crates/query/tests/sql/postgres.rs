@@ -99,7 +99,7 @@ pub fn filled(question: &str, [amount, token, wallet]: &[String; 3], first: u64,
     quoted.iter().fold(question, |question, (name, value)| question.replace(name, &format!("'{value}'")))
 }
 
-fn line(row: &str) -> String {
+pub fn line(row: &str) -> String {
     row.split('|').map(plain).collect::<Vec<_>>().join("|")
 }
 

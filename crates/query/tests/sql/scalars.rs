@@ -88,7 +88,7 @@ async fn intervals_keep_their_months_days_and_time_apart() {
 
 /// PostgreSQL's sum of 20 and 44 hours is `1 day 40:00:00`.
 #[tokio::test]
-async fn a_total_of_differences_has_a_length_but_no_parts() {
+async fn a_total_of_differences_adds_days_and_hours_apart() {
     let rows = "(select b - timestamp '2025-01-01' as d from (values (timestamp '2025-01-01 20:00'), (timestamp '2025-01-02 20:00')) v(b)) t";
     let cases = [
         (
@@ -97,10 +97,10 @@ async fn a_total_of_differences_has_a_length_but_no_parts() {
             ),
             "230400 1 20",
         ),
-        (format!("select extract(day from sum(d)) from {rows}"), "!its epoch"),
-        (format!("select extract(day from m) from (select avg(d) over () as m from {rows}) u"), "!its epoch"),
-        (format!("select extract(hour from d + d) from {rows}"), "!its epoch"),
-        (format!("select extract(day from (select sum(d) from {rows}) * 2)"), "!its epoch"),
+        (format!("select extract(day from sum(d)) from {rows}"), "1"),
+        (format!("select extract(day from m) from (select avg(d) over () as m from {rows}) u"), "0"),
+        (format!("select extract(hour from d + d) from {rows}"), "40"),
+        (format!("select extract(day from (select sum(d) from {rows}) * 2)"), "2"),
     ];
     Cluster::new().await.expect(&cases).await;
 }
@@ -206,7 +206,7 @@ async fn odd_operands_give_postgres_answer_or_none() {
         ("unnest(array[array[«1», 2], array[3, 4]])", "!array of arrays"),
         ("unnest(flatten(array[array[«1.5»], array[3.5]]))", "1.5"),
         ("struct(«1», 2)", r#"{"c0":1,"c1":2}"#),
-        ("to_timestamp(«'2025-01-02 03'», '%Y-%m-%d %H')", "!with HH24"),
+        ("to_timestamp(«'2025-01-02 03'», '%Y-%m-%d %H')", "!no pattern"),
         ("(select from blocks)", "!needs a result"),
     ])
     .await;
@@ -236,7 +236,7 @@ async fn totals_of_intervals_never_wrap() {
     let cases = [
         (format!("select avg({since})::text, avg(distinct {since})::text from blocks"), "739251 days 739251 days"),
         (format!("select avg({since})::text from blocks group by block % 2"), "739251 days"),
-        (format!("select sum({since}) from blocks"), "!does not fit"),
+        (format!("select sum({since}) from blocks"), "378496512 days"),
         ("select sum(interval '2000000 hours') from blocks".into(), "!too long"),
         ("select sum(interval '2000000000 days') over () from blocks".into(), "!too long"),
         (

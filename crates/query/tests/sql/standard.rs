@@ -225,7 +225,7 @@ async fn a_quotient_has_a_fraction_where_postgres_gives_one() {
         ("select round(count(*), 2) / 5, floor(max(block)) / 2, abs(max(block)) / 2 from blocks".into(), "102.4 255.5 255"),
         (format!("select s / n, few / n, s::bigint / n, coalesce(s, 0) / n from {totals}"), "255.5 0 255 255.5"),
         (format!("select max(s) / 512, (select s from {totals}) / 512 from {totals}"), "255.5 255.5"),
-        ("select sum(case when block < 128 then 1 end) / count(*), length(sum(block)::text) / 4 from blocks".into(), "0.25 1"),
+        ("select sum(case when block < 128 then 1 end)::numeric / count(*), length(sum(block)::text) / 4 from blocks".into(), "0.25 1"),
         ("select x / 2 from (values (3), (-(1))) v(x) order by x desc".into(), "1"),
     ];
     Cluster::new().await.expect(&cases).await;
@@ -259,7 +259,7 @@ async fn text_is_read_as_the_time_that_postgres_reads() {
         ("select * from generate_series(date '2025-01-01', date '2025-03-01', interval '1 month -1 day')", "!one sign"),
         (
             "select * from generate_series('2025-01-01 01:00:00+02'::timestamp, timestamp '2025-01-02', interval '1 day')",
-            "!cannot have a zone",
+            "2025-01-01T01:00:00",
         ),
     ];
     Cluster::new().await.expect(&cases).await;

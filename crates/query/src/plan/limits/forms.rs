@@ -47,7 +47,7 @@ pub(super) fn of(call: &Expr, nth: usize, from: &DataType) -> Form {
     let ordered_if = |is_ordered| if is_ordered { Ordered } else { Other };
     match (call, Exact::of(call)) {
         (_, Some((Exact::Apply(Op::Add | Op::Subtract | Op::Multiply), _))) => Ordered,
-        (_, Some((Exact::Apply(Op::Divide | Op::Div | Op::Round | Op::Trunc | Op::Floor | Op::Ceil), _))) => {
+        (_, Some((Exact::Apply(Op::Divide | Op::Div | Op::Round | Op::Trunc | Op::Floor | Op::Ceil | Op::Fit), _))) => {
             ordered_if(nth == 0)
         }
         (_, Some((Exact::Apply(Op::Remainder), _))) if nth == 0 => Remainder,
@@ -55,7 +55,9 @@ pub(super) fn of(call: &Expr, nth: usize, from: &DataType) -> Form {
         (_, Some((Exact::Cast(to), _))) => of_cast(from, to),
         (_, Some((Exact::Time(clock), _))) => match clock {
             Clock::ToWall(_) | Clock::FromWall(_) | Clock::Split | Clock::Length { .. } => Ordered,
-            Clock::Text => of_cast(from, &DataType::Utf8),
+            Clock::Truncate { .. } | Clock::Add { .. } | Clock::Year => ordered_if(nth == 0),
+            Clock::Text | Clock::TextIn(_) => of_cast(from, &DataType::Utf8),
+            Clock::ReadIn(_) => Ordered,
             Clock::Read(to) => of_cast(from, &to.data_type()),
             _ => Other,
         },
