@@ -1,5 +1,6 @@
 //! Starts the parts of one node and wires them together.
 
+use crate::http::export::Spool;
 use crate::query_log::QueryLog;
 use crate::setup::{Backup, Config, claim_data};
 use crate::sql_holdings::SqlHoldings;
@@ -42,6 +43,7 @@ pub struct Node {
     pub holdings: Arc<Holdings>,
     pub engine: Arc<query::Engine>,
     pub query_log: Arc<QueryLog>,
+    pub export_spool: Spool,
 }
 
 impl Run {
@@ -110,7 +112,8 @@ fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> 
     let holdings_config = holdings::Config { folds: roles.worker, ..Default::default() };
     let holdings = Holdings::start(holdings_config, ledger.clone(), store.clone(), peers.clone(), routes);
 
-    let mut engine_config = query::Config::new(config.data.join("spill"));
+    let spill_dir = config.data.join("spill");
+    let mut engine_config = query::Config::new(spill_dir.clone());
     if !roles.store && !roles.query {
         engine_config.threads = 1;
     }
@@ -118,7 +121,7 @@ fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> 
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
 
     let query_log = QueryLog::start(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;
-    Ok(Node { ledger, peers, store, holdings, engine, query_log })
+    Ok(Node { ledger, peers, store, holdings, engine, query_log, export_spool: Spool::new(spill_dir) })
 }
 
 /// Waits until the ledger has a chain, founding it if this node holds the genesis, and fails if it is another chain.

@@ -1,10 +1,11 @@
 //! Analysts' commands.
 
 use super::client::{Call, Client};
+use super::download::download;
 use super::files::BooksOptions;
 use super::print::{Format, Rows};
 use super::{Options, pages};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::{Value, json, value::RawValue};
 use std::io::Write;
 use std::path::PathBuf;
@@ -182,10 +183,8 @@ async fn sql(
     if format == Format::Table {
         return print_table(&client.send(&call).await?.bytes().await?);
     }
-    let (mut response, mut out) = (client.send(&call).await?, std::io::stdout().lock());
-    while let Some(chunk) = response.chunk().await.context("the query failed part-way, so discard this output")? {
-        out.write_all(&chunk)?;
-    }
+    let mut out = std::io::stdout().lock();
+    download(client.send(&call).await?, &mut out).await?;
     out.write_all(if format == Format::Json { b"\n" } else { b"" })?;
     Ok(out.flush()?)
 }

@@ -3,6 +3,7 @@
 mod administer;
 mod ask;
 mod client;
+mod download;
 mod evidence;
 mod files;
 mod pages;

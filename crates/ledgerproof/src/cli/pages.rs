@@ -1,6 +1,7 @@
 //! Lists that come in pages: gaps, movements and unexplained events.
 
 use super::client::{Call, Client};
+use super::download::mark_cut;
 use super::print::{Format, Rows};
 use anyhow::{Context, Result};
 use futures::{Stream, TryStreamExt, stream};
@@ -88,7 +89,7 @@ async fn write_csv(pages: impl Stream<Item = Result<Value>>, list: &str, columns
     let mut csv = Rows::pick(&json!([]), columns).csv_heading(&page)?;
     loop {
         std::io::stdout().write_all(&Rows::pick(&page[list], columns).add_to(&mut csv))?;
-        match pages.try_next().await.context("a later page failed, so discard this output")? {
+        match pages.try_next().await.map_err(|error| mark_cut(std::io::stdout(), format!("{error:#}")))? {
             Some(next) => page = next,
             None => return Ok(page),
         }

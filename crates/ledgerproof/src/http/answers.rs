@@ -2,6 +2,7 @@
 
 use super::App;
 use super::error::{ApiError, Result};
+use super::export::Export;
 use super::files::{FileParams, WithFileParams, dated};
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Upload, parse_json};
@@ -9,9 +10,10 @@ use crate::node::Node;
 use crate::sql_holdings::as_of;
 use axum::Json;
 use axum::extract::State;
-use axum::http::{Uri, header::CONTENT_TYPE};
+use axum::http::{Uri, Version, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::TryStreamExt;
 use holdings::Books;
 use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use query::{Ask, At, Bound, Extra, Stamp};
@@ -88,6 +90,8 @@ struct SqlRequest {
     #[serde(default)]
     #[schema(inline)]
     format: Format,
+    /// If false, a CSV or Parquet file is made whole before any of it is sent, so that a failure is an ordinary error.
+    stream: Option<bool>,
 }
 
 #[derive(Default, Deserialize, ToSchema)]
@@ -101,11 +105,16 @@ enum Format {
 
 /// One read-only SQL query.
 #[utoipa::path(post, path = "/v1/sql", request_body = SqlRequest, responses(
-    (status = OK, body = Object, description = "The bound, `columns` and `rows`; or a streamed CSV or Parquet file, \
-        whose transfer is broken off if the query fails."),
+    (status = OK, body = Object, description = "The bound, `columns` and `rows`; or a CSV or Parquet file. \
+        A stream that fails ends with an `INCOMPLETE_EXPORT` line, and is broken off."),
     ApiError,
 ))]
-async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload<Caller>) -> Result<Response> {
+async fn sql(
+    State(node): App,
+    version: Version,
+    _: Params<NoParams>,
+    Upload(caller, body): Upload<Caller>,
+) -> Result<Response> {
     let SqlRequest {
         sql,
         at,
@@ -117,6 +126,7 @@ async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload
         books_base64,
         books_options,
         format,
+        stream,
     } = parse_json(&body)?;
     let books = match (books, books_base64) {
         (Some(text), None) => Some(text.into_bytes()),
@@ -125,7 +135,8 @@ async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload
         _ => return Err(ApiError::invalid("give one books file, as `books` or as `books_base64`")),
     };
     let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
-    logged(&node, &caller, request, async {
+    let mut request = node.query_log.request(&caller.user.name, request);
+    let answering = async {
         let (funds_version, decoder_version) = (funds_version.map(FundsVersion), decoder_version.map(DecoderVersion));
         let ask = Ask {
             at,
@@ -140,14 +151,34 @@ async fn sql(State(node): App, _: Params<NoParams>, Upload(caller, body): Upload
         };
         let answer = node.engine.sql(caller.view.clone(), &sql, ask, &caller.user, books.into_iter().collect()).await?;
         let stamp = answer.bound;
-        let (content_type, body) = match format {
-            Format::Json => ("application/json", answer.json().await?.into()),
-            Format::Csv => ("text/csv; charset=utf-8", axum::body::Body::from_stream(answer.csv())),
-            Format::Parquet => ("application/vnd.apache.parquet", axum::body::Body::from_stream(answer.parquet())),
+        let (content_type, parts) = match format {
+            Format::Json => return Ok((stamp, "application/json", Reply::Whole(answer.json().await?.into()))),
+            Format::Csv => ("text/csv; charset=utf-8", answer.csv()),
+            Format::Parquet => ("application/vnd.apache.parquet", answer.parquet()),
         };
-        Ok((stamp, ([(CONTENT_TYPE, content_type)], body).into_response()))
-    })
-    .await
+        let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
+        Ok::<_, ApiError>((stamp, content_type, Reply::Export(export)))
+    };
+    match answering.await {
+        Ok((stamp, content_type, Reply::Whole(body))) => {
+            request.record(Ok(Some(stamp))).await.map_err(ApiError::unavailable)?;
+            Ok(([(CONTENT_TYPE, content_type)], body).into_response())
+        }
+        Ok((stamp, content_type, Reply::Export(export))) => {
+            request.begin(Some(stamp)).await.map_err(ApiError::unavailable)?;
+            Ok(export.send(content_type, |end| request.end(end)))
+        }
+        Err(error) => {
+            request.record(Err(error.message.clone())).await.map_err(ApiError::unavailable)?;
+            Err(error)
+        }
+    }
+}
+
+enum Reply {
+    Whole(axum::body::Body),
+    /// Its entry in the query log is finished when it has been sent.
+    Export(Export),
 }
 
 fn books_table(books: Books) -> Result<Extra> {

@@ -22,7 +22,7 @@ pub struct ApiError {
     #[serde(skip)]
     status: StatusCode,
     /// A stable name for programs to match on.
-    code: &'static str,
+    pub code: &'static str,
     pub message: String,
 }
 

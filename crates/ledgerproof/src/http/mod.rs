@@ -5,6 +5,7 @@ mod answers;
 mod console;
 mod error;
 mod evidence;
+pub mod export;
 mod files;
 mod log;
 mod metrics;

@@ -5,6 +5,7 @@ mod books;
 mod decoding;
 mod demo;
 mod disks;
+mod exports;
 mod files;
 mod forks;
 mod interface;

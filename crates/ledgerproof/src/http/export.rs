@@ -1,0 +1,142 @@
+//! Sends a file that may fail while it is being made, so that a cut one never passes for a whole one.
+//!
+//! A file that is complete before the reply begins is sent with its length, and its failure is an ordinary error. That
+//! holds for a small file, and for any file over HTTP/1.0, where a reply of unknown length ends the same way whether it
+//! is whole or cut. Any other is streamed: its failure adds a [last line](failure_line) and breaks the transfer off.
+
+mod spool;
+
+pub use spool::Spool;
+
+use super::error::{ApiError, Result};
+use axum::body::Body;
+use axum::http::Version;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use std::time::Duration;
+use tokio::sync::oneshot;
+
+/// A reply begins only once this much of the file is made, so most failures get an error status.
+const HELD_BYTES: usize = 1 << 20;
+
+/// Breaking a transfer off drops whatever TLS or HTTP/2 has not yet sent. They get this long for the last line.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// Its quote is never closed, which makes a CSV file malformed. No whole file has this after its last quote.
+const FAILURE_MARK: &str = "\"INCOMPLETE_EXPORT: ";
+
+type Parts = BoxStream<'static, Result<Bytes>>;
+
+/// What a file that was cut ends with.
+pub fn failure_line(reason: &str) -> String {
+    format!("{FAILURE_MARK}{}\n", reason.replace('"', "'").replace(char::is_control, " "))
+}
+
+/// The reason, if a file that ends with `tail` has a [`failure_line`].
+pub fn failure_in(tail: &[u8]) -> Option<&str> {
+    let line = std::str::from_utf8(&tail[tail.iter().rposition(|&byte| byte == b'"')?..]).ok()?;
+    line.strip_prefix(FAILURE_MARK)?.strip_suffix('\n')
+}
+
+/// A file that is ready to be sent.
+pub struct Export {
+    parts: Parts,
+    /// Known if it is complete.
+    length: Option<u64>,
+}
+
+impl Export {
+    /// Makes the start of the file, or all of it if the client's `version` needs that or it asked for no stream.
+    pub async fn prepare(
+        parts: impl Stream<Item = Result<Bytes>> + Send + 'static,
+        version: Version,
+        may_stream: bool,
+        spool: &Spool,
+    ) -> Result<Self> {
+        let (mut rest, mut held, mut bytes) = (parts.boxed(), Vec::new(), 0);
+        while bytes < HELD_BYTES {
+            let Some(part) = rest.try_next().await? else {
+                return Ok(Self { parts: stream::iter(held).boxed(), length: Some(bytes as u64) });
+            };
+            bytes += part.len();
+            held.push(Ok(part));
+        }
+        let parts = stream::iter(held).chain(rest).boxed();
+        if may_stream && version >= Version::HTTP_11 {
+            return Ok(Self { parts, length: None });
+        }
+        let (parts, length) = spool.hold(parts).await?;
+        Ok(Self { parts, length: Some(length) })
+    }
+
+    /// `on_end` hears that the last byte was handed over, or why it was not. If the client leaves, it is dropped.
+    pub fn send(
+        self,
+        content_type: &'static str,
+        on_end: impl FnOnce(std::result::Result<(), String>) + Send + 'static,
+    ) -> Response {
+        let Self { parts, length } = self;
+        let body = stream::unfold(Some((parts, 0, on_end)), move |sending| async move {
+            let (mut parts, sent, on_end) = sending?;
+            let last = match parts.try_next().await {
+                // A body of known length is not read past it.
+                Ok(Some(part)) if Some(sent + part.len() as u64) != length => {
+                    let sending = (parts, sent + part.len() as u64, on_end);
+                    return Some((stream::iter([Ok(part)]).boxed(), Some(sending)));
+                }
+                last => last,
+            };
+            on_end(last.as_ref().map(drop).map_err(|error| error.message.clone()));
+            let ending = match last {
+                Ok(part) => stream::iter(part.map(Ok)).boxed(),
+                Err(error) if length.is_none() => break_off(error),
+                // More bytes might bring the file to its promised length.
+                Err(error) => stream::iter([Err(error)]).boxed(),
+            };
+            Some((ending, None))
+        });
+        let body = Body::from_stream(body.flatten().map_err(|error| error.message));
+        ([(CONTENT_TYPE, content_type)], length.map(|length| [(CONTENT_LENGTH, length)]), body).into_response()
+    }
+}
+
+/// The failure's line, and then the error that makes the server break the transfer off.
+fn break_off(error: ApiError) -> Parts {
+    /// The server drops a part when it has written it, however slowly the client reads.
+    struct Line {
+        text: String,
+        _unwritten: oneshot::Sender<()>,
+    }
+    impl AsRef<[u8]> for Line {
+        fn as_ref(&self) -> &[u8] {
+            self.text.as_bytes()
+        }
+    }
+    let (_unwritten, written) = oneshot::channel();
+    let line = Line { text: failure_line(&format!("{} [{}]", error.message, error.code)), _unwritten };
+    let failure = async move {
+        written.await.ok();
+        tokio::time::sleep(LINGER).await;
+        Err(error)
+    };
+    stream::iter([Ok(Bytes::from_owner(line))]).chain(stream::once(failure)).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_cannot_pass_for_a_failure_and_any_reason_is_found() {
+        let line = failure_line("no \"x\"\nhere");
+        assert_eq!(failure_in(format!("a,\"b\"\n{line}").as_bytes()), Some("no 'x' here"));
+        for cell in [&line, &line[1..]] {
+            let mut csv = query::Csv::new(["a"], None);
+            csv.row([cell]);
+            assert_eq!(failure_in(&csv.take()), None);
+        }
+    }
+}
