@@ -6,6 +6,10 @@ groups:
         expr: max(ledgerproof_conflict) == 1
         labels: { severity: page }
         annotations: { summary: "The chain has signed two histories, and W is frozen." }
+      - alert: LedgerConflict
+        expr: max(ledgerproof_ledger_conflict) == 1
+        labels: { severity: page }
+        annotations: { summary: "Disks went back in time, and nothing is answered. See `ledgerproof resolve-conflict --help`." }
       - alert: NoQuorum
         expr: max(ledgerproof_has_quorum) == 0
         for: 30s

@@ -14,7 +14,8 @@ a vote from Y. So each start draws a random number, members keep the set of all 
 its exclusive or. Differing members swap sets. The set grows by one number for each start and is never pruned.
 
 **The floor is the best log among the shortest sufficient set of answers**, not among all. Any sufficient set is safe by
-itself. Each member's latest answer is kept, and asking goes on until the floor is reached.
+itself. Each member's latest answer is kept, and asking goes on until the floor is reached. That holds for one bad disk only:
+[older-disks.md](older-disks.md) raises it.
 
 **An emptied member's answer counts when nobody else is missing.** Under the first rule, three members that lost power while
 one lost its disk would wait for an operator. But the empty disk is then the one bad disk that is tolerated, and waiting can

@@ -1,6 +1,6 @@
 //! This node as a client of the leader: requests, confirmed reads, registration and heartbeats.
 
-use crate::duties::{Answer, Ask, encode};
+use crate::duties::{Answer, Ask, Question, encode};
 use crate::{Consensus, transport::timeout_for};
 use async_trait::async_trait;
 use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Revision, View, Vitals};
@@ -63,7 +63,12 @@ impl Ledger for Consensus {
         self.readers.send(reader).ok();
         // After an upgrade, a leader has no view to name until the first node has registered.
         let confirmed = async { Some(self.post.replica.reach(revision.await.ok()?.max(Revision(1))).await) };
-        timeout(READ_PATIENCE, confirmed).await.ok().flatten().ok_or_else(|| self.unavailable())
+        let confirmed = tokio::select! {
+            biased;
+            _ = self.post.alarm.raised() => None,
+            confirmed = timeout(READ_PATIENCE, confirmed) => confirmed.ok().flatten(),
+        };
+        confirmed.ok_or_else(|| self.unavailable())
     }
 
     async fn view_after(&self, seen: Revision) -> View {
@@ -77,9 +82,10 @@ impl Ledger for Consensus {
 
 impl Consensus {
     fn unavailable(&self) -> LedgerError {
-        LedgerError::Unavailable(match self.leader() {
-            Some(leader) => format!("its leader, {leader}, did not confirm in time"),
-            None => "this node reaches no leader; too few of the ledger's members may be up".into(),
+        LedgerError::Unavailable(match (self.conflict(), self.leader()) {
+            (Some(conflict), _) => conflict.to_string(),
+            (None, Some(leader)) => format!("its leader, {leader}, did not confirm in time"),
+            (None, None) => "this node reaches no leader; too few of the ledger's members may be up".into(),
         })
     }
 
@@ -109,11 +115,15 @@ impl Consensus {
     /// Asks one node, and returns its answer if it leads.
     async fn ask(&self, address: &str, ask: &Ask) -> Option<Answer> {
         let post = &self.post;
-        let answer = if address == post.node.address {
-            post.answer(ask.clone()).await
+        post.alarm.check().ok()?;
+        let question = Question { ask: ask.clone(), from: post.node.name.clone(), committed: *post.witnessed.lock() };
+        let reply = if address == post.node.address {
+            post.answer(question).await
         } else {
-            post.peers.call(address, ask, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
+            post.peers.call(address, &question, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
         };
+        let (answer, committed) = reply.map_err(|conflict| post.alarm.raise(conflict)).ok()?;
+        post.witness(committed);
         if let Answer::Elsewhere(lead) = answer {
             post.leader.note(lead?);
             return None;
@@ -206,6 +216,8 @@ mod tests {
             replica: replica.clone(),
             leader: Default::default(),
             phase: Phase::Closed.into(),
+            alarm: Default::default(),
+            witnessed: Default::default(),
             node: node.clone(),
             founders: Vec::new(),
             peers: net::Peers::new(&net::testing::credentials()).unwrap(),

@@ -1,8 +1,8 @@
 //! The durable log: a redb database, and the one thread that writes to it.
 
 use crate::folder::{damage, seal, unseal};
-use crate::restart::Starts;
 use crate::types::{Entry, LogId, SeatId, Vote};
+use crate::{history::History, log_file::LogFile, restart::Starts};
 use ledger::NodeName;
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
@@ -15,6 +15,9 @@ use tokio::sync::SetOnce;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
+
+/// The IDs of the [`History`], by position. The folders of 0.2.0 lack this table, and begin it at their snapshot.
+const HISTORY: TableDefinition<u64, &[u8]> = TableDefinition::new("history");
 
 /// The log is read once, at start, so redb needs to cache only the pages being written.
 const CACHE_BYTES: usize = 8 << 20;
@@ -33,6 +36,15 @@ pub enum Write {
     Header(Header),
     Append(Vec<Entry>),
     Remove(Range<u64>),
+    /// The history's IDs from this position on. It never gets shorter.
+    History(usize, Vec<LogId>),
+}
+
+/// What a disk held when it was opened.
+pub struct Stored {
+    pub header: Option<Header>,
+    pub entries: BTreeMap<u64, Entry>,
+    pub history: History,
 }
 
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -51,20 +63,21 @@ struct Status {
 
 impl Disk {
     /// Returns what was stored too. Damage is an error of the kind `InvalidData`.
-    pub fn open(dir: &Path) -> io::Result<(Self, Option<Header>, BTreeMap<u64, Entry>)> {
+    pub fn open(dir: &Path) -> io::Result<(Self, Stored)> {
         net::durable::create_dir(dir)?;
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let database = builder.create(dir.join("log.redb")).map_err(|error| to_io(error.into()))?;
+        let file = LogFile::open(&dir.join("log.redb"))?;
+        let database = builder.create_with_backend(file).map_err(|error| to_io(error.into()))?;
         net::durable::sync_dir(dir)?;
         commit(&database, &[]).map_err(to_io)?;
-        let (header, entries) = read(&database).map_err(to_io)?;
+        let stored = read(&database).map_err(to_io)?;
 
         let (queue, queued) = mpsc::channel();
         let status = Arc::<Status>::default();
         let disk = Self { queue, status: status.clone() };
         std::thread::Builder::new().name("ledger-log".into()).spawn(move || keep_writing(database, queued, &status))?;
-        Ok((disk, header, entries))
+        Ok((disk, stored))
     }
 
     /// Calls `done` once all of `writes` are synced, or with an error.
@@ -111,6 +124,7 @@ fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<(), redb::Error>
     let transaction = database.begin_write()?;
     {
         let (mut headers, mut entries) = (transaction.open_table(HEADER)?, transaction.open_table(ENTRIES)?);
+        let mut history = transaction.open_table(HISTORY)?;
         for write in writes.iter().flatten() {
             match write {
                 Write::Header(header) => drop(headers.insert((), seal(header).as_slice())?),
@@ -120,13 +134,18 @@ fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<(), redb::Error>
                     }
                 }
                 Write::Remove(range) => entries.retain_in(range.clone(), |_, _| false)?,
+                Write::History(from, ids) => {
+                    for (position, id) in (*from as u64..).zip(ids) {
+                        history.insert(position, seal(id).as_slice())?;
+                    }
+                }
             }
         }
     }
     Ok(transaction.commit()?)
 }
 
-fn read(database: &Database) -> Result<(Option<Header>, BTreeMap<u64, Entry>), redb::Error> {
+fn read(database: &Database) -> Result<Stored, redb::Error> {
     let transaction = database.begin_read()?;
     let header = transaction.open_table(HEADER)?.get(())?.map(|sealed| unseal(sealed.value())).transpose()?;
     let mut entries = BTreeMap::new();
@@ -134,10 +153,17 @@ fn read(database: &Database) -> Result<(Option<Header>, BTreeMap<u64, Entry>), r
         let entry: Entry = unseal(row?.1.value())?;
         entries.insert(entry.log_id.index, entry);
     }
-    Ok((header, entries))
+    let mut history = History::default();
+    for row in transaction.open_table(HISTORY)?.iter()? {
+        history.push(unseal(row?.1.value())?);
+    }
+    Ok(Stored { header, entries, history })
 }
 
 fn copy(error: &io::Error) -> io::Error {
+    if net::durable::is_failed_sync(error) {
+        return net::durable::failed_sync(error.kind().into());
+    }
     io::Error::new(error.kind(), error.to_string())
 }
 
@@ -145,6 +171,7 @@ fn to_io(error: redb::Error) -> io::Error {
     match error {
         redb::Error::Io(error) => error,
         redb::Error::Corrupted(what) => damage(what),
+        redb::Error::DatabaseAlreadyOpen => io::Error::other("a running node has it open"),
         other => io::Error::other(other.to_string()),
     }
 }

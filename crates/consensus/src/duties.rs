@@ -1,9 +1,9 @@
 //! What a member does while it leads: take requests, confirm reads, hear heartbeats and act on them.
 
-use crate::finder::Lead;
 use crate::post::{Incumbent, Post};
 use crate::seating::{self, Claims};
-use crate::types::{Applied, Ballot, Encoded, Metrics, Raft, SeatId, Types};
+use crate::types::{Applied, Ballot, Encoded, LogId, Metrics, Raft, SeatId, Types};
+use crate::{conflict::Conflict, finder::Lead};
 use ledger::{Command, HEARTBEAT_INTERVAL, Heartbeat, NodeName, Overseer, Request, Revision};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, errors::Fatal};
@@ -43,9 +43,17 @@ pub enum Answer {
     Elsewhere(Option<Lead>),
 }
 
-impl net::Call for Ask {
+/// A node that kept running remembers what members' disks may have forgotten, so both sides say what they know.
+#[derive(Serialize, Deserialize)]
+pub struct Question {
+    pub ask: Ask,
+    pub from: NodeName,
+    pub committed: Option<LogId>,
+}
+
+impl net::Call for Question {
     const NAME: &'static str = "ledger.ask";
-    type Reply = Answer;
+    type Reply = Result<(Answer, Option<LogId>), Conflict>;
 }
 
 /// What a leader has heard since it took over from another.
@@ -61,12 +69,26 @@ struct Tenure {
 }
 
 impl Post {
-    pub async fn answer(&self, ask: Ask) -> Answer {
-        self.answer_as_leader(ask).await.unwrap_or_else(|| Answer::Elsewhere(self.leader.newest()))
+    pub async fn answer(&self, Question { ask, from, committed }: Question) -> <Question as net::Call>::Reply {
+        self.alarm.check()?;
+        let elsewhere = || Answer::Elsewhere(self.leader.newest());
+        let Some(incumbent) = self.incumbent() else { return Ok((elsewhere(), None)) };
+        incumbent.compare(&from, committed.as_slice())?;
+        let answer = self.answer_as_leader(&incumbent, ask).await.unwrap_or_else(elsewhere);
+        // A leader that a quorum confirms has everything that was committed before.
+        let is_behind = || incumbent.log.committed() < committed;
+        if let Some(id) = committed.filter(|_| is_behind())
+            && (matches!(answer, Answer::Read(_)) || self.answer_as_leader(&incumbent, Ask::Read).await.is_some())
+            && is_behind()
+        {
+            return Err(incumbent.conflict_with(from, id));
+        }
+        // The caller will forget its own in favour of this one, so it is compared with what was committed meanwhile too.
+        let own = incumbent.log.committed();
+        incumbent.compare(&from, committed.as_slice()).map(|()| (answer, own))
     }
 
-    async fn answer_as_leader(&self, ask: Ask) -> Option<Answer> {
-        let incumbent = self.incumbent()?;
+    async fn answer_as_leader(&self, incumbent: &Incumbent, ask: Ask) -> Option<Answer> {
         let raft = incumbent.raft.get()?;
         match ask {
             Ask::Submit(request) => raft.client_write(request).await.ok()?.data.map(Answer::Applied),

@@ -1,5 +1,6 @@
 //! A member's folder: its format, the marks that `init` and operators leave in it, and checksums for what it holds.
 
+use crate::conflict::Conflict;
 use net::durable;
 use serde::{Serialize, de::DeserializeOwned};
 use std::path::{Path, PathBuf};
@@ -16,7 +17,7 @@ const FORMAT_PREFIX: &str = "format-";
 const FOUNDER: &str = "founder";
 const TRUSTED: &str = "trusted";
 const DATA: &str = "raft";
-const DAMAGED: &str = "raft.damaged";
+const CONFLICT: &str = "conflict";
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -26,6 +27,8 @@ pub enum StartError {
     Format { dir: PathBuf, found: String },
     #[error("{} holds no ledger", dir.display())]
     Empty { dir: PathBuf },
+    #[error("the member in {} has not stopped at a conflict. If the others have, start it so that it hears of that", dir.display())]
+    NoConflict { dir: PathBuf },
     #[error("no ledger node is configured")]
     NoFounders,
 }
@@ -93,11 +96,26 @@ impl Folder {
         self.unmark(TRUSTED)
     }
 
-    /// Leaves the folder as good as empty, and keeps the damaged files for inspection.
-    pub fn set_aside(&self) -> io::Result<()> {
-        let mut names = (1..).map(|nth: u64| self.0.join(format!("{DAMAGED}.{nth}")));
-        fs::rename(self.data(), names.find(|name| !name.exists()).expect("there is no end of names"))?;
-        durable::sync_dir(&self.0)
+    pub fn conflict(&self) -> Result<Option<Conflict>, StartError> {
+        let path = self.0.join(CONFLICT);
+        let read = || path.try_exists()?.then(|| unseal(&fs::read(&path)?)).transpose();
+        read().map_err(|cause| StartError::Io { dir: path.clone(), cause })
+    }
+
+    pub fn mark_conflict(&self, conflict: &Conflict) -> io::Result<()> {
+        durable::write(&self.0.join(CONFLICT), &seal(conflict))
+    }
+
+    pub fn unmark_conflict(&self) -> io::Result<()> {
+        self.unmark(CONFLICT)
+    }
+
+    /// Leaves the folder as good as empty, and keeps its files under the name that is returned.
+    pub fn set_aside(&self, why: &str) -> io::Result<PathBuf> {
+        let mut names = (1..).map(|nth: u64| self.0.join(format!("{DATA}.{why}.{nth}")));
+        let name = names.find(|name| !name.exists()).expect("there is no end of names");
+        fs::rename(self.data(), &name)?;
+        durable::sync_dir(&self.0).map(|()| name)
     }
 
     fn mark(&self, name: &str) -> Result<(), StartError> {

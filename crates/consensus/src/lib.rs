@@ -3,15 +3,19 @@
 //! A node with the ledger role runs a Raft member (`member`), which must first read its disk (`recovery`) and pass the
 //! restart rule (`restart`). Any other node applies a member's feed of committed requests (`feed`, `mirror`). Either way
 //! the state lands in `replica`, and the node reaches the leader through `client`. The leader's side is in `duties` and
-//! `seating`.
+//! `seating`. Nodes that find their `history` of commits in `conflict` stop the cluster.
 
+mod answers;
 mod client;
+mod conflict;
 mod disk;
 mod duties;
 mod feed;
 mod finder;
 mod folder;
+mod history;
 mod log;
+mod log_file;
 mod machine;
 mod member;
 mod mirror;
@@ -25,6 +29,7 @@ mod transport;
 mod types;
 
 pub use client::MAX_COMMAND_BYTES;
+pub use conflict::{Conflict, StoppedMember};
 pub use folder::{StartError, holds_ledger, mark_founder, trust_disk};
 
 use ledger::{NodeInfo, NodeName, Vitals};
@@ -70,18 +75,20 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         replica: Arc::new(replica::Replica::new(node.roles.ledger)),
         leader: finder::Finder::default(),
         phase: Phase::Closed.into(),
+        alarm: Default::default(),
+        witnessed: Default::default(),
         node,
         founders,
         peers,
     });
     if post.node.roles.ledger {
-        post.start_member(folder::Folder::open(&dir)?, routes);
+        post.start_member(folder::Folder::open(&dir)?, routes)?;
     }
     feed::serve(post.clone(), routes);
     let asked = post.clone();
-    routes.handle(move |ask: duties::Ask| {
+    routes.handle(move |question: duties::Question| {
         let post = asked.clone();
-        async move { post.answer(ask).await }
+        async move { post.answer(question).await }
     });
     let (readers, queue) = tokio::sync::mpsc::unbounded_channel();
     let consensus = Arc::new(Consensus { post, readers });
@@ -97,6 +104,11 @@ impl Consensus {
     /// The leader, if one has answered this node lately.
     pub fn leader(&self) -> Option<NodeName> {
         self.post.leader.current().map(|lead| lead.seat.name)
+    }
+
+    /// Why this node confirms nothing, if nodes disagree on what was committed.
+    pub fn conflict(&self) -> Option<&Conflict> {
+        self.post.alarm.get()
     }
 
     /// The members according to this node's own log. Empty on a node without the ledger role.

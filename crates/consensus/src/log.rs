@@ -1,7 +1,8 @@
 //! Raft's log. It is read from memory, and every change goes on to the disk in the same order.
 
 use crate::disk::{Disk, Header, Write};
-use crate::types::{Entry, LogId, Membership, Types, Vote};
+use crate::history::History;
+use crate::types::{Ballot, Entry, LogId, Membership, Types, Vote};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::{EntryPayload, OptionalSend};
 use parking_lot::Mutex;
@@ -24,7 +25,16 @@ pub struct Log {
 struct Memory {
     header: Header,
     entries: BTreeMap<u64, Entry>,
+    history: History,
+    /// The first position in the history that has changed since it was last written.
+    unsaved_from: Option<usize>,
     election_ends: Instant,
+}
+
+impl Memory {
+    fn unsaved_history(&mut self) -> Option<Write> {
+        self.unsaved_from.take().map(|from| Write::History(from, self.history.ids()[from..].to_vec()))
+    }
 }
 
 pub fn size(entry: &Entry) -> usize {
@@ -32,8 +42,8 @@ pub fn size(entry: &Entry) -> usize {
 }
 
 impl Log {
-    pub fn new(disk: Disk, header: Header, entries: BTreeMap<u64, Entry>) -> Self {
-        let memory = Memory { header, entries, election_ends: Instant::now() };
+    pub fn new(disk: Disk, header: Header, entries: BTreeMap<u64, Entry>, history: History) -> Self {
+        let memory = Memory { header, entries, history, unsaved_from: None, election_ends: Instant::now() };
         Self { memory: Arc::new(Mutex::new(memory)), disk: Arc::new(disk) }
     }
 
@@ -50,6 +60,58 @@ impl Log {
             self.disk.write(vec![Write::Header(header.clone())], |result| drop(done.send(result)));
         }
         synced.await.map_err(io::Error::other)?
+    }
+
+    pub fn history(&self) -> History {
+        self.memory.lock().history.clone()
+    }
+
+    pub fn committed(&self) -> Option<LogId> {
+        self.memory.lock().history.last()
+    }
+
+    /// Notes that the entries through `id` are committed. The next append saves that, or [`Log::save_history`].
+    pub fn commit(&self, id: LogId) {
+        let memory = &mut *self.memory.lock();
+        let first_new = memory.history.last().map_or(0, |last| last.index + 1);
+        if id.index < first_new {
+            return;
+        }
+        let changed = memory.history.ids().len().saturating_sub(1);
+        memory.unsaved_from.get_or_insert(changed);
+        // Entries below a hole were overruled by a snapshot, and are about to be purged.
+        let held = (first_new..id.index).rev().map_while(|index| Some(memory.entries.get(&index)?.log_id));
+        held.collect::<Vec<_>>().into_iter().rev().chain([id]).for_each(|id| memory.history.push(id));
+    }
+
+    /// Takes the history of a snapshot that ends at `end` from the leader that sent it.
+    pub fn adopt_history(&self, history: &History, end: LogId) {
+        let mut memory = self.memory.lock();
+        memory.history.merge(history, end);
+        memory.unsaved_from = Some(0);
+    }
+
+    /// Returns when the history is synced, if it had changed.
+    pub async fn save_history(&self) -> io::Result<()> {
+        let (done, synced) = oneshot::channel();
+        {
+            let mut memory = self.memory.lock();
+            let Some(write) = memory.unsaved_history() else { return Ok(()) };
+            self.disk.write(vec![write], |result| drop(done.send(result)));
+        }
+        synced.await.map_err(io::Error::other)?
+    }
+
+    /// The first of some committed IDs that contradicts what is committed here.
+    pub fn first_contradiction(&self, ids: &[LogId]) -> Option<LogId> {
+        self.memory.lock().history.first_contradiction(ids.iter().copied())
+    }
+
+    /// The first of a leader's IDs for which Raft would remove a committed entry. A deposed leader's may well differ
+    /// from what was committed since, but Raft refuses those.
+    pub fn first_overruling(&self, leader: Ballot, ids: impl Iterator<Item = LogId>) -> Option<LogId> {
+        let memory = self.memory.lock();
+        memory.history.first_contradiction(ids).filter(|_| leader >= memory.header.vote.leader_id)
     }
 
     /// Whether the election that this member last voted in may still be waiting for disks as slow as its own.
@@ -121,6 +183,11 @@ impl RaftLogStorage<Types> for Log {
         Ok(())
     }
 
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        committed.into_iter().for_each(|id| self.commit(id));
+        Ok(())
+    }
+
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + OptionalSend,
@@ -128,7 +195,8 @@ impl RaftLogStorage<Types> for Log {
         let entries: Vec<Entry> = entries.into_iter().collect();
         let mut memory = self.memory.lock();
         memory.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
-        self.disk.write(vec![Write::Append(entries)], |result| flushed.io_completed(result));
+        let writes = memory.unsaved_history().into_iter().chain([Write::Append(entries)]).collect();
+        self.disk.write(writes, |result| flushed.io_completed(result));
         Ok(())
     }
 

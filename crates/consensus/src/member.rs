@@ -1,15 +1,16 @@
 //! The life of a member: open the disk, pass the restart rule, run Raft, and start over if the disk allows.
 
-use crate::folder::{Folder, damage};
+use crate::answers::Hearing;
+use crate::folder::{Folder, StartError};
 use crate::machine::Machine;
 use crate::post::{Incumbent, Phase, Post};
-use crate::restart::{Announce, Hearing};
+use crate::restart::{Announce, unused_term};
 use crate::types::{Raft, Vote};
 use crate::{recovery, seating, transport};
 use openraft::SnapshotPolicy;
 use std::io::{self, ErrorKind};
 use std::{sync::Arc, time::Duration};
-use tokio::time::Instant;
+use tokio::{task::spawn_blocking, time::Instant};
 
 /// Raft's timers, in milliseconds. A follower campaigns after the longer timeout plus a random time between the two,
 /// so a leader may stall for 1.1 s, and a dead one is replaced within 1.4 s.
@@ -29,38 +30,66 @@ const QUIET_WAIT: Duration = Duration::from_secs(3);
 /// The pause before a member that stopped is started again.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long the commit index waits for an append to carry it to the disk. A sync of its own would delay that append.
+const COMMIT_SAVE_INTERVAL: Duration = Duration::from_millis(100);
+
 const PROBLEM_KEY: &str = "ledger";
 
 impl Post {
-    pub fn start_member(self: &Arc<Self>, folder: Folder, routes: &mut net::Routes) {
+    pub fn start_member(self: &Arc<Self>, folder: Folder, routes: &mut net::Routes) -> Result<(), StartError> {
+        if let Some(conflict) = folder.conflict()? {
+            self.alarm.raise(conflict);
+        }
         transport::serve(self, routes);
         let post = self.clone();
         routes.handle(move |announce: Announce| {
-            let incumbent = post.incumbent();
-            async move { incumbent?.answer(announce).await }
+            let addressee = post.addressee();
+            async move { addressee?.answer(announce).await }
         });
         tokio::spawn(self.clone().supervise(folder));
+        Ok(())
     }
 
     async fn supervise(self: Arc<Self>, folder: Folder) {
-        loop {
-            let Err(error) = self.run(&folder).await;
-            let incumbent = self.incumbent();
-            *self.phase.lock() = Phase::Failed;
-            if let Some(raft) = incumbent.as_ref().and_then(|incumbent| incumbent.raft.get()) {
-                raft.shutdown().await.ok();
+        tokio::select! {
+            biased;
+            _ = self.alarm.raised() => {}
+            () = self.keep_running(&folder) => {}
+        }
+        let conflict = self.alarm.raised().await;
+        self.vitals.set_problem(PROBLEM_KEY, Some("its ledger member has stopped at a conflict".into()));
+        if let Some(incumbent) = self.stop().await {
+            incumbent.log.save_history().await.ok();
+        }
+        // The log stays open, so that it cannot be kept or discarded under a running node.
+        let _log = loop {
+            let (marked, conflict) = (folder.clone(), conflict.clone());
+            let noted = spawn_blocking(move || marked.mark_conflict(&conflict)).await.unwrap_or(Ok(()));
+            match noted.and(self.read_committed(&folder).await) {
+                Ok(log) => break log,
+                Err(error) => tracing::warn!(%error, "cannot note the conflict or read the ledger yet"),
             }
-            let snapshot = incumbent.as_ref().map(|incumbent| incumbent.snapshot.clone());
-            let write_failure = incumbent.and_then(|incumbent| incumbent.log.disk().failure().map(io::Error::kind));
+            tokio::time::sleep(REOPEN_INTERVAL).await;
+        };
+        std::future::pending().await
+    }
+
+    /// Returns once the disk is not to be trusted again.
+    async fn keep_running(self: &Arc<Self>, folder: &Folder) {
+        loop {
+            let Err(error) = self.run(folder).await;
+            let incumbent = self.stop().await;
             tracing::error!(%error, "this node's ledger member has stopped");
-            let cause = write_failure.unwrap_or(error.kind());
-            self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member has stopped: {cause}")));
-            // After a failed sync, pages that were never written can read back as if they had been.
+            let write_failure = incumbent.as_ref().and_then(|incumbent| incumbent.log.disk().failure());
+            let cause = write_failure.unwrap_or(&error);
+            self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member has stopped: {}", cause.kind())));
+            // After a failed sync, whatever it says, pages that were never written can read back as if they had been.
             let is_lack_of_room =
-                |kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge);
-            if write_failure.is_some_and(|kind| !is_lack_of_room(kind)) {
+                matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge);
+            if net::durable::is_failed_sync(cause) || (write_failure.is_some() && !is_lack_of_room) {
                 return;
             }
+            let snapshot = incumbent.map(|incumbent| incumbent.snapshot.clone());
             tokio::time::sleep(REOPEN_INTERVAL).await;
             // Every start costs the others a term, and Raft would stop again at the same snapshot.
             while let Some(snapshot) = &snapshot
@@ -71,23 +100,31 @@ impl Post {
         }
     }
 
+    async fn stop(&self) -> Option<Arc<Incumbent>> {
+        let incumbent = self.incumbent();
+        *self.phase.lock() = Phase::Failed;
+        if let Some(raft) = incumbent.as_ref().and_then(|incumbent| incumbent.raft.get()) {
+            raft.shutdown().await.ok();
+        }
+        incumbent
+    }
+
     async fn run(self: &Arc<Self>, folder: &Folder) -> io::Result<std::convert::Infallible> {
         let (incumbent, machine) = self.open(folder).await?;
         *self.phase.lock() = Phase::Open(incumbent.clone());
         let mut hearing = Hearing::new(incumbent.standing());
-        let report_if_new = |hearing: &Hearing| {
-            let is_new = hearing.membership().get_node(&incumbent.id).is_none();
-            self.vitals.set_problem(PROBLEM_KEY, is_new.then(|| "its ledger member is joining".into()));
+        let joining = |hearing: &Hearing| {
+            hearing.membership().get_node(&incumbent.id).is_none().then(|| "its ledger member is joining".to_owned())
         };
-        report_if_new(&hearing);
+        self.vitals.set_problem(PROBLEM_KEY, joining(&hearing));
         self.await_answers(folder, &incumbent, &mut hearing).await?;
-        report_if_new(&hearing);
-        *incumbent.floor.lock() = hearing.floor().flatten();
+        let joining = joining(&hearing);
+        self.vitals.set_problem(PROBLEM_KEY, joining.clone());
+        *incumbent.floor.lock() = hearing.floor().unwrap_or_else(|| hearing.best_log().map(|(last, _)| last));
+        let highest = hearing.highest_ballot();
+        let ballot = if hearing.is_vouched_for() { highest } else { Vote::new(unused_term(highest.term), 0).leader_id };
         // Saved as not yet won, or Raft would first sit out that leader's lease, which no read here relies on.
-        incumbent
-            .log
-            .amend(|header| header.vote = Vote { leader_id: hearing.highest_ballot(), committed: false })
-            .await?;
+        incumbent.log.amend(|header| header.vote = Vote { leader_id: ballot, committed: false }).await?;
 
         let network = transport::Network { from: Arc::downgrade(&incumbent), peers: self.peers.clone() };
         let raft = Raft::new(incumbent.id, raft_config(), network, incumbent.log.clone(), machine).await;
@@ -100,24 +137,45 @@ impl Post {
             "this node's ledger member is running"
         );
 
-        let is_above_floor = |hearing: &Hearing| {
-            let mut floor = incumbent.floor.lock();
-            *floor = hearing.floor().map_or(*floor, |lower| lower.min(*floor));
-            incumbent.log.last() >= *floor
-        };
         let stand_when_fit = async {
-            incumbent.canvass(self, &mut hearing, is_above_floor).await;
+            self.catch_up(&incumbent, &mut hearing).await;
             raft.runtime_config().elect(true);
+            self.vitals.set_problem(PROBLEM_KEY, joining);
             if raft.wait(None).metrics(seating::is_seated, "a seat").await.is_ok() {
                 self.vitals.set_problem(PROBLEM_KEY, None);
             }
             std::future::pending().await
         };
+        let save_commits = async {
+            loop {
+                tokio::time::sleep(COMMIT_SAVE_INTERVAL).await;
+                incumbent.log.save_history().await?;
+            }
+        };
         tokio::select! {
             never = stand_when_fit => never,
+            failed = save_commits => failed,
             fatal = self.attend(&incumbent, raft) => Err(io::Error::other(fatal)),
             error = incumbent.log.disk().failed() => Err(error),
         }
+    }
+
+    /// Waits until the log has reached the floor, and lowers that if the member with the best log has gone.
+    async fn catch_up(&self, incumbent: &Arc<Incumbent>, hearing: &mut Hearing) {
+        let quiet_until = Instant::now() + QUIET_WAIT;
+        let is_above_floor = |hearing: &Hearing| {
+            let (best, mut floor) = (hearing.best_log(), incumbent.floor.lock());
+            // That member may have been the reason not to wait for the others, who may have its entries too.
+            if hearing.is_complete() || hearing.floor().is_none() {
+                *floor = hearing.floor().unwrap_or(best.map(|(last, _)| last)).min(*floor);
+            }
+            if let Some((_, holder)) = best.filter(|_| Instant::now() > quiet_until && !incumbent.is_in_touch()) {
+                let problem = format!("its ledger member is waiting for entries that {holder} has");
+                self.vitals.set_problem(PROBLEM_KEY, Some(problem));
+            }
+            incumbent.log.last() >= *floor
+        };
+        incumbent.canvass(self, hearing, is_above_floor).await;
     }
 
     async fn await_answers(
@@ -135,7 +193,7 @@ impl Post {
                 self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member is waiting for {silent}")));
                 next_warning += QUIET_WAIT * 5;
             }
-            hearing.floor().is_some() || (Instant::now() > quiet_until && folder.is_trusted())
+            hearing.is_complete() || (Instant::now() > quiet_until && folder.is_trusted())
         };
         tokio::select! {
             () = incumbent.canvass(self, hearing, is_enough) => folder.unmark_trusted(),
@@ -144,21 +202,16 @@ impl Post {
     }
 
     async fn open(self: &Arc<Self>, folder: &Folder) -> io::Result<(Arc<Incumbent>, Machine)> {
-        let (post, folder_) = (self.clone(), folder.clone());
-        let read = move || recovery::read(&folder_, &post.node.name, &post.founders, post.replica.clone());
-        // redb may panic on a damaged page.
-        let read = tokio::task::spawn_blocking(read).await;
-        let (log, machine) =
-            match read.unwrap_or_else(|error| Err(if error.is_panic() { damage(error) } else { error.into() })) {
-                Err(error) if error.kind() == ErrorKind::InvalidData => {
-                    tracing::error!(%error, "this node's ledger files are damaged; it will rejoin as an empty member");
-                    return folder.set_aside().and(Err(error));
-                }
-                read => read?,
-            };
+        let (log, machine) = match recovery::open(folder, &self.node.name, &self.founders, &self.replica).await {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                tracing::error!(%error, "this node's ledger files are damaged; it will rejoin as an empty member");
+                return folder.set_aside("damaged").and(Err(error));
+            }
+            opened => opened?,
+        };
         log.amend(|header| header.starts.insert(rand::random())).await?;
         folder.unmark_founder()?;
-        Ok((Arc::new(Incumbent::new(log, machine.snapshot.clone())), machine))
+        Ok((Arc::new(Incumbent::new(log, machine.snapshot.clone(), self.alarm.clone())), machine))
     }
 }
 

@@ -1,5 +1,6 @@
 //! What the parts of this crate share: one [`Post`] for the node, and an [`Incumbent`] for each start of its member.
 
+use crate::conflict::Alarm;
 use crate::types::{LogId, Raft, SeatId};
 use crate::{duties::Office, finder::Finder, log::Log, machine::SnapshotFile, replica::Replica};
 use ledger::{NodeInfo, NodeName, Vitals};
@@ -19,6 +20,9 @@ pub struct Post {
     pub replica: Arc<Replica>,
     pub leader: Finder,
     pub phase: Mutex<Phase>,
+    pub alarm: Alarm,
+    /// The last entry that any member has told this node is committed.
+    pub witnessed: Mutex<Option<LogId>>,
 }
 
 pub enum Phase {
@@ -38,11 +42,12 @@ pub struct Incumbent {
     pub floor: Mutex<Option<LogId>>,
     pub learning: tokio::sync::Mutex<()>,
     pub office: Office,
+    pub alarm: Alarm,
     contact: Mutex<Instant>,
 }
 
 impl Incumbent {
-    pub fn new(log: Log, snapshot: Arc<SnapshotFile>) -> Self {
+    pub fn new(log: Log, snapshot: Arc<SnapshotFile>, alarm: Alarm) -> Self {
         Self {
             id: log.header().id,
             log,
@@ -51,6 +56,7 @@ impl Incumbent {
             floor: Mutex::default(),
             learning: Default::default(),
             office: Office::default(),
+            alarm,
             contact: Mutex::new(Instant::now()),
         }
     }
@@ -67,6 +73,11 @@ impl Incumbent {
 impl Post {
     pub fn incumbent(&self) -> Option<Arc<Incumbent>> {
         if let Phase::Open(incumbent) = &*self.phase.lock() { Some(incumbent.clone()) } else { None }
+    }
+
+    pub fn witness(&self, committed: Option<LogId>) {
+        let mut witnessed = self.witnessed.lock();
+        *witnessed = committed.max(*witnessed);
     }
 
     pub fn founder_addresses(&self) -> Vec<String> {

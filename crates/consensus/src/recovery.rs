@@ -1,21 +1,42 @@
 //! From whatever a member's folder holds, even nothing, to a log and a state that Raft can start from.
 
-use crate::disk::{Disk, Header, Write};
+use crate::disk::{Disk, Header, Stored, Write};
 use crate::folder::{Folder, damage};
 use crate::types::{Entry, LogId, Membership, NOBODY, Seat, SeatId, Vote};
 use crate::{log::Log, machine::Machine, replica::Replica, seating};
 use ledger::NodeName;
 use openraft::EntryPayload;
+use openraft::storage::{RaftLogReader, RaftStateMachine};
 use std::{collections::BTreeMap, io, sync::Arc};
 
-/// Blocks on the disk. What it writes is synced by the log's next [`Log::amend`].
-pub fn read(
+/// What it writes is synced by the log's next [`Log::amend`]. Damage is an error of the kind `InvalidData`.
+pub async fn open(
+    folder: &Folder,
+    name: &NodeName,
+    founders: &[(NodeName, String)],
+    replica: &Arc<Replica>,
+) -> io::Result<(Log, Machine)> {
+    let (folder, name, founders, replica) = (folder.clone(), name.clone(), founders.to_vec(), replica.clone());
+    // redb may panic on a damaged page.
+    let read = tokio::task::spawn_blocking(move || read(&folder, &name, &founders, replica)).await;
+    read.unwrap_or_else(|error| Err(if error.is_panic() { damage(error) } else { error.into() }))
+}
+
+/// Applies the log's entries through `end`, as Raft would.
+pub async fn replay(log: &Log, machine: &mut Machine, end: Option<LogId>) -> io::Result<()> {
+    let (applied, _) = machine.applied_state().await?;
+    let entries = log.clone().try_get_log_entries(..).await?;
+    let wanted = entries.into_iter().filter(|entry| applied < Some(entry.log_id) && Some(entry.log_id) <= end);
+    machine.apply(futures::stream::iter(wanted.map(|entry| Ok((entry, None))))).await
+}
+
+fn read(
     folder: &Folder,
     name: &NodeName,
     founders: &[(NodeName, String)],
     replica: Arc<Replica>,
 ) -> io::Result<(Log, Machine)> {
-    let (disk, header, mut entries) = Disk::open(&folder.data())?;
+    let (disk, Stored { header, mut entries, history }) = Disk::open(&folder.data())?;
     let machine = Machine::open(&folder.data(), replica)?;
     let mut header = header.unwrap_or_else(|| {
         let is_founder = folder.is_founder() && founders.iter().any(|(founder, _)| founder == name);
@@ -39,7 +60,9 @@ pub fn read(
         (header.purged, entries) = (saved, BTreeMap::new());
         disk.write(vec![Write::Header(header.clone()), Write::Remove(0..u64::MAX)], drop);
     }
-    Ok((Log::new(disk, header, entries), machine))
+    let log = Log::new(disk, header, entries, history);
+    saved.into_iter().for_each(|id| log.commit(id));
+    Ok((log, machine))
 }
 
 /// Every founder writes the same first entry, so they may start in any order.

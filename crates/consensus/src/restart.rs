@@ -10,16 +10,27 @@
 //! 4. It backs no candidate, itself included, whose log is behind the answers: its *floor*. So it elects no leader that
 //!    lacks an entry which it had helped to commit.
 //!
+//! That is enough for one bad disk. But the answers may come from older disks too, unless they are from members that
+//! have caught up since their own starts. Failing those:
+//!
+//! 5. It gives the silent voters a few seconds more, and its floor is the best log of all that still answer.
+//! 6. It skips a random number of terms, so that it does not lead again under a ballot that everyone has forgotten.
+//!    Entries that were lost in spite of 5 can then be told from their replacements by ID alone: see `conflict`.
+//!
 //! `tests/model` checks the rule, and that each part is needed. `transport::tests` checks each part of this code.
 
-use crate::post::{Incumbent, Post};
-use crate::types::{Ballot, LogId, Membership, NOBODY, SeatId, Vote};
+use crate::answers::{Hearing, Reply, Standing};
+use crate::post::{Incumbent, Phase, Post};
+use crate::transport::Declined;
+use crate::types::{LogId, NOBODY, Vote};
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledger::NodeName;
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::{io, sync::Arc, time::Duration};
+
+/// The most terms that a start skips. Ballots then repeat once in billions of starts, and last for as many.
+const MAX_SKIPPED_TERMS: u64 = 1 << 32;
 
 /// How long one announcement may take: the answerer syncs its disk twice at most.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,87 +58,38 @@ impl Starts {
     }
 }
 
+/// Part 6.
+pub fn unused_term(highest: u64) -> u64 {
+    highest + rand::random_range(1..=MAX_SKIPPED_TERMS)
+}
+
+/// The call and its reply alike.
 #[derive(Serialize, Deserialize)]
-pub struct Announce(pub Starts);
+pub struct Announce(pub Starts, pub Standing);
 
 impl net::Call for Announce {
     const NAME: &'static str = "ledger.announce";
-    type Reply = Option<(Starts, Standing)>;
+    type Reply = Result<Self, Declined>;
 }
 
-/// What a member's disk says.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Standing {
-    pub id: SeatId,
-    pub name: NodeName,
-    pub vote: Vote,
-    pub last: Option<LogId>,
-    pub membership: Membership,
-}
-
-/// The latest answer of each node.
-pub struct Hearing {
-    own: Standing,
-    answers: BTreeMap<NodeName, Standing>,
-}
-
-impl Hearing {
-    pub fn new(own: Standing) -> Self {
-        Self { own, answers: BTreeMap::new() }
-    }
-
-    pub fn note(&mut self, answer: Standing) {
-        if answer.name != self.own.name {
-            self.answers.insert(answer.name.clone(), answer);
+impl Post {
+    /// The member that calls from other members are for.
+    pub fn addressee(&self) -> Result<Arc<Incumbent>, Declined> {
+        self.alarm.check()?;
+        match &*self.phase.lock() {
+            Phase::Closed => Err(Declined::Opening),
+            Phase::Open(incumbent) => Ok(incumbent.clone()),
+            Phase::Failed => Err(Declined::Absent),
         }
-    }
-
-    /// The members according to the best log, since this member's own idea of them may be as old as its disk.
-    pub fn membership(&self) -> &Membership {
-        &self.answers.values().fold(&self.own, |best, next| if next.last > best.last { next } else { best }).membership
-    }
-
-    pub fn highest_ballot(&self) -> Ballot {
-        self.answers.values().map(|answer| answer.vote.leader_id).fold(self.own.vote.leader_id, Ballot::max)
-    }
-
-    /// The floor, once enough members have answered.
-    pub fn floor(&self) -> Option<Option<LogId>> {
-        let floors: Option<Vec<_>> = self.membership().get_joint_config().iter().map(|v| self.floor_among(v)).collect();
-        floors?.into_iter().max()
-    }
-
-    /// Any large enough set of answers gives a safe floor, so this takes the set with the shortest logs. Otherwise an
-    /// uncommitted entry of a member that has since died would block every election.
-    fn floor_among(&self, voters: &BTreeSet<SeatId>) -> Option<Option<LogId>> {
-        let (mut logs, mut emptied, mut silent) = (Vec::new(), 0, 0);
-        for id in voters.iter().filter(|&&id| id != self.own.id) {
-            let name = &self.membership().get_node(id)?.name;
-            match self.answers.get(name) {
-                Some(answer) if answer.id == *id => logs.push(answer.last),
-                None if *name != self.own.name => silent += 1,
-                _ => emptied += 1,
-            }
-        }
-        logs.sort_unstable();
-        match logs.get(voters.len().div_ceil(2).checked_sub(1)?) {
-            Some(&floor) => Some(floor),
-            // Waiting could bring nothing more. If one disk is empty, it is the one bad disk that is tolerated.
-            None if silent == 0 && emptied <= 1 => Some(logs.last().copied().flatten()),
-            None => None,
-        }
-    }
-
-    pub fn silent_voters(&self) -> Vec<String> {
-        let seats = self.membership().voter_ids().filter_map(|id| self.membership().get_node(&id));
-        let is_silent = |name: &&NodeName| **name != self.own.name && !self.answers.contains_key(name);
-        seats.map(|seat| &seat.name).filter(is_silent).map(NodeName::to_string).collect()
     }
 }
 
 impl Incumbent {
     pub fn standing(&self) -> Standing {
-        // The log first: a purge in between then only moves entries into the snapshot that is read next.
+        // These two first, so that the log which is read next is at least as new.
+        let is_caught_up = self.raft.get().is_some_and(|raft| raft.runtime_config().is_elect_enabled());
+        let committed = self.log.history();
+        // The log before the snapshot: a purge in between then only moves entries from the one to the other.
         let (header, last, in_log) = (self.log.header(), self.log.last(), self.log.last_membership());
         let snapshot = self.snapshot.meta();
         let membership = match in_log {
@@ -139,21 +101,37 @@ impl Incumbent {
             name: header.name,
             vote: header.vote,
             last: last.max(snapshot.last_log_id),
+            committed,
             membership,
+            is_caught_up,
         }
     }
 
-    pub async fn answer(self: &Arc<Self>, Announce(starts): Announce) -> Option<(Starts, Standing)> {
-        self.learn_to_the_end(starts).await?;
-        Some((self.log.header().starts, self.standing()))
+    pub async fn answer(self: &Arc<Self>, announce: Announce) -> Result<Announce, Declined> {
+        self.take_in(announce).await?;
+        Ok(self.announcement())
     }
 
-    /// Tells the node at `address` of the starts known here, and learns of those known there.
-    pub async fn exchange(self: &Arc<Self>, peers: &net::Peers, address: &str) -> Option<Standing> {
-        let announce = Announce(self.log.header().starts);
-        let (starts, standing) = peers.call(address, &announce, ANSWER_TIMEOUT).await.ok()??;
-        self.learn_to_the_end(starts).await?;
-        Some(standing)
+    /// Tells the node at `address` of the starts and commits known here, and learns of those known there.
+    pub async fn exchange(self: &Arc<Self>, peers: &net::Peers, address: &str) -> Result<Standing, Declined> {
+        let reply = peers.call(address, &self.announcement(), ANSWER_TIMEOUT).await.or(Err(Declined::Absent))?;
+        self.take_in(reply.inspect_err(|declined| self.heed(declined))?).await
+    }
+
+    fn announcement(&self) -> Announce {
+        Announce(self.log.header().starts, self.standing())
+    }
+
+    async fn take_in(self: &Arc<Self>, Announce(starts, standing): Announce) -> Result<Standing, Declined> {
+        self.compare(&standing.name, standing.committed.ids())?;
+        self.learn_to_the_end(starts).await.map(|()| standing).ok_or(Declined::Absent)
+    }
+
+    /// Stops if another member has.
+    pub fn heed(&self, declined: &Declined) {
+        if let Declined::Conflict(conflict) = declined {
+            self.alarm.raise(conflict.clone());
+        }
     }
 
     /// In a task of its own, as the call that led here may be dropped: by Raft on resigning, or by an announcer that
@@ -215,7 +193,11 @@ impl Incumbent {
             asking.extend(unasked.into_iter().map(|address| ask(address, Duration::ZERO)));
             tokio::select! {
                 Some((answer, address)) = asking.next() => {
-                    answer.into_iter().for_each(|answer| hearing.note(answer));
+                    hearing.note(&address, match answer {
+                        Ok(standing) => Reply::Answer(standing.into()),
+                        Err(Declined::Opening) => Reply::Opening,
+                        Err(_) => Reply::Silence,
+                    });
                     asking.push(ask(address, ASK_INTERVAL));
                 }
                 () = tokio::time::sleep(ASK_INTERVAL) => {}

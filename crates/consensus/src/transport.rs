@@ -3,7 +3,9 @@
 use crate::machine::{Contents, Snapshot, check_snapshot};
 use crate::post::{Incumbent, Post};
 use crate::types::{LogId, Raft, Seat, SeatId, Types, Vote};
+use crate::{conflict::Conflict, history::History};
 use bytes::Bytes;
+use ledger::NodeName;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
 use openraft::raft::{
@@ -40,13 +42,17 @@ struct Envelope<M> {
 }
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
-enum Declined {
+pub enum Declined {
     #[error("that member is not running there")]
     Absent,
+    #[error("that member is still reading its disk")]
+    Opening,
     #[error("the two members know of different restarts")]
     Unaware,
     #[error("the member may have lost entries that the candidate lacks")]
     BelowFloor,
+    #[error(transparent)]
+    Conflict(#[from] Conflict),
 }
 
 trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -85,6 +91,11 @@ impl Message for AppendEntriesRequest<Types> {
     type Reply = Result<Option<LogId>, Rejection>;
 
     async fn deliver(self, to: &Incumbent, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
+        let ids = self.prev_log_id.into_iter().chain(self.entries.iter().map(|entry| entry.log_id));
+        if let Some(id) = to.log.first_overruling(self.vote.leader_id, ids) {
+            let leader = to.standing().membership.get_node(&self.vote.leader_id.node_id).cloned();
+            return Err(to.conflict_with(leader.map_or("its leader".into(), |seat| seat.name), id).into());
+        }
         let result = raft.append_entries(self).await.or(Err(Declined::Absent))?;
         // Heartbeats go on while a disk hangs, but entries do not.
         if to.log.disk().stall() < MAX_STALL {
@@ -127,17 +138,26 @@ impl Message for TransferLeaderRequest<Types> {
 
 /// The snapshot follows as an upload.
 #[derive(Serialize, Deserialize)]
-struct Install(Vote);
+struct Install {
+    vote: Vote,
+    leader: NodeName,
+    committed: History,
+}
 
 impl Message for Install {
     const NAME: &'static str = "raft.snapshot";
     type Reply = SnapshotResponse<Types>;
 
-    async fn deliver(self, _: &Incumbent, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Declined> {
+    async fn deliver(self, to: &Incumbent, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Declined> {
         let bytes = body.fill(Vec::new(), body.bytes_left() as usize).await.or(Err(Declined::Absent))?;
         let checked = spawn_blocking(move || check_snapshot(bytes.into())).await;
         let Ok(Ok(snapshot)) = checked else { return Err(Declined::Absent) };
-        raft.install_full_snapshot(self.0, snapshot).await.or(Err(Declined::Absent))
+        to.compare(&self.leader, self.committed.ids())?;
+        let reply = raft.install_full_snapshot(self.vote, snapshot).await.or(Err(Declined::Absent))?;
+        // Whichever snapshot the member has now, it may only be told of entries that the leader's history covers.
+        let end = to.snapshot.meta().last_log_id.filter(|&end| Some(end) <= self.committed.last());
+        end.into_iter().for_each(|end| to.log.adopt_history(&self.committed, end));
+        Ok(reply)
     }
 }
 
@@ -150,10 +170,10 @@ pub fn serve(post: &Arc<Post>, routes: &mut net::Routes) {
 
 fn route<M: Message>(post: Arc<Post>, routes: &mut net::Routes) {
     routes.handle_upload(move |envelope: Envelope<M>, body| {
-        let incumbent = post.incumbent().filter(|incumbent| incumbent.id == envelope.to);
+        let addressee = post.addressee();
         async move {
-            let to = incumbent.ok_or(Declined::Absent)?;
-            let raft = to.raft.get().ok_or(Declined::Absent)?;
+            let to = addressee?;
+            let raft = to.raft.get().filter(|_| to.id == envelope.to).ok_or(Declined::Absent)?;
             let is_aware =
                 || (to.log.header().starts.digest() == envelope.starts).then_some(()).ok_or(Declined::Unaware);
             is_aware()?;
@@ -193,14 +213,17 @@ impl Link {
     /// Sends the newest snapshot, which may be newer than Raft asked for.
     async fn send_snapshot(&self, vote: Vote) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let from = self.from()?;
-        if from.exchange(&self.network.peers, &self.address).await.is_none_or(|standing| standing.id != self.to) {
+        if from.exchange(&self.network.peers, &self.address).await.ok().is_none_or(|standing| standing.id != self.to) {
             return Err(Unreachable::new(&Declined::Absent));
         }
         let file = from.snapshot.clone();
         let read =
             spawn_blocking(move || file.read().and_then(|sealed| check_snapshot(sealed.clone()).map(|_| sealed)));
         match read.await.unwrap_or_else(|cancelled| Err(cancelled.into())) {
-            Ok(sealed) => self.send(Install(vote), std::slice::from_ref(&sealed), timeout_for(sealed.len())).await,
+            Ok(sealed) => {
+                let install = Install { vote, leader: from.log.header().name, committed: from.log.history() };
+                self.send(install, std::slice::from_ref(&sealed), timeout_for(sealed.len())).await
+            }
             Err(error) => {
                 tracing::warn!(%error, "the ledger's snapshot cannot be read, so a new one is made");
                 if let Some(raft) = from.raft.get() {
@@ -222,11 +245,12 @@ impl Link {
         let pulse = net::Pulse::default();
         let mut reply = peers.upload(address, &envelope, body, &pulse, timeout).await;
         if let Ok(Err(Declined::Unaware)) = reply {
-            from.exchange(peers, address).await;
+            from.exchange(peers, address).await.ok();
             envelope.starts = from.log.header().starts.digest();
             reply = peers.upload(address, &envelope, body, &pulse, timeout).await;
         }
-        reply.map_err(|error| Unreachable::new(&error))?.map_err(|declined| Unreachable::new(&declined))
+        let reply = reply.map_err(|error| Unreachable::new(&error))?;
+        reply.inspect_err(|declined| from.heed(declined)).map_err(|declined| Unreachable::new(&declined))
     }
 }
 

@@ -9,13 +9,17 @@ mod rig;
 use ledger::{Command, Ledger};
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
-use std::ffi::c_int;
+use std::ffi::{c_int, c_void};
 use std::path::{Path, PathBuf};
 
 const ENOSPC: c_int = 28;
+const EDQUOT: c_int = 122;
 
-/// The next sync of a file in this folder finds no room.
+/// The next write to a log in this folder finds no room.
 static FULL: Mutex<Option<PathBuf>> = Mutex::new(None);
+
+/// The next sync of a file in this folder fails, with this error number.
+static UNSYNCABLE: Mutex<Option<(PathBuf, c_int)>> = Mutex::new(None);
 
 /// No snapshot finds room in this folder. With it, how many have tried.
 static CRAMPED: Mutex<Option<(PathBuf, usize)>> = Mutex::new(None);
@@ -30,20 +34,41 @@ fn refuses_snapshot(file: &Path) -> bool {
         .is_some()
 }
 
+#[allow(unsafe_code)]
+unsafe extern "C" {
+    fn __errno_location() -> *mut c_int;
+    fn pwritev(descriptor: c_int, parts: *const [usize; 2], count: c_int, offset: i64) -> isize;
+}
+
+fn file_of(descriptor: c_int) -> PathBuf {
+    std::fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default()
+}
+
+#[allow(unsafe_code)]
+fn fail(number: c_int) -> c_int {
+    // SAFETY: the C library gives each thread a valid place for its error number.
+    unsafe { *__errno_location() = number };
+    -1
+}
+
 /// Takes the place of the C library's, in this test's program only.
 #[allow(unsafe_code)]
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(descriptor: c_int) -> c_int {
-    unsafe extern "C" {
-        fn __errno_location() -> *mut c_int;
+    let file = file_of(descriptor);
+    let failure = UNSYNCABLE.lock().take_if(|(folder, _)| file.starts_with(folder)).map(|(_, number)| number);
+    failure.or_else(|| refuses_snapshot(&file).then_some(ENOSPC)).map_or(0, fail)
+}
+
+/// So does this.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
+    if FULL.lock().take_if(|folder| file_of(descriptor).starts_with(folder)).is_some() {
+        return fail(ENOSPC) as isize;
     }
-    let file = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
-    if FULL.lock().take_if(|folder| file.starts_with(folder)).is_none() && !refuses_snapshot(&file) {
-        return 0;
-    }
-    // SAFETY: the C library gives each thread a valid place for its error number.
-    unsafe { *__errno_location() = ENOSPC };
-    -1
+    // SAFETY: an `iovec` is an address and a length, and the caller vouches for these.
+    unsafe { pwritev(descriptor, &[bytes as usize, length], 1, offset) }
 }
 
 fn fill_once(cluster: &rig::Cluster, n: usize) {
@@ -75,6 +100,32 @@ fn a_member_that_had_no_room_to_note_a_start_comes_back() {
     rig::eventually("the waiting member's write", || FULL.lock().is_none().then_some(()));
 
     cluster.assert_holds(other, &[first, cluster.write(other)]);
+}
+
+#[test]
+fn a_failed_sync_stops_a_member_until_it_is_restarted_even_if_it_says_that_there_is_no_room() {
+    let mut cluster = rig::Cluster::running(3);
+    for (number, at_start) in [(ENOSPC, false), (EDQUOT, false), (ENOSPC, true)] {
+        (0..3).for_each(|n| cluster.await_own_vote(n));
+        if at_start {
+            cluster.kill(2);
+        }
+        *UNSYNCABLE.lock() = Some((cluster.dir(2).canonicalize().unwrap(), number));
+        if at_start {
+            cluster.start(2);
+        }
+        let mark = cluster.write(0);
+        let problems = || cluster.node(2).ledger.vitals().heartbeat(ledger::Revision(0)).problems;
+        let has_stopped = || problems().iter().any(|problem| problem.contains("has stopped"));
+        rig::eventually("the member to stop", || has_stopped().then_some(()));
+        // A member that only lacked room would have tried again twice.
+        std::thread::sleep(std::time::Duration::from_millis(2500));
+        assert!(has_stopped() && cluster.node(2).ledger.members().is_empty(), "it went on with the same pages");
+        cluster.assert_holds(2, &[mark]);
+        cluster.kill(2);
+        cluster.start(2);
+    }
+    cluster.await_own_vote(2);
 }
 
 /// How many starts a stopped member has noted. Each costs the ledger a term.

@@ -25,7 +25,7 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file =
         tempfile::Builder::new().prefix(&prefix).rand_bytes(RANDOM_BYTES).suffix(SUFFIX).tempfile_in(parent(path))?;
     file.write_all(bytes)?;
-    file.as_file().sync_data()?;
+    file.as_file().sync_data().map_err(failed_sync)?;
     file.persist(path)?;
     sync_dir(parent(path))
 }
@@ -41,7 +41,21 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
 
 /// Makes the creations, renamings and removals in a folder durable.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
+    File::open(dir)?.sync_all().map_err(failed_sync)
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a sync failed: {0}")]
+struct FailedSync(io::Error);
+
+/// Marks `error` as that of a sync, and keeps its kind.
+pub fn failed_sync(error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), FailedSync(error))
+}
+
+/// Whether writes may have been lost, which even a lack of room can mean. A second sync would succeed without them.
+pub fn is_failed_sync(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<FailedSync>())
 }
 
 fn parent(path: &Path) -> &Path {

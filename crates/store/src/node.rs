@@ -111,10 +111,12 @@ impl Local {
 
     /// A refused folder has the grace of a node that is down. Then its copies are reported lost, and so made elsewhere.
     async fn open_disk(&self) -> Arc<Disk> {
-        let (started, mut has_failed) = (Instant::now(), false);
+        let (started, mut has_failed, mut failed_sync) = (Instant::now(), false, None);
         loop {
             let (dir, name, view) = (self.config.dir.clone(), self.name().clone(), self.ledger.view());
-            match blocking(move || Disk::open(&dir, &name, &view)).await {
+            // A second sync could succeed with the new folders lost.
+            let open = move || failed_sync.map_or_else(|| Disk::open(&dir, &name, &view), Err);
+            match blocking(open).await {
                 Ok(disk) => {
                     if has_failed {
                         report_disk(self.ledger.vitals(), None);
@@ -131,6 +133,7 @@ impl Local {
                         let own = files.values().filter_map(|file| Some((file.id, file.copy_on(self.name())?.name)));
                         collect::report_lost(self, &Vec::from_iter(own)).await;
                     }
+                    failed_sync = Some(error).filter(net::durable::is_failed_sync);
                 }
             }
             sleep(REOPEN_INTERVAL).await;

@@ -60,6 +60,35 @@ async fn overruled_entries_of_a_later_term_are_not_taken_for_committed_ones() {
     assert_eq!(terms_kept(&[1, 3]).await, []);
 }
 
+#[tokio::test]
+async fn the_commit_index_is_saved_by_the_next_append_or_by_itself() {
+    let dir = tempfile::tempdir().unwrap();
+    let entries = [entry(1, 0), entry(1, 1), entry(1, 2), entry(2, 3), entry(2, 4)];
+    let (mut log, _) = open(&dir);
+    log.blocking_append(entries[..4].to_vec()).await.unwrap();
+    log.commit(entries[1].log_id);
+    log.blocking_append([entries[4].clone()]).await.unwrap();
+    drop(log);
+
+    let (log, _) = open(&dir);
+    assert_eq!(log.committed(), Some(entries[1].log_id));
+    log.commit(entries[4].log_id);
+    log.save_history().await.unwrap();
+    drop(log);
+    assert_eq!(open(&dir).0.history().ids(), [0, 2, 3, 4].map(|index| entries[index].log_id));
+}
+
+#[tokio::test]
+async fn a_folder_with_no_history_begins_it_from_its_snapshot() {
+    let (dir, entries) = (tempfile::tempdir().unwrap(), [entry(1, 0), entry(2, 1), entry(2, 2)]);
+    let (mut log, mut machine) = open(&dir);
+    log.blocking_append(entries.clone()).await.unwrap();
+    replay(&log, &mut machine, Some(entries[1].log_id)).await.unwrap();
+    machine.build_snapshot().await.unwrap();
+    drop(log);
+    assert_eq!(open(&dir).0.history().ids(), [entries[0].log_id, entries[1].log_id]);
+}
+
 impl Default for Seat {
     fn default() -> Self {
         Self { name: "n".into(), address: String::new() }

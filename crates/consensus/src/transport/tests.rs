@@ -2,10 +2,13 @@
 //! the parts only when a message is delayed across a restart.
 
 use super::*;
-use crate::restart::{Announce, Standing, Starts};
+use crate::answers::Standing;
+use crate::restart::{Announce, Starts};
+use crate::types::Entry;
 use crate::{Config, Consensus};
 use futures::FutureExt;
 use ledger::{NodeInfo, NodeName, Roles};
+use openraft::EntryPayload;
 use tokio::time::{sleep, timeout};
 
 const DEADLINE: Duration = Duration::from_secs(120);
@@ -44,8 +47,12 @@ fn heartbeat(term: u64, leader: SeatId) -> AppendEntriesRequest<Types> {
 }
 
 impl Scene {
-    /// Starts the first of some founders, and waits until it runs Raft.
     async fn with_members(count: usize) -> Self {
+        Self::new(count, true).await
+    }
+
+    /// Starts the first of some founders, and waits until it runs Raft. The others say whether they have caught up.
+    async fn new(count: usize, is_caught_up: bool) -> Self {
         let (credentials, dir) = (net::testing::credentials(), tempfile::tempdir().unwrap());
         let (mut listeners, mut founders) = (Vec::new(), Vec::new());
         for nth in 0..count {
@@ -67,9 +74,9 @@ impl Scene {
         let others: Vec<SeatId> = founders[1..].iter().map(|(name, _)| id_of(name.clone())).collect();
         for ((listener, (name, _)), &id) in listeners.into_iter().zip(&founders[1..]).zip(&others) {
             let (vote, last) = (Vote::new_committed(TERM, others[0]), Some(log_id(others[0], LAST_INDEX)));
-            let standing = Standing { id, name: name.clone(), vote, last, membership: membership.clone() };
+            let standing = Standing { id, name: name.clone(), vote, last, is_caught_up, ..member.standing() };
             let mut routes = net::Routes::default();
-            routes.handle(move |Announce(starts)| std::future::ready(Some((starts, standing.clone()))));
+            routes.handle(move |Announce(starts, _)| std::future::ready(Ok(Announce(starts, standing.clone()))));
             routes.serve(listener, &credentials).unwrap();
         }
         eventually(|| member.raft.get().map(drop)).await;
@@ -93,7 +100,8 @@ impl Scene {
     async fn announce_a_start(&self) -> (Starts, Standing) {
         let mut starts = Starts::default();
         starts.insert(rand::random());
-        self.call(&Announce(starts)).await.unwrap()
+        let Announce(starts, standing) = self.call(&Announce(starts, self.member.standing())).await.unwrap();
+        (starts, standing)
     }
 }
 
@@ -134,6 +142,48 @@ async fn a_restarted_member_backs_no_candidate_that_is_behind_the_others() {
     assert!(!scene.member.raft.get().unwrap().runtime_config().is_elect_enabled(), "it would back itself");
 }
 
+#[tokio::test]
+async fn a_member_that_nobody_vouches_for_never_starts_in_the_same_term_twice() {
+    let (one, other) = tokio::join!(Scene::new(3, false), Scene::new(3, false));
+    let terms = [one, other].map(|scene| scene.member.standing().vote.leader_id.term);
+    assert!(terms[0] != terms[1] && terms.iter().all(|&term| term > TERM), "{terms:?}");
+}
+
+/// Has the member follow a leader through entry 3, of which the first `committed` are committed. Then the next leader
+/// sends another entry 2.
+async fn overrule_entry_2(committed: u64) -> (Scene, Result<Result<Option<LogId>, Rejection>, Declined>) {
+    let scene = Scene::with_members(3).await;
+    let (first, blank) = (scene.others[0], |log_id| Entry { log_id, payload: EntryPayload::Blank });
+    let entries = (1..=3).map(|index| blank(log_id(first, index))).collect();
+    let (prev_log_id, leader_commit) = (scene.member.log.last(), Some(log_id(first, committed)));
+    let append = AppendEntriesRequest { prev_log_id, entries, leader_commit, ..heartbeat(TERM, first) };
+    assert!(matches!(scene.send(&scene.starts(), append).await, Ok(Ok(_))));
+    eventually(|| (scene.member.log.committed() == leader_commit).then_some(())).await;
+
+    let next = heartbeat(TERM + 1, scene.others[1]);
+    let entries = vec![blank(LogId::new(next.vote.leader_id, 2))];
+    let append = AppendEntriesRequest { prev_log_id: Some(log_id(first, 1)), entries, ..next };
+    let reply = scene.send(&scene.starts(), append).await;
+    (scene, reply)
+}
+
+#[tokio::test]
+async fn a_leader_may_overrule_uncommitted_entries_only() {
+    let (scene, reply) = overrule_entry_2(1).await;
+    assert!(matches!(reply, Ok(Ok(_))) && scene.consensus.conflict().is_none());
+    let (scene, reply) = overrule_entry_2(2).await;
+    assert!(matches!(reply, Err(Declined::Conflict(_))) && scene.consensus.conflict().is_some());
+    assert_eq!(scene.member.log.last(), Some(log_id(scene.others[0], 3)));
+}
+
+#[tokio::test]
+async fn a_deposed_leader_s_entries_raise_no_alarm() {
+    let (scene, _) = overrule_entry_2(1).await;
+    let stale = heartbeat(TERM - 1, scene.others[1]);
+    let stale = AppendEntriesRequest { prev_log_id: Some(LogId::new(stale.vote.leader_id, 1)), ..stale };
+    assert!(matches!(scene.send(&scene.starts(), stale).await, Ok(Err(Rejection(AppendError::HigherVote(_))))));
+}
+
 /// A restarted member hangs up on the others once enough have answered.
 #[tokio::test]
 async fn a_leader_finishes_learning_of_a_start_after_its_announcer_hangs_up() {
@@ -141,7 +191,7 @@ async fn a_leader_finishes_learning_of_a_start_after_its_announcer_hangs_up() {
     let lead = eventually(|| scene.consensus.post.leader.newest()).await;
     let mut starts = scene.starts();
     starts.insert(rand::random());
-    assert!(scene.member.answer(Announce(starts.clone())).now_or_never().is_none());
+    assert!(scene.member.answer(Announce(starts.clone(), scene.member.standing())).now_or_never().is_none());
     eventually(|| (scene.starts().digest() == starts.digest()).then_some(())).await;
     eventually(|| scene.consensus.post.leader.newest().filter(|next| next.ballot > lead.ballot)).await;
 }

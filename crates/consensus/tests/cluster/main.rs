@@ -1,5 +1,6 @@
 //! The replicated ledger over real sockets and disks.
 
+mod conflicts;
 mod membership;
 mod replication;
 mod restarts;

@@ -6,7 +6,7 @@ use ledger::{Command, Grant, Ledger, LedgerError, Ownership, Refusal, Revision, 
 use std::sync::Arc;
 
 /// Commits enough entries for the log's start and the feed's to be dropped.
-fn outrun_the_log(cluster: &Cluster) {
+pub fn outrun_the_log(cluster: &Cluster) {
     let node = cluster.node(cluster.leader());
     let filler = |_| async { node.ledger.submit(Command::RaiseReaderFloor(Revision(0))).await.ok() };
     while node.ledger.view().revision < Revision(32_000) {

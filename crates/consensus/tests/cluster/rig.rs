@@ -1,6 +1,6 @@
 //! Nodes in one process, each with its own runtime, port and folder. Dropping a runtime is that node's crash.
 
-use consensus::{Config, Consensus};
+use consensus::{Config, Consensus, StoppedMember};
 use ledger::{Command, Ledger, NodeInfo, NodeName, Revision, Roles, View};
 use redb::{DatabaseError, ReadOnlyDatabase};
 use std::path::{Path, PathBuf};
@@ -119,7 +119,19 @@ impl Cluster {
 
     pub fn kill(&mut self, n: usize) {
         self.nodes[n].running = None;
-        // The log's writer is a thread of its own, and lets go of the file a moment later.
+        self.await_closed(n);
+    }
+
+    /// Works on a stopped member's folder, as an operator's command does.
+    pub fn stopped<T>(&self, n: usize, work: impl AsyncFnOnce(StoppedMember) -> T) -> T {
+        let opened = async { work(StoppedMember::open(&self.dir(n), &self.nodes[n].info).await.unwrap()).await };
+        let result = Builder::new_current_thread().enable_all().build().unwrap().block_on(opened);
+        self.await_closed(n);
+        result
+    }
+
+    /// The log's writer is a thread of its own, and lets go of the file a moment after its owner.
+    fn await_closed(&self, n: usize) {
         let log = self.dir(n).join("raft/log.redb");
         let is_held = || matches!(ReadOnlyDatabase::open(&log), Err(DatabaseError::DatabaseAlreadyOpen));
         eventually("the log is closed", || (!is_held()).then_some(()));

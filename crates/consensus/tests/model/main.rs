@@ -2,7 +2,7 @@
 
 mod protocol;
 
-use protocol::{Part, Protocol, Step, World};
+use protocol::{Answers, Part, Protocol, Step, World};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const NOTHING_LOST: &str = "no acknowledged entry is lost";
@@ -10,6 +10,10 @@ const HEIRS_COMPLETE: &str = "whoever could win the next election holds every ac
 const EPOCHS_UNIQUE: &str = "no epoch is granted twice";
 const STORED_ONCE: &str = "the range is committed at most once";
 const CAN_ELECT: &str = "with any one of five dead, the others can elect a leader";
+const NO_FALSE_ALARM: &str = "the cluster does not stop";
+const CONFLICTS_FOUND: &str =
+    "no member goes on once it is shown entries other than those that it knew to be committed";
+const STOPS: &str = "the cluster stops at a conflict";
 const FENCES: &str = "one worker's commit counts and another's is fenced";
 
 impl Model for Protocol {
@@ -29,13 +33,19 @@ impl Model for Protocol {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        let found = Property::always(CONFLICTS_FOUND, |_, world: &World| !world.missed_a_conflict);
+        if self.compares && (self.bad_disks > 1 || self.answers == Answers::Waived) {
+            return vec![found, Property::sometimes(STOPS, |_, world: &World| world.has_stopped)];
+        }
         let mut properties = vec![
+            found,
+            Property::always(NO_FALSE_ALARM, |_, world: &World| !world.has_stopped),
             Property::always(NOTHING_LOST, |_, world: &World| !world.lost_an_entry),
             Property::always(HEIRS_COMPLETE, |_, world: &World| world.electable_members_are_complete()),
             Property::always(EPOCHS_UNIQUE, |_, world: &World| !world.granted_an_epoch_twice),
             Property::always(STORED_ONCE, |_, world: &World| world.commits <= 1),
         ];
-        if self.members == 5 {
+        if self.members == 5 && self.bad_disks <= 1 {
             properties.push(Property::always(CAN_ELECT, Self::can_elect_without_any_one));
         }
         if self.proposals >= 2 {
@@ -46,11 +56,23 @@ impl Model for Protocol {
     }
 }
 
-const THREE_WITH_LEASES: Protocol =
-    Protocol { members: 3, ballots: 2, restarts: 1, bad_disks: 1, proposals: 2, without: None };
+const THREE_WITH_LEASES: Protocol = Protocol {
+    members: 3,
+    ballots: 2,
+    restarts: 1,
+    bad_disks: 1,
+    proposals: 2,
+    answers: Answers::Late,
+    compares: false,
+    without: None,
+};
 const THREE_ALL_RESTARTING: Protocol = Protocol { ballots: 1, restarts: 3, proposals: 0, ..THREE_WITH_LEASES };
-const FIVE: Protocol = Protocol { members: 5, ballots: 2, restarts: 1, bad_disks: 1, proposals: 0, without: None };
+const FIVE: Protocol = Protocol { members: 5, proposals: 0, ..THREE_WITH_LEASES };
 const FIVE_WITH_TWO_RESTARTS: Protocol = Protocol { ballots: 1, restarts: 2, bad_disks: 0, ..FIVE };
+const FOUR_WITH_TWO_BAD_DISKS: Protocol =
+    Protocol { members: 4, bad_disks: 2, answers: Answers::InTime, ..FIVE_WITH_TWO_RESTARTS };
+const THREE_COMPARING: Protocol = Protocol { compares: true, proposals: 1, ..THREE_WITH_LEASES };
+const THREE_TRUSTED: Protocol = Protocol { answers: Answers::Waived, ..THREE_COMPARING };
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4))
@@ -90,6 +112,22 @@ fn five_members_are_never_stuck_behind_a_floor() {
 }
 
 #[test]
+fn bad_disks_lose_nothing_if_a_member_with_the_entries_answers_in_time() {
+    holds(FOUR_WITH_TWO_BAD_DISKS);
+    holds(Protocol { bad_disks: 3, answers: Answers::InTime, ..THREE_ALL_RESTARTING });
+}
+
+#[test]
+fn one_bad_disk_and_uncommitted_tails_raise_no_alarm() {
+    holds(THREE_COMPARING);
+}
+
+#[test]
+fn what_a_trusted_older_disk_loses_is_found() {
+    holds(THREE_TRUSTED);
+}
+
+#[test]
 #[ignore = "takes many minutes: run it after any change to the rule"]
 fn larger_bounds() {
     holds(Protocol { ballots: 2, ..THREE_ALL_RESTARTING });
@@ -99,7 +137,17 @@ fn larger_bounds() {
 }
 
 #[test]
-fn two_bad_disks_are_too_many() {
+#[ignore = "takes minutes: run it after any change to the rule"]
+fn larger_bounds_with_several_bad_disks() {
+    holds(Protocol { members: 5, ..FOUR_WITH_TWO_BAD_DISKS });
+    holds(Protocol { ballots: 2, ..FOUR_WITH_TWO_BAD_DISKS });
+    holds(Protocol { ballots: 3, ..THREE_COMPARING });
+    holds(Protocol { compares: true, ..FIVE });
+    holds(Protocol { ballots: 3, ..THREE_TRUSTED });
+}
+
+#[test]
+fn two_bad_disks_are_too_many_if_members_may_be_late() {
     let checker = Protocol { bad_disks: 2, ..THREE_ALL_RESTARTING }.checker();
     let checker = checker.finish_when(HasDiscoveries::AnyOf([HEIRS_COMPLETE].into())).spawn_bfs().join();
     checker.assert_any_discovery(HEIRS_COMPLETE);
@@ -134,6 +182,19 @@ fn one_answer_fewer_is_not_enough() {
 #[test]
 fn a_floor_that_is_never_lowered_blocks_elections() {
     breaks(FIVE_WITH_TWO_RESTARTS, Part::AskAgain, CAN_ELECT);
+}
+
+#[test]
+fn with_two_bad_disks_the_last_voter_must_be_awaited_and_the_best_log_taken() {
+    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::Grace, HEIRS_COMPLETE);
+    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::BestLog, HEIRS_COMPLETE);
+    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::GraceBeforeLowering, HEIRS_COMPLETE);
+}
+
+#[test]
+fn a_conflict_is_missed_if_commits_are_not_compared_or_a_ballot_is_used_twice() {
+    breaks(THREE_TRUSTED, Part::CompareCommits, CONFLICTS_FOUND);
+    breaks(Protocol { proposals: 2, ..THREE_TRUSTED }, Part::SkipTerms, CONFLICTS_FOUND);
 }
 
 #[test]

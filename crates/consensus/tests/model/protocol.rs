@@ -3,7 +3,7 @@
 //! A call and its reply are one step, which counts a promise as early as it could ever be counted. Ballots are drawn
 //! from one pool, in any order, as `(term, member)` allows. What a leader has counted is noted on the member counted.
 //! So no state names a member, and sorting the members removes their symmetry. Membership is fixed: an emptied member
-//! is simply gone, as its new ID starts outside the voters.
+//! is simply gone, as its new ID starts outside the voters. That no ballot is drawn twice stands for the skipped terms.
 
 pub const MAX_BALLOTS: usize = 4;
 pub const MAX_STARTS: usize = 3;
@@ -17,7 +17,23 @@ pub enum Part {
     Floor,
     LastAnswer,
     AskAgain,
+    Grace,
+    BestLog,
+    GraceBeforeLowering,
+    SkipTerms,
+    CompareCommits,
     Fencing,
+}
+
+/// Which answers a starting member gets.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Answers {
+    /// Any member may miss the grace, or fall silent after answering. So a floor is the lowest that the rule allows.
+    Late,
+    /// Every member answers within the grace, and no bad disk takes the last copy of an acknowledged entry.
+    InTime,
+    /// An operator vouches for every disk, so one answer will do.
+    Waived,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +45,9 @@ pub struct Protocol {
     pub bad_disks: u8,
     /// Entries besides the grant with which each leader begins.
     pub proposals: u8,
+    pub answers: Answers,
+    /// Whether members keep a commit index, and stop the cluster at a conflict. It multiplies the states.
+    pub compares: bool,
     pub without: Option<Part>,
 }
 
@@ -62,6 +81,8 @@ struct Member {
     role: Role,
     vote: u8,
     log: Log,
+    /// How many of its entries it knows to be committed.
+    committed: u8,
     /// The restarts that it knows of, one bit each.
     starts: u8,
     /// Its own restart, until its log has reached its floor.
@@ -69,8 +90,15 @@ struct Member {
     floor: LogId,
     /// By ballot: its vote, or later the length of its log, as that ballot's owner has counted it.
     counted: [u8; MAX_BALLOTS],
-    /// By restart: the log and vote that it last answered with.
-    answers: [Option<(LogId, u8)>; MAX_STARTS],
+    /// By restart: what it last answered with.
+    answers: [Option<Answer>; MAX_STARTS],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+struct Answer {
+    last: LogId,
+    vote: u8,
+    is_caught_up: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -89,6 +117,9 @@ pub struct World {
     /// How many workers were told that their commit of the range counts.
     pub commits: u8,
     pub fenced_a_commit: bool,
+    pub has_stopped: bool,
+    /// A member went on after it was shown entries that differ from those that it knew to be committed.
+    pub missed_a_conflict: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -125,7 +156,11 @@ pub enum Step {
 
 impl Member {
     fn last(&self) -> LogId {
-        (self.log.last().map_or(0, |entry| entry.0), self.log.len() as u8)
+        last(&self.log)
+    }
+
+    fn committed(&self) -> &[(u8, Op)] {
+        &self.log[..self.committed as usize]
     }
 
     fn runs(&self) -> bool {
@@ -148,6 +183,10 @@ impl World {
     }
 }
 
+fn last(log: &Log) -> LogId {
+    (log.last().map_or(0, |entry| entry.0), log.len() as u8)
+}
+
 fn only_if(condition: bool) -> Option<()> {
     condition.then_some(())
 }
@@ -166,12 +205,14 @@ impl Protocol {
             granted_an_epoch_twice: false,
             commits: 0,
             fenced_a_commit: false,
+            has_stopped: false,
+            missed_a_conflict: false,
         }
     }
 
     pub fn steps(&self, world: &World, steps: &mut Vec<Step>) {
         let distinct = |&n: &usize| n == 0 || world.members[n] != world.members[n - 1];
-        for member in (0..self.members).filter(distinct) {
+        for member in (0..self.members).filter(distinct).filter(|_| !world.has_stopped) {
             let it = &world.members[member];
             let others = (0..self.members).filter(|&n| n != member && world.members[n].role != Role::Emptied);
             if it.role == Role::Emptied {
@@ -192,7 +233,9 @@ impl Protocol {
                 steps.extend(has_news.then_some(Step::Learn { member, from: other }));
             }
             steps.extend((it.role == Role::Asking).then_some(Step::Proceed(member)));
-            let may_lose_disk = world.bad_disks < self.bad_disks;
+            let is_held = |n: usize| n != member && world.members[n].log.starts_with(&world.acknowledged);
+            let may_lose_disk =
+                world.bad_disks < self.bad_disks && (self.answers != Answers::InTime || (0..self.members).any(is_held));
             if world.restarts < self.restarts {
                 let older = (0..=it.log.len()).map(Some).filter(|_| may_lose_disk);
                 steps.extend(older.chain([None]).map(|kept| Step::Restart { member, kept }));
@@ -218,12 +261,18 @@ impl Protocol {
             Step::Announce { member, to } => self.announce(&mut world, member, to)?,
             Step::Proceed(member) => {
                 let (floor, vote) = self.conclusion(&world, member)?;
+                only_if(self.is_complete(&world, member))?;
                 let it = &mut world.members[member];
                 it.role = Role::Follower;
                 it.floor = if self.has(Part::Floor) { floor } else { (0, 0) };
                 it.vote = if self.has(Part::AdoptTheVote) { it.vote.max(vote) } else { it.vote };
             }
-            Step::Restart { member, kept } => restart(&mut world, member, kept),
+            Step::Restart { member, kept } => {
+                if kept.is_some() && world.members[member].has_ballot() && !self.has(Part::SkipTerms) {
+                    world.used_ballots &= !(1 << world.members[member].vote);
+                }
+                restart(&mut world, member, kept);
+            }
             Step::Empty(member) => {
                 world.bad_disks += 1;
                 let Member { counted, answers, .. } = world.members[member];
@@ -234,7 +283,8 @@ impl Protocol {
         (world != *before).then_some(world)
     }
 
-    /// Whether, with any one member dead, the others could elect one of themselves.
+    /// Whether, with any one member dead, the others could elect one of themselves. Besides the floor that is modelled,
+    /// they wait for the best of their own logs, and for whatever the dead one may have said is committed.
     pub fn can_elect_without_any_one(&self, world: &World) -> bool {
         !world.members.iter().all(Member::runs)
             || (0..self.members).all(|dead| {
@@ -244,7 +294,8 @@ impl Protocol {
                     self.announce(&mut world, member, to);
                 }
                 let best = live().map(|n| world.members[n].last()).max();
-                live().filter(|&n| Some(world.members[n].floor) <= best).count() > self.members / 2
+                let committed = last(&world.acknowledged);
+                live().filter(|&n| Some(world.members[n].floor.max(committed)) <= best).count() > self.members / 2
             })
     }
 
@@ -259,8 +310,16 @@ impl Protocol {
         only_if(sender.starts == receiver.starts || !self.has(Part::RefuseTheUnaware))?;
         only_if(!is_election || sender.last() >= receiver.last().max(receiver.floor))?;
         (receiver.role, receiver.vote) = (Role::Follower, ballot);
-        if !is_election && !receiver.log.starts_with(&sender.log) {
-            receiver.log.clone_from(&sender.log);
+        if !is_election {
+            (world.has_stopped, world.missed_a_conflict) = self.compare(receiver.committed(), &sender.log);
+            if world.has_stopped || world.missed_a_conflict {
+                world.has_stopped = true;
+                return Some(());
+            }
+            if !receiver.log.starts_with(&sender.log) {
+                receiver.log.clone_from(&sender.log);
+            }
+            receiver.committed = receiver.committed.max(sender.committed).min(receiver.log.len() as u8);
         }
         let count = if is_election { 1 } else { sender.log.len() as u8 };
         receiver.counted[ballot as usize] = count;
@@ -270,10 +329,17 @@ impl Protocol {
                 world.members[from].role = Role::Leader;
                 append(&mut world.members[from], Op::Grant);
             } else {
+                world.members[from].committed = if self.compares { count } else { 0 };
                 self.acknowledge(world, &world.members[from].log.clone());
             }
         }
         Some(())
+    }
+
+    /// Whether a member stops at two logs, of which it sees only the IDs, and whether it should have but does not.
+    fn compare(&self, one: &[(u8, Op)], other: &[(u8, Op)]) -> (bool, bool) {
+        let stops = self.has(Part::CompareCommits) && one.iter().zip(other).any(|(a, b)| a.0 != b.0);
+        (stops, !stops && one.iter().zip(other).any(|(a, b)| a != b))
     }
 
     /// Applies a committed log, and tells the workers the outcomes that they have not had.
@@ -314,26 +380,43 @@ impl Protocol {
         let [asker, answerer] = world.members.get_disjoint_mut([member, to]).unwrap();
         only_if(asker.role == Role::Asking || self.has(Part::AskAgain))?;
         let start = asker.start? as usize;
+        (world.has_stopped, world.missed_a_conflict) = self.compare(asker.committed(), answerer.committed());
         self.learn(answerer, asker.starts);
-        answerer.answers[start] = Some((answerer.last(), answerer.vote));
+        let is_caught_up = self.answers == Answers::InTime && answerer.start.is_none();
+        answerer.answers[start] = Some(Answer { last: answerer.last(), vote: answerer.vote, is_caught_up });
         self.learn(asker, answerer.starts);
-        if let Some((floor, _)) = self.conclusion(world, member) {
+        if let Some((floor, _)) = self.conclusion(world, member)
+            && (self.is_complete(world, member) || !self.has(Part::GraceBeforeLowering))
+        {
             world.members[member].floor = world.members[member].floor.min(floor);
         }
         Some(())
     }
 
+    /// Whether a starting member has nobody left to wait for.
+    fn is_complete(&self, world: &World, member: usize) -> bool {
+        if self.answers != Answers::InTime || !self.has(Part::Grace) {
+            return true;
+        }
+        let answer = |other: &Member| other.answers[world.members[member].start? as usize];
+        let vouching = world.members.iter().filter_map(answer).filter(|answer| answer.is_caught_up).count();
+        let heard = world.members.iter().filter(|other| other.role == Role::Emptied || answer(other).is_some()).count();
+        vouching >= self.members.div_ceil(2) || heard == self.members - 1
+    }
+
     /// The floor and the highest vote, if enough have answered.
     fn conclusion(&self, world: &World, member: usize) -> Option<(LogId, u8)> {
         let start = world.members[member].start? as usize;
-        let mut answers: Vec<(LogId, u8)> = world.members.iter().filter_map(|other| other.answers[start]).collect();
+        let mut answers: Vec<Answer> = world.members.iter().filter_map(|other| other.answers[start]).collect();
         answers.sort_unstable();
         let needed = self.members.div_ceil(2) - usize::from(!self.has(Part::LastAnswer));
+        let needed = if self.answers == Answers::Waived { 1 } else { needed };
         let emptied =
             world.members.iter().filter(|other| other.role == Role::Emptied && other.answers[start].is_none());
         let none_is_silent = answers.len() + emptied.count().min(1) == self.members - 1;
-        let (floor, _) = answers.get(needed - 1).or(answers.last().filter(|_| none_is_silent))?;
-        Some((*floor, answers.iter().map(|answer| answer.1).max()?))
+        let least = answers.get(needed - 1).or(answers.last().filter(|_| none_is_silent))?;
+        let floor = if self.answers == Answers::InTime && self.has(Part::BestLog) { answers.last()? } else { least };
+        Some((floor.last, answers.iter().map(|answer| answer.vote).max()?))
     }
 }
 
@@ -347,7 +430,7 @@ fn restart(world: &mut World, member: usize, kept: Option<usize>) {
     if let Some(kept) = kept {
         world.bad_disks += 1;
         it.log.truncate(kept);
-        (it.vote, it.starts) = (it.last().0, 0);
+        (it.vote, it.starts, it.committed) = (it.last().0, 0, 0);
     }
     (it.role, it.start, it.floor) = (Role::Asking, Some(world.restarts), (0, 0));
     it.starts |= 1 << world.restarts;

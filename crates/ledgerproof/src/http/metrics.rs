@@ -67,6 +67,7 @@ async fn metrics(
         ("lag_blocks", "Blocks from W to the settled tip. Absent while unknown", status.lag_blocks),
         ("stalled", "1 if W cannot advance, or blocks below it are lost", Some(status.stalled.is_some().into())),
         ("conflict", "1 if two signed checkpoints conflict", Some(status.conflict.is_some().into())),
+        ("ledger_conflict", "1 if nodes disagree on what was committed", Some(status.ledger_conflict.is_some().into())),
         ("has_quorum", "1 if this node reaches a quorum of the ledger", Some(status.leader.is_some().into())),
         ("is_leader", "1 on the ledger's leader", Some((status.leader.as_ref() == Some(&status.node)).into())),
         ("gaps", "Open gaps", Some(status.gaps)),

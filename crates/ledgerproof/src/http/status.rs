@@ -83,6 +83,9 @@ pub struct Status {
     /// Two validly signed checkpoints that cannot both be true.
     #[schema(value_type = Option<Object>)]
     pub conflict: Option<ledger::Conflict>,
+    /// Two nodes that disagree on what the ledger has committed. Nothing is answered until an admin resolves that.
+    #[schema(value_type = Option<Object>)]
+    pub ledger_conflict: Option<consensus::Conflict>,
     /// What nodes complain of, without repeats.
     pub problems: Vec<String>,
     pub nodes: Vec<NodeStatus>,
@@ -158,7 +161,11 @@ impl Status {
         let confirmed = tokio::time::timeout(CONFIRM_TIMEOUT, node.ledger.confirmed_view()).await;
         let confirmed = confirmed.ok().and_then(std::result::Result::ok);
         let is_confirmed = confirmed.is_some();
-        let Caller { view, .. } = Caller::identify(confirmed.unwrap_or_else(|| node.ledger.view()), headers)?;
+        let (view, ledger_conflict) = (confirmed.unwrap_or_else(|| node.ledger.view()), node.ledger.conflict());
+        if let Some(conflict) = ledger_conflict.filter(|_| view.chain.is_none()) {
+            return Err(ApiError::unavailable(conflict));
+        }
+        let Caller { view, .. } = Caller::identify(view, headers)?;
         let index_backlog = node.holdings.backlog().await;
         let Survey { nodes, under_replicated, losses } = tokio::task::block_in_place(|| survey(node, &view));
         let (log, decoders) = (&view.log, &view.decoders);
@@ -171,10 +178,10 @@ impl Status {
             node: node.ledger.vitals().node().to_string(),
             leader: node.ledger.leader().filter(|_| is_confirmed).map(|name| name.to_string()),
             tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
-            stalled: if is_confirmed {
-                stall(&view, certified_losses)
-            } else {
-                Some("this node cannot reach a quorum of the ledger".into())
+            stalled: match ledger_conflict {
+                Some(conflict) => Some(conflict.to_string()),
+                None if is_confirmed => stall(&view, certified_losses),
+                None => Some("this node cannot reach a quorum of the ledger".into()),
             },
             watermark: Watermark::of(&view).ok().filter(|_| is_confirmed),
             lag_blocks: lag(&view).filter(|_| is_confirmed),
@@ -194,6 +201,7 @@ impl Status {
             next_decoder: (decoders.active != decoders.newest())
                 .then(|| NextDecoder { version: decoders.newest().0, decoded_to: decoders.newest_decoded_to }),
             conflict: log.conflict,
+            ledger_conflict: ledger_conflict.cloned(),
             problems: problems.into_iter().collect(),
             nodes,
             leases: view.leases.iter().map(LeaseStatus::of).collect(),

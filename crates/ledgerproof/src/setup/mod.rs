@@ -3,6 +3,7 @@
 mod backup;
 mod claim;
 mod config;
+mod conflict;
 mod credentials;
 mod directory;
 mod init;
@@ -62,6 +63,14 @@ pub enum Setup {
         #[arg(long)]
         config: PathBuf,
     },
+    /// Chooses the ledger to go on from, when members disagree on what was committed
+    ///
+    /// 1. Stop every node, members or not.
+    /// 2. Run this with no choice for each member, and compare what their ledgers hold.
+    /// 3. Run it with --keep for one member, and with --discard for every other. Nothing is deleted.
+    /// 4. Start every node. Make again the changes that only the discarded ledgers had, revocations first.
+    #[command(verbatim_doc_comment)]
+    ResolveConflict(conflict::ResolveConflict),
 }
 
 impl Setup {
@@ -86,6 +95,7 @@ impl Setup {
                 println!("If the member is waiting, it now goes on. If not, this holds for its next start.");
                 Ok(())
             }
+            Setup::ResolveConflict(resolve) => crate::block_on(1, resolve.run()),
         }
     }
 }

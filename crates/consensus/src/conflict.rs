@@ -1,0 +1,136 @@
+//! Two nodes that know different entries to be committed: how the cluster stops, and how an operator starts it again.
+//!
+//! It takes several disks that went back in time, and a member with the lost entries that came too late for the restart
+//! rule. Clients may have been told of both logs, so neither is overwritten. A node that finds a conflict, or is told
+//! of one, stops for good and gives it as its reply to every other node. A member also notes it in its folder.
+
+use crate::folder::{Folder, StartError, holds_ledger};
+use crate::post::{Incumbent, Post};
+use crate::types::{Entry, LogId, Membership, Seat, Vote};
+use crate::{log::Log, machine::Machine, recovery, replica::Replica, restart};
+use ledger::{NodeInfo, NodeName, View};
+use openraft::{EntryPayload, storage::RaftLogStorageExt};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::{io, sync::Arc};
+use tokio::sync::SetOnce;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "{} and {} disagree on what the ledger committed by entry {index}, so disks have gone back in time. Nothing is \
+    answered or certified: stop every node, and see `ledgerproof resolve-conflict --help`",
+    nodes[0],
+    nodes[1]
+)]
+pub struct Conflict {
+    pub nodes: [NodeName; 2],
+    pub index: u64,
+}
+
+/// The first conflict that this node has found or been told of.
+#[derive(Clone, Default)]
+pub struct Alarm(Arc<SetOnce<Conflict>>);
+
+impl Alarm {
+    pub fn raise(&self, conflict: Conflict) -> Conflict {
+        if self.0.set(conflict.clone()).is_ok() {
+            tracing::error!(%conflict, "the ledger has stopped");
+        }
+        conflict
+    }
+
+    pub fn get(&self) -> Option<&Conflict> {
+        self.0.get()
+    }
+
+    pub fn check(&self) -> Result<(), Conflict> {
+        self.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub async fn raised(&self) -> &Conflict {
+        self.0.wait().await
+    }
+}
+
+impl Incumbent {
+    /// Raises the alarm if `other` knows an entry to be committed that cannot be in this member's log.
+    pub fn compare(&self, other: &NodeName, committed: &[LogId]) -> Result<(), Conflict> {
+        self.log.first_contradiction(committed).map_or(Ok(()), |id| Err(self.conflict_with(other.clone(), id)))
+    }
+
+    pub fn conflict_with(&self, other: NodeName, at: LogId) -> Conflict {
+        self.alarm.raise(Conflict { nodes: [self.log.header().name, other], index: at.index })
+    }
+}
+
+impl Post {
+    /// Gives a stopped member its own committed state, so that it can report its status. Returns the open log.
+    pub async fn read_committed(&self, folder: &Folder) -> io::Result<Log> {
+        let (log, mut machine) = recovery::open(folder, &self.node.name, &[], &self.replica).await?;
+        recovery::replay(&log, &mut machine, log.history().last()).await?;
+        Ok(log)
+    }
+}
+
+/// The ledger in the folder of a member that is not running.
+pub struct StoppedMember {
+    dir: PathBuf,
+    folder: Folder,
+    seat: Seat,
+    member: Incumbent,
+    machine: Machine,
+    replica: Arc<Replica>,
+}
+
+impl StoppedMember {
+    pub async fn open(dir: &Path, node: &NodeInfo) -> Result<Self, StartError> {
+        if !holds_ledger(dir) {
+            return Err(StartError::Empty { dir: dir.into() });
+        }
+        let (folder, replica) = (Folder::open(dir)?, Arc::new(Replica::new(false)));
+        let opened = recovery::open(&folder, &node.name, &[], &replica).await;
+        let (log, machine) = opened.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
+        let member = Incumbent::new(log, machine.snapshot.clone(), Alarm::default());
+        let seat = Seat { name: node.name.clone(), address: node.address.clone() };
+        Ok(Self { dir: dir.into(), folder, seat, member, machine, replica })
+    }
+
+    /// The conflict that stopped it, unless it was down at the time.
+    pub fn conflict(&self) -> Result<Option<Conflict>, StartError> {
+        self.folder.conflict()
+    }
+
+    /// The state that [`StoppedMember::keep`] would go on from.
+    pub async fn state(&mut self) -> Result<View, StartError> {
+        let replayed = recovery::replay(&self.member.log, &mut self.machine, self.member.log.last()).await;
+        replayed.map(|()| self.replica.view()).map_err(|cause| StartError::Io { dir: self.dir.clone(), cause })
+    }
+
+    /// Makes this member the only voter, so that the others can join it as empty members.
+    ///
+    /// They stay listed as learners. So one that goes on with another log is called, and the conflict is found again.
+    pub async fn keep(self) -> Result<(), StartError> {
+        if self.conflict()?.is_none() {
+            return Err(StartError::NoConflict { dir: self.dir });
+        }
+        let (own, mut log) = (self.member.standing(), self.member.log);
+        let others = own.membership.nodes().map(|(id, seat)| (*id, seat.clone()));
+        let seats: BTreeMap<_, _> = others.chain([(own.id, self.seat)]).collect();
+        let membership = Membership::new(vec![[own.id].into()], seats).expect("the voter has a seat");
+        let vote = Vote::new(restart::unused_term(own.vote.leader_id.term), own.id);
+        let log_id = LogId::new(vote.leader_id, own.last.map_or(0, |last| last.index + 1));
+        let keep = async {
+            log.amend(|header| header.vote = vote).await?;
+            log.blocking_append([Entry { log_id, payload: EntryPayload::Membership(membership) }]).await?;
+            self.folder.unmark_conflict()
+        };
+        keep.await.map_err(|cause| StartError::Io { dir: self.dir, cause })
+    }
+
+    /// Moves this member's log and snapshot aside, so that it joins as an empty member. Returns where they are.
+    pub fn discard(self) -> Result<PathBuf, StartError> {
+        let moved = self.folder.set_aside("discarded").and_then(|to| self.folder.unmark_conflict().map(|()| to));
+        moved.map_err(|cause| StartError::Io { dir: self.dir, cause })
+    }
+}

@@ -1,0 +1,136 @@
+//! Several older disks at once: nothing is lost, or else the cluster stops until an operator chooses a log.
+
+use crate::replication::outrun_the_log;
+use crate::rig::{Cluster, eventually};
+use consensus::{StartError, StoppedMember};
+use ledger::{Command, Ledger, LedgerError, View};
+use std::time::Duration;
+
+/// Of five members, only 0, 1 and 2 acknowledge a mark. Then all are stopped, and 0 and 1 get disks from before it.
+fn mark_left_on_member_2_alone() -> (Cluster, u64) {
+    let mut cluster = Cluster::running(5);
+    (0..2).for_each(|n| cluster.kill(n));
+    let older = [0, 1].map(|n| cluster.back_up(n));
+    (0..2).for_each(|n| cluster.start(n));
+    (0..2).for_each(|n| cluster.await_own_vote(n));
+    (3..5).for_each(|n| cluster.kill(n));
+    let mark = cluster.write(2);
+    // The next entry carries the commit index to the disk.
+    cluster.write(2);
+    (0..3).for_each(|n| cluster.kill(n));
+    (0..2).for_each(|n| cluster.put_back(n, &older[n]));
+    (cluster, mark)
+}
+
+fn has(view: &View, mark: u64) -> bool {
+    view.funds.get(&mark.to_string(), view.funds.version).is_some()
+}
+
+fn await_all_stopped(cluster: &Cluster) {
+    for node in cluster.up().into_iter().map(|n| cluster.node(n)) {
+        let reason = eventually("the conflict to be known", || node.ledger.conflict()).to_string();
+        assert_eq!(node.block_on(node.ledger.confirmed_view()).err(), Some(LedgerError::Unavailable(reason)));
+    }
+}
+
+fn await_marked(cluster: &Cluster, members: std::ops::Range<usize>) {
+    members.for_each(|n| eventually("the mark", || cluster.dir(n).join("conflict").exists().then_some(())));
+}
+
+/// Stops every node, keeps one member's log, and starts them all.
+fn resolve(cluster: &mut Cluster, kept: usize) {
+    let nodes = cluster.up();
+    await_marked(cluster, 0..5);
+    nodes.iter().for_each(|&n| cluster.kill(n));
+    for n in (0..5).filter(|&n| n != kept) {
+        let moved = cluster.stopped(n, async |member| member.discard()).unwrap();
+        assert!(moved.join("log.redb").exists());
+    }
+    cluster.stopped(kept, StoppedMember::keep).unwrap();
+    nodes.iter().for_each(|&n| cluster.start(n));
+    (0..5).for_each(|n| cluster.await_voters(n, &[0, 1, 2, 3, 4]));
+}
+
+#[test]
+fn two_older_disks_lose_nothing_if_the_member_with_the_entries_comes_seconds_later() {
+    let (mut cluster, mark) = mark_left_on_member_2_alone();
+    [0, 1, 3, 4].into_iter().for_each(|n| cluster.start(n));
+    std::thread::sleep(Duration::from_secs(4));
+    cluster.start(2);
+    (0..5).for_each(|n| cluster.assert_holds(n, &[mark]));
+}
+
+#[test]
+fn a_member_that_brings_lost_entries_too_late_stops_every_node_until_its_log_is_kept() {
+    let (mut cluster, lost) = mark_left_on_member_2_alone();
+    let mirror = cluster.add(false);
+    [0, 1, 3, 4, mirror].into_iter().for_each(|n| cluster.start(n));
+    let later = cluster.write(mirror);
+    cluster.start(2);
+    await_all_stopped(&cluster);
+
+    // A restart does not make it go away, even without the member that found it.
+    await_marked(&cluster, 0..5);
+    (0..6).for_each(|n| cluster.kill(n));
+    for (n, holds) in [(2, [true, false]), (0, [false, true])] {
+        let state = cluster.stopped(n, async |mut member| member.state().await).unwrap();
+        assert_eq!([lost, later].map(|mark| has(&state, mark)), holds);
+    }
+    [0, 1, 3, 4, mirror].into_iter().for_each(|n| cluster.start(n));
+    await_all_stopped(&cluster);
+    cluster.start(2);
+
+    resolve(&mut cluster, 2);
+    let next = cluster.write(mirror);
+    (0..6).for_each(|n| cluster.assert_holds(n, &[lost, next]));
+}
+
+#[test]
+fn a_conflict_is_found_after_the_entries_were_purged_and_the_majority_s_log_can_be_kept() {
+    let (mut cluster, lost) = mark_left_on_member_2_alone();
+    [0, 1, 3, 4].into_iter().for_each(|n| cluster.start(n));
+    let later = cluster.write(0);
+    outrun_the_log(&cluster);
+    cluster.start(2);
+    await_all_stopped(&cluster);
+    assert!(!cluster.dir(2).join("raft/snapshot").exists(), "a snapshot replaced the only copy of the lost entries");
+
+    resolve(&mut cluster, 0);
+    cluster.assert_holds(2, &[later]);
+    assert!(!has(&cluster.read(2), lost));
+}
+
+#[test]
+fn a_mirror_that_kept_running_notices_that_every_member_went_back() {
+    let mut cluster = Cluster::running(3);
+    let mirror = cluster.add(false);
+    cluster.start(mirror);
+    (0..3).for_each(|n| cluster.kill(n));
+    let older = [0, 1, 2].map(|n| cluster.back_up(n));
+    (0..3).for_each(|n| cluster.start(n));
+    cluster.write(mirror);
+    (0..3).for_each(|n| cluster.kill(n));
+    (0..3).for_each(|n| cluster.put_back(n, &older[n]));
+    (0..3).for_each(|n| cluster.start(n));
+    await_all_stopped(&cluster);
+}
+
+#[test]
+fn an_uncommitted_tail_is_overwritten_without_an_alarm_and_blocks_no_election() {
+    let mut cluster = Cluster::running(5);
+    let (first, leader) = (cluster.write(0), cluster.leader());
+    let others: Vec<usize> = (0..5).filter(|&n| n != leader).collect();
+    others.iter().for_each(|&n| cluster.kill(n));
+    let node = cluster.node(leader);
+    let tail = node.ledger.submit(Command::ImportFunds([("7".into(), Vec::new())].into()));
+    node.block_on(async { tokio::time::timeout(Duration::from_millis(500), tail).await }).unwrap_err();
+    cluster.kill(leader);
+    assert!(matches!(cluster.stopped(leader, StoppedMember::keep), Err(StartError::NoConflict { .. })));
+
+    others.iter().for_each(|&n| cluster.start(n));
+    let second = cluster.write(others[0]);
+    cluster.start(leader);
+    cluster.await_own_vote(leader);
+    (0..5).for_each(|n| cluster.assert_holds(n, &[first, second]));
+    assert!(!has(&cluster.read(leader), 7));
+}

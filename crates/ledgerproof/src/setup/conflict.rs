@@ -1,0 +1,56 @@
+//! The way out when the ledger's members disagree on what was committed.
+
+use super::Config;
+use anyhow::Result;
+use consensus::StoppedMember;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct ResolveConflict {
+    /// The configuration of a stopped node with the ledger role
+    #[arg(long)]
+    config: PathBuf,
+    /// Goes on from this member's ledger. For one member only
+    #[arg(long, conflicts_with = "discard")]
+    keep: bool,
+    /// Moves this member's ledger aside, so that it joins the kept one. For every other member
+    #[arg(long)]
+    discard: bool,
+}
+
+impl ResolveConflict {
+    pub async fn run(self) -> Result<()> {
+        let config = Config::load(&self.config)?;
+        let (name, mut member) = (&config.name, StoppedMember::open(&config.ledger_dir(), &config.info()).await?);
+        if self.keep {
+            member.keep().await?;
+            println!("{name}'s ledger is kept. Discard every other member's before you start any node.");
+        } else if self.discard {
+            println!("{name}'s ledger is now in {}.", member.discard()?.display());
+        } else {
+            match member.conflict()? {
+                Some(conflict) => println!("conflict: between {} and {}", conflict.nodes[0], conflict.nodes[1]),
+                None => println!("conflict: none that this member has heard of"),
+            }
+            describe(&*member.state().await?);
+        }
+        Ok(())
+    }
+}
+
+/// One fact to a line, so that `diff` shows what two members disagree on.
+fn describe(state: &ledger::State) {
+    let (funds, access) = (&state.funds, &state.access);
+    println!("watermark: {}", state.log.watermark_end().checked_sub(1).map_or("none".into(), |w| w.to_string()));
+    println!("decoder version: {}", state.decoders.newest().0);
+    println!("funds version: {}", funds.version.0);
+    for (name, since) in funds.names(funds.version) {
+        let wallets = funds.get(name, funds.version).map_or(0, |(_, wallets)| wallets.len());
+        println!("fund {name:?}: {wallets} wallets, since version {}", since.0);
+    }
+    for user in access.users.values() {
+        let funds = user.funds.as_ref().map_or("every fund".into(), |funds| format!("{funds:?}"));
+        println!("user {:?}: {:?}, {funds}, token hash {}", user.name, user.role, user.token_hash);
+    }
+    access.cluster_keys.iter().for_each(|key| println!("cluster key: {key}"));
+}
