@@ -1,7 +1,7 @@
 //! What a starting member concludes from the answers to its announcement. `restart` states the rule.
 
 use crate::history::History;
-use crate::types::{Ballot, LogId, Membership, SeatId, Vote};
+use crate::types::{Ballot, LogId, MemberId, Membership, Vote};
 use ledger::NodeName;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,8 +16,8 @@ const OPENING_GRACE: Duration = Duration::from_secs(15);
 
 /// What a member's disk says.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Standing {
-    pub id: SeatId,
+pub struct MemberState {
+    pub id: MemberId,
     pub name: NodeName,
     pub vote: Vote,
     pub last: Option<LogId>,
@@ -29,25 +29,25 @@ pub struct Standing {
 
 /// What came of asking one address.
 pub enum Reply {
-    Answer(Box<Standing>),
+    Answer(Box<MemberState>),
     Opening,
     Silence,
 }
 
 /// The latest answer of each node.
-pub struct Hearing {
-    own: Standing,
-    answers: BTreeMap<NodeName, Standing>,
+pub struct Answers {
+    own: MemberState,
+    answers: BTreeMap<NodeName, MemberState>,
     /// The outcome of the latest call to each address that is up: who answered, or nobody if it is reading its disk.
     reached: BTreeMap<String, Option<NodeName>>,
     enough_since: Option<Instant>,
 }
 
-impl Hearing {
-    pub fn new(own: Standing) -> Self {
-        let mut hearing = Self { own, answers: BTreeMap::new(), reached: BTreeMap::new(), enough_since: None };
-        hearing.enough_since = hearing.floor().map(|_| Instant::now());
-        hearing
+impl Answers {
+    pub fn new(own: MemberState) -> Self {
+        let mut answers = Self { own, answers: BTreeMap::new(), reached: BTreeMap::new(), enough_since: None };
+        answers.enough_since = answers.floor().map(|_| Instant::now());
+        answers
     }
 
     pub fn note(&mut self, address: &str, reply: Reply) {
@@ -81,7 +81,7 @@ impl Hearing {
     /// Whether every quorum has a member that still answers, with a disk that is known not to be old.
     pub fn is_vouched_for(&self) -> bool {
         let vouching = || self.answers.values().filter(|answer| answer.is_caught_up && self.still_answers(answer));
-        let vouches = |id: &&SeatId| vouching().any(|answer| answer.id == **id);
+        let vouches = |id: &&MemberId| vouching().any(|answer| answer.id == **id);
         let configs = self.membership().get_joint_config();
         configs.iter().all(|voters| voters.iter().filter(vouches).count() >= voters.len().div_ceil(2))
     }
@@ -100,7 +100,7 @@ impl Hearing {
     pub fn best_log(&self) -> Option<(LogId, &NodeName)> {
         let votes_in = |membership: &Membership, id| membership.voter_ids().any(|voter| voter == id);
         let is_voter =
-            |answer: &&Standing| votes_in(self.membership(), answer.id) && votes_in(&answer.membership, answer.id);
+            |answer: &&MemberState| votes_in(self.membership(), answer.id) && votes_in(&answer.membership, answer.id);
         let voters = self.answers.values().filter(is_voter);
         voters
             .filter_map(|voter| {
@@ -110,12 +110,12 @@ impl Hearing {
             .max()
     }
 
-    fn still_answers(&self, member: &Standing) -> bool {
+    fn still_answers(&self, member: &MemberState) -> bool {
         self.reached.values().flatten().any(|name| *name == member.name)
     }
 
     /// With one bad disk, any large enough set of answers gives a safe floor. This takes the set with the shortest logs.
-    fn least_floor(&self, voters: &BTreeSet<SeatId>) -> Option<Option<LogId>> {
+    fn least_floor(&self, voters: &BTreeSet<MemberId>) -> Option<Option<LogId>> {
         let (mut logs, mut emptied, mut silent) = (Vec::new(), 0, 0);
         for id in voters.iter().filter(|&&id| id != self.own.id) {
             let name = &self.membership().get_node(id)?.name;
@@ -135,16 +135,16 @@ impl Hearing {
     }
 
     pub fn silent_voters(&self) -> Vec<String> {
-        let seats = self.membership().voter_ids().filter_map(|id| self.membership().get_node(&id));
+        let nodes = self.membership().voter_ids().filter_map(|id| self.membership().get_node(&id));
         let is_silent = |name: &&NodeName| **name != self.own.name && !self.answers.contains_key(name);
-        seats.map(|seat| &seat.name).filter(is_silent).map(NodeName::to_string).collect()
+        nodes.map(|info| &info.name).filter(is_silent).map(NodeName::to_string).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::Seat;
+    use crate::types::MemberInfo;
     use tokio::time::advance;
 
     const SECOND: Duration = Duration::from_secs(1);
@@ -154,66 +154,66 @@ mod tests {
     }
 
     /// One of five voters, whose log ends at `last` and is committed through entry 5.
-    fn voter(id: SeatId, last: u64) -> Standing {
-        let seat = |id: SeatId| Seat { name: id.to_string().as_str().into(), address: id.to_string() };
-        let seats: BTreeMap<_, _> = (0..5).map(|id| (id, seat(id))).collect();
-        let membership = Membership::new(vec![(0..5).collect()], seats).unwrap();
-        let (name, vote, committed) = (seat(id).name, Vote::new(1, 0), History::from_iter([at(5)]));
-        Standing { id, name, vote, last: Some(at(last)), committed, membership, is_caught_up: false }
+    fn voter(id: MemberId, last: u64) -> MemberState {
+        let info = |id: MemberId| MemberInfo { name: id.to_string().as_str().into(), address: id.to_string() };
+        let nodes: BTreeMap<_, _> = (0..5).map(|id| (id, info(id))).collect();
+        let membership = Membership::new(vec![(0..5).collect()], nodes).unwrap();
+        let (name, vote, committed) = (info(id).name, Vote::new(1, 0), History::from_iter([at(5)]));
+        MemberState { id, name, vote, last: Some(at(last)), committed, membership, is_caught_up: false }
     }
 
-    fn hear(hearing: &mut Hearing, answer: Standing) {
-        hearing.note(&answer.id.to_string(), Reply::Answer(answer.into()));
+    fn hear(answers: &mut Answers, answer: MemberState) {
+        answers.note(&answer.id.to_string(), Reply::Answer(answer.into()));
     }
 
-    fn four_of_five() -> Hearing {
-        let mut hearing = Hearing::new(voter(0, 10));
-        (1..4).for_each(|id| hear(&mut hearing, voter(id, 10)));
-        hearing
+    fn four_of_five() -> Answers {
+        let mut answers = Answers::new(voter(0, 10));
+        (1..4).for_each(|id| hear(&mut answers, voter(id, 10)));
+        answers
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_grace_begins_when_enough_have_answered() {
-        let mut hearing = Hearing::new(voter(0, 10));
-        (1..3).for_each(|id| hear(&mut hearing, voter(id, 10)));
+        let mut answers = Answers::new(voter(0, 10));
+        (1..3).for_each(|id| hear(&mut answers, voter(id, 10)));
         advance(60 * SECOND).await;
-        assert!(!hearing.is_complete());
-        hear(&mut hearing, voter(3, 10));
+        assert!(!answers.is_complete());
+        hear(&mut answers, voter(3, 10));
         advance(5 * SECOND).await;
-        assert!(!hearing.is_complete());
+        assert!(!answers.is_complete());
         advance(3 * SECOND).await;
-        assert!(hearing.is_complete());
+        assert!(answers.is_complete());
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_member_that_is_reading_its_disk_is_awaited_for_longer_but_not_for_ever() {
-        let mut hearing = four_of_five();
-        hearing.note("4", Reply::Opening);
+        let mut answers = four_of_five();
+        answers.note("4", Reply::Opening);
         advance(10 * SECOND).await;
-        assert!(!hearing.is_complete());
+        assert!(!answers.is_complete());
         advance(6 * SECOND).await;
-        assert!(hearing.is_complete());
+        assert!(answers.is_complete());
     }
 
     #[tokio::test(start_paused = true)]
     async fn three_members_that_have_caught_up_leave_nobody_to_wait_for() {
-        let mut hearing = four_of_five();
+        let mut answers = four_of_five();
         for id in 1..4 {
-            assert!(!hearing.is_complete());
-            hear(&mut hearing, Standing { is_caught_up: true, ..voter(id, 10) });
+            assert!(!answers.is_complete());
+            hear(&mut answers, MemberState { is_caught_up: true, ..voter(id, 10) });
         }
-        assert!(hearing.is_complete());
-        hearing.note("3", Reply::Silence);
-        assert!(!hearing.is_complete());
+        assert!(answers.is_complete());
+        answers.note("3", Reply::Silence);
+        assert!(!answers.is_complete());
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_floor_is_the_best_log_that_answers_and_never_below_what_was_committed() {
-        let mut hearing = four_of_five();
-        hear(&mut hearing, Standing { committed: History::from_iter([at(15)]), ..voter(4, 20) });
-        assert!(hearing.is_complete());
-        assert_eq!(hearing.floor(), Some(Some(at(20))));
-        hearing.note("4", Reply::Silence);
-        assert_eq!(hearing.floor(), Some(Some(at(15))));
+        let mut answers = four_of_five();
+        hear(&mut answers, MemberState { committed: History::from_iter([at(15)]), ..voter(4, 20) });
+        assert!(answers.is_complete());
+        assert_eq!(answers.floor(), Some(Some(at(20))));
+        answers.note("4", Reply::Silence);
+        assert_eq!(answers.floor(), Some(Some(at(15))));
     }
 }

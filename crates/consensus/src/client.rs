@@ -1,6 +1,6 @@
 //! This node as a client of the leader: requests, confirmed reads, registration and heartbeats.
 
-use crate::duties::{Answer, Ask, Question, encode};
+use crate::leader::{Answer, Ask, Question, encode};
 use crate::{Consensus, transport::timeout_for};
 use async_trait::async_trait;
 use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Revision, View, Vitals};
@@ -48,35 +48,35 @@ impl Ledger for Consensus {
             let Answer::Applied((result, revision)) = answer else {
                 unreachable!("a request is answered with a result")
             };
-            self.post.replica.reach(revision).await;
+            self.local.replica.reach(revision).await;
             result
         };
         Ok(timeout(SUBMIT_PATIENCE + timeout_for(bytes), applied).await.map_err(|_| self.unavailable())??)
     }
 
     fn view(&self) -> View {
-        self.post.replica.view()
+        self.local.replica.view()
     }
 
     async fn confirmed_view(&self) -> Result<View, LedgerError> {
         let (reader, revision) = oneshot::channel();
         self.readers.send(reader).ok();
         // After an upgrade, a leader has no view to name until the first node has registered.
-        let confirmed = async { Some(self.post.replica.reach(revision.await.ok()?.max(Revision(1))).await) };
+        let confirmed = async { Some(self.local.replica.reach(revision.await.ok()?.max(Revision(1))).await) };
         let confirmed = tokio::select! {
             biased;
-            _ = self.post.alarm.raised() => None,
+            _ = self.local.alarm.raised() => None,
             confirmed = timeout(READ_PATIENCE, confirmed) => confirmed.ok().flatten(),
         };
         confirmed.ok_or_else(|| self.unavailable())
     }
 
     async fn view_after(&self, seen: Revision) -> View {
-        self.post.replica.reach(seen.next()).await
+        self.local.replica.reach(seen.next()).await
     }
 
     fn vitals(&self) -> &Vitals {
-        &self.post.vitals
+        &self.local.vitals
     }
 }
 
@@ -92,10 +92,10 @@ impl Consensus {
     /// Asks until a leader answers. An attempt is dropped the moment that another leader is heard of.
     async fn ask_leader(&self, ask: Ask, mut patience: Duration) -> Answer {
         loop {
-            let lead = self.post.leader.newest();
+            let lead = self.local.leader.newest();
             let attempt = async {
                 if let Some(lead) = &lead {
-                    match timeout(patience, self.ask(&lead.seat.address, &ask)).await {
+                    match timeout(patience, self.ask(&lead.info.address, &ask)).await {
                         Ok(Some(answer)) => return Some(answer),
                         Ok(None) => {}
                         // The leader may be only slow, and every repeat adds to its load.
@@ -107,28 +107,28 @@ impl Consensus {
             };
             tokio::select! {
                 answered = attempt => if let Some(answer) = answered { return answer },
-                () = self.post.leader.changed_from(&lead) => {}
+                () = self.local.leader.changed_from(&lead) => {}
             }
         }
     }
 
     /// Asks one node, and returns its answer if it leads.
     async fn ask(&self, address: &str, ask: &Ask) -> Option<Answer> {
-        let post = &self.post;
-        post.alarm.check().ok()?;
-        let question = Question { ask: ask.clone(), from: post.node.name.clone(), committed: *post.witnessed.lock() };
-        let reply = if address == post.node.address {
-            post.answer(question).await
+        let local = &self.local;
+        local.alarm.check().ok()?;
+        let question = Question { ask: ask.clone(), from: local.node.name.clone(), committed: *local.witnessed.lock() };
+        let reply = if address == local.node.address {
+            local.answer(question).await
         } else {
-            post.peers.call(address, &question, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
+            local.peers.call(address, &question, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
         };
-        let (answer, committed) = reply.map_err(|conflict| post.alarm.raise(conflict)).ok()?;
-        post.witness(committed);
+        let (answer, committed) = reply.map_err(|conflict| local.alarm.raise(conflict)).ok()?;
+        local.witness(committed);
         if let Answer::Elsewhere(lead) = answer {
-            post.leader.note(lead?);
+            local.leader.note(lead?);
             return None;
         }
-        post.leader.note_answer();
+        local.leader.note_answer();
         Some(answer)
     }
 
@@ -149,7 +149,7 @@ impl Consensus {
     pub(crate) async fn find_leader(self: Arc<Self>) {
         let mut inquiries = BTreeMap::new();
         for turn in usize::from(rand::random::<u16>()).. {
-            if !self.post.leader.is_answering() {
+            if !self.local.leader.is_answering() {
                 inquiries.retain(|_, inquiry: &mut JoinHandle<()>| !inquiry.is_finished());
                 let members = self.member_addresses();
                 if let Some(address) = members.get(turn % members.len().max(1)) {
@@ -163,14 +163,14 @@ impl Consensus {
     pub(crate) async fn send_heartbeats(self: Arc<Self>) {
         let mut in_flight: Vec<JoinHandle<()>> = Vec::new();
         loop {
-            let lead = self.post.leader.newest();
-            let heartbeat = self.post.vitals.heartbeat(self.post.replica.oldest_view());
-            let beat = Ask::Beat(heartbeat, self.post.incumbent().map(|incumbent| incumbent.id));
+            let lead = self.local.leader.newest();
+            let heartbeat = self.local.vitals.heartbeat(self.local.replica.oldest_view());
+            let beat = Ask::Beat(heartbeat, self.local.member().map(|member| member.id));
             in_flight.retain(|sent| !sent.is_finished());
             if let Some(lead) = lead.as_ref().filter(|_| in_flight.len() < HEARTBEATS_IN_FLIGHT) {
-                in_flight.push(self.ask_in_background(&lead.seat.address, beat));
+                in_flight.push(self.ask_in_background(&lead.info.address, beat));
             }
-            if timeout(HEARTBEAT_INTERVAL, self.post.leader.changed_from(&lead)).await.is_ok() {
+            if timeout(HEARTBEAT_INTERVAL, self.local.leader.changed_from(&lead)).await.is_ok() {
                 in_flight.clear();
             }
         }
@@ -183,7 +183,7 @@ impl Consensus {
 
     /// Registers this process, and again if a late request of an earlier one displaces it.
     pub(crate) async fn stay_registered(self: Arc<Self>) {
-        let (node, vitals) = (&self.post.node, &self.post.vitals);
+        let (node, vitals) = (&self.local.node, &self.local.vitals);
         loop {
             match self.submit(Command::Register(node.clone())).await {
                 Ok(Outcome::Registered(incarnation)) => vitals.set_incarnation(incarnation),
@@ -202,7 +202,7 @@ impl Consensus {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::post::{Phase, Post};
+    use crate::local::{LocalNode, Phase};
     use crate::replica::Replica;
     use futures::FutureExt;
     use ledger::{NodeInfo, Request, Roles, State};
@@ -211,7 +211,7 @@ mod tests {
     async fn a_read_that_overtakes_the_first_registration_after_an_upgrade_waits_for_it() {
         let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
         let (replica, (readers, mut queue)) = (Arc::new(Replica::new(false)), mpsc::unbounded_channel());
-        let post = Post {
+        let local = LocalNode {
             vitals: Vitals::new(node.name.clone()),
             replica: replica.clone(),
             leader: Default::default(),
@@ -222,7 +222,7 @@ mod tests {
             founders: Vec::new(),
             peers: net::Peers::new(&net::testing::credentials()).unwrap(),
         };
-        let (consensus, mut state) = (Consensus { post: Arc::new(post), readers }, State::default());
+        let (consensus, mut state) = (Consensus { local: Arc::new(local), readers }, State::default());
         let mut commit = |id, command| {
             state.apply(Request { id, command }).unwrap();
             replica.publish(&state, &[]);

@@ -5,8 +5,8 @@
 //! of one, stops for good and gives it as its reply to every other node. A member also notes it in its folder.
 
 use crate::folder::{Folder, StartError, holds_ledger};
-use crate::post::{Incumbent, Post};
-use crate::types::{Entry, LogId, Membership, Seat, Vote};
+use crate::local::{LocalMember, LocalNode};
+use crate::types::{Entry, LogId, MemberInfo, Membership, Vote};
 use crate::{log::Log, machine::Machine, recovery, replica::Replica, restart};
 use ledger::{NodeInfo, NodeName, View};
 use openraft::{EntryPayload, storage::RaftLogStorageExt};
@@ -53,7 +53,7 @@ impl Alarm {
     }
 }
 
-impl Incumbent {
+impl LocalMember {
     /// Raises the alarm if `other` knows an entry to be committed that cannot be in this member's log.
     pub fn compare(&self, other: &NodeName, committed: &[LogId]) -> Result<(), Conflict> {
         self.log.first_contradiction(committed).map_or(Ok(()), |id| Err(self.conflict_with(other.clone(), id)))
@@ -64,7 +64,7 @@ impl Incumbent {
     }
 }
 
-impl Post {
+impl LocalNode {
     /// Gives a stopped member its own committed state, so that it can report its status. Returns the open log.
     pub async fn read_committed(&self, folder: &Folder) -> io::Result<Log> {
         let (log, mut machine) = recovery::open(folder, &self.node.name, &[], &self.replica).await?;
@@ -77,8 +77,8 @@ impl Post {
 pub struct StoppedMember {
     dir: PathBuf,
     folder: Folder,
-    seat: Seat,
-    member: Incumbent,
+    info: MemberInfo,
+    member: LocalMember,
     machine: Machine,
     replica: Arc<Replica>,
 }
@@ -91,9 +91,9 @@ impl StoppedMember {
         let (folder, replica) = (Folder::open(dir)?, Arc::new(Replica::new(false)));
         let opened = recovery::open(&folder, &node.name, &[], &replica).await;
         let (log, machine) = opened.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
-        let member = Incumbent::new(log, machine.snapshot.clone(), Alarm::default());
-        let seat = Seat { name: node.name.clone(), address: node.address.clone() };
-        Ok(Self { dir: dir.into(), folder, seat, member, machine, replica })
+        let member = LocalMember::new(log, machine.snapshot.clone(), Alarm::default());
+        let info = MemberInfo { name: node.name.clone(), address: node.address.clone() };
+        Ok(Self { dir: dir.into(), folder, info, member, machine, replica })
     }
 
     /// The conflict that stopped it, unless it was down at the time.
@@ -114,10 +114,10 @@ impl StoppedMember {
         if self.conflict()?.is_none() {
             return Err(StartError::NoConflict { dir: self.dir });
         }
-        let (own, mut log) = (self.member.standing(), self.member.log);
-        let others = own.membership.nodes().map(|(id, seat)| (*id, seat.clone()));
-        let seats: BTreeMap<_, _> = others.chain([(own.id, self.seat)]).collect();
-        let membership = Membership::new(vec![[own.id].into()], seats).expect("the voter has a seat");
+        let (own, mut log) = (self.member.state(), self.member.log);
+        let others = own.membership.nodes().map(|(id, info)| (*id, info.clone()));
+        let nodes: BTreeMap<_, _> = others.chain([(own.id, self.info)]).collect();
+        let membership = Membership::new(vec![[own.id].into()], nodes).expect("the voter is listed");
         let vote = Vote::new(restart::unused_term(own.vote.leader_id.term), own.id);
         let log_id = LogId::new(vote.leader_id, own.last.map_or(0, |last| last.index + 1));
         let keep = async {

@@ -1,7 +1,7 @@
 //! The durable log: a redb database, and the one thread that writes to it.
 
 use crate::folder::{damage, seal, unseal};
-use crate::types::{Entry, LogId, SeatId, Vote};
+use crate::types::{Entry, LogId, MemberId, Vote};
 use crate::{history::History, log_file::LogFile, restart::Starts};
 use ledger::NodeName;
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ const CACHE_BYTES: usize = 8 << 20;
 /// Everything that a member must remember besides its entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
-    pub id: SeatId,
+    pub id: MemberId,
     pub name: NodeName,
     pub vote: Vote,
     pub purged: Option<LogId>,

@@ -6,7 +6,7 @@
 //! matter which a mirror hears it from.
 
 use crate::relays::{Relays, SHARED_FOR};
-use crate::{post::Post, types::Encoded};
+use crate::{local::LocalNode, types::Encoded};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledger::{Revision, State};
@@ -85,7 +85,7 @@ impl Update {
 
 /// What a node's subscribers share.
 struct Outlet {
-    post: Arc<Post>,
+    local: Arc<LocalNode>,
     /// When the next large message may leave. The lock is fair, so it is also their queue.
     free_at: Mutex<Instant>,
     snapshot: Mutex<Option<Update>>,
@@ -102,9 +102,9 @@ struct Subscriber {
     is_over: bool,
 }
 
-pub fn serve(post: Arc<Post>, routes: &mut net::Routes) {
+pub fn serve(local: Arc<LocalNode>, routes: &mut net::Routes) {
     let (snapshot, relays, subscribers) = Default::default();
-    let outlet = Arc::new(Outlet { post, free_at: Mutex::new(Instant::now()), snapshot, relays, subscribers });
+    let outlet = Arc::new(Outlet { local, free_at: Mutex::new(Instant::now()), snapshot, relays, subscribers });
     routes.handle_stream(move |follow: Follow| {
         let subscriber = Subscriber::new(outlet.clone(), follow);
         stream::unfold(subscriber, |mut subscriber| async { Some((subscriber.next().await?, subscriber)) })
@@ -126,7 +126,7 @@ impl Subscriber {
 
     /// `None` sends the mirror elsewhere.
     async fn next(&mut self) -> Option<(Bytes, Ending)> {
-        let (replica, seen) = (&self.outlet.post.replica, self.follow.seen);
+        let (replica, seen) = (&self.outlet.local.replica, self.follow.seen);
         let idle = Some((Bytes::new(), Ending::More));
         if self.is_over || !self.outlet.serves(self.follow.asks) {
             return None;
@@ -166,11 +166,11 @@ impl Subscriber {
 
 impl Outlet {
     fn serves(&self, asks: Asks) -> bool {
-        let post = &self.post;
-        let leads = || post.leader.newest().is_some_and(|lead| lead.seat.name == post.node.name);
+        let local = &self.local;
+        let leads = || local.leader.newest().is_some_and(|lead| lead.info.name == local.node.name);
         match asks {
-            Asks::Follower => post.is_in_touch() && !leads(),
-            Asks::Member => post.is_in_touch(),
+            Asks::Follower => local.is_in_touch() && !leads(),
+            Asks::Member => local.is_in_touch(),
             Asks::Relay => true,
         }
     }
@@ -178,7 +178,7 @@ impl Outlet {
     /// The large message for a mirror that has `seen`, once those before it have had their time on the link.
     async fn in_turn(self: Arc<Self>, seen: Revision) -> Option<Update> {
         let mut free_at = self.free_at.lock().await;
-        let update = match self.post.replica.requests_after(seen) {
+        let update = match self.local.replica.requests_after(seen) {
             Some(requests) => spawn_blocking(move || Update::of_requests(seen, &requests)).await.ok()??,
             None => self.snapshot(seen).await?,
         };
@@ -189,7 +189,7 @@ impl Outlet {
 
     /// An encoded state, past `seen`, from which the feed can go on.
     async fn snapshot(self: &Arc<Self>, seen: Revision) -> Option<Update> {
-        let (mut kept, replica) = (self.snapshot.lock().await, &self.post.replica);
+        let (mut kept, replica) = (self.snapshot.lock().await, &self.local.replica);
         if kept.as_ref().is_none_or(|kept| kept.revision <= seen || replica.requests_after(kept.revision).is_none()) {
             let state = State::clone(&replica.view());
             *kept = spawn_blocking(move || Update::of_state(&state)).await.ok()?;

@@ -1,6 +1,6 @@
 //! Who leads, as far as this node knows.
 
-use crate::types::{Ballot, Seat};
+use crate::types::{Ballot, MemberInfo};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -15,7 +15,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lead {
     pub ballot: Ballot,
-    pub seat: Seat,
+    pub info: MemberInfo,
 }
 
 #[derive(Default)]

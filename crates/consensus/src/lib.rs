@@ -2,29 +2,29 @@
 //!
 //! A node with the ledger role runs a Raft member (`member`), which must first read its disk (`recovery`) and pass the
 //! restart rule (`restart`). Any other node applies a member's feed of committed requests (`feed`, `mirror`). Either way
-//! the state lands in `replica`, and the node reaches the leader through `client`. The leader's side is in `duties` and
-//! `seating`. Nodes that find their `history` of commits in `conflict` stop the cluster.
+//! the state lands in `replica`, and the node reaches the leader through `client`. The leader's side is in `leader` and
+//! `membership`. Nodes that find their `history` of commits in `conflict` stop the cluster.
 
 mod answers;
 mod client;
 mod conflict;
 mod disk;
-mod duties;
 mod feed;
 mod finder;
 mod folder;
 mod history;
+mod leader;
+mod local;
 mod log;
 mod log_file;
 mod machine;
 mod member;
+mod membership;
 mod mirror;
-mod post;
 mod recovery;
 mod relays;
 mod replica;
 mod restart;
-mod seating;
 mod transport;
 mod types;
 
@@ -33,7 +33,7 @@ pub use conflict::{Conflict, StoppedMember};
 pub use folder::{StartError, holds_ledger, mark_founder, trust_disk};
 
 use ledger::{NodeInfo, NodeName, Vitals};
-use post::{Phase, Post};
+use local::{LocalNode, Phase};
 use std::collections::BTreeSet;
 use std::{path::PathBuf, sync::Arc};
 
@@ -60,7 +60,7 @@ pub struct Member {
 /// Membership follows the ledger's own list of nodes: one that starts with the ledger role becomes a member, and
 /// [`ledger::Command::RemoveNode`] ends that.
 pub struct Consensus {
-    post: Arc<Post>,
+    local: Arc<LocalNode>,
     readers: client::Readers,
 }
 
@@ -70,7 +70,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     if founders.is_empty() {
         return Err(StartError::NoFounders);
     }
-    let post = Arc::new(Post {
+    let local = Arc::new(LocalNode {
         vitals: Vitals::new(node.name.clone()),
         replica: Arc::new(replica::Replica::new(node.roles.ledger)),
         leader: finder::Finder::default(),
@@ -81,17 +81,17 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         founders,
         peers,
     });
-    if post.node.roles.ledger {
-        post.start_member(folder::Folder::open(&dir)?, routes)?;
+    if local.node.roles.ledger {
+        local.start_member(folder::Folder::open(&dir)?, routes)?;
     }
-    feed::serve(post.clone(), routes);
-    let asked = post.clone();
-    routes.handle(move |question: duties::Question| {
-        let post = asked.clone();
-        async move { post.answer(question).await }
+    feed::serve(local.clone(), routes);
+    let asked = local.clone();
+    routes.handle(move |question: leader::Question| {
+        let local = asked.clone();
+        async move { local.answer(question).await }
     });
     let (readers, queue) = tokio::sync::mpsc::unbounded_channel();
-    let consensus = Arc::new(Consensus { post, readers });
+    let consensus = Arc::new(Consensus { local, readers });
     tokio::spawn(consensus.clone().confirm_reads(queue));
     tokio::spawn(consensus.clone().find_leader());
     tokio::spawn(consensus.clone().send_heartbeats());
@@ -103,22 +103,22 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
 impl Consensus {
     /// The leader, if one has answered this node lately.
     pub fn leader(&self) -> Option<NodeName> {
-        self.post.leader.current().map(|lead| lead.seat.name)
+        self.local.leader.current().map(|lead| lead.info.name)
     }
 
     /// Why this node confirms nothing, if nodes disagree on what was committed.
     pub fn conflict(&self) -> Option<&Conflict> {
-        self.post.alarm.get()
+        self.local.alarm.get()
     }
 
     /// The members according to this node's own log. Empty on a node without the ledger role.
     pub fn members(&self) -> Vec<Member> {
-        let Some(incumbent) = self.post.incumbent() else { return Vec::new() };
-        let membership = incumbent.standing().membership;
+        let Some(member) = self.local.member() else { return Vec::new() };
+        let membership = member.state().membership;
         let voters: BTreeSet<_> = membership.voter_ids().collect();
-        let member = |(id, seat): (_, &types::Seat)| Member {
-            name: seat.name.clone(),
-            address: seat.address.clone(),
+        let member = |(id, info): (_, &types::MemberInfo)| Member {
+            name: info.name.clone(),
+            address: info.address.clone(),
             voter: voters.contains(id),
         };
         let mut members: Vec<Member> = membership.nodes().map(member).collect();
@@ -128,13 +128,13 @@ impl Consensus {
 
     /// Where the other members may be found.
     fn member_addresses(&self) -> Vec<String> {
-        let view = self.post.replica.view();
+        let view = self.local.replica.view();
         let listed = view.nodes.iter().filter(|node| node.info.roles.ledger).map(|node| &node.info.address);
         let unlisted = |name| view.nodes.get(name).is_none() && !view.nodes.is_removed(name);
-        let founders = self.post.founders.iter().filter(|(name, _)| unlisted(name)).map(|(_, address)| address);
-        let leader = self.post.leader.newest();
+        let founders = self.local.founders.iter().filter(|(name, _)| unlisted(name)).map(|(_, address)| address);
+        let leader = self.local.leader.newest();
         let all: BTreeSet<&String> =
-            listed.chain(founders).chain(leader.iter().map(|lead| &lead.seat.address)).collect();
-        all.into_iter().filter(|&address| *address != self.post.node.address).cloned().collect()
+            listed.chain(founders).chain(leader.iter().map(|lead| &lead.info.address)).collect();
+        all.into_iter().filter(|&address| *address != self.local.node.address).cloned().collect()
     }
 }

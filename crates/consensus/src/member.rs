@@ -1,12 +1,12 @@
 //! The life of a member: open the disk, pass the restart rule, run Raft, and start over if the disk allows.
 
-use crate::answers::Hearing;
+use crate::answers::Answers;
 use crate::folder::{Folder, StartError};
+use crate::local::{LocalMember, LocalNode, Phase};
 use crate::machine::Machine;
-use crate::post::{Incumbent, Phase, Post};
 use crate::restart::{Announce, unused_term};
 use crate::types::{Raft, Vote};
-use crate::{recovery, seating, transport};
+use crate::{membership, recovery, transport};
 use openraft::SnapshotPolicy;
 use std::io::{self, ErrorKind};
 use std::{sync::Arc, time::Duration};
@@ -35,15 +35,15 @@ const COMMIT_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
 const PROBLEM_KEY: &str = "ledger";
 
-impl Post {
+impl LocalNode {
     pub fn start_member(self: &Arc<Self>, folder: Folder, routes: &mut net::Routes) -> Result<(), StartError> {
         if let Some(conflict) = folder.conflict()? {
             self.alarm.raise(conflict);
         }
         transport::serve(self, routes);
-        let post = self.clone();
+        let local = self.clone();
         routes.handle(move |announce: Announce| {
-            let addressee = post.addressee();
+            let addressee = local.addressee();
             async move { addressee?.answer(announce).await }
         });
         tokio::spawn(self.clone().supervise(folder));
@@ -58,8 +58,8 @@ impl Post {
         }
         let conflict = self.alarm.raised().await;
         self.vitals.set_problem(PROBLEM_KEY, Some("its ledger member has stopped at a conflict".into()));
-        if let Some(incumbent) = self.stop().await {
-            incumbent.log.save_history().await.ok();
+        if let Some(member) = self.stop().await {
+            member.log.save_history().await.ok();
         }
         // The log stays open, so that it cannot be kept or discarded under a running node.
         let _log = loop {
@@ -78,9 +78,9 @@ impl Post {
     async fn keep_running(self: &Arc<Self>, folder: &Folder) {
         loop {
             let Err(error) = self.run(folder).await;
-            let incumbent = self.stop().await;
+            let member = self.stop().await;
             tracing::error!(%error, "this node's ledger member has stopped");
-            let write_failure = incumbent.as_ref().and_then(|incumbent| incumbent.log.disk().failure());
+            let write_failure = member.as_ref().and_then(|member| member.log.disk().failure());
             let cause = write_failure.unwrap_or(&error);
             self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member has stopped: {}", cause.kind())));
             // After a failed sync, whatever it says, pages that were never written can read back as if they had been.
@@ -89,7 +89,7 @@ impl Post {
             if net::durable::is_failed_sync(cause) || (write_failure.is_some() && !is_lack_of_room) {
                 return;
             }
-            let snapshot = incumbent.map(|incumbent| incumbent.snapshot.clone());
+            let snapshot = member.map(|member| member.snapshot.clone());
             tokio::time::sleep(REOPEN_INTERVAL).await;
             // Every start costs the others a term, and Raft would stop again at the same snapshot.
             while let Some(snapshot) = &snapshot
@@ -100,48 +100,44 @@ impl Post {
         }
     }
 
-    async fn stop(&self) -> Option<Arc<Incumbent>> {
-        let incumbent = self.incumbent();
+    async fn stop(&self) -> Option<Arc<LocalMember>> {
+        let member = self.member();
         *self.phase.lock() = Phase::Failed;
-        if let Some(raft) = incumbent.as_ref().and_then(|incumbent| incumbent.raft.get()) {
+        if let Some(raft) = member.as_ref().and_then(|member| member.raft.get()) {
             raft.shutdown().await.ok();
         }
-        incumbent
+        member
     }
 
     async fn run(self: &Arc<Self>, folder: &Folder) -> io::Result<std::convert::Infallible> {
-        let (incumbent, machine) = self.open(folder).await?;
-        *self.phase.lock() = Phase::Open(incumbent.clone());
-        let mut hearing = Hearing::new(incumbent.standing());
-        let joining = |hearing: &Hearing| {
-            hearing.membership().get_node(&incumbent.id).is_none().then(|| "its ledger member is joining".to_owned())
+        let (member, machine) = self.open(folder).await?;
+        *self.phase.lock() = Phase::Open(member.clone());
+        let mut answers = Answers::new(member.state());
+        let joining = |answers: &Answers| {
+            answers.membership().get_node(&member.id).is_none().then(|| "its ledger member is joining".to_owned())
         };
-        self.vitals.set_problem(PROBLEM_KEY, joining(&hearing));
-        self.await_answers(folder, &incumbent, &mut hearing).await?;
-        let joining = joining(&hearing);
+        self.vitals.set_problem(PROBLEM_KEY, joining(&answers));
+        self.await_answers(folder, &member, &mut answers).await?;
+        let joining = joining(&answers);
         self.vitals.set_problem(PROBLEM_KEY, joining.clone());
-        *incumbent.floor.lock() = hearing.floor().unwrap_or_else(|| hearing.best_log().map(|(last, _)| last));
-        let highest = hearing.highest_ballot();
-        let ballot = if hearing.is_vouched_for() { highest } else { Vote::new(unused_term(highest.term), 0).leader_id };
+        *member.floor.lock() = answers.floor().unwrap_or_else(|| answers.best_log().map(|(last, _)| last));
+        let highest = answers.highest_ballot();
+        let ballot = if answers.is_vouched_for() { highest } else { Vote::new(unused_term(highest.term), 0).leader_id };
         // Saved as not yet won, or Raft would first sit out that leader's lease, which no read here relies on.
-        incumbent.log.amend(|header| header.vote = Vote { leader_id: ballot, committed: false }).await?;
+        member.log.amend(|header| header.vote = Vote { leader_id: ballot, committed: false }).await?;
 
-        let network = transport::Network { from: Arc::downgrade(&incumbent), peers: self.peers.clone() };
-        let raft = Raft::new(incumbent.id, raft_config(), network, incumbent.log.clone(), machine).await;
+        let network = transport::Network { from: Arc::downgrade(&member), peers: self.peers.clone() };
+        let raft = Raft::new(member.id, raft_config(), network, member.log.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;
-        incumbent.note_contact();
-        let raft = incumbent.raft.get_or_init(|| raft);
-        tracing::info!(
-            id = incumbent.id,
-            confirmed = hearing.floor().is_some(),
-            "this node's ledger member is running"
-        );
+        member.note_contact();
+        let raft = member.raft.get_or_init(|| raft);
+        tracing::info!(id = member.id, confirmed = answers.floor().is_some(), "this node's ledger member is running");
 
         let stand_when_fit = async {
-            self.catch_up(&incumbent, &mut hearing).await;
+            self.catch_up(&member, &mut answers).await;
             raft.runtime_config().elect(true);
             self.vitals.set_problem(PROBLEM_KEY, joining);
-            if raft.wait(None).metrics(seating::is_seated, "a seat").await.is_ok() {
+            if raft.wait(None).metrics(membership::has_joined, "joining").await.is_ok() {
                 self.vitals.set_problem(PROBLEM_KEY, None);
             }
             std::future::pending().await
@@ -149,59 +145,54 @@ impl Post {
         let save_commits = async {
             loop {
                 tokio::time::sleep(COMMIT_SAVE_INTERVAL).await;
-                incumbent.log.save_history().await?;
+                member.log.save_history().await?;
             }
         };
         tokio::select! {
             never = stand_when_fit => never,
             failed = save_commits => failed,
-            fatal = self.attend(&incumbent, raft) => Err(io::Error::other(fatal)),
-            error = incumbent.log.disk().failed() => Err(error),
+            fatal = self.follow_leadership(&member, raft) => Err(io::Error::other(fatal)),
+            error = member.log.disk().failed() => Err(error),
         }
     }
 
     /// Waits until the log has reached the floor, and lowers that if the member with the best log has gone.
-    async fn catch_up(&self, incumbent: &Arc<Incumbent>, hearing: &mut Hearing) {
+    async fn catch_up(&self, member: &Arc<LocalMember>, answers: &mut Answers) {
         let quiet_until = Instant::now() + QUIET_WAIT;
-        let is_above_floor = |hearing: &Hearing| {
-            let (best, mut floor) = (hearing.best_log(), incumbent.floor.lock());
+        let is_above_floor = |answers: &Answers| {
+            let (best, mut floor) = (answers.best_log(), member.floor.lock());
             // That member may have been the reason not to wait for the others, who may have its entries too.
-            if hearing.is_complete() || hearing.floor().is_none() {
-                *floor = hearing.floor().unwrap_or(best.map(|(last, _)| last)).min(*floor);
+            if answers.is_complete() || answers.floor().is_none() {
+                *floor = answers.floor().unwrap_or(best.map(|(last, _)| last)).min(*floor);
             }
-            if let Some((_, holder)) = best.filter(|_| Instant::now() > quiet_until && !incumbent.is_in_touch()) {
+            if let Some((_, holder)) = best.filter(|_| Instant::now() > quiet_until && !member.is_in_touch()) {
                 let problem = format!("its ledger member is waiting for entries that {holder} has");
                 self.vitals.set_problem(PROBLEM_KEY, Some(problem));
             }
-            incumbent.log.last() >= *floor
+            member.log.last() >= *floor
         };
-        incumbent.canvass(self, hearing, is_above_floor).await;
+        member.announce_until(self, answers, is_above_floor).await;
     }
 
-    async fn await_answers(
-        &self,
-        folder: &Folder,
-        incumbent: &Arc<Incumbent>,
-        hearing: &mut Hearing,
-    ) -> io::Result<()> {
+    async fn await_answers(&self, folder: &Folder, member: &Arc<LocalMember>, answers: &mut Answers) -> io::Result<()> {
         let quiet_until = Instant::now() + QUIET_WAIT;
         let mut next_warning = quiet_until;
-        let is_enough = |hearing: &Hearing| {
+        let is_enough = |answers: &Answers| {
             if Instant::now() > next_warning {
-                let silent = hearing.silent_voters().join(", ");
+                let silent = answers.silent_voters().join(", ");
                 tracing::warn!(silent, "the ledger waits for more members to confirm that this disk is not an old one");
                 self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member is waiting for {silent}")));
                 next_warning += QUIET_WAIT * 5;
             }
-            hearing.is_complete() || (Instant::now() > quiet_until && folder.is_trusted())
+            answers.is_complete() || (Instant::now() > quiet_until && folder.is_trusted())
         };
         tokio::select! {
-            () = incumbent.canvass(self, hearing, is_enough) => folder.unmark_trusted(),
-            error = incumbent.log.disk().failed() => Err(error),
+            () = member.announce_until(self, answers, is_enough) => folder.unmark_trusted(),
+            error = member.log.disk().failed() => Err(error),
         }
     }
 
-    async fn open(self: &Arc<Self>, folder: &Folder) -> io::Result<(Arc<Incumbent>, Machine)> {
+    async fn open(self: &Arc<Self>, folder: &Folder) -> io::Result<(Arc<LocalMember>, Machine)> {
         let (log, machine) = match recovery::open(folder, &self.node.name, &self.founders, &self.replica).await {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 tracing::error!(%error, "this node's ledger files are damaged; it will rejoin as an empty member");
@@ -211,7 +202,7 @@ impl Post {
         };
         log.amend(|header| header.starts.insert(rand::random())).await?;
         folder.unmark_founder()?;
-        Ok((Arc::new(Incumbent::new(log, machine.snapshot.clone(), self.alarm.clone())), machine))
+        Ok((Arc::new(LocalMember::new(log, machine.snapshot.clone(), self.alarm.clone())), machine))
     }
 }
 

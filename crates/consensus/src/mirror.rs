@@ -34,13 +34,13 @@ struct Mirror {
 
 /// Keeps the view fresh whenever Raft does not: always on a node without the ledger role.
 pub async fn run(consensus: Arc<Consensus>) {
-    let post = consensus.post.clone();
+    let local = consensus.local.clone();
     let mut mirror = Mirror { consensus, patience: PATIENCE, takes_referrals: true };
     loop {
         mirror.try_members().await;
         let latest = Instant::now() + LEADERLESS_INTERVAL;
         sleep(RETRY_INTERVAL).await;
-        while !post.leader.is_answering() && Instant::now() < latest {
+        while !local.leader.is_answering() && Instant::now() < latest {
             sleep(RETRY_INTERVAL / 4).await;
         }
     }
@@ -48,25 +48,25 @@ pub async fn run(consensus: Arc<Consensus>) {
 
 impl Mirror {
     fn is_needed(&self) -> bool {
-        let post = &self.consensus.post;
-        !post.node.roles.ledger || (post.is_left_out() && post.leader.is_answering())
+        let local = &self.consensus.local;
+        !local.node.roles.ledger || (local.is_left_out() && local.leader.is_answering())
     }
 
     /// Asks the members in turn, the leader last, until one has brought something and stopped.
     async fn try_members(&mut self) {
-        let post = self.consensus.post.clone();
-        let leader = post.leader.newest().map(|lead| lead.seat.address);
+        let local = self.consensus.local.clone();
+        let leader = local.leader.newest().map(|lead| lead.info.address);
         let mut members = self.consensus.member_addresses();
         members.shuffle(&mut rand::rng());
         members.sort_by_key(|address| Some(address) == leader.as_ref());
         for asks in [Asks::Follower, Asks::Member] {
             for member in &members {
-                let seen = post.replica.revision();
+                let seen = local.replica.revision();
                 while let Some(relay) = self.follow(member, asks).await {
                     self.takes_referrals = false;
                     self.follow(&relay, Asks::Relay).await;
                 }
-                if post.replica.revision() > seen {
+                if local.replica.revision() > seen {
                     return;
                 }
             }
@@ -80,11 +80,11 @@ impl Mirror {
     }
 
     async fn try_follow(&mut self, address: &str, asks: Asks) -> Result<Option<String>, Box<dyn Error + Send + Sync>> {
-        let post = self.consensus.post.clone();
-        let mut state = Versioned::from(State::clone(&post.replica.view()));
-        let own = self.takes_referrals.then(|| post.node.address.clone());
+        let local = self.consensus.local.clone();
+        let mut state = Versioned::from(State::clone(&local.replica.view()));
+        let own = self.takes_referrals.then(|| local.node.address.clone());
         let follow = Follow { seen: state.revision(), asks, address: own };
-        let mut pieces = post.peers.stream(address, &follow, 2 * MAX_PATIENCE);
+        let mut pieces = local.peers.stream(address, &follow, 2 * MAX_PATIENCE);
         let (began, mut whole, mut relay) = (Instant::now(), Vec::new(), None);
         while self.is_needed() {
             let next = timeout(self.patience, pieces.next()).await;
@@ -99,10 +99,10 @@ impl Mirror {
                 Ending::Referral => relay = Some(String::from_utf8(std::mem::take(&mut whole))?),
                 Ending::Requests => {
                     let requests = postcard::from_bytes(&std::mem::take(&mut whole))?;
-                    replica::advance(&post.replica, &mut state, requests).await?;
+                    replica::advance(&local.replica, &mut state, requests).await?;
                 }
                 Ending::Snapshot => {
-                    let (replica, whole) = (post.replica.clone(), std::mem::take(&mut whole));
+                    let (replica, whole) = (local.replica.clone(), std::mem::take(&mut whole));
                     let install = move || postcard::from_bytes(&whole).inspect(|state| replica.publish(state, &[]));
                     state = spawn_blocking(install).await??.into();
                 }

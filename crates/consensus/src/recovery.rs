@@ -2,8 +2,8 @@
 
 use crate::disk::{Disk, Header, Stored, Write};
 use crate::folder::{Folder, damage};
-use crate::types::{Entry, LogId, Membership, NOBODY, Seat, SeatId, Vote};
-use crate::{log::Log, machine::Machine, replica::Replica, seating};
+use crate::types::{Entry, LogId, MemberId, MemberInfo, Membership, NOBODY, Vote};
+use crate::{log::Log, machine::Machine, membership, replica::Replica};
 use ledger::NodeName;
 use openraft::EntryPayload;
 use openraft::storage::{RaftLogReader, RaftStateMachine};
@@ -67,18 +67,18 @@ fn read(
 
 /// Every founder writes the same first entry, so they may start in any order.
 fn first_entry(founders: &[(NodeName, String)]) -> Entry {
-    let seat = |(name, address): &(NodeName, String)| {
-        (founder_id(name), Seat { name: name.clone(), address: address.clone() })
+    let info = |(name, address): &(NodeName, String)| {
+        (founder_id(name), MemberInfo { name: name.clone(), address: address.clone() })
     };
-    let seats: BTreeMap<SeatId, Seat> = founders.iter().map(seat).collect();
-    let voters = seats.keys().copied().take(seating::MAX_VOTERS).collect();
-    let membership = Membership::new(vec![voters], seats).expect("every voter has a seat");
+    let nodes: BTreeMap<MemberId, MemberInfo> = founders.iter().map(info).collect();
+    let voters = nodes.keys().copied().take(membership::MAX_VOTERS).collect();
+    let membership = Membership::new(vec![voters], nodes).expect("every voter is listed");
     Entry { log_id: LogId::new(Vote::new(0, 0).leader_id, 0), payload: EntryPayload::Membership(membership) }
 }
 
-fn founder_id(name: &NodeName) -> SeatId {
+fn founder_id(name: &NodeName) -> MemberId {
     let hash = blake3::hash(name.as_str().as_bytes());
-    SeatId::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")).clamp(1, NOBODY - 1)
+    MemberId::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")).clamp(1, NOBODY - 1)
 }
 
 #[cfg(test)]

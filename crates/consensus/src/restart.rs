@@ -19,8 +19,8 @@
 //!
 //! `tests/model` checks the rule, and that each part is needed. `transport::tests` checks each part of this code.
 
-use crate::answers::{Hearing, Reply, Standing};
-use crate::post::{Incumbent, Phase, Post};
+use crate::answers::{Answers, MemberState, Reply};
+use crate::local::{LocalMember, LocalNode, Phase};
 use crate::transport::Declined;
 use crate::types::{LogId, NOBODY, Vote};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -65,27 +65,27 @@ pub fn unused_term(highest: u64) -> u64 {
 
 /// The call and its reply alike.
 #[derive(Serialize, Deserialize)]
-pub struct Announce(pub Starts, pub Standing);
+pub struct Announce(pub Starts, pub MemberState);
 
 impl net::Call for Announce {
     const NAME: &'static str = "ledger.announce";
     type Reply = Result<Self, Declined>;
 }
 
-impl Post {
+impl LocalNode {
     /// The member that calls from other members are for.
-    pub fn addressee(&self) -> Result<Arc<Incumbent>, Declined> {
+    pub fn addressee(&self) -> Result<Arc<LocalMember>, Declined> {
         self.alarm.check()?;
         match &*self.phase.lock() {
             Phase::Closed => Err(Declined::Opening),
-            Phase::Open(incumbent) => Ok(incumbent.clone()),
+            Phase::Open(member) => Ok(member.clone()),
             Phase::Failed => Err(Declined::Absent),
         }
     }
 }
 
-impl Incumbent {
-    pub fn standing(&self) -> Standing {
+impl LocalMember {
+    pub fn state(&self) -> MemberState {
         // These two first, so that the log which is read next is at least as new.
         let is_caught_up = self.raft.get().is_some_and(|raft| raft.runtime_config().is_elect_enabled());
         let committed = self.log.history();
@@ -96,7 +96,7 @@ impl Incumbent {
             Some((at, membership)) if Some(at) > snapshot.last_log_id => membership,
             _ => snapshot.last_membership.membership().clone(),
         };
-        Standing {
+        MemberState {
             id: header.id,
             name: header.name,
             vote: header.vote,
@@ -113,18 +113,18 @@ impl Incumbent {
     }
 
     /// Tells the node at `address` of the starts and commits known here, and learns of those known there.
-    pub async fn exchange(self: &Arc<Self>, peers: &net::Peers, address: &str) -> Result<Standing, Declined> {
+    pub async fn exchange(self: &Arc<Self>, peers: &net::Peers, address: &str) -> Result<MemberState, Declined> {
         let reply = peers.call(address, &self.announcement(), ANSWER_TIMEOUT).await.or(Err(Declined::Absent))?;
         self.take_in(reply.inspect_err(|declined| self.heed(declined))?).await
     }
 
     fn announcement(&self) -> Announce {
-        Announce(self.log.header().starts, self.standing())
+        Announce(self.log.header().starts, self.state())
     }
 
-    async fn take_in(self: &Arc<Self>, Announce(starts, standing): Announce) -> Result<Standing, Declined> {
-        self.compare(&standing.name, standing.committed.ids())?;
-        self.learn_to_the_end(starts).await.map(|()| standing).ok_or(Declined::Absent)
+    async fn take_in(self: &Arc<Self>, Announce(starts, state): Announce) -> Result<MemberState, Declined> {
+        self.compare(&state.name, state.committed.ids())?;
+        self.learn_to_the_end(starts).await.map(|()| state).ok_or(Declined::Absent)
     }
 
     /// Stops if another member has.
@@ -172,29 +172,29 @@ impl Incumbent {
     }
 
     /// Announces this start to every member over and over, until `is_done` is content with the answers.
-    pub async fn canvass(
+    pub async fn announce_until(
         self: &Arc<Self>,
-        post: &Post,
-        hearing: &mut Hearing,
-        mut is_done: impl FnMut(&Hearing) -> bool,
+        local: &LocalNode,
+        answers: &mut Answers,
+        mut is_done: impl FnMut(&Answers) -> bool,
     ) {
-        let (mut asked, mut asking) = (BTreeSet::from([post.node.address.clone()]), FuturesUnordered::new());
+        let (mut asked, mut asking) = (BTreeSet::from([local.node.address.clone()]), FuturesUnordered::new());
         let ask = |address: String, pause| async move {
             tokio::time::sleep(pause).await;
-            (self.exchange(&post.peers, &address).await, address)
+            (self.exchange(&local.peers, &address).await, address)
         };
-        while !is_done(hearing) {
-            let members = hearing.membership().nodes().map(|(_, seat)| &seat.address);
+        while !is_done(answers) {
+            let members = answers.membership().nodes().map(|(_, info)| &info.address);
             let unasked = members
-                .chain(&post.founder_addresses())
+                .chain(&local.founder_addresses())
                 .filter(|at| asked.insert(at.to_string()))
                 .cloned()
                 .collect::<Vec<_>>();
             asking.extend(unasked.into_iter().map(|address| ask(address, Duration::ZERO)));
             tokio::select! {
                 Some((answer, address)) = asking.next() => {
-                    hearing.note(&address, match answer {
-                        Ok(standing) => Reply::Answer(standing.into()),
+                    answers.note(&address, match answer {
+                        Ok(state) => Reply::Answer(state.into()),
                         Err(Declined::Opening) => Reply::Opening,
                         Err(_) => Reply::Silence,
                     });

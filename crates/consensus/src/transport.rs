@@ -1,8 +1,8 @@
 //! Raft's messages between members, and the checks that the restart rule puts in their way.
 
+use crate::local::{LocalMember, LocalNode};
 use crate::machine::{Contents, Snapshot, check_snapshot};
-use crate::post::{Incumbent, Post};
-use crate::types::{LogId, Raft, Seat, SeatId, Types, Vote};
+use crate::types::{LogId, MemberId, MemberInfo, Raft, Types, Vote};
 use crate::{conflict::Conflict, history::History};
 use bytes::Bytes;
 use ledger::NodeName;
@@ -35,7 +35,7 @@ pub fn timeout_for(bytes: usize) -> Duration {
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<M> {
-    to: SeatId,
+    to: MemberId,
     /// The digest of the starts that the sender knows of.
     starts: u64,
     message: M,
@@ -61,7 +61,7 @@ trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     fn deliver(
         self,
-        to: &Incumbent,
+        to: &LocalMember,
         raft: &Raft,
         body: net::Upload,
     ) -> impl Future<Output = Result<Self::Reply, Declined>> + Send;
@@ -90,11 +90,11 @@ impl Message for AppendEntriesRequest<Types> {
     const NAME: &'static str = "raft.append";
     type Reply = Result<Option<LogId>, Rejection>;
 
-    async fn deliver(self, to: &Incumbent, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
+    async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
         let ids = self.prev_log_id.into_iter().chain(self.entries.iter().map(|entry| entry.log_id));
         if let Some(id) = to.log.first_overruling(self.vote.leader_id, ids) {
-            let leader = to.standing().membership.get_node(&self.vote.leader_id.node_id).cloned();
-            return Err(to.conflict_with(leader.map_or("its leader".into(), |seat| seat.name), id).into());
+            let leader = to.state().membership.get_node(&self.vote.leader_id.node_id).cloned();
+            return Err(to.conflict_with(leader.map_or("its leader".into(), |info| info.name), id).into());
         }
         let result = raft.append_entries(self).await.or(Err(Declined::Absent))?;
         // Heartbeats go on while a disk hangs, but entries do not.
@@ -115,7 +115,7 @@ impl Message for Poll {
     const NAME: &'static str = "raft.vote";
     type Reply = VoteResponse<Types>;
 
-    async fn deliver(self, to: &Incumbent, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
+    async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
         if self.request.last_log_id < *to.floor.lock() {
             return Err(Declined::BelowFloor);
         }
@@ -128,7 +128,7 @@ impl Message for TransferLeaderRequest<Types> {
     const NAME: &'static str = "raft.transfer";
     type Reply = TransferLeaderResponse<Types>;
 
-    async fn deliver(self, to: &Incumbent, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
+    async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
         if !raft.runtime_config().is_elect_enabled() && *self.to_node_id() == to.id {
             return Err(Declined::BelowFloor);
         }
@@ -148,7 +148,7 @@ impl Message for Install {
     const NAME: &'static str = "raft.snapshot";
     type Reply = SnapshotResponse<Types>;
 
-    async fn deliver(self, to: &Incumbent, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Declined> {
+    async fn deliver(self, to: &LocalMember, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Declined> {
         let bytes = body.fill(Vec::new(), body.bytes_left() as usize).await.or(Err(Declined::Absent))?;
         let checked = spawn_blocking(move || check_snapshot(bytes.into())).await;
         let Ok(Ok(snapshot)) = checked else { return Err(Declined::Absent) };
@@ -161,16 +161,16 @@ impl Message for Install {
     }
 }
 
-pub fn serve(post: &Arc<Post>, routes: &mut net::Routes) {
-    route::<AppendEntriesRequest<Types>>(post.clone(), routes);
-    route::<Poll>(post.clone(), routes);
-    route::<TransferLeaderRequest<Types>>(post.clone(), routes);
-    route::<Install>(post.clone(), routes);
+pub fn serve(local: &Arc<LocalNode>, routes: &mut net::Routes) {
+    route::<AppendEntriesRequest<Types>>(local.clone(), routes);
+    route::<Poll>(local.clone(), routes);
+    route::<TransferLeaderRequest<Types>>(local.clone(), routes);
+    route::<Install>(local.clone(), routes);
 }
 
-fn route<M: Message>(post: Arc<Post>, routes: &mut net::Routes) {
+fn route<M: Message>(local: Arc<LocalNode>, routes: &mut net::Routes) {
     routes.handle_upload(move |envelope: Envelope<M>, body| {
-        let addressee = post.addressee();
+        let addressee = local.addressee();
         async move {
             let to = addressee?;
             let raft = to.raft.get().filter(|_| to.id == envelope.to).ok_or(Declined::Absent)?;
@@ -187,33 +187,33 @@ fn route<M: Message>(post: Arc<Post>, routes: &mut net::Routes) {
 /// Makes a [`Link`] for each member that Raft talks to.
 #[derive(Clone)]
 pub struct Network {
-    pub from: Weak<Incumbent>,
+    pub from: Weak<LocalMember>,
     pub peers: net::Peers,
 }
 
 pub struct Link {
     network: Network,
-    to: SeatId,
+    to: MemberId,
     address: String,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
-    async fn new_client(&mut self, to: SeatId, seat: &Seat) -> Link {
-        Link { network: self.clone(), to, address: seat.address.clone() }
+    async fn new_client(&mut self, to: MemberId, info: &MemberInfo) -> Link {
+        Link { network: self.clone(), to, address: info.address.clone() }
     }
 }
 
 impl Link {
-    fn from(&self) -> Result<Arc<Incumbent>, Unreachable<Types>> {
+    fn from(&self) -> Result<Arc<LocalMember>, Unreachable<Types>> {
         self.network.from.upgrade().ok_or_else(|| Unreachable::new(&Declined::Absent))
     }
 
     /// Sends the newest snapshot, which may be newer than Raft asked for.
     async fn send_snapshot(&self, vote: Vote) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let from = self.from()?;
-        if from.exchange(&self.network.peers, &self.address).await.ok().is_none_or(|standing| standing.id != self.to) {
+        if from.exchange(&self.network.peers, &self.address).await.ok().is_none_or(|state| state.id != self.to) {
             return Err(Unreachable::new(&Declined::Absent));
         }
         let file = from.snapshot.clone();

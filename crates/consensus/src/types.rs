@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// Names one log. A node that loses its log takes a new ID, so nobody counts on what the old one promised.
-pub type SeatId = u64;
+pub type MemberId = u64;
 
 /// No member has this ID, and a ballot under it outranks every other of its term.
-pub const NOBODY: SeatId = SeatId::MAX;
+pub const NOBODY: MemberId = MemberId::MAX;
 
 /// Where a member's log lives.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct MemberInfo {
     pub name: NodeName,
     pub address: String,
 }
@@ -32,7 +32,7 @@ impl fmt::Display for Encoded {
 /// A request's result, and a revision that includes the request.
 pub type Applied = (Result<Outcome, Refusal>, Revision);
 
-openraft::declare_raft_types!(pub Types: D = Encoded, R = Option<Applied>, NodeId = SeatId, Node = Seat);
+openraft::declare_raft_types!(pub Types: D = Encoded, R = Option<Applied>, NodeId = MemberId, Node = MemberInfo);
 
 pub type Raft = openraft::Raft<Types, crate::machine::Machine>;
 pub type Entry = alias::EntryOf<Types>;
@@ -40,5 +40,5 @@ pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type Ballot = alias::LeaderIdOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
-pub type Membership = openraft::Membership<SeatId, Seat>;
+pub type Membership = openraft::Membership<MemberId, MemberInfo>;
 pub type Metrics = openraft::RaftMetrics<Types>;

@@ -89,7 +89,7 @@ async fn a_folder_with_no_history_begins_it_from_its_snapshot() {
     assert_eq!(open(&dir).0.history().ids(), [entries[0].log_id, entries[1].log_id]);
 }
 
-impl Default for Seat {
+impl Default for MemberInfo {
     fn default() -> Self {
         Self { name: "n".into(), address: String::new() }
     }

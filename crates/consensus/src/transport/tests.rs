@@ -2,7 +2,7 @@
 //! the parts only when a message is delayed across a restart.
 
 use super::*;
-use crate::answers::Standing;
+use crate::answers::MemberState;
 use crate::restart::{Announce, Starts};
 use crate::types::Entry;
 use crate::{Config, Consensus};
@@ -18,10 +18,10 @@ const TERM: u64 = 9;
 const LAST_INDEX: u64 = 100;
 
 struct Scene {
-    member: Arc<Incumbent>,
+    member: Arc<LocalMember>,
     consensus: Arc<Consensus>,
     /// The IDs of the members that the test plays.
-    others: Vec<SeatId>,
+    others: Vec<MemberId>,
     _dir: tempfile::TempDir,
 }
 
@@ -37,11 +37,11 @@ async fn eventually<T>(mut poll: impl FnMut() -> Option<T>) -> T {
     timeout(DEADLINE, polling).await.expect("it never happened")
 }
 
-fn log_id(leader: SeatId, index: u64) -> LogId {
+fn log_id(leader: MemberId, index: u64) -> LogId {
     LogId::new(Vote::new(TERM, leader).leader_id, index)
 }
 
-fn heartbeat(term: u64, leader: SeatId) -> AppendEntriesRequest<Types> {
+fn heartbeat(term: u64, leader: MemberId) -> AppendEntriesRequest<Types> {
     let vote = Vote::new_committed(term, leader);
     AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None }
 }
@@ -67,16 +67,16 @@ impl Scene {
         let config = Config { dir: dir.path().into(), node, founders: founders.clone() };
         let consensus = crate::start(config, peers, &mut routes).unwrap();
         routes.serve(listeners.remove(0), &credentials).unwrap();
-        let member = eventually(|| consensus.post.incumbent()).await;
+        let member = eventually(|| consensus.local.member()).await;
 
-        let membership = member.standing().membership;
-        let id_of = |name| *membership.nodes().find(|(_, seat)| seat.name == name).unwrap().0;
-        let others: Vec<SeatId> = founders[1..].iter().map(|(name, _)| id_of(name.clone())).collect();
+        let membership = member.state().membership;
+        let id_of = |name| *membership.nodes().find(|(_, info)| info.name == name).unwrap().0;
+        let others: Vec<MemberId> = founders[1..].iter().map(|(name, _)| id_of(name.clone())).collect();
         for ((listener, (name, _)), &id) in listeners.into_iter().zip(&founders[1..]).zip(&others) {
             let (vote, last) = (Vote::new_committed(TERM, others[0]), Some(log_id(others[0], LAST_INDEX)));
-            let standing = Standing { id, name: name.clone(), vote, last, is_caught_up, ..member.standing() };
+            let state = MemberState { id, name: name.clone(), vote, last, is_caught_up, ..member.state() };
             let mut routes = net::Routes::default();
-            routes.handle(move |Announce(starts, _)| std::future::ready(Ok(Announce(starts, standing.clone()))));
+            routes.handle(move |Announce(starts, _)| std::future::ready(Ok(Announce(starts, state.clone()))));
             routes.serve(listener, &credentials).unwrap();
         }
         eventually(|| member.raft.get().map(drop)).await;
@@ -88,8 +88,8 @@ impl Scene {
     }
 
     async fn call<C: net::Call>(&self, call: &C) -> C::Reply {
-        let post = &self.consensus.post;
-        post.peers.call(&post.node.address, call, DEADLINE).await.unwrap()
+        let local = &self.consensus.local;
+        local.peers.call(&local.node.address, call, DEADLINE).await.unwrap()
     }
 
     /// Sends a message from a member that knows of `starts`.
@@ -97,11 +97,11 @@ impl Scene {
         self.call(&Envelope { to: self.member.id, starts: starts.digest(), message }).await
     }
 
-    async fn announce_a_start(&self) -> (Starts, Standing) {
+    async fn announce_a_start(&self) -> (Starts, MemberState) {
         let mut starts = Starts::default();
         starts.insert(rand::random());
-        let Announce(starts, standing) = self.call(&Announce(starts, self.member.standing())).await.unwrap();
-        (starts, standing)
+        let Announce(starts, state) = self.call(&Announce(starts, self.member.state())).await.unwrap();
+        (starts, state)
     }
 }
 
@@ -118,9 +118,9 @@ async fn a_leader_that_has_not_heard_of_a_restart_is_refused() {
 #[tokio::test]
 async fn a_leader_gives_up_its_ballot_before_it_answers_an_announcement() {
     let scene = Scene::with_members(1).await;
-    let lead = eventually(|| scene.consensus.post.leader.newest()).await;
-    let (_, standing) = scene.announce_a_start().await;
-    assert!(standing.vote.leader_id > lead.ballot);
+    let lead = eventually(|| scene.consensus.local.leader.newest()).await;
+    let (_, state) = scene.announce_a_start().await;
+    assert!(state.vote.leader_id > lead.ballot);
 }
 
 #[tokio::test]
@@ -145,7 +145,7 @@ async fn a_restarted_member_backs_no_candidate_that_is_behind_the_others() {
 #[tokio::test]
 async fn a_member_that_nobody_vouches_for_never_starts_in_the_same_term_twice() {
     let (one, other) = tokio::join!(Scene::new(3, false), Scene::new(3, false));
-    let terms = [one, other].map(|scene| scene.member.standing().vote.leader_id.term);
+    let terms = [one, other].map(|scene| scene.member.state().vote.leader_id.term);
     assert!(terms[0] != terms[1] && terms.iter().all(|&term| term > TERM), "{terms:?}");
 }
 
@@ -188,10 +188,10 @@ async fn a_deposed_leader_s_entries_raise_no_alarm() {
 #[tokio::test]
 async fn a_leader_finishes_learning_of_a_start_after_its_announcer_hangs_up() {
     let scene = Scene::with_members(1).await;
-    let lead = eventually(|| scene.consensus.post.leader.newest()).await;
+    let lead = eventually(|| scene.consensus.local.leader.newest()).await;
     let mut starts = scene.starts();
     starts.insert(rand::random());
-    assert!(scene.member.answer(Announce(starts.clone(), scene.member.standing())).now_or_never().is_none());
+    assert!(scene.member.answer(Announce(starts.clone(), scene.member.state())).now_or_never().is_none());
     eventually(|| (scene.starts().digest() == starts.digest()).then_some(())).await;
-    eventually(|| scene.consensus.post.leader.newest().filter(|next| next.ballot > lead.ballot)).await;
+    eventually(|| scene.consensus.local.leader.newest().filter(|next| next.ballot > lead.ballot)).await;
 }

@@ -192,7 +192,7 @@ impl Cluster {
         eventually("a leader", || self.up().into_iter().find(leads))
     }
 
-    fn is_seated(&self, n: usize) -> bool {
+    fn has_joined(&self, n: usize) -> bool {
         self.node(n).ledger.vitals().heartbeat(Revision(0)).problems.is_empty()
     }
 
@@ -201,7 +201,9 @@ impl Cluster {
     pub fn await_voters(&self, n: usize, voters: &[usize]) {
         let wanted: Vec<_> = voters.iter().map(|&voter| (self.name(voter), true)).collect();
         let members = || self.node(n).ledger.members().into_iter().map(|member| (member.name, member.voter));
-        eventually("the expected voters", || (members().eq(wanted.iter().cloned()) && self.is_seated(n)).then_some(()));
+        eventually("the expected voters", || {
+            (members().eq(wanted.iter().cloned()) && self.has_joined(n)).then_some(())
+        });
     }
 
     /// Waits until Raft itself has brought node `n` a write, and its log lists every member as a voter.
@@ -212,7 +214,7 @@ impl Cluster {
             || std::fs::read(&log).unwrap_or_default().windows(mark.len()).any(|bytes| bytes == mark.as_bytes());
         eventually("the write is in its log", || is_logged().then_some(()));
         let is_voter = || self.node(n).ledger.members().iter().all(|member| member.voter);
-        eventually("its seat", || (is_voter() && self.is_seated(n)).then_some(()));
+        eventually("it to join", || (is_voter() && self.has_joined(n)).then_some(()));
     }
 
     /// Commits a new mark through node `n`. Every one that is acknowledged must be in every later confirmed view.

@@ -6,7 +6,7 @@ use protocol::{Answers, Part, Protocol, Step, World};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const NOTHING_LOST: &str = "no acknowledged entry is lost";
-const HEIRS_COMPLETE: &str = "whoever could win the next election holds every acknowledged entry";
+const LEADER_COMPLETENESS: &str = "whoever could win the next election holds every acknowledged entry";
 const EPOCHS_UNIQUE: &str = "no epoch is granted twice";
 const STORED_ONCE: &str = "the range is committed at most once";
 const CAN_ELECT: &str = "with any one of five dead, the others can elect a leader";
@@ -41,7 +41,7 @@ impl Model for Protocol {
             found,
             Property::always(NO_FALSE_ALARM, |_, world: &World| !world.has_stopped),
             Property::always(NOTHING_LOST, |_, world: &World| !world.lost_an_entry),
-            Property::always(HEIRS_COMPLETE, |_, world: &World| world.electable_members_are_complete()),
+            Property::always(LEADER_COMPLETENESS, |_, world: &World| world.electable_members_are_complete()),
             Property::always(EPOCHS_UNIQUE, |_, world: &World| !world.granted_an_epoch_twice),
             Property::always(STORED_ONCE, |_, world: &World| world.commits <= 1),
         ];
@@ -149,8 +149,8 @@ fn larger_bounds_with_several_bad_disks() {
 #[test]
 fn two_bad_disks_are_too_many_if_members_may_be_late() {
     let checker = Protocol { bad_disks: 2, ..THREE_ALL_RESTARTING }.checker();
-    let checker = checker.finish_when(HasDiscoveries::AnyOf([HEIRS_COMPLETE].into())).spawn_bfs().join();
-    checker.assert_any_discovery(HEIRS_COMPLETE);
+    let checker = checker.finish_when(HasDiscoveries::AnyOf([LEADER_COMPLETENESS].into())).spawn_bfs().join();
+    checker.assert_any_discovery(LEADER_COMPLETENESS);
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn a_leader_that_learns_of_a_restart_must_resign() {
 
 #[test]
 fn the_highest_vote_must_be_adopted() {
-    breaks(FIVE, Part::AdoptTheVote, HEIRS_COMPLETE);
+    breaks(FIVE, Part::AdoptTheVote, LEADER_COMPLETENESS);
 }
 
 #[test]
@@ -186,9 +186,9 @@ fn a_floor_that_is_never_lowered_blocks_elections() {
 
 #[test]
 fn with_two_bad_disks_the_last_voter_must_be_awaited_and_the_best_log_taken() {
-    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::Grace, HEIRS_COMPLETE);
-    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::BestLog, HEIRS_COMPLETE);
-    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::GraceBeforeLowering, HEIRS_COMPLETE);
+    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::Grace, LEADER_COMPLETENESS);
+    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::BestLog, LEADER_COMPLETENESS);
+    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::GraceBeforeLowering, LEADER_COMPLETENESS);
 }
 
 #[test]

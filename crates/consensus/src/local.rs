@@ -1,8 +1,8 @@
-//! What the parts of this crate share: one [`Post`] for the node, and an [`Incumbent`] for each start of its member.
+//! What the parts of this crate share: one [`LocalNode`] for the node, and a [`LocalMember`] for each start of its member.
 
 use crate::conflict::Alarm;
-use crate::types::{LogId, Raft, SeatId};
-use crate::{duties::Office, finder::Finder, log::Log, machine::SnapshotFile, replica::Replica};
+use crate::types::{LogId, MemberId, Raft};
+use crate::{finder::Finder, leader::LeaderState, log::Log, machine::SnapshotFile, replica::Replica};
 use ledger::{NodeInfo, NodeName, Vitals};
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 /// Silence of the leader after which a member may be behind, and stops feeding mirrors.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(600);
 
-pub struct Post {
+pub struct LocalNode {
     pub node: NodeInfo,
     pub founders: Vec<(NodeName, String)>,
     pub peers: net::Peers,
@@ -28,25 +28,25 @@ pub struct Post {
 pub enum Phase {
     /// The disk is being read, or the node lacks the ledger role.
     Closed,
-    Open(Arc<Incumbent>),
+    Open(Arc<LocalMember>),
     Failed,
 }
 
 /// One start of this node's member.
-pub struct Incumbent {
-    pub id: SeatId,
+pub struct LocalMember {
+    pub id: MemberId,
     pub log: Log,
     pub snapshot: Arc<SnapshotFile>,
     /// Set once enough members have answered.
     pub raft: OnceLock<Raft>,
     pub floor: Mutex<Option<LogId>>,
     pub learning: tokio::sync::Mutex<()>,
-    pub office: Office,
+    pub leader_state: Mutex<Option<LeaderState>>,
     pub alarm: Alarm,
     contact: Mutex<Instant>,
 }
 
-impl Incumbent {
+impl LocalMember {
     pub fn new(log: Log, snapshot: Arc<SnapshotFile>, alarm: Alarm) -> Self {
         Self {
             id: log.header().id,
@@ -55,7 +55,7 @@ impl Incumbent {
             raft: OnceLock::new(),
             floor: Mutex::default(),
             learning: Default::default(),
-            office: Office::default(),
+            leader_state: Mutex::default(),
             alarm,
             contact: Mutex::new(Instant::now()),
         }
@@ -70,9 +70,9 @@ impl Incumbent {
     }
 }
 
-impl Post {
-    pub fn incumbent(&self) -> Option<Arc<Incumbent>> {
-        if let Phase::Open(incumbent) = &*self.phase.lock() { Some(incumbent.clone()) } else { None }
+impl LocalNode {
+    pub fn member(&self) -> Option<Arc<LocalMember>> {
+        if let Phase::Open(member) = &*self.phase.lock() { Some(member.clone()) } else { None }
     }
 
     pub fn witness(&self, committed: Option<LogId>) {
@@ -86,14 +86,14 @@ impl Post {
 
     /// Whether Raft is keeping this node's view fresh.
     pub fn is_in_touch(&self) -> bool {
-        self.incumbent().is_some_and(|incumbent| incumbent.is_in_touch())
+        self.member().is_some_and(|member| member.is_in_touch())
     }
 
     /// Whether Raft should be keeping this node's view fresh by now, and is not.
     pub fn is_left_out(&self) -> bool {
         match &*self.phase.lock() {
             Phase::Closed => false,
-            Phase::Open(incumbent) => incumbent.contact.lock().elapsed() >= CONTACT_TIMEOUT,
+            Phase::Open(member) => member.contact.lock().elapsed() >= CONTACT_TIMEOUT,
             Phase::Failed => true,
         }
     }

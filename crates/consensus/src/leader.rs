@@ -1,13 +1,12 @@
 //! What a member does while it leads: take requests, confirm reads, hear heartbeats and act on them.
 
-use crate::post::{Incumbent, Post};
-use crate::seating::{self, Claims};
-use crate::types::{Applied, Ballot, Encoded, LogId, Metrics, Raft, SeatId, Types};
+use crate::local::{LocalMember, LocalNode};
+use crate::membership::{self, Claims};
+use crate::types::{Applied, Ballot, Encoded, LogId, MemberId, Metrics, Raft, Types};
 use crate::{conflict::Conflict, finder::Lead};
 use ledger::{Command, HEARTBEAT_INTERVAL, Heartbeat, NodeName, Overseer, Request, Revision};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, errors::Fatal};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -31,7 +30,7 @@ pub enum Ask {
     /// For a revision that includes everything committed so far.
     Read,
     /// With the ID of the sender's member, if it has one.
-    Beat(Heartbeat, Option<SeatId>),
+    Beat(Heartbeat, Option<MemberId>),
     WhoLeads,
 }
 
@@ -57,10 +56,7 @@ impl net::Call for Question {
 }
 
 /// What a leader has heard since it took over from another.
-#[derive(Default)]
-pub struct Office(Mutex<Option<Tenure>>);
-
-struct Tenure {
+pub struct LeaderState {
     began: Instant,
     overseer: Overseer,
     /// When each node was last heard.
@@ -68,82 +64,82 @@ struct Tenure {
     claims: Claims,
 }
 
-impl Post {
+impl LocalNode {
     pub async fn answer(&self, Question { ask, from, committed }: Question) -> <Question as net::Call>::Reply {
         self.alarm.check()?;
         let elsewhere = || Answer::Elsewhere(self.leader.newest());
-        let Some(incumbent) = self.incumbent() else { return Ok((elsewhere(), None)) };
-        incumbent.compare(&from, committed.as_slice())?;
-        let answer = self.answer_as_leader(&incumbent, ask).await.unwrap_or_else(elsewhere);
+        let Some(member) = self.member() else { return Ok((elsewhere(), None)) };
+        member.compare(&from, committed.as_slice())?;
+        let answer = self.answer_as_leader(&member, ask).await.unwrap_or_else(elsewhere);
         // A leader that a quorum confirms has everything that was committed before.
-        let is_behind = || incumbent.log.committed() < committed;
+        let is_behind = || member.log.committed() < committed;
         if let Some(id) = committed.filter(|_| is_behind())
-            && (matches!(answer, Answer::Read(_)) || self.answer_as_leader(&incumbent, Ask::Read).await.is_some())
+            && (matches!(answer, Answer::Read(_)) || self.answer_as_leader(&member, Ask::Read).await.is_some())
             && is_behind()
         {
-            return Err(incumbent.conflict_with(from, id));
+            return Err(member.conflict_with(from, id));
         }
         // The caller will forget its own in favour of this one, so it is compared with what was committed meanwhile too.
-        let own = incumbent.log.committed();
-        incumbent.compare(&from, committed.as_slice()).map(|()| (answer, own))
+        let own = member.log.committed();
+        member.compare(&from, committed.as_slice()).map(|()| (answer, own))
     }
 
-    async fn answer_as_leader(&self, incumbent: &Incumbent, ask: Ask) -> Option<Answer> {
-        let raft = incumbent.raft.get()?;
+    async fn answer_as_leader(&self, member: &LocalMember, ask: Ask) -> Option<Answer> {
+        let raft = member.raft.get()?;
         match ask {
             Ask::Submit(request) => raft.client_write(request).await.ok()?.data.map(Answer::Applied),
             Ask::Read => {
                 raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
                 Some(Answer::Read(self.replica.revision()))
             }
-            Ask::Beat(heartbeat, seat) => {
-                let mut tenure = incumbent.office.0.lock();
-                let tenure = tenure.as_mut()?;
-                tenure.heard.insert(heartbeat.node.clone(), Instant::now());
-                tenure.claims.extend(seat.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
-                tenure.overseer.hear(heartbeat, tenure.began.elapsed());
-                incumbent.is_in_touch().then_some(Answer::Heard)
+            Ask::Beat(heartbeat, id) => {
+                let mut leading = member.leader_state.lock();
+                let leading = leading.as_mut()?;
+                leading.heard.insert(heartbeat.node.clone(), Instant::now());
+                leading.claims.extend(id.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
+                leading.overseer.hear(heartbeat, leading.began.elapsed());
+                member.is_in_touch().then_some(Answer::Heard)
             }
             Ask::WhoLeads => None,
         }
     }
 
     /// Follows Raft's changes of leader, and does the leader's work when it falls to this member, until Raft stops.
-    pub async fn attend(&self, incumbent: &Arc<Incumbent>, raft: &Raft) -> Fatal<Types> {
+    pub async fn follow_leadership(&self, member: &Arc<LocalMember>, raft: &Raft) -> Fatal<Types> {
         loop {
             let lead = lead_in(&raft.metrics().borrow_watched());
-            let is_mine = lead.as_ref().is_some_and(|lead| lead.ballot.node_id == incumbent.id);
+            let is_mine = lead.as_ref().is_some_and(|lead| lead.ballot.node_id == member.id);
             if let Some(lead) = &lead {
                 // Kept on re-election, or a member in a crash loop would keep resetting every timeout.
-                let mut tenure = incumbent.office.0.lock();
-                *tenure = is_mine.then(|| tenure.take().unwrap_or_else(|| self.begin_tenure()));
+                let mut leading = member.leader_state.lock();
+                *leading = is_mine.then(|| leading.take().unwrap_or_else(|| self.new_leader_state()));
                 self.leader.note(lead.clone());
             }
             if is_mine {
-                incumbent.note_contact();
+                member.note_contact();
             }
             let ballot = lead.as_ref().map(|lead| lead.ballot);
             tokio::select! {
                 changed = until_changed(raft, &lead) => if let Err(fatal) = changed { return fatal },
-                () = self.lead(incumbent, raft, ballot), if is_mine => {}
+                () = self.lead(member, raft, ballot), if is_mine => {}
             }
         }
     }
 
-    fn begin_tenure(&self) -> Tenure {
+    fn new_leader_state(&self) -> LeaderState {
         let mut overseer = Overseer::new(Duration::ZERO);
         if let Some(predecessor) = self.leader.newest() {
-            overseer.suspect(predecessor.seat.name);
+            overseer.suspect(predecessor.info.name);
         }
-        Tenure { began: Instant::now(), overseer, heard: BTreeMap::new(), claims: Claims::new() }
+        LeaderState { began: Instant::now(), overseer, heard: BTreeMap::new(), claims: Claims::new() }
     }
 
-    async fn lead(&self, incumbent: &Incumbent, raft: &Raft, ballot: Option<Ballot>) {
+    async fn lead(&self, member: &LocalMember, raft: &Raft, ballot: Option<Ballot>) {
         tracing::info!(term = ballot.map(|ballot| ballot.term), "this node leads the ledger");
         let mut ticks = tokio::time::interval(HEARTBEAT_INTERVAL / 2);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut awake_since, mut last_tick) = (Instant::now(), Instant::now());
-        let mut reseating = tokio::task::JoinSet::new();
+        let mut changes = tokio::task::JoinSet::new();
         loop {
             ticks.tick().await;
             if std::mem::replace(&mut last_tick, Instant::now()).elapsed() > DEAF_AFTER / 2 {
@@ -155,31 +151,32 @@ impl Post {
             let metrics = raft.metrics().borrow_watched().clone();
             let unanswered = metrics.last_quorum_acked.map_or(Duration::MAX, |at| at.into_inner().elapsed());
             if is_current || unanswered < HEARTBEAT_INTERVAL {
-                incumbent.note_contact();
+                member.note_contact();
             } else if unanswered.min(awake_since.elapsed()) > UNANSWERED_AFTER {
                 tracing::warn!("most of the ledger's members do not answer this leader, so it resigns");
-                incumbent.resign().await.ok();
+                member.resign().await.ok();
             }
             let (commands, change) = {
-                let mut tenure = incumbent.office.0.lock();
-                let Some(tenure) = tenure.as_mut() else { return };
-                if awake_since.elapsed() > DEAF_AFTER && !tenure.hears_a_quorum(&metrics) {
+                let mut leading = member.leader_state.lock();
+                let Some(leading) = leading.as_mut() else { return };
+                if awake_since.elapsed() > DEAF_AFTER && !leading.hears_a_quorum(&metrics) {
                     awake_since = Instant::now();
-                    reseating.spawn(hand_over(raft.clone(), metrics));
+                    changes.spawn(hand_over(raft.clone(), metrics));
                     continue;
                 }
                 if !is_current {
                     continue;
                 }
                 let state = self.replica.view();
-                let change = seating::next_change(&metrics, &state.nodes, &tenure.claims, |name| tenure.hears(name));
-                (tenure.overseer.decide(&state, tenure.began.elapsed()), change)
+                let change =
+                    membership::next_change(&metrics, &state.nodes, &leading.claims, |name| leading.hears(name));
+                (leading.overseer.decide(&state, leading.began.elapsed()), change)
             };
-            while reseating.try_join_next().is_some() {}
-            if let Some(change) = change.filter(|_| reseating.is_empty()) {
+            while changes.try_join_next().is_some() {}
+            if let Some(change) = change.filter(|_| changes.is_empty()) {
                 tracing::info!(?change, "changing the ledger's members");
                 let raft = raft.clone();
-                reseating.spawn(async move { drop(raft.change_membership(change, true).await) });
+                changes.spawn(async move { drop(raft.change_membership(change, true).await) });
             }
             let proposals = commands.into_iter().map(|command| raft.client_write(encode(command)));
             timeout(PROPOSAL_TIMEOUT, futures::future::join_all(proposals)).await.ok();
@@ -187,7 +184,7 @@ impl Post {
     }
 }
 
-impl Tenure {
+impl LeaderState {
     fn hears(&self, name: &NodeName) -> bool {
         self.heard.get(name).is_some_and(|at| at.elapsed() < DEAF_AFTER)
     }
@@ -195,8 +192,8 @@ impl Tenure {
     fn hears_a_quorum(&self, metrics: &Metrics) -> bool {
         let membership = metrics.membership_config.membership();
         let is_heard =
-            |id: &SeatId| *id == metrics.id || membership.get_node(id).is_some_and(|seat| self.hears(&seat.name));
-        membership.get_joint_config().iter().all(|voters| seating::is_majority(voters, is_heard))
+            |id: &MemberId| *id == metrics.id || membership.get_node(id).is_some_and(|info| self.hears(&info.name));
+        membership.get_joint_config().iter().all(|voters| membership::is_majority(voters, is_heard))
     }
 }
 
@@ -205,15 +202,15 @@ async fn hand_over(raft: Raft, metrics: Metrics) {
     let acks = metrics.heartbeat.unwrap_or_default();
     let others = metrics.membership_config.voter_ids().filter(|&id| id != metrics.id);
     let latest = others.filter_map(|id| Some(((*acks.get(&id)?)?.into_inner(), id))).max();
-    if let Some((_, heir)) = latest.filter(|(at, _)| at.elapsed() < DEAF_AFTER / 2) {
+    if let Some((_, successor)) = latest.filter(|(at, _)| at.elapsed() < DEAF_AFTER / 2) {
         tracing::warn!("most of the ledger's members cannot reach this leader, so it hands over");
-        raft.trigger().transfer_leader(heir).await.ok();
+        raft.trigger().transfer_leader(successor).await.ok();
     }
 }
 
 fn lead_in(metrics: &Metrics) -> Option<Lead> {
-    let seat = metrics.membership_config.get_node(&metrics.current_leader?)?.clone();
-    Some(Lead { ballot: metrics.vote.leader_id, seat })
+    let info = metrics.membership_config.get_node(&metrics.current_leader?)?.clone();
+    Some(Lead { ballot: metrics.vote.leader_id, info })
 }
 
 async fn until_changed(raft: &Raft, known: &Option<Lead>) -> Result<(), Fatal<Types>> {
