@@ -42,7 +42,25 @@ export function boundFields(params, hasPeriod = false) {
 }
 
 /** @type {(stamp: Stamp) => Params} Asks for the same bound and versions again. */
-export const pinned = ({ block, funds_version, decoder_version }) => ({ at: block, funds_version, decoder_version });
+export const pinned = ({ block, funds_version, tokens_version, decoder_version }) => ({
+  at: block,
+  funds_version,
+  tokens_version,
+  decoder_version,
+});
+
+/** Asking again by its number gave another block than the one on the screen. */
+export const FORKED = "a fork has replaced this block";
+
+/** An export's bound stands within this many bytes of its start, in CSV, or of its end, in Parquet. */
+const BOUND_BYTES = 8 << 20;
+
+/** @type {(file: Blob, format: string, stamp: Stamp) => Promise<boolean>} Whether an export names this block. */
+export async function namesBlock(file, format, { block, block_hash: hash }) {
+  return format === "csv"
+    ? (await file.slice(0, BOUND_BYTES).text()).includes(` at block ${block} ${hash} (`)
+    : (await file.slice(-BOUND_BYTES).text()).includes(`"block_hash":"${hash}"`);
+}
 
 /** @type {(stamp: Stamp | Answer, ...content: Child[]) => HTMLElement} */
 export function bounded(stamp, ...content) {

@@ -1,7 +1,7 @@
 // One token's balance over time. Only positions on the screen are rounded, never a balance.
 
 import { get } from "./api.js";
-import { bounded, pinned } from "./bound.js";
+import { FORKED, bounded, pinned } from "./bound.js";
 import { field, h, svg } from "./dom.js";
 import { count, day, moment, scaled } from "./format.js";
 import { hrefWith } from "./route.js";
@@ -20,29 +20,26 @@ export function chartTab(panel, { fund, at, after, token, provisional }, page) {
     /** @type {Token[]} */
     const tokens = bySymbol(answer.holdings);
     if (token && !tokens.some((held) => held.token === token)) tokens.unshift({ token });
+    const nameOf = (/** @type {Token} */ held) => `${symbolOf(held)}${held.undecoded ? " †" : ""} · ${held.token}`;
     if (!tokens.length) return bounded(answer, empty("The fund holds nothing at this block."));
     const choice = h("select", { class: "wide", change: () => draw() });
     for (const held of tokens)
-      choice.add(
-        new Option(
-          `${symbolOf(held)}${held.undecoded ? " †" : ""} · ${held.token}`,
-          held.token,
-          false,
-          held.token === token,
-        ),
-      );
+      choice.add(new Option("amount" in held ? nameOf(held) : held.token, held.token, false, held.token === token));
     const [figure, movements] = [h("div"), h("a", {}, "See its movements →")];
 
     function draw() {
-      const chosen = tokens[choice.selectedIndex];
+      const [chosen, option] = [tokens[choice.selectedIndex], choice.selectedOptions[0]];
       history.replaceState(null, "", hrefWith({ token: chosen.token }));
       movements.href = hrefWith({ tab: "movements" });
       load(figure, signal, async (signal) => {
         const params = { fund, after, provisional, token: chosen.token, ...pinned(answer) };
-        /** @type {Stamp & { points: Point[] }} */
-        const { points, block_hash: hash } = await get("console/balances", { params, signal });
-        if (hash !== answer.block_hash) throw new Error("a fork has replaced this block: choose Show again");
-        return h("div", {}, h("div", { class: "scroll" }, plot(points, chosen)), pointTable(points, chosen));
+        /** @type {Stamp & Omit<Token, "token"> & { points: Point[] }} */
+        const { points, symbol, decimals, block_hash: hash } = await get("console/balances", { params, signal });
+        if (hash !== answer.block_hash) throw new Error(`${FORKED}: choose Show again`);
+        // The holdings name only the tokens that are held at the end.
+        const named = { ...chosen, symbol, decimals };
+        option.text = nameOf(named);
+        return h("div", {}, h("div", { class: "scroll" }, plot(points, named)), pointTable(points, named));
       });
     }
 

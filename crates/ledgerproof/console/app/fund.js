@@ -6,7 +6,7 @@ import { fill, form, h, submitButton } from "./dom.js";
 import { holdingsTab } from "./holdings.js";
 import { movementsTab } from "./movements.js";
 import { reconcileTab } from "./reconcile.js";
-import { go, href, hrefWith } from "./route.js";
+import { current, go, href, hrefWith } from "./route.js";
 import { statementTab } from "./statement.js";
 import { text } from "./values.js";
 
@@ -27,7 +27,8 @@ export function fundPage(main, params, signal) {
     h("a", { href: hrefWith({ tab: name, token: null }), "aria-current": name === tab.name && "page" }, title),
   );
   const [bound, panel] = [boundFields(params, tab.hasPeriod), h("div")];
-  const show = () => go("fund", { fund, tab: tab.name, token, ...bound.typed() });
+  // The chart changes the token in the address while the page stands.
+  const show = () => go("fund", { fund, tab: tab.name, token: current().params.get("token"), ...bound.typed() });
   const isReconciling = tab.draw === reconcileTab;
   fill(
     main,

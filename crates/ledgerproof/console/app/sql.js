@@ -1,7 +1,7 @@
 // The SQL editor, the list of tables, and exports.
 
 import { get, getFile } from "./api.js";
-import { boundFields, bounded, pinned } from "./bound.js";
+import { FORKED, boundFields, bounded, namesBlock, pinned } from "./bound.js";
 import { button, fill, form, h, save, submitButton } from "./dom.js";
 import { plural, visible } from "./format.js";
 import { cancel, empty, load, notice } from "./states.js";
@@ -76,7 +76,7 @@ async function run(request, signal) {
   const outcome = h("div", { class: "outcome" });
   const again = (/** @type {string} */ format, /** @type {string} */ label) =>
     button(label, () =>
-      load(outcome, signal, (signal) => exportFile({ ...request, ...pinned(answer) }, format, signal)),
+      load(outcome, signal, (signal) => exportFile({ ...request, ...pinned(answer) }, format, signal, answer)),
     );
   const exports = h("div", { class: "buttons" }, again("csv", "Export CSV"), again("parquet", "Export Parquet"));
   const tools = h("div", { class: "spread" }, h("span", { class: "muted" }, took), exports);
@@ -92,9 +92,12 @@ function cell(value, type) {
   return ["address", "hash", "bytea"].includes(type) ? hex(written) : text(written);
 }
 
-/** @type {(request: Params, format: string, signal: AbortSignal) => Promise<Child>} */
-async function exportFile(request, format, signal) {
+/** @type {(request: Params, format: string, signal: AbortSignal, shown?: Stamp) => Promise<Child>} */
+async function exportFile(request, format, signal, shown) {
   const name = `${request.provisional ? "PROVISIONAL-" : ""}query.${format}`;
-  save(await getFile("sql", { body: JSON.stringify({ ...request, format }), signal }), name);
+  const file = await getFile("sql", { body: JSON.stringify({ ...request, format }), signal });
+  if (shown?.block_hash && !(await namesBlock(file, format, shown)))
+    throw new Error(`${FORKED}, so nothing was saved: run the query again`);
+  save(file, name);
   return notice(request.provisional ? "warning" : "good", `Saved as ${name}`, "The file names its bound.");
 }

@@ -32,17 +32,9 @@ async function json(url, request) {
   return text && JSON.parse(text);
 }
 
-export async function startDemo() {
+export async function startDemo(profile = join(import.meta.dirname, "chain.toml"), nodes = 5) {
   const dir = mkdtempSync(join(tmpdir(), "ledgerproof-console-"));
-  const words = [
-    "demo",
-    "--port",
-    "0",
-    "--dir",
-    join(dir, "demo"),
-    "--profile",
-    join(import.meta.dirname, "chain.toml"),
-  ];
+  const words = ["demo", "--port", "0", "--dir", join(dir, "demo"), "--profile", profile, "--nodes", String(nodes)];
   // Its own home keeps it from becoming the default of the developer's command line.
   const child = spawn(BINARY, words, { env: { ...process.env, HOME: dir }, stdio: ["pipe", "ignore", "pipe"] });
   let log = "";

@@ -81,7 +81,7 @@ async fn tables(State(node): App, caller: Caller) -> Result<Json<Vec<Table>>> {
 
 /// The balance of one `token` at evenly spaced blocks, from `after` through `at`.
 #[utoipa::path(get, path = "/v1/console/balances", params(Question), responses(
-    (status = OK, body = Object, description = "`points`: `block`, `time` and `amount` of each."),
+    (status = OK, body = Object, description = "`symbol`, `decimals`, and `points`: `block`, `time` and `amount` of each."),
     ApiError,
 ))]
 async fn balances(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {

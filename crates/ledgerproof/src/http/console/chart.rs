@@ -19,6 +19,11 @@ const CONCURRENT_LOOK_UPS: usize = 4;
 pub struct Series {
     #[serde(flatten)]
     stamp: Stamp,
+    /// Of a listed token, whether or not it is held.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    symbol: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    decimals: Option<u8>,
     points: Vec<Point>,
 }
 
@@ -50,6 +55,8 @@ impl Series {
         };
         let look_ups: Vec<_> = blocks.into_iter().map(point).collect();
         let points = stream::iter(look_ups).buffered(CONCURRENT_LOOK_UPS).try_collect().await?;
-        Ok(Self { stamp: bound.stamp(), points })
+        let listed = bound.view.tokens.get(&token, bound.tokens_version);
+        let (symbol, decimals) = listed.map(|it| (it.symbol.clone(), it.decimals)).unzip();
+        Ok(Self { stamp: bound.stamp(), symbol, decimals, points })
     }
 }
