@@ -108,8 +108,15 @@ interface Gap {
   note: string | null;
 }
 
-type Token = { token: string; symbol?: string; decimals?: number; undecoded?: boolean };
-type Answer = Stamp & { undecoded: { wallet_events: number; tokens: number } };
+type Token = {
+  token: string;
+  symbol?: string;
+  decimals?: number;
+  rule?: string;
+  undecoded?: boolean;
+  unexplained?: boolean;
+};
+type Answer = Stamp & Record<"undecoded" | "unexplained", { wallet_events: number; tokens: number }>;
 type Holding = Token & { amount: string };
 type Holdings = Answer & { holdings: Holding[] };
 type Point = { block: number; time: number; amount: string };
@@ -128,6 +135,17 @@ interface Movement extends Token {
   recipient: string | null;
   amount: string;
   balance: string;
+  token_id?: string;
+}
+
+interface UnexplainedEvent {
+  block: number;
+  tx_index: number;
+  event_index: number;
+  tx_hash: string;
+  token: string;
+  topics: string[];
+  data: string;
 }
 
 interface Break extends Token {

@@ -2,6 +2,8 @@
 
 import { field, h } from "./dom.js";
 import { count, moment, plural } from "./format.js";
+import { current, href } from "./route.js";
+import { notice } from "./states.js";
 import { shortHex } from "./values.js";
 
 /**
@@ -72,7 +74,7 @@ export function bounded(stamp, ...content) {
         ? ["certified", "✓ Certified"]
         : ["provisional", "⚠ Provisional"];
   const reach = block === null ? "No block is certified yet" : `through block ${count(block)}`;
-  const versions = ` · fund list v${stamp.funds_version} · decoder v${stamp.decoder_version}`;
+  const versions = ` · fund list v${stamp.funds_version} · token list v${stamp.tokens_version} · decoder v${stamp.decoder_version}`;
   const warning = "Not certified. A fork may still replace these blocks, so do not report these figures.";
   return h(
     "section",
@@ -84,9 +86,29 @@ export function bounded(stamp, ...content) {
       h("small", {}, shortHex(stamp.block_hash), versions),
       kind === "provisional" && h("p", { class: "caution" }, warning),
     ),
+    "unexplained" in stamp && unexplainedWarning(stamp),
     "undecoded" in stamp && undecodedRemark(stamp.undecoded),
     ...content,
     kind === "provisional" && h("footer", {}, "⚠ Provisional, not certified"),
+  );
+}
+
+/** @type {(answer: Answer) => Child} */
+function unexplainedWarning({ unexplained: { wallet_events: events, tokens }, block, certified }) {
+  if (!events && !tokens) return null;
+  const fund = current().params.get("fund");
+  const list = href("fund", { fund, tab: "unexplained", at: block, provisional: !certified });
+  return notice(
+    "warning",
+    "Events that are in no balance may have moved one",
+    events > 0 &&
+      h(
+        "p",
+        {},
+        `These wallets are named in ${plural(events, "unexplained event")}. `,
+        fund ? h("a", { href: list }, "List them") : "Each fund’s page lists its own.",
+      ),
+    tokens > 0 && `‡ marks ${plural(tokens, "token")} with unexplained events, and leads to them.`,
   );
 }
 

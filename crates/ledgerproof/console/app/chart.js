@@ -20,7 +20,8 @@ export function chartTab(panel, { fund, at, after, token, provisional }, page) {
     /** @type {Token[]} */
     const tokens = bySymbol(answer.holdings);
     if (token && !tokens.some((held) => held.token === token)) tokens.unshift({ token });
-    const nameOf = (/** @type {Token} */ held) => `${symbolOf(held)}${held.undecoded ? " †" : ""} · ${held.token}`;
+    const nameOf = (/** @type {Token} */ held) =>
+      `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}`;
     if (!tokens.length) return bounded(answer, empty("The fund holds nothing at this block."));
     const choice = h("select", { class: "wide", change: () => draw() });
     for (const held of tokens)

@@ -8,6 +8,7 @@ import { movementsTab } from "./movements.js";
 import { reconcileTab } from "./reconcile.js";
 import { current, go, href, hrefWith } from "./route.js";
 import { statementTab } from "./statement.js";
+import { unexplainedTab } from "./unexplained.js";
 import { text } from "./values.js";
 
 /** @type {{ name: string, title: string, draw: Tab, hasPeriod?: boolean }[]} */
@@ -16,6 +17,7 @@ const TABS = [
   { name: "chart", title: "Balance chart", draw: chartTab, hasPeriod: true },
   { name: "statement", title: "Statement", draw: statementTab, hasPeriod: true },
   { name: "movements", title: "Movements", draw: movementsTab, hasPeriod: true },
+  { name: "unexplained", title: "Unexplained events", draw: unexplainedTab, hasPeriod: true },
   { name: "reconcile", title: "Reconciliation", draw: reconcileTab },
 ];
 

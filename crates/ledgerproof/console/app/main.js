@@ -13,6 +13,7 @@ import { reconcileAllPage } from "./reconcile.js";
 import { current, href } from "./route.js";
 import { sqlPage } from "./sql.js";
 import { empty } from "./states.js";
+import { unexplainedPage } from "./unexplained.js";
 
 /** @type {{ path: string, title: string, draw: Page, under?: string }[]} */
 const PAGES = [
@@ -20,6 +21,7 @@ const PAGES = [
   { path: "gaps", title: "Gaps", draw: gapsPage },
   { path: "funds", title: "Funds", draw: fundsPage },
   { path: "fund", title: "Fund", draw: fundPage, under: "funds" },
+  { path: "unexplained", title: "Unexplained events", draw: unexplainedPage, under: "funds" },
   { path: "reconcile", title: "Reconcile", draw: reconcileAllPage },
   { path: "sql", title: "SQL", draw: sqlPage },
   { path: "cluster", title: "Cluster", draw: clusterPage },

@@ -2,6 +2,7 @@
 
 import { h } from "./dom.js";
 import { byName, scaled, visible } from "./format.js";
+import { current, href } from "./route.js";
 
 /** @type {(text: string) => HTMLElement} */
 export const text = (text) => h("bdi", {}, visible(text));
@@ -38,7 +39,16 @@ export const symbolOf = ({ symbol }) => (symbol === undefined ? "Unlisted, in sm
 export function tokenName(token, link) {
   const symbol = h("bdi", { class: token.symbol === undefined ? "muted" : "symbol" }, symbolOf(token));
   const mark = h("abbr", { title: "This token has emitted events that no ABI explains" }, "†");
-  return h("span", {}, link ? h("a", { href: link }, symbol) : symbol, token.undecoded && mark);
+  const rule = token.rule && h("small", {}, ` ${token.rule.replace("_", " ")}`);
+  const name = link ? h("a", { href: link }, symbol) : symbol;
+  return h("span", {}, name, token.undecoded && mark, token.unexplained && unexplainedMark(token.token), rule);
+}
+
+/** @type {(token: string) => HTMLElement} */
+function unexplainedMark(token) {
+  const { at, zone, provisional } = Object.fromEntries(current().params);
+  const title = "List this token’s unexplained events";
+  return h("a", { href: href("unexplained", { token, at, zone, provisional }), title, "aria-label": title }, "‡");
 }
 
 /** @type {Column<Token>} Symbols are not unique, so the address always goes with one. */

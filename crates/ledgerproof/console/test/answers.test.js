@@ -9,6 +9,7 @@ import { startDemo, until } from "./demo.js";
 import { openBrowser } from "./visitor.js";
 
 const [KEPT, SOLD, WALLET, OTHER] = ["01", "02", "a1", "a2"].map((byte) => `0x${byte.repeat(20)}`);
+const DEPOSIT = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c";
 const TRANSFER = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
 
 /** @type {(value: string | number) => string} */
@@ -22,6 +23,8 @@ const EVENTS = [
   event(10, KEPT, [TRANSFER, OTHER, WALLET], 700),
   event(10, SOLD, [TRANSFER, OTHER, WALLET], 2_500_000),
   event(100, SOLD, [TRANSFER, WALLET, OTHER], 2_500_000),
+  event(121, KEPT, [DEPOSIT, WALLET], 50),
+  event(122, KEPT, [DEPOSIT, OTHER], 60),
 ];
 const PROFILE = `history_blocks = 256
 history_events = 1000
@@ -63,6 +66,26 @@ test("the chart keeps the unit of a token that the fund no longer holds", async 
   assert.equal(await page.locator("select.wide :checked").textContent(), `SOLD · ${SOLD}`);
   const balances = await page.locator(".points .amount").allTextContents();
   assert.deepEqual([...new Set(balances.map(Number))], [0, 2.5]);
+});
+
+test("an unexplained event raises a warning and a mark, and each leads to its events", async () => {
+  const warning = "Events that are in no balance may have moved one";
+  await user.visit("/fund?fund=known&at=120");
+  await user.sees("through block 120");
+  assert.equal(await page.getByText(warning).count(), 0);
+  await user.visit("/fund?fund=known&at=127");
+  await user.sees(warning);
+  await user.sees("These wallets are named in 1 unexplained event.");
+  await user.photograph("unexplained");
+  await user.follow("List them");
+  await user.sees("Events 1 – 1");
+  assert.deepEqual([await user.column(3), await user.column(5)], [[KEPT], [word(50)]]);
+  await user.follow("Holdings");
+  await user.follow("List this token’s unexplained events");
+  await user.sees("Events 1 – 2");
+  await user.sees("through block 127");
+  assert.deepEqual(await user.column(5), [word(50), word(60)]);
+  await user.photograph("unexplained-events");
 });
 
 test("a provisional answer is exported until a fork replaces its block", async () => {

@@ -43,8 +43,9 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
     let styles = files!("text/css; charset=utf-8": "base.css", "parts.css", "figures.css");
     let scripts = files!("text/javascript; charset=utf-8":
         "api.js", "bound.js", "certificate.js", "chart.js", "cluster.js", "dom.js", "format.js", "fund.js", "funds.js",
-        "gaps.js", "holdings.js", "login.js", "main.js", "map.js", "movements.js", "overview.js", "progress.js",
-        "reconcile.js", "route.js", "sql.js", "statement.js", "states.js", "table.js", "values.js"
+        "gaps.js", "holdings.js", "login.js", "main.js", "map.js", "movements.js", "overview.js", "paging.js",
+        "progress.js", "reconcile.js", "route.js", "sql.js", "statement.js", "states.js", "table.js",
+        "unexplained.js", "values.js"
     );
     let mut router = OpenApiRouter::new().routes(routes!(chain)).routes(routes!(tables)).routes(routes!(balances));
     for (path, content_type, text) in page.into_iter().chain(icon).chain(styles).chain(scripts) {
