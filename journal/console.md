@@ -29,6 +29,10 @@ rolls back blocks whose files are unusable; blocks that the same commit stores a
 **Big integers.** Amounts are strings, but SQL's `bigint` is a JSON number, and `JSON.parse` turns 9007199254740993 into
 ...992. The parser keeps the source text of such numbers, and refuses the answer in a browser that cannot give it.
 
+**An export is checked, not trusted.** It asks again by block number, and above W a fork can give that number to another block. The
+request could have carried the hash for the node to check. But each file already names its bound, so the page looks for the screen's
+hash there before it saves anything. That needs no new field, and costs a wasted download after a fork.
+
 ## What looking at it found
 
 The browser test caught none of these; screenshots did.

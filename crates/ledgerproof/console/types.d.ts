@@ -28,7 +28,6 @@ interface Stamp {
   block_hash: string | null;
   time: string | null;
   funds_version: number;
-  tokens_version: number;
   decoder_version: number;
 }
 

@@ -78,7 +78,7 @@ test("an unexplained event raises a warning and a mark, and each leads to its ev
   await user.sees("These wallets are named in 1 unexplained event.");
   await user.photograph("unexplained");
   await user.follow("List them");
-  await user.sees("Events 1 – 1");
+  await user.sees(/^Events 1$/);
   assert.deepEqual([await user.column(3), await user.column(5)], [[KEPT], [word(50)]]);
   await user.follow("Holdings");
   await user.follow("List this token’s unexplained events");
