@@ -95,7 +95,8 @@ function cell(value, type) {
 /** @type {(request: Params, format: string, signal: AbortSignal, shown?: Stamp) => Promise<Child>} */
 async function exportFile(request, format, signal, shown) {
   const name = `${request.provisional ? "PROVISIONAL-" : ""}query.${format}`;
-  const file = await getFile("sql", { body: JSON.stringify({ ...request, format }), signal });
+  // A browser drops what it has of a stream that breaks, and the reason with it.
+  const file = await getFile("sql", { body: JSON.stringify({ ...request, format, stream: false }), signal });
   if (shown?.block_hash && !(await namesBlock(file, format, shown)))
     throw new Error(`${FORKED}, so nothing was saved: run the query again`);
   save(file, name);

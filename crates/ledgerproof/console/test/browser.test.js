@@ -234,6 +234,27 @@ test("SQL keeps 64-bit integers exact, and exports the answer on the screen", as
   assert.equal((await user.download("Run to CSV")).name, "PROVISIONAL-query.csv");
 });
 
+test("an export that fails midway saves nothing, and says why", async () => {
+  await user.visit("/sql");
+  await page.getByLabel("Query").fill("select n * n, 1 / (n - 399999) from generate_series(1, 400000) as series(n)");
+  await user.press("Run to CSV");
+  await user.sees(/division by zero/i);
+  assert.equal(await page.getByText("Saved as").count(), 0);
+});
+
+test("the overview claims neither lost blocks nor an unknown lag", async () => {
+  await until("there is a W", async () => (await demo.api("watermark")).block !== null);
+  const trouble = { lost_blocks: 64, first_lost_block: 128, lag_blocks: null, stalled: "they are lost" };
+  const json = { ...(await demo.api("status")), ...trouble };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await user.visit("/");
+  await user.sees("64 certified blocks cannot be read");
+  await user.sees("no source confirms the settled tip");
+  assert.equal(await page.getByText("Everything through").count(), 0);
+  await page.unroute("**/v1/status");
+  await user.visit("/sql");
+});
+
 test("hostile text stays text", async () => {
   await runSql(`select '${MARKUP}' as "${MARKUP}"`);
   await page.getByRole("cell", { name: MARKUP }).waitFor();
