@@ -35,7 +35,7 @@ ROUTES = {
 NOTES = ("body", "subject", "note")
 """The members of an ask that are not parameters. `note` is for the judge."""
 
-CSV_BOUND = re.compile(r"(.*) at block (\d+) (0x\w+) \(funds version (\d+); decoder version (\d+)\)")
+CSV_BOUND = re.compile(r"(.*) at block (\d+) (0x\w+) \(funds version (\d+); decoder version (\d+)\) \[.*\]")
 
 
 @dataclass(frozen=True)

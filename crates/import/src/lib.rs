@@ -15,6 +15,7 @@ mod tokens;
 mod workbook;
 
 pub use books::{BooksFile, Lists, Unit, UnitCheck, books};
+pub use cell::address;
 pub use funds::funds;
 pub use tokens::tokens;
 

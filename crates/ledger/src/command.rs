@@ -8,7 +8,7 @@ use crate::{
 };
 use corvid::{Address, B256, Chain, Checkpoint, Height, Span};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// A command under a random ID. A repeat of the ID gets the recorded result and changes nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Request {
 pub enum Command {
     /// Gives a new ledger its chain and registries. Does nothing to one that has the same chain already.
     Found(Box<Genesis>),
+    /// Does the same once the last part has come. See [`Genesis::into_commands`].
+    FoundInParts(GenesisPart),
 
     /// Starts a node's new incarnation, and ends the leases of its last.
     Register(NodeInfo),
@@ -100,6 +102,29 @@ pub struct Genesis {
     pub decoders: Decoders,
     /// The highest W that an earlier cluster issued. Nothing is answered until W is there again.
     pub issued: Option<Checkpoint>,
+}
+
+/// A piece of an encoded [`Genesis`]. Pieces may come in any order, and more than once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GenesisPart {
+    /// The digest of all pieces, so that those of two founders with different files are never mixed.
+    pub(crate) whole: B256,
+    pub(crate) nth: usize,
+    pub(crate) count: usize,
+    pub(crate) bytes: Arc<[u8]>,
+}
+
+impl Genesis {
+    /// The commands that found a ledger with it. None has much more than `most_bytes`, however large the registries are.
+    pub fn into_commands(self, most_bytes: usize) -> Vec<Command> {
+        let bytes = postcard::to_stdvec(&self).expect("the ledger's types always encode");
+        if bytes.len() <= most_bytes {
+            return vec![Command::Found(Box::new(self))];
+        }
+        let (whole, count) = (crate::digest::digest(&bytes), bytes.len().div_ceil(most_bytes));
+        let part = |(nth, bytes): (usize, &[u8])| GenesisPart { whole, nth, count, bytes: bytes.into() };
+        bytes.chunks(most_bytes).enumerate().map(part).map(Command::FoundInParts).collect()
+    }
 }
 
 /// What a lease holder did. `Range` ends its lease on reaching its end, `Tip` never does, and the rest always do.

@@ -1,12 +1,12 @@
 //! The registry of ABIs. Each one added makes a decoder version, which takes over once it has caught up with W.
 
-use crate::DecoderVersion;
-use corvid::Height;
+use crate::{DecoderVersion, digest::digest};
+use corvid::{B256, Height};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// A standard JSON ABI.
+/// A JSON ABI, with the contracts that it is bound to. Only `segment` reads it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Abi {
     pub name: String,
@@ -16,6 +16,8 @@ pub struct Abi {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Decoders {
     abis: Vector<Abi>,
+    /// From version 1 on.
+    digests: Vector<B256>,
     /// The version that W vouches for, and that queries use.
     pub active: DecoderVersion,
     /// The newest version's own watermark: every block below this has its outcomes.
@@ -39,9 +41,15 @@ impl Decoders {
         self.abis.iter().take(version.0 as usize)
     }
 
+    /// Of the ABIs with their names and order, which decide the tables' names. That of version 0 is zero.
+    pub fn digest(&self, version: DecoderVersion) -> B256 {
+        version.0.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth as usize])
+    }
+
     /// Adding an ABI that is already there makes no version.
     pub fn add(&mut self, abi: Abi) -> DecoderVersion {
         if !self.abis.iter().any(|known| known.json == abi.json) {
+            self.digests.push_back(digest(&(self.digest(self.newest()), &abi.name, &abi.json)));
             self.abis.push_back(abi);
             self.newest_decoded_to = 0;
         }

@@ -1,15 +1,16 @@
 //! The whole replicated state, and the dispatch of commands to its parts.
 
-use crate::command::require;
+use crate::command::{GenesisPart, require};
 use crate::index::Index;
 use crate::segment::files_of;
 use crate::{
     Access, Command, Decoders, Epoch, File, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog, Lease,
     Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Tokens,
 };
-use corvid::{CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
+use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// Results kept for retries. A retry that comes later still is applied afresh, and a commit is then refused.
 const REMEMBERED_RESULTS: usize = 32_768;
@@ -39,6 +40,8 @@ pub struct State {
     pub query_log: OrdSet<FileId>,
     /// See [`Genesis::issued`].
     pub issued: Option<Checkpoint>,
+    /// The parts of a genesis that have come so far.
+    founding: OrdMap<(B256, usize), Arc<[u8]>>,
     results: OrdMap<u128, Result<Outcome, Refusal>>,
     result_order: Vector<u128>,
     pub index_edition: IndexEdition,
@@ -108,6 +111,7 @@ impl State {
     fn execute(&mut self, id: u128, command: Command) -> Result<Outcome, Refusal> {
         match command {
             Command::Found(genesis) => self.found(id, *genesis)?,
+            Command::FoundInParts(part) => self.found_in_parts(id, part)?,
             Command::Register(info) => return self.register(info),
             Command::SetHealth { node, incarnation, health } => {
                 self.nodes.check_current(&node, incarnation)?;
@@ -178,9 +182,25 @@ impl State {
         }
         let Genesis { chain, access, funds, tokens, mut decoders, issued } = genesis;
         decoders.newest_decoded_to = 0;
+        self.founding.clear();
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
         (self.cluster, self.decoders, self.issued) = (cluster, decoders, issued);
         issued.map_or(Ok(()), |checkpoint| self.log.note_checkpoint(&chain, checkpoint))
+    }
+
+    fn found_in_parts(
+        &mut self,
+        cluster: u128,
+        GenesisPart { whole, nth, count, bytes }: GenesisPart,
+    ) -> Result<(), Refusal> {
+        if self.chain.is_some() {
+            return Ok(());
+        }
+        self.founding.insert((whole, nth), bytes);
+        let parts: Option<Vec<&[u8]>> = (0..count).map(|nth| Some(&**self.founding.get(&(whole, nth))?)).collect();
+        let Some(parts) = parts else { return Ok(()) };
+        let genesis = postcard::from_bytes(&parts.concat()).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        self.found(cluster, genesis)
     }
 
     fn register(&mut self, info: NodeInfo) -> Result<Outcome, Refusal> {

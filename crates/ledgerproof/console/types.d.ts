@@ -28,6 +28,10 @@ interface Stamp {
   block_hash: string | null;
   time: string | null;
   funds_version: number;
+  tokens_version: number;
+  funds_digest: string;
+  tokens_digest: string;
+  decoder_digest: string;
   decoder_version: number;
 }
 

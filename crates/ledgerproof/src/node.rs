@@ -23,6 +23,9 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a founder leaves it to the leader to found the ledger, so that the registries are usually sent once.
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(3);
 
+/// Registries of any size are sent to a new ledger in parts of this one.
+const GENESIS_PART_BYTES: usize = consensus::MAX_COMMAND_BYTES / 16;
+
 /// Connections waiting to be accepted. Hundreds of nodes may call at once, and one that is dropped loses a second.
 const BACKLOG: u32 = 4096;
 
@@ -91,7 +94,11 @@ async fn serve(config: Config, workers: usize) -> Result<()> {
 
     let router = crate::http::router(node.clone(), config.info().roles.query);
     let postgres = crate::postgres::serve(&node, postgres_listener, tls.clone());
-    tokio::try_join!(crate::http::serve(router, http_listener, tls), postgres, found_ledger(&config, &node.ledger))?;
+    let prepared = async {
+        found_ledger(&config, &node.ledger).await?;
+        repair_decoders(&node.ledger).await
+    };
+    tokio::try_join!(crate::http::serve(router, http_listener, tls), postgres, prepared)?;
     Ok(())
 }
 
@@ -124,6 +131,19 @@ fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> 
     Ok(Node { ledger, peers, store, holdings, engine, query_log, export_spool: Spool::new(spill_dir) })
 }
 
+/// Every node may do this at once, since an ABI is registered only once.
+async fn repair_decoders(ledger: &Consensus) -> Result<()> {
+    while let Some(abi) = segment::Decoder::repair(&ledger.view().decoders)? {
+        tracing::warn!(
+            abi = abi.name,
+            "its events look like another ABI's, and stay undecoded until both are bound to contracts"
+        );
+        ledger.submit(Command::AddAbi(abi)).await.ok();
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
 /// Waits until the ledger has a chain, founding it if this node holds the genesis, and fails if it is another chain.
 async fn found_ledger(config: &Config, ledger: &Consensus) -> Result<()> {
     let (file, started) = (config.genesis_file(), Instant::now());
@@ -134,8 +154,12 @@ async fn found_ledger(config: &Config, ledger: &Consensus) -> Result<()> {
         let is_our_turn = |leader| leader == *ledger.vitals().node() || started.elapsed() > FOUNDING_PATIENCE;
         if ledger.leader().is_some_and(is_our_turn) && file.exists() {
             let genesis = tokio::task::block_in_place(|| Backup::read(&file))?.genesis;
-            if let Err(error) = ledger.submit(Command::Found(Box::new(genesis))).await {
-                tracing::warn!(%error, "could not found the ledger yet");
+            let commands = tokio::task::block_in_place(|| genesis.into_commands(GENESIS_PART_BYTES));
+            for command in commands.into_iter().take_while(|_| ledger.view().chain.is_none()) {
+                if let Err(error) = ledger.submit(command).await {
+                    tracing::warn!(%error, "could not found the ledger yet");
+                    break;
+                }
             }
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -1,7 +1,7 @@
 //! What `SET`, `SHOW` and `RESET` work on. None of it reaches DataFusion's own settings.
 
 use crate::error::{Error, Result};
-use ledger::{DecoderVersion, FundsVersion};
+use ledger::Pin;
 use query::{Ask, Zone};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +15,7 @@ const MAX_VALUE_BYTES: usize = 256;
 const AT: &str = "ledgerproof.at";
 const PROVISIONAL: &str = "ledgerproof.provisional";
 const FUNDS_VERSION: &str = "ledgerproof.funds_version";
+const TOKENS_VERSION: &str = "ledgerproof.tokens_version";
 const DECODER_VERSION: &str = "ledgerproof.decoder_version";
 const TIMEOUT: &str = "statement_timeout";
 pub const TIME_ZONE: &str = "TimeZone";
@@ -37,6 +38,7 @@ const SETTINGS: &[(&str, &str, Change)] = &[
     (AT, "", Any),
     (PROVISIONAL, "off", Any),
     (FUNDS_VERSION, "", Any),
+    (TOKENS_VERSION, "", Any),
     (DECODER_VERSION, "", Any),
     (TIMEOUT, "0", Any),
     (MESSAGES, "notice", Any),
@@ -95,6 +97,7 @@ fn find(name: &str) -> Result<(&'static str, &'static str, Change)> {
         "at" | "block" => AT,
         "provisional" => PROVISIONAL,
         "funds_version" => FUNDS_VERSION,
+        "tokens_version" => TOKENS_VERSION,
         "decoder_version" => DECODER_VERSION,
         "time zone" => TIME_ZONE,
         "transaction isolation level" => "transaction_isolation",
@@ -159,7 +162,6 @@ impl Settings {
             Any => {}
         }
         let given = Some(value).filter(|value| !value.is_empty());
-        let version = || given.map(str::parse).transpose().map_err(|_| wrong("it is a number"));
         let mut shown = value;
         match name {
             AT => self.ask.at = given.map(str::parse).transpose().map_err(|error| wrong(&format!("{error}")))?,
@@ -167,8 +169,11 @@ impl Settings {
                 self.ask.provisional = boolean(value).ok_or_else(|| wrong("it is on or off"))?;
                 shown = if self.ask.provisional { "on" } else { "off" };
             }
-            FUNDS_VERSION => self.ask.funds_version = version()?.map(FundsVersion),
-            DECODER_VERSION => self.ask.decoder_version = version()?.map(DecoderVersion),
+            FUNDS_VERSION | TOKENS_VERSION | DECODER_VERSION => {
+                let pin = given.map(str::parse::<Pin>).transpose().map_err(|error| wrong(&error.to_string()))?;
+                let after = |setting| if setting == name { pin } else { self.values.get(setting)?.parse().ok() };
+                self.ask = self.ask.pinned([FUNDS_VERSION, TOKENS_VERSION, DECODER_VERSION].map(after));
+            }
             TIME_ZONE => {
                 self.zone = Zone::new(value).map_err(|_| wrong("write UTC, or a name such as Europe/London"))?;
                 shown = self.zone.name();

@@ -203,5 +203,5 @@ pub fn describe(bound: &Stamp) -> String {
         (Some(block), Some(hash), None) => format!("{standing} through block {block} ({hash})"),
         _ => "no block is certified yet".into(),
     };
-    format!("{block}; funds version {funds_version}, decoder version {decoder_version}")
+    format!("{block}; funds version {funds_version}, decoder version {decoder_version} [{}]", bound.pins())
 }

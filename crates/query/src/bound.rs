@@ -3,7 +3,7 @@
 use crate::{At, QueryError, error::invalid};
 use corvid::{B256, Height, Millis};
 use jiff::Timestamp;
-use ledger::{DecoderVersion, FundsVersion, Segment, State, TokensVersion, View};
+use ledger::{DecoderVersion, DigestPrefix, FundsVersion, Pin, Segment, State, TokensVersion, View};
 use segment::Reader;
 use serde::{Deserialize, Serialize};
 use store::Store;
@@ -17,6 +17,12 @@ pub struct Ask {
     pub funds_version: Option<FundsVersion>,
     pub tokens_version: Option<TokensVersion>,
     pub decoder_version: Option<DecoderVersion>,
+    #[serde(skip)]
+    pub funds_digest: Option<DigestPrefix>,
+    #[serde(skip)]
+    pub tokens_digest: Option<DigestPrefix>,
+    #[serde(skip)]
+    pub decoder_digest: Option<DigestPrefix>,
 }
 
 /// A block that can be answered for, in one view of the ledger.
@@ -43,7 +49,39 @@ pub struct Stamp {
     pub funds_version: FundsVersion,
     pub tokens_version: TokensVersion,
     pub decoder_version: DecoderVersion,
+    /// The content of each version. A cluster that is restored from a backup may give a number to other content.
+    pub funds_digest: B256,
+    pub tokens_digest: B256,
+    pub decoder_digest: B256,
 }
+
+impl Stamp {
+    /// For an answer with no block.
+    pub(crate) fn unbounded(view: &State, (funds, tokens, decoder): Versions) -> Self {
+        Self {
+            certified: false,
+            block: None,
+            block_hash: None,
+            time: None,
+            funds_version: funds,
+            tokens_version: tokens,
+            decoder_version: decoder,
+            funds_digest: view.funds.digest(funds),
+            tokens_digest: view.tokens.digest(tokens),
+            decoder_digest: view.decoders.digest(decoder),
+        }
+    }
+
+    /// The three versions with their digests, as a request would name them.
+    pub fn pins(&self) -> String {
+        let [funds, tokens, decoder] =
+            [self.funds_digest, self.tokens_digest, self.decoder_digest].map(DigestPrefix::short);
+        let Self { funds_version, tokens_version, decoder_version, .. } = self;
+        format!("funds {funds_version}:{funds} tokens {tokens_version}:{tokens} decoder {decoder_version}:{decoder}")
+    }
+}
+
+type Versions = (FundsVersion, TokensVersion, DecoderVersion);
 
 fn rfc3339<S: serde::Serializer>(time: &Option<Timestamp>, out: S) -> Result<S::Ok, S::Error> {
     time.map(|time| time.to_string()).serialize(out)
@@ -90,15 +128,26 @@ impl Bound {
             block: Some(self.block),
             block_hash: Some(self.block_hash),
             time: timestamp(self.time),
-            funds_version: self.funds_version,
-            tokens_version: self.tokens_version,
-            decoder_version: self.decoder_version,
+            ..Stamp::unbounded(&self.view, (self.funds_version, self.tokens_version, self.decoder_version))
         }
     }
 }
 
 impl Ask {
-    pub(crate) fn versions(&self, view: &State) -> Result<(FundsVersion, TokensVersion, DecoderVersion), QueryError> {
+    /// Names the versions of the funds, the tokens and the decoder, in that order.
+    pub fn pinned(self, [funds, tokens, decoder]: [Option<Pin>; 3]) -> Self {
+        Self {
+            funds_version: funds.map(|pin| FundsVersion(pin.version)),
+            tokens_version: tokens.map(|pin| TokensVersion(pin.version)),
+            decoder_version: decoder.map(|pin| DecoderVersion(pin.version)),
+            funds_digest: funds.and_then(|pin| pin.digest),
+            tokens_digest: tokens.and_then(|pin| pin.digest),
+            decoder_digest: decoder.and_then(|pin| pin.digest),
+            ..self
+        }
+    }
+
+    pub(crate) fn versions(&self, view: &State) -> Result<Versions, QueryError> {
         let funds = self.funds_version.unwrap_or(view.funds.version);
         let tokens = self.tokens_version.unwrap_or(view.tokens.version);
         let decoder = self.decoder_version.unwrap_or(view.decoders.active);
@@ -113,8 +162,20 @@ impl Ask {
         } else if decoder > view.decoders.active {
             Err(QueryError::Unavailable(format!("decoder version {decoder} is still being built")))
         } else {
+            check_digest("funds", funds.0, self.funds_digest, view.funds.digest(funds))?;
+            check_digest("tokens", tokens.0, self.tokens_digest, view.tokens.digest(tokens))?;
+            check_digest("decoder", decoder.0, self.decoder_digest, view.decoders.digest(decoder))?;
             Ok((funds, tokens, decoder))
         }
+    }
+}
+
+fn check_digest(registry: &str, version: u64, named: Option<DigestPrefix>, digest: B256) -> Result<(), QueryError> {
+    match named.filter(|named| !named.is_of(digest)) {
+        Some(named) => {
+            invalid!("{registry} version {version} has other content here: its digest is {digest}, not {named}")
+        }
+        None => Ok(()),
     }
 }
 

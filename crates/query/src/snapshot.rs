@@ -22,22 +22,14 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub(crate) async fn new(view: View, store: Arc<dyn Store>, ask: Ask) -> Result<Self, QueryError> {
-        let (funds_version, tokens_version, decoder_version) = ask.versions(&view)?;
+        let versions @ (.., decoder_version) = ask.versions(&view)?;
         let decoder = Decoder::of(&view.decoders, decoder_version)?;
         let bound = Bound::resolve(view.clone(), &*store, ask).await;
         let stamp = match &bound {
             Ok(bound) => bound.stamp(),
             Err(error) if ask.at.is_some() => return Err(error.clone()),
             // Gaps matter most when nothing is certified.
-            Err(_) => Stamp {
-                certified: false,
-                block: None,
-                block_hash: None,
-                time: None,
-                funds_version,
-                tokens_version,
-                decoder_version,
-            },
+            Err(_) => Stamp::unbounded(&view, versions),
         };
         let mut horizon = None;
         if stamp.certified {

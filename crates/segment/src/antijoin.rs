@@ -1,6 +1,6 @@
 //! The proof that decoding is complete: stored events and stored rows pair off exactly, and each row is right.
 
-use crate::decode::first_fit;
+use crate::decode::{Right, first_fit};
 use crate::{Decoder, Discrepancy, Outcome, Row, SealError};
 use corvid::{Height, Position, body::Event};
 use std::cmp::Ordering;
@@ -38,6 +38,7 @@ pub fn check(decoder: &Decoder, block: Height, events: &[Event<'_>], rows: &[Row
 fn belongs(decoder: &Decoder, event: &Event<'_>, table: u32) -> bool {
     decoder.all_rules().get(table as usize).is_some_and(|rule| {
         rule.is_signature_of(event)
+            && rule.scope.right_to(event.contract) == Right::Sole
             && rule.check(event).is_ok()
             && (!rule.is_shadowed || search(decoder, event) == Outcome::Decoded(table))
     })

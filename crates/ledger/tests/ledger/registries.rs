@@ -1,7 +1,7 @@
 //! Every version of the fund list and of the token list reads back as it was imported.
 
 use corvid::{Address, B256};
-use ledger::{Funds, FundsVersion, Ownership, Token, TokenRule, Tokens, TokensVersion};
+use ledger::{Funds, FundsVersion, Genesis, Ownership, Request, State, Token, TokenRule, Tokens, TokensVersion};
 use proptest::{collection::*, prelude::*};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,6 +32,45 @@ fn assert_names_content<T: PartialEq>(versions: &[T], digest: impl Fn(u64) -> B2
     for (a, these) in (0..).zip(versions) {
         assert!((0..).zip(versions).all(|(b, those)| (these == those) == (digest(a) == digest(b))));
     }
+}
+
+fn wallets(numbers: std::ops::Range<u64>) -> BTreeMap<String, Vec<Ownership>> {
+    let row =
+        |n: u64| Ownership { wallet: Address::left_padding_from(&n.to_be_bytes()), from_block: 0, to_block: None };
+    [("oak".into(), numbers.map(row).collect())].into()
+}
+
+#[test]
+fn ten_years_of_daily_corrections_take_the_room_of_their_changes() {
+    let mut funds = Funds::default();
+    (0..3650).for_each(|day| _ = funds.import(wallets(day..day + 1000)));
+    assert!(postcard::to_stdvec(&funds).unwrap().len() < 1000 * 25 + 3650 * 100);
+    for day in [0, 1800, 3649] {
+        assert_eq!(*funds.get("oak", FundsVersion(day + 1)).unwrap().1, wallets(day..day + 1000)["oak"]);
+    }
+}
+
+#[test]
+fn a_genesis_of_any_size_founds_a_ledger_though_two_founders_race() {
+    let [ours, theirs] = [0, 1].map(|first| {
+        let mut genesis = Genesis::default();
+        genesis.funds.import(wallets(first..first + 1000));
+        genesis
+    });
+    let [mut parts, rival] = [&ours, &theirs].map(|genesis| genesis.clone().into_commands(1000));
+    let (mut state, mut ids) = (State::default(), 0..);
+    let mut apply = |command| {
+        let request = Request { id: ids.next().unwrap(), command };
+        assert!(request.encode().len() < 1100);
+        state.apply(request).unwrap();
+        state.genesis()
+    };
+    let last = parts.remove(3);
+    for command in parts.iter().chain(&rival[1..]).chain(&parts) {
+        assert_eq!(apply(command.clone()), None);
+    }
+    assert_eq!(apply(last).as_ref(), Some(&ours));
+    assert_eq!(apply(rival[0].clone()), Some(ours));
 }
 
 proptest! {

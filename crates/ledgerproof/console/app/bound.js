@@ -44,7 +44,12 @@ export function boundFields(params, hasPeriod = false) {
 }
 
 /** @type {(stamp: Stamp) => Params} Asks for the same bound and versions again. */
-export const pinned = ({ block, funds_version, decoder_version }) => ({ at: block, funds_version, decoder_version });
+export const pinned = (stamp) => ({
+  at: stamp.block,
+  funds_version: `${stamp.funds_version}:${stamp.funds_digest}`,
+  tokens_version: `${stamp.tokens_version}:${stamp.tokens_digest}`,
+  decoder_version: `${stamp.decoder_version}:${stamp.decoder_digest}`,
+});
 
 /** Asking again by its number gave another block than the one on the screen. */
 export const FORKED = "a fork has replaced this block";
@@ -69,7 +74,7 @@ export function bounded(stamp, ...content) {
         ? ["certified", "✓ Certified"]
         : ["provisional", "⚠ Provisional"];
   const reach = block === null ? "No block is certified yet" : `through block ${count(block)}`;
-  const versions = ` · fund list v${stamp.funds_version} · decoder v${stamp.decoder_version}`;
+  const versions = ` · fund list v${stamp.funds_version} · tokens v${stamp.tokens_version} · decoder v${stamp.decoder_version}`;
   const warning = "Not certified. A fork may still replace these blocks, so do not report these figures.";
   return h(
     "section",

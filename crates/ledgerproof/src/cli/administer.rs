@@ -86,6 +86,9 @@ pub enum Abi {
     /// Starts a decoder version with one more JSON ABI. It takes over once it has decoded all history
     Add {
         file: PathBuf,
+        /// Binds it to a contract, whose events no unbound ABI then reads in its place. Give any number
+        #[arg(long = "contract", value_name = "ADDRESS", value_delimiter = ',')]
+        contracts: Vec<String>,
         /// [default: the file's name]
         #[arg(long)]
         name: Option<String>,
@@ -154,7 +157,6 @@ impl Administer {
             let backup = Backup::parse(&body)?;
             let saved = net::durable::write(out, &serde_json::to_vec(&backup)?);
             saved.with_context(|| format!("cannot write {}", out.display()))?;
-            backup.check_fits().context("the backup is saved, but this version cannot restore it")?;
         }
         let (list, columns) = match shown {
             Shown::Nothing => return Ok(ExitCode::SUCCESS),
@@ -183,11 +185,15 @@ impl Administer {
             A::Funds(Funds::Import { file, options }) => {
                 (upload("funds", file, options)?, Fields("funds_version funds wallets"))
             }
-            A::Tokens(Tokens::Import { file, options }) => (upload("tokens", file, options)?, Fields("tokens")),
-            A::Abi(Abi::List) => (Call::get("abis"), List("abis", "name decoder_version active")),
-            A::Abi(Abi::Add { file, name }) => {
+            A::Tokens(Tokens::Import { file, options }) => (upload("tokens", file, options)?, Fields("tokens_version tokens")),
+            A::Abi(Abi::List) => (Call::get("abis"), List("abis", "name decoder_version active contracts")),
+            A::Abi(Abi::Add { file, name, contracts }) => {
                 let name = name.clone().or_else(|| Some(file.file_stem()?.to_string_lossy().into_owned()));
-                (Call::post("abis", read_upload(file)?).with("name", name), Fields("decoder_version tables"))
+                let contracts = (!contracts.is_empty()).then(|| contracts.join(","));
+                (
+                    Call::post("abis", read_upload(file)?).with("name", name).with("contracts", contracts),
+                    Fields("decoder_version tables"),
+                )
             }
             A::Users(Users::List) => (Call::get("users"), List("users", "name role funds")),
             A::Users(Users::Add { name, role, funds }) => {

@@ -104,12 +104,22 @@ pub struct BoundOptions {
     /// Allows blocks past W. Such an answer is marked as not certified
     #[arg(long)]
     provisional: bool,
-    /// Uses an earlier version of the fund list
-    #[arg(long, value_name = "N")]
-    funds_version: Option<u64>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    versions: VersionOptions,
+}
+
+#[derive(clap::Args, serde::Serialize)]
+pub struct VersionOptions {
+    /// Uses an earlier version of the fund list. With a digest, it is refused if its content is another
+    #[arg(long, value_name = "N[:DIGEST]")]
+    funds_version: Option<String>,
+    /// Uses an earlier version of the token list
+    #[arg(long, value_name = "N[:DIGEST]")]
+    tokens_version: Option<String>,
     /// Uses an earlier decoder version
-    #[arg(long, value_name = "N")]
-    decoder_version: Option<u64>,
+    #[arg(long, value_name = "N[:DIGEST]")]
+    decoder_version: Option<String>,
 }
 
 impl SubjectOptions {
@@ -121,7 +131,14 @@ impl SubjectOptions {
 impl BoundOptions {
     pub fn add_to(&self, call: Call) -> Call {
         let call = call.with("at", self.at.as_ref()).with("provisional", self.provisional.then_some(true));
-        call.with("funds_version", self.funds_version).with("decoder_version", self.decoder_version)
+        self.versions.add_to(call)
+    }
+}
+
+impl VersionOptions {
+    pub fn add_to(&self, call: Call) -> Call {
+        let call = call.with("funds_version", self.funds_version.as_ref());
+        call.with("tokens_version", self.tokens_version.as_ref()).with("decoder_version", self.decoder_version.as_ref())
     }
 }
 

@@ -49,12 +49,8 @@ pub struct Certify {
     /// Adds the proof that the log has only been appended to since this certificate
     #[arg(long, value_name = "EARLIER_CERTIFICATE")]
     since: Option<PathBuf>,
-    /// Uses an earlier version of the fund list
-    #[arg(long, value_name = "N")]
-    funds_version: Option<u64>,
-    /// Uses an earlier decoder version
-    #[arg(long, value_name = "N")]
-    decoder_version: Option<u64>,
+    #[command(flatten)]
+    versions: super::ask::VersionOptions,
     #[command(flatten)]
     output: Output,
 }
@@ -131,7 +127,7 @@ impl Certify {
         };
         let call =
             call.with("fund", self.fund).with("wallet", self.wallet).with("at", self.at).with("after", self.after);
-        let call = call.with("funds_version", self.funds_version).with("decoder_version", self.decoder_version);
+        let call = self.versions.add_to(call);
         self.output.fetch(options, call, since, None).await
     }
 }

@@ -112,7 +112,10 @@ fn bound_note(reply: &Value) -> String {
     let [block, hash, time, funds, decoder] =
         ["block", "block_hash", "time", "funds_version", "decoder_version"].map(|field| text(&reply[field]));
     let standing = if reply["certified"] == true { "Certified" } else { "PROVISIONAL, not certified," };
-    format!("\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}")
+    let pins = query::Stamp::deserialize(reply).map(|stamp| stamp.pins()).unwrap_or_default();
+    format!(
+        "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}"
+    )
 }
 
 pub fn text(value: &Value) -> String {

@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use holdings::Books;
-use ledger::{DecoderVersion, FundsVersion, TokensVersion};
+use ledger::Pin;
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -77,9 +77,12 @@ struct SqlRequest {
     #[schema(value_type = Option<Value>)]
     at: Option<At>,
     provisional: Option<bool>,
-    funds_version: Option<u64>,
-    tokens_version: Option<u64>,
-    decoder_version: Option<u64>,
+    #[schema(value_type = Option<Value>)]
+    funds_version: Option<Pin>,
+    #[schema(value_type = Option<Value>)]
+    tokens_version: Option<Pin>,
+    #[schema(value_type = Option<Value>)]
+    decoder_version: Option<Pin>,
     /// The text of a books file, which the query can read as the table `books`.
     books: Option<String>,
     /// In place of `books`: the bytes of a books file, such as a workbook.
@@ -137,14 +140,8 @@ async fn sql(
     let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
     let mut request = node.query_log.request(&caller.user.name, request);
     let answering = async {
-        let (funds_version, decoder_version) = (funds_version.map(FundsVersion), decoder_version.map(DecoderVersion));
-        let ask = Ask {
-            at,
-            provisional: provisional.unwrap_or(false),
-            funds_version,
-            tokens_version: tokens_version.map(TokensVersion),
-            decoder_version,
-        };
+        let ask = Ask { at, provisional: provisional.unwrap_or(false), ..Ask::default() };
+        let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
         let (ask, books) = match books.map(|file| books_options.books(&caller, ask, None, &file)).transpose()? {
             Some(file) => (dated(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?)),
             None => (ask, None),

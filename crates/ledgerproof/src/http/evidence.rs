@@ -17,6 +17,7 @@ use axum::http::Uri;
 use axum::response::Response;
 use corvid::{Address, Height};
 use evidence::Event;
+use ledger::Pin;
 use notary::{Content, Form, Format, Notary};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
@@ -51,8 +52,12 @@ struct Order {
     at: Option<String>,
     /// For a statement: where the opening balances stand, in the form of `at`. By default, before block 0.
     after: Option<String>,
-    funds_version: Option<u64>,
-    decoder_version: Option<u64>,
+    #[param(value_type = Option<String>)]
+    funds_version: Option<Pin>,
+    #[param(value_type = Option<String>)]
+    tokens_version: Option<Pin>,
+    #[param(value_type = Option<String>)]
+    decoder_version: Option<Pin>,
     /// How many blocks of the log the signed root covers. By default, W + 1.
     log_size: Option<u64>,
     /// An earlier file's `log.size`, to add the proof that this log extends that one.
@@ -71,11 +76,24 @@ enum Kind {
 
 impl Order {
     fn split(self) -> Result<(Question, Option<Kind>, Form)> {
-        let Self { fund, wallet, kind, at, after, funds_version, decoder_version, log_size, since, format } = self;
+        let Self {
+            fund,
+            wallet,
+            kind,
+            at,
+            after,
+            funds_version,
+            tokens_version,
+            decoder_version,
+            log_size,
+            since,
+            format,
+        } = self;
         if after.is_some() && kind != Some(Kind::Statement) {
             return Err(ApiError::invalid("only a statement has an `after`"));
         }
-        let question = Question { fund, wallet, at, after, funds_version, decoder_version, ..Question::default() };
+        let question =
+            Question { fund, wallet, at, after, funds_version, tokens_version, decoder_version, ..Question::default() };
         Ok((question, kind, Form { log_size, since, format }))
     }
 }

@@ -8,7 +8,7 @@ use crate::sql_holdings::as_of;
 use corvid::{Address, Height};
 use holdings::{Cursor, Reconciliation, Subject};
 use import::{BooksFile, UnitCheck};
-use ledger::{DecoderVersion, FundsVersion, TokensVersion};
+use ledger::Pin;
 use query::{Ask, At, Bound};
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -29,12 +29,15 @@ pub struct Question {
     /// Allows a bound past W, and marks such an answer as not certified.
     #[serde(default)]
     pub provisional: bool,
+    /// By default, the newest. Like the next two, it may have its digest after a colon.
+    #[param(value_type = Option<String>)]
+    pub funds_version: Option<Pin>,
     /// By default, the newest.
-    pub funds_version: Option<u64>,
-    /// By default, the newest.
-    pub tokens_version: Option<u64>,
+    #[param(value_type = Option<String>)]
+    pub tokens_version: Option<Pin>,
     /// By default, the active one.
-    pub decoder_version: Option<u64>,
+    #[param(value_type = Option<String>)]
+    pub decoder_version: Option<Pin>,
     /// For statements and lists: where the opening balances stand, in the form of `at`. By default, before block 0.
     pub after: Option<String>,
     /// For lists: only this token's rows.
@@ -122,23 +125,21 @@ impl Question {
             || (self.at.is_some() && self.bound(node, caller).await?.block != cursor.block)
             || (self.after.is_some() && self.first_block(node, caller).await? > cursor.from_block)
             || self.token.is_some_and(|token| Some(token) != cursor.token)
-            || self.funds_version.is_some_and(|version| version != cursor.funds.0)
-            || self.tokens_version.is_some_and(|version| version != cursor.tokens.0)
-            || self.decoder_version.is_some_and(|version| version != cursor.decoder.0);
+            || self.funds_version.is_some_and(|pin| pin.version != cursor.funds.0)
+            || self.tokens_version.is_some_and(|pin| pin.version != cursor.tokens.0)
+            || self.decoder_version.is_some_and(|pin| pin.version != cursor.decoder.0);
         if contradicts {
             return Err(ApiError::invalid("the cursor belongs to another fund, wallet, token, period or version"));
         }
         if let Some(Subject::Fund(fund)) = &cursor.subject {
             caller.check_fund(fund)?;
         }
-        let (funds_version, decoder_version) = (Some(cursor.funds), Some(cursor.decoder));
-        let provisional = cursor.block >= caller.view.log.certified_end();
         let ask = Ask {
-            at: Some(At::Block(cursor.block)),
-            provisional,
-            funds_version,
+            provisional: cursor.block >= caller.view.log.certified_end(),
+            funds_version: Some(cursor.funds),
             tokens_version: Some(cursor.tokens),
-            decoder_version,
+            decoder_version: Some(cursor.decoder),
+            ..self.ask(Some(At::Block(cursor.block)))
         };
         Ok((Bound::resolve(caller.view.clone(), &*node.store, ask).await?, cursor))
     }
@@ -148,12 +149,7 @@ impl Question {
     }
 
     fn ask(&self, at: Option<At>) -> Ask {
-        Ask {
-            at,
-            provisional: self.provisional,
-            funds_version: self.funds_version.map(FundsVersion),
-            tokens_version: self.tokens_version.map(TokensVersion),
-            decoder_version: self.decoder_version.map(DecoderVersion),
-        }
+        let ask = Ask { at, provisional: self.provisional, ..Ask::default() };
+        ask.pinned([self.funds_version, self.tokens_version, self.decoder_version])
     }
 }

@@ -10,13 +10,14 @@ use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
 use ledger::{Abi, Command, Outcome};
+use segment::Decoder;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-/// The largest ABI. Every node holds all of them in memory.
+/// The largest ABI, counting only its events and contracts. Every node holds all of them in memory.
 const MAX_ABI_BYTES: usize = 1 << 20;
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
@@ -76,6 +77,7 @@ async fn import_funds(
 
 #[derive(Serialize, ToSchema)]
 struct TokensImported {
+    tokens_version: u64,
     tokens: usize,
 }
 
@@ -93,8 +95,9 @@ async fn import_tokens(
     let options = params.of_list()?;
     let import = block_in_place(|| import::tokens(&file, &options, &admin.0.view.tokens))?;
     let tokens = import.len();
-    change(&node, &admin, with_file(params.noted_on("import tokens"), &file), Command::ImportTokens(import)).await?;
-    Ok(Json(TokensImported { tokens }))
+    let outcome = change(&node, &admin, with_file(params.noted_on("import tokens"), &file), Command::ImportTokens(import)).await?;
+    let Outcome::Tokens(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
+    Ok(Json(TokensImported { tokens_version: version.0, tokens }))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -109,6 +112,8 @@ struct AbiEntry {
     decoder_version: u64,
     /// False while that version is being built.
     active: bool,
+    /// Those that it is bound to. With none, it reads every contract that no other ABI is bound to.
+    contracts: Vec<String>,
 }
 
 /// The registered ABIs, in the order that they were added.
@@ -118,6 +123,7 @@ async fn list_abis(Caller { view, .. }: Caller, _: Params<NoParams>) -> Json<Abi
         name: abi.name.clone(),
         decoder_version,
         active: decoder_version <= view.decoders.active.0,
+        contracts: Decoder::contracts_of(abi).iter().map(|contract| format!("{contract:#x}")).collect(),
     };
     Json(AbiList { abis: view.decoders.abis(view.decoders.newest()).zip(1..).map(entry).collect() })
 }
@@ -125,9 +131,11 @@ async fn list_abis(Caller { view, .. }: Caller, _: Params<NoParams>) -> Json<Abi
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct AbiName {
+struct AbiOptions {
     /// Tells its tables from those of other ABIs with events of the same name.
     name: String,
+    /// The addresses, between commas, of the only contracts that it describes.
+    contracts: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -137,29 +145,31 @@ struct AbiAdded {
     tables: Vec<String>,
 }
 
-/// Starts a new decoder version, unless every event of the ABI is known. The old one serves until the new one has caught up.
-#[utoipa::path(post, path = "/v1/abis", params(AbiName),
-    request_body(content = Value, description = "A standard JSON ABI of up to 1 MiB."),
+/// Starts a new decoder version, unless it would change nothing. The old one serves until the new one has caught up.
+#[utoipa::path(post, path = "/v1/abis", params(AbiOptions),
+    request_body(content = Value, description = "A JSON ABI, a compiler's output or an explorer's reply."),
     responses((status = OK, body = AbiAdded), ApiError),
 )]
 async fn add_abi(
     State(node): App,
-    Params(abi): Params<AbiName>,
+    Params(abi): Params<AbiOptions>,
     Upload(admin, file): Upload<Admin>,
 ) -> Result<Json<AbiAdded>> {
-    if file.len() > MAX_ABI_BYTES {
-        return Err(ApiError::too_large("an ABI", MAX_ABI_BYTES));
-    }
-    let request = with_file(format!("add the ABI {}", abi.name), &file);
-    let abi = Abi { name: abi.name, json: std::str::from_utf8(&file).map_err(ApiError::invalid)?.into() };
-    let mut decoders = admin.0.view.decoders.clone();
-    let before = segment::Decoder::of(&decoders, decoders.newest()).map_err(ApiError::unavailable)?;
-    let version = decoders.add(abi.clone());
-    let after = block_in_place(|| segment::Decoder::new(version, decoders.abis(version))).map_err(ApiError::invalid)?;
-    let tables: Vec<_> = after.tables()[before.tables().len()..].iter().map(|table| table.name.clone()).collect();
-    if tables.is_empty() {
-        // A version would have all of history decoded and indexed again, to the same result.
-        return Ok(Json(AbiAdded { decoder_version: before.version().0, tables }));
+    let listed = abi.contracts.iter().flat_map(|list| list.split(','));
+    let address = |text: &str| {
+        import::address(text.trim()).map_err(|why| ApiError::invalid(format!("the contract {text:?} {why}")))
+    };
+    let contracts = listed.map(address).collect::<Result<_>>()?;
+    let (decoders, text) = (&admin.0.view.decoders, std::str::from_utf8(&file).map_err(ApiError::invalid)?);
+    let admitted =
+        block_in_place(|| Decoder::admit(decoders, &abi.name, text, &contracts)).map_err(ApiError::invalid)?;
+    let binding = abi.contracts.map_or(String::new(), |list| format!(" for {list}"));
+    let request = with_file(format!("add the ABI {}{binding}", abi.name), &file);
+    let Some((abi, tables)) = admitted else {
+        return Ok(Json(AbiAdded { decoder_version: decoders.newest().0, tables: Vec::new() }));
+    };
+    if abi.json.len() > MAX_ABI_BYTES {
+        return Err(ApiError::too_large("the events and contracts of an ABI", MAX_ABI_BYTES));
     }
     let outcome = change(&node, &admin, request, Command::AddAbi(abi)).await?;
     let Outcome::Decoder(version) = outcome else { unreachable!("{outcome:?} is no answer to an ABI") };

@@ -1,8 +1,7 @@
 //! The file that holds what the chain cannot give again. A new cluster is founded from one too.
 
 use crate::query_log::Entry;
-use anyhow::{Context, Result, bail, ensure};
-use consensus::MAX_COMMAND_BYTES;
+use anyhow::{Context, Result, bail};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ledger::Genesis;
 use serde::{Deserialize, Serialize};
@@ -10,9 +9,6 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 const FORMAT: u32 = 2;
-
-/// Room beside a genesis for its request's ID and a new admin.
-const FOUNDING_MARGIN_BYTES: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub struct Backup {
@@ -33,18 +29,6 @@ struct FirstFormat {
 impl Backup {
     pub fn new(genesis: Genesis) -> Self {
         Self { format: FORMAT, genesis, query_log: BTreeSet::new() }
-    }
-
-    /// Fails if it is too large to found a ledger, which takes the whole genesis as one request.
-    pub fn check_fits(&self) -> Result<()> {
-        let bytes = postcard::to_stdvec(&self.genesis)?.len() + FOUNDING_MARGIN_BYTES;
-        ensure!(
-            bytes <= MAX_COMMAND_BYTES,
-            "all versions of the funds, tokens, ABIs and users take {} MiB, and a cluster can start with {} MiB at most",
-            bytes.div_ceil(1 << 20),
-            MAX_COMMAND_BYTES >> 20
-        );
-        Ok(())
     }
 
     /// The file's text, a batch of the query log at a time.

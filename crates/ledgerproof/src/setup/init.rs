@@ -5,7 +5,7 @@ use super::{Backup, ClusterFile, Config, Directory, NodeSpec, new_token, read};
 use crate::query_log::QueryLog;
 use anyhow::{Context, Result, ensure};
 use corvid::{B256, Chain};
-use ledger::{Abi, Genesis, User};
+use ledger::{Genesis, User};
 use net::{Authority, durable};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -54,9 +54,11 @@ impl Registries {
         }
         for path in &self.abis {
             let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-            let version = genesis.decoders.add(Abi { name, json: String::from_utf8(read(path)?)?.into() });
-            segment::Decoder::new(version, genesis.decoders.abis(version))
-                .with_context(|| path.display().to_string())?;
+            let file = String::from_utf8(read(path)?)?;
+            let admitted = segment::Decoder::admit(&genesis.decoders, &name, &file, &BTreeSet::new());
+            if let Some((abi, _)) = admitted.with_context(|| path.display().to_string())? {
+                genesis.decoders.add(abi);
+            }
         }
         Ok(Backup::new(genesis))
     }
@@ -67,7 +69,6 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     let dir = Directory::new(&layout.dir)?;
     let is_used = ["cluster.json", "authority.pem"].iter().any(|name| dir.join(name).exists());
     ensure!(!is_used, "{} holds a cluster already", layout.dir.display());
-    backup.check_fits()?;
     let configs = plan(layout, backup.genesis.chain)?;
     for config in &configs {
         ensure!(!dir.join(&config.data).exists(), "{} exists already", dir.join(&config.data).display());

@@ -37,9 +37,6 @@ async fn a_new_demo_leaves_a_users_funds_file_alone() -> Result<()> {
 async fn init_refuses_what_cannot_start_and_keeps_an_earlier_authority() -> Result<()> {
     let turn = Turn::take().await?;
     let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
-    let abi = r#"[{"type": "event", "name": "Ping", "inputs": []}]"#;
-    site.write("huge.json", &format!("{abi}{}", " ".repeat(64 << 20)))?;
-    assert_refused(site, &format!("{INIT} --abi huge.json"), "can start with 64 MiB at most");
     assert_refused(site, &format!("{INIT} --node n4=:7401"), "n4 has no host");
     assert!(!dir.exists());
 

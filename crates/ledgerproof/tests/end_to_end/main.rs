@@ -12,6 +12,7 @@ mod interface;
 mod operations;
 mod promises;
 mod recovery;
+mod registries;
 mod sources;
 mod status;
 mod stored;

@@ -65,7 +65,8 @@ async fn oversized_input_gets_a_short_refusal_that_names_the_limit() -> Result<(
     assert_eq!(reply.error_code(), "invalid");
     assert!(reply.body.to_string().len() < 20_000, "the refusal repeats the input");
 
-    let abi = world.turn.site.write("abi.json", &format!("[{}]", " ".repeat(MIB)))?;
+    let event = format!(r#"[{{"type": "event", "name": "{}", "inputs": []}}]"#, "n".repeat(MIB));
+    let abi = world.turn.site.write("abi.json", &event)?;
     assert_refused(cli(admin, &["abi", "add", text(&abi)]).await, "1 MiB [limit]");
     let books = world.turn.site.dir.join("books.csv");
     std::fs::File::create(&books)?.set_len(bytes)?;

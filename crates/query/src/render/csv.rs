@@ -38,7 +38,12 @@ fn heading(bound: Stamp) -> String {
     let standing = if bound.certified { "certified" } else { "provisional" };
     let block =
         bound.block.zip(bound.block_hash).map_or("no block".into(), |(block, hash)| format!("block {block} {hash}"));
-    format!("{standing} at {block} (funds version {}; decoder version {})", bound.funds_version, bound.decoder_version)
+    format!(
+        "{standing} at {block} (funds version {}; decoder version {}) [{}]",
+        bound.funds_version,
+        bound.decoder_version,
+        bound.pins()
+    )
 }
 
 /// Puts an apostrophe before text that a spreadsheet would run as a formula. A negative number is left alone.

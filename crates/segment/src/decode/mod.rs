@@ -1,14 +1,18 @@
 //! Decoder versions: from ABIs to tables, and from raw events to outcomes.
 
+mod admission;
+mod file;
 mod names;
 mod outcome;
 mod rule;
+mod scope;
 pub(crate) mod text;
 pub(crate) mod types;
 
 pub(crate) use outcome::Code;
 pub use outcome::{Failure, Outcome, Row};
 pub(crate) use rule::{Field, Rule};
+pub(crate) use scope::Right;
 
 use crate::table::Rows;
 use crate::{AbiError, Table};
@@ -17,7 +21,7 @@ use foldhash::HashMap;
 use ledger::{Abi, DecoderVersion, Decoders};
 use names::Names;
 use parking_lot::Mutex;
-use serde_json::Value;
+use scope::{Claims, Scope};
 use std::sync::Arc;
 use types::Word;
 
@@ -50,8 +54,8 @@ pub trait Decode: Send + Sync {
 
 /// The rules of one decoder version.
 ///
-/// An event goes to the first rule that takes it, and ABIs only append rules. So a later version never changes how an
-/// event decodes, nor a table's name or number.
+/// ABIs only append rules, so a later version never changes a table's name or number. The built-in rules come first and
+/// read every contract, so their tables never change at all. Among the others, each rule's scope decides.
 #[derive(Debug)]
 pub struct Decoder {
     version: DecoderVersion,
@@ -59,6 +63,20 @@ pub struct Decoder {
     /// The rules whose `topic0` starts with each eight bytes.
     by_prefix: HashMap<u64, Vec<u32>>,
     tables: Vec<Arc<Table>>,
+    /// One for each rule.
+    claims: Vec<Claims>,
+    /// In the order that they arose. One is refused at registration, but two admins may race, so it is no error here.
+    clashes: Vec<Clash>,
+    /// False if every ABI was stored by 0.1.0 or 0.2.0, where the first rule that fits takes an event.
+    has_scopes: bool,
+}
+
+/// An event of the nth ABI that cannot be told from those of a table.
+#[derive(Debug)]
+struct Clash {
+    abi: usize,
+    event: String,
+    table: String,
 }
 
 impl Decoder {
@@ -69,22 +87,48 @@ impl Decoder {
         for name in tables.iter().map(|table| table.name.as_str()).chain(RESERVED) {
             names.take(&[name]);
         }
-        let mut decoder = Self { version, rules: Vec::new(), by_prefix: HashMap::default(), tables };
+        let (rules, by_prefix, claims, clashes, has_scopes) = Default::default();
+        let mut decoder = Self { version, rules, by_prefix, tables, claims, clashes, has_scopes };
         for (name, declaration) in BUILT_IN {
             let event = alloy_json_abi::Event::parse(declaration).expect("built-in events parse");
             decoder.add(Rule::new(&event).expect("built-in events are valid"), names.take(&[name]), "token");
         }
-        for abi in abis {
-            let refuse = |cause| AbiError { abi: abi.name.clone(), cause };
-            for event in named_events(&abi.json).map_err(refuse)? {
-                let rule = Rule::new(&event).map_err(|cause| refuse(format!("event {}: {cause}", event.name)))?;
-                if !decoder.candidates(&rule.topic0).any(|(_, known)| known.is_same_as(&rule)) {
-                    let name = names.take(&[&event.name, &format!("{}_{}", abi.name, event.name)]);
-                    decoder.add(rule, name, "contract");
-                }
-            }
+        for (nth, abi) in abis.into_iter().enumerate() {
+            decoder.add_abi(nth, abi, &mut names).map_err(|cause| AbiError { abi: abi.name.clone(), cause })?;
+        }
+        if decoder.has_scopes {
+            decoder.draw_scopes();
         }
         Ok(decoder)
+    }
+
+    fn add_abi(&mut self, nth: usize, abi: &Abi, names: &mut Names) -> Result<(), String> {
+        let file::Registered { events, contracts } = file::Registered::parse(&abi.json)?;
+        let (has_scope, claims) = (contracts.is_some(), Claims::of(contracts.unwrap_or_default()));
+        self.has_scopes |= has_scope;
+        for event in events {
+            let rule = Rule::new(&event).map_err(|cause| format!("event {}: {cause}", event.name))?;
+            if self.rules[..BUILT_IN.len()].iter().any(|known| known.is_same_as(&rule)) {
+                continue;
+            }
+            let is_twin = |known: &Rule| known.is_same_as(&rule) && known.names_fields_as(&rule);
+            let is_rival =
+                |&(number, known): &(usize, &Rule)| !is_twin(known) && self.claims[number].clash_with(&claims);
+            let rival = self.lookalikes(&rule).find(is_rival).map(|(number, _)| self.table_of(number).name.clone());
+            self.clashes.extend(rival.map(|table| Clash { abi: nth, event: event.name.clone(), table }));
+            let shares_table = |known: &Rule| if has_scope { is_twin(known) } else { known.is_same_as(&rule) };
+            let known = self.lookalikes(&rule).find(|(_, known)| shares_table(known));
+            let (number, is_twin) = match known.map(|(number, known)| (number, is_twin(known))) {
+                Some(known) => known,
+                None => {
+                    let name = names.take(&[&event.name, &format!("{}_{}", abi.name, event.name)]);
+                    (self.add(rule, name, "contract"), true)
+                }
+            };
+            self.claims[number].extend(&claims);
+            self.claims[number].has_hidden_rival |= !is_twin;
+        }
+        Ok(())
     }
 
     /// A registered version, from a cache.
@@ -103,7 +147,7 @@ impl Decoder {
         Ok(decoder)
     }
 
-    fn add(&mut self, mut rule: Rule, name: String, emitter: &str) {
+    fn add(&mut self, mut rule: Rule, name: String, emitter: &str) -> usize {
         rule.is_shadowed = self.candidates(&rule.topic0).any(|(_, known)| known.topic_count() == rule.topic_count());
         let number = self.rules.len() as u32;
         let mut names = Names::default();
@@ -114,6 +158,26 @@ impl Decoder {
         self.tables.push(Arc::new(Table::new(name, Rows::Decoded(number), fields)));
         self.by_prefix.entry(prefix(&rule.topic0)).or_default().push(number);
         self.rules.push(rule);
+        self.claims.push(Claims::default());
+        number as usize
+    }
+
+    /// The added rules that a raw event of `rule` could be taken for, by their numbers.
+    fn lookalikes(&self, rule: &Rule) -> impl Iterator<Item = (usize, &Rule)> {
+        let numbered = self.candidates(&rule.topic0).map(|(number, known)| (number as usize, known));
+        numbered.filter(|(number, known)| *number >= BUILT_IN.len() && known.topic_count() == rule.topic_count())
+    }
+
+    fn table_of(&self, rule: usize) -> &Table {
+        &self.tables[self.tables.len() - self.rules.len() + rule]
+    }
+
+    fn draw_scopes(&mut self) {
+        for own in BUILT_IN.len()..self.rules.len() {
+            let rivals = self.lookalikes(&self.rules[own]).filter(|(number, _)| *number != own);
+            let rivals: Vec<&Claims> = rivals.map(|(number, _)| &self.claims[number]).collect();
+            self.rules[own].scope = Scope::new(&self.claims[own], &rivals);
+        }
     }
 
     pub fn version(&self) -> DecoderVersion {
@@ -127,6 +191,11 @@ impl Decoder {
 
     pub fn table(&self, name: &str) -> Option<&Arc<Table>> {
         self.tables.iter().find(|table| table.name == name)
+    }
+
+    /// Whether the nth event table has the same rows in every version.
+    pub(crate) fn is_built_in(table: u32) -> bool {
+        (table as usize) < BUILT_IN.len()
     }
 
     /// Each event table's rule, in the order of their numbers.
@@ -156,7 +225,12 @@ fn prefix(topic0: &Word) -> u64 {
 pub(crate) fn first_fit<'a>(rules: impl Iterator<Item = (u32, &'a Rule)>, event: &Event<'_>) -> Outcome {
     let mut outcome = Outcome::NoAbi;
     for (number, rule) in rules {
+        let right = rule.scope.right_to(event.contract);
+        if right == Right::None {
+            continue;
+        }
         match (rule.check(event), outcome) {
+            (Ok(()), _) if right == Right::Contested => return Outcome::Failed(Failure::Ambiguous),
             (Ok(()), _) => return Outcome::Decoded(number),
             (Err(failure), Outcome::NoAbi | Outcome::Failed(Failure::TopicCount)) => outcome = Outcome::Failed(failure),
             (Err(_), _) => {}
@@ -176,24 +250,4 @@ impl Decode for Decoder {
             outcome: self.outcome(event),
         }));
     }
-}
-
-/// The events of a JSON ABI, or of a compiler's artefact with one under `abi`, in the order that they stand.
-///
-/// Anonymous events are left out. Nothing in a raw event says that it is one of them, so decoding would be guessing.
-fn named_events(json: &str) -> Result<Vec<alloy_json_abi::Event>, String> {
-    let file: Value = serde_json::from_str(json.trim_start_matches('\u{feff}'))
-        .map_err(|error| format!("it is not JSON: {error}"))?;
-    let items = file.get("abi").unwrap_or(&file).as_array().ok_or("it is not a JSON array of ABI items")?;
-    let mut events = Vec::new();
-    for item in items.iter().filter(|item| item["type"] == "event" && item["anonymous"] != true) {
-        let mut item = item.clone();
-        item["anonymous"] = false.into();
-        let event = serde::Deserialize::deserialize(&item);
-        events.push(event.map_err(|error| format!("event {}: {error}", item["name"]))?);
-    }
-    if events.is_empty() {
-        return Err("it declares no event, or only anonymous ones, which have no signature to be known by".into());
-    }
-    Ok(events)
 }

@@ -20,7 +20,7 @@ impl Names {
 }
 
 /// `amount0In` becomes `amount0_in`, `_tokenID` `token_id`, and `NFTSold` `nft_sold`.
-fn snake_case(name: &str) -> String {
+pub fn snake_case(name: &str) -> String {
     let spaced = name.replace(|char: char| !char.is_ascii_alphanumeric(), " ");
     let mut words = convert_case::split(&spaced, &[Space, LowerUpper, DigitUpper, Acronym]);
     words.retain(|word| !word.is_empty());

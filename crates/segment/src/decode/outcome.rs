@@ -12,10 +12,12 @@ pub enum Failure {
     Length,
     AddressPadding,
     ValuePadding,
+    /// ABIs that read it differently have an equal claim on its contract.
+    Ambiguous,
 }
 
 /// In the order of their stored codes, each with its text in `undecoded.reason`.
-const FAILURES: [(Failure, &str); 7] = [
+const FAILURES: [(Failure, &str); 8] = [
     (Failure::TopicCount, "wrong_topic_count"),
     (Failure::DataShort, "data_too_short"),
     (Failure::DataLong, "data_too_long"),
@@ -23,6 +25,7 @@ const FAILURES: [(Failure, &str); 7] = [
     (Failure::Length, "bad_length"),
     (Failure::AddressPadding, "bad_address_padding"),
     (Failure::ValuePadding, "bad_value_padding"),
+    (Failure::Ambiguous, "ambiguous_abi"),
 ];
 
 /// The stored code of the first event table. The codes between the failures and this one are spare.

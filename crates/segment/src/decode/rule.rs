@@ -1,7 +1,7 @@
 //! One event of an ABI: which raw events it takes, and where its columns are in them.
 
-use super::Failure;
 use super::types::{Padding, Scalar, Type, Word, address, check_sequence};
+use super::{Failure, names::snake_case, scope::Scope};
 use crate::table::{Kind, Source};
 use alloy_primitives::keccak256;
 use corvid::body::{Event, MAX_TOPICS};
@@ -15,6 +15,7 @@ pub(crate) struct Rule {
     pub fields: Vec<Field>,
     /// Whether an earlier rule has the same signature and as many topics, and so may take its events first.
     pub is_shadowed: bool,
+    pub scope: Scope,
     indexed: Vec<bool>,
     topics: Vec<Scalar>,
     data: Vec<Type>,
@@ -68,6 +69,7 @@ impl Rule {
             topic0: keccak256(format!("{}({})", event.name, types.join(","))).0,
             indexed: event.inputs.iter().map(|input| input.indexed).collect(),
             is_shadowed: false,
+            scope: Scope::default(),
             address_topics: (1..).zip(&topics).map(|(nth, scalar)| u8::from(*scalar == Scalar::Address) << nth).sum(),
             is_plain: topics.iter().all(|scalar| scalar.fills_word() || *scalar == Scalar::Address)
                 && data.iter().all(|kind| matches!(kind, Type::Scalar(_))),
@@ -82,6 +84,12 @@ impl Rule {
     /// Whether both take the same raw events, whatever they call the fields.
     pub fn is_same_as(&self, other: &Rule) -> bool {
         self.topic0 == other.topic0 && self.indexed == other.indexed
+    }
+
+    /// Whether both would give their columns the same names.
+    pub fn names_fields_as(&self, other: &Rule) -> bool {
+        let name = |field: &Field| snake_case(&field.name);
+        self.fields.iter().map(name).eq(other.fields.iter().map(name))
     }
 
     #[inline]

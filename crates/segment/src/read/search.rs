@@ -112,10 +112,11 @@ impl<'a> Search<'a> {
                     narrow(&events, pages, &sieve.columns(), move |file, page| sieve.passes_page(file, page)).await?;
             }
         }
-        // A table's rows are the same in every later version, so any of their outcomes will do for it.
+        // A built-in table's rows are the same in every later version, so any of their outcomes will do for it.
         let version = query.decoder.version();
         let mut stored = reader.segment.decodings.range(version..).filter(|_| query.keep != Keep::All);
-        let stored = stored.find(|(it, _)| **it == version || matches!(query.keep, Keep::Table(_)));
+        let stored = stored
+            .find(|(it, _)| **it == version || matches!(query.keep, Keep::Table(table) if Decoder::is_built_in(table)));
         let must_decode = stored.is_none() && query.keep != Keep::All;
         let mut outcomes = None;
         if let Some((_, decoding)) = stored.filter(|_| !pages.is_empty()) {

@@ -8,18 +8,18 @@ use proptest::prelude::*;
 use segment::{Decoder, Outcome, seal};
 use std::sync::Arc;
 
-fn abi(declarations: &[&str]) -> String {
+pub fn abi(declarations: &[&str]) -> String {
     let events: Vec<_> = declarations.iter().map(|it| alloy_json_abi::Event::parse(it).unwrap()).collect();
     serde_json::to_string(&events).unwrap()
 }
 
 /// A table's rows for some logs, without the five columns of provenance.
-async fn table(decoder: &Arc<Decoder>, name: &str, logs: &[Log]) -> Vec<Vec<String>> {
+pub async fn table(decoder: &Arc<Decoder>, name: &str, logs: &[Log]) -> Vec<Vec<String>> {
     let sealed = seal(&blocks(&[vec![logs.to_vec()]]), &[], std::slice::from_ref(decoder)).unwrap();
     rows(&Stored::new(&sealed).await, whole(decoder, name)).await.into_iter().map(|row| row[5..].to_vec()).collect()
 }
 
-fn outcome(decoder: &Decoder, log: &Log) -> Outcome {
+pub fn outcome(decoder: &Decoder, log: &Log) -> Outcome {
     let (contract, topics, data) = (&log.contract, &log.topics[..], &log.data[..]);
     decoder.outcome(&corvid::body::Event { tx_index: 0, event_index: 0, tx_hash: &[0; 32], contract, topics, data })
 }

@@ -1,6 +1,7 @@
 //! Segments as the rest of the system uses them: sealed, stored and read.
 
 mod antijoin;
+mod binding;
 mod chain;
 mod damage;
 mod decoding;

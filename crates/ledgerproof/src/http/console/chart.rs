@@ -47,6 +47,7 @@ impl Series {
                 funds_version: Some(bound.funds_version),
                 tokens_version: Some(bound.tokens_version),
                 decoder_version: Some(bound.decoder_version),
+                ..Ask::default()
             };
             let at = Bound::resolve(bound.view.clone(), &*node.store, ask).await?;
             let holdings = node.holdings.holdings(&as_of(&at), subject).await?.holdings;

@@ -1,0 +1,102 @@
+//! Versions of the funds, the tokens and the ABIs, through the command line of a running cluster.
+
+use crate::operations::{assert_refused, cli, text};
+use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
+use anyhow::{Context, Result, ensure};
+use harness::wait::until;
+use serde_json::{Value, json};
+
+/// The Keccak-256 of `Exited(uint256,uint256)`.
+const EXITED: &str = "0x2a218cc18e10de49275d2c9f6cbbccee12ec2202a028f3e245d3a8163791981c";
+
+fn address(byte: u8) -> String {
+    format!("0x{}", format!("{byte:02x}").repeat(20))
+}
+
+async fn with_events(events: &[Value]) -> Result<World> {
+    let turn = Turn::take().await?;
+    turn.site.write("logs.jsonl", &events.iter().map(|event| format!("{event}\n")).collect::<String>())?;
+    let world = World::in_turn(turn, &format!("{SMALL_CHAIN}extra_events = \"logs.jsonl\""), THREE_NODES).await?;
+    world.cluster.start()?;
+    world.cluster.certified(255).await?;
+    Ok(world)
+}
+
+/// The option that names a version of `answer`, with its digest.
+fn pin(registry: &str, answer: &Value) -> Result<String> {
+    let digest = answer[format!("{registry}_digest")].as_str().context("a digest")?;
+    Ok(format!("--{registry}-version={}:{digest}", answer[format!("{registry}_version")]))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_is_served_only_with_the_content_that_was_named() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, site) = (&world.cluster.manifest, &world.turn.site);
+    let describe = async |decimals: u8| {
+        let file = site.write("tokens.csv", &format!("token,symbol,decimals\n{},OAK,{decimals}\n", address(7)))?;
+        cli(admin, &["tokens", "import", text(&file)]).await
+    };
+    let question = ["sql", "select decimals from tokens where symbol = 'OAK'", "--at=100"];
+    let imported = describe(2).await?;
+    let before = cli(admin, &question).await?;
+    assert_eq!((&before["rows"], &before["tokens_version"]), (&json!([[2]]), &imported["tokens_version"]));
+    assert_eq!(describe(2).await?, imported);
+    describe(6).await?;
+    let after = cli(admin, &question).await?;
+    assert_eq!(after["rows"], json!([[6]]));
+    assert_ne!(after["tokens_digest"], before["tokens_digest"]);
+
+    let pins = [pin("funds", &before)?, pin("tokens", &before)?, pin("decoder", &before)?];
+    assert_eq!(cli(admin, &[&question[..], &pins.each_ref().map(String::as_str)].concat()).await?, before);
+    let (wallet, out) = (address(1), site.dir.join("certificate.json"));
+    for pin in &pins {
+        let (number, _) = pin.split_once(':').context("a colon")?;
+        let (short, other) =
+            (&pin[..number.len() + 19], format!("{number}:{}", after["tokens_digest"].as_str().context("a digest")?));
+        for call in
+            [&question[..], &["holdings", "--wallet", &wallet], &["certify", "--wallet", &wallet, "--out", text(&out)]]
+        {
+            assert_refused(cli(admin, &[call, &[&other]].concat()).await, "has other content");
+        }
+        cli(admin, &["holdings", "--wallet", &wallet, short]).await?;
+        assert_refused(
+            cli(admin, &["holdings", "--wallet", &wallet, &short[..short.len() - 2]]).await,
+            "16 to 64 digits",
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_abis_with_one_signature_read_their_own_contracts() -> Result<()> {
+    let data = format!("0x{:064x}{:064x}", 700, 90_000);
+    let exit = |pool| json!({"block": 100, "address": address(pool), "topics": [EXITED], "data": data});
+    let world = with_events(&[exit(2), exit(3)]).await?;
+    let (admin, site) = (&world.cluster.manifest, &world.turn.site);
+    let abi = |names: [&str; 2]| {
+        let inputs = names.map(|name| json!({"name": name, "type": "uint256", "indexed": false}));
+        json!([{"type": "event", "name": "Exited", "inputs": inputs}])
+    };
+    let pool =
+        site.write("pool.json", &json!({"abi": abi(["slot", "paid"]), "ast": "x".repeat(2 << 20)}).to_string())?;
+    let meta = site.write("meta.json", &json!({"result": abi(["paid", "supply"]).to_string()}).to_string())?;
+    let earlier = cli(admin, &["abi", "add", text(&pool)]).await?;
+    assert_refused(cli(admin, &["abi", "add", text(&meta)]).await, "bind it");
+    assert_refused(cli(admin, &["abi", "add", text(&meta), "--contract=0x03"]).await, "is not an address");
+    let added = cli(admin, &["abi", "add", text(&meta), "--contract", &address(3)]).await?;
+    assert_eq!(added["tables"], json!(["meta_exited"]));
+    let is_active = || async {
+        let listed = cli(admin, &["abi", "list"]).await?;
+        let last = listed["abis"].as_array().and_then(|abis| abis.last()).context("an ABI")?;
+        ensure!(last["active"] == true && last["contracts"] == json!([address(3)]), "{last}");
+        Ok(())
+    };
+    until("the bound ABI", is_active).await?;
+
+    let both = "select contract, paid from exited union all select contract, paid from meta_exited order by 1";
+    assert_eq!(cli(admin, &["sql", both]).await?["rows"], json!([[address(2), "90000"], [address(3), "700"]]));
+    let version = format!("--decoder-version={}", earlier["decoder_version"]);
+    assert_eq!(cli(admin, &["sql", "select count(*) from exited", &version]).await?["rows"], json!([[2]]));
+    assert_eq!(cli(admin, &["check"]).await?["clean"], true);
+    Ok(())
+}

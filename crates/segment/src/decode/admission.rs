@@ -1,0 +1,55 @@
+//! Whether a file may become the next decoder version.
+
+use super::{Decoder, file};
+use crate::AbiError;
+use corvid::Address;
+use ledger::{Abi, Decoders};
+use std::collections::BTreeSet;
+
+impl Decoder {
+    /// What to register for the ABI in `file`, and the tables that it adds. `None` if it would change nothing, since a
+    /// version has all of history decoded again.
+    pub fn admit(
+        decoders: &Decoders,
+        name: &str,
+        file: &str,
+        contracts: &BTreeSet<Address>,
+    ) -> Result<Option<(Abi, Vec<String>)>, AbiError> {
+        let refuse = |cause| AbiError { abi: name.into(), cause };
+        let json = file::registered_form(file, contracts).map_err(refuse)?;
+        let abi = Abi { name: name.into(), json: json.into() };
+        let before = Self::of(decoders, decoders.newest())?;
+        let after = Self::new(before.version.next(), decoders.abis(before.version).chain([&abi]))?;
+        if after.claims == before.claims {
+            return Ok(None);
+        }
+        if let Some(clash) = after.clashes.get(before.clashes.len()) {
+            let remedy = if contracts.is_empty() {
+                "bind it to the contracts that it describes"
+            } else {
+                "both claim one of these contracts"
+            };
+            return Err(refuse(format!(
+                "its event {} looks like that of the table {}, which names or indexes the fields otherwise: {remedy}",
+                clash.event, clash.table
+            )));
+        }
+        Ok(Some((abi, after.tables[before.tables.len()..].iter().map(|table| table.name.clone()).collect())))
+    }
+
+    /// The contracts that a registered ABI is bound to, if any.
+    pub fn contracts_of(abi: &Abi) -> BTreeSet<Address> {
+        file::Registered::parse(&abi.json).ok().and_then(|abi| abi.contracts).unwrap_or_default()
+    }
+
+    /// 0.1.0 and 0.2.0 took ABIs that clash, and let the first read every contract's events. Their versions still do, so
+    /// that they give the same answers. Registering what this returns makes a version that does not.
+    pub fn repair(decoders: &Decoders) -> Result<Option<Abi>, AbiError> {
+        let newest = Self::of(decoders, decoders.newest())?;
+        let Some(clash) = newest.clashes.first().filter(|_| !newest.has_scopes) else { return Ok(None) };
+        let Abi { name, json } = decoders.abis(newest.version).nth(clash.abi).expect("it is one of them");
+        let json =
+            file::registered_form(json, &BTreeSet::new()).map_err(|cause| AbiError { abi: name.clone(), cause })?;
+        Ok(Some(Abi { name: name.clone(), json: json.into() }))
+    }
+}
