@@ -72,7 +72,8 @@ def record(optional: dict[str, Form] | None = None, /, **required: Form) -> Form
 
 NUMBER, STRING, AMOUNT = below(2**53), text("[^\ud800-\udfff]*"), text("0|-?[1-9][0-9]{0,99}")
 HASH, ADDRESS, SIGNATURE, HEX = hexadecimal(32), hexadecimal(20), hexadecimal(64), text("0x(?:[0-9a-f]{2})*+")
-LABEL: dict[str, Form] = {"symbol": STRING, "decimals": below(256), "undecoded": lambda value: value is True}
+MARKS: dict[str, Form] = dict.fromkeys(["undecoded", "unexplained"], lambda value: value is True)
+LABEL: dict[str, Form] = {"symbol": STRING, "decimals": below(256)} | MARKS
 
 
 def rows(amounts: str, **others: Form) -> Form:
@@ -111,6 +112,14 @@ PARTS = {
         block_body=HEX,
     ),
     "report": record(
+        {
+            "tokens_version": NUMBER,
+            "funds_digest": HASH,
+            "tokens_digest": HASH,
+            "decoder_digest": HASH,
+            "token_rules": array(record(token=ADDRESS, rule=text("wrapped|non_fungible|indexed_amount"))),
+            "unexplained": record(wallet_events=NUMBER, tokens=NUMBER, harmless_version=NUMBER),
+        },
         funds_version=NUMBER,
         decoder_version=NUMBER,
         undecoded=record(wallet_events=NUMBER, tokens=NUMBER),
@@ -272,6 +281,7 @@ def check_report(report: Json, block: int) -> None:
     require(rises(lines, "fund", "token"), "a row is repeated or out of order")
     require(len(lines) == report["row_count"], "a row was removed or added")
     require(digest(lines) == raw(report["rows_hash"]), "a row was altered")
+    require(rises(report.get("token_rules", []), "token"), "a token's rule is repeated or out of order")
     if kind == "reconciliation":
         require(all(total(row, "books") == total(row, "chain difference") for row in lines), "a row does not add up")
         require(all(fund["name"] is not None for fund in funds) and rises(funds, "name"), "the funds are out of order")

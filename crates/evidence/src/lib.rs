@@ -24,6 +24,8 @@ pub use page::PAGE_STYLE;
 pub use prover::{ProofError, Prover, Tree};
 pub use rejection::Rejection;
 pub use replay::{ReplayError, Replayed, replay};
-pub use report::{Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, Report, Undecoded, Wallet};
+pub use report::{
+    Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, Report, RuledToken, Undecoded, Unexplained, Wallet,
+};
 pub use verdict::Verdict;
 pub use verify::{Keys, Signed, check_one_log, verify};

@@ -2,6 +2,7 @@
 
 use crate::{Amount, Answer, BreakKind, Claim, Event, Fund, Report, Signed, Verdict};
 use corvid::Address;
+use ledger::TokenRule;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 /// The page's inline style. Whatever shows the page under a security policy must allow it.
@@ -57,7 +58,7 @@ fn rows(report: &Report) -> Markup {
             Answer::Holdings { rows } => {
                 h2 { "Holdings: " (rows.len()) }
                 (table(&["Token"], &["Amount"], rows.iter().map(|row| html! {
-                    td { (token(row.token, &row.symbol, row.decimals, row.undecoded)) } (amounts([&row.amount]))
+                    td { (token(row.token, &row.symbol, row.decimals, [row.undecoded, row.unexplained])) } (amounts([&row.amount]))
                 })))
             }
             Answer::Statement { rows, .. } => {
@@ -65,7 +66,7 @@ fn rows(report: &Report) -> Markup {
                 @let columns = ["Opening", "In", "Out", "Joined", "Left", "Closing", "Internal"];
                 // The token has a line to itself, or seven amounts would each be broken over several.
                 (table(&[], &columns, rows.iter().flat_map(|row| [
-                    html! { td.caption colspan="7" { (token(row.token, &row.symbol, row.decimals, row.undecoded)) } },
+                    html! { td.caption colspan="7" { (token(row.token, &row.symbol, row.decimals, [row.undecoded, row.unexplained])) } },
                     amounts(row.amounts()),
                 ])))
             }
@@ -73,13 +74,22 @@ fn rows(report: &Report) -> Markup {
                 h2 { "Breaks: " (rows.len()) ". Balances that agree: " (matched) }
                 (table(&["Fund", "Token", "Break"], &["Books", "Chain", "Difference"], rows.iter().map(|row| html! {
                     td { (row.fund) }
-                    td { (token(row.token, &row.symbol, row.decimals, row.undecoded)) }
+                    td { (token(row.token, &row.symbol, row.decimals, [row.undecoded, row.unexplained])) }
                     td { (words(row.kind)) }
                     (amounts([&row.books, &row.chain, &row.difference]))
                 })))
             }
         }
-        p { "Amounts are in each token's smallest unit. † marks a token that has emitted undecoded events." }
+        p {
+            "Amounts are in each token's smallest unit. † marks a token that has emitted undecoded events"
+            @if report.unexplained.is_some() { ", and ‡ one whose unexplained events may have moved a balance" } "."
+        }
+        @if !report.rules().is_empty() {
+            h2 { "Tokens with a rule: " (report.rules().len()) }
+            (table(&["Token", "Rule"], &[], report.rules().iter().map(|listed| html! {
+                td { (format!("{:#x}", listed.token)) } td { (rule_in_words(listed.rule)) }
+            })))
+        }
         (wallets(&report.funds))
     }
 }
@@ -120,17 +130,32 @@ fn table(texts: &[&str], numbers: &[&str], rows: impl Iterator<Item = Markup>) -
     }
 }
 
-fn token(address: Address, symbol: &Option<String>, decimals: Option<u8>, undecoded: bool) -> Markup {
+fn token(
+    address: Address,
+    symbol: &Option<String>,
+    decimals: Option<u8>,
+    [undecoded, unexplained]: [bool; 2],
+) -> Markup {
     html! {
         (format!("{address:#x}"))
         @if let Some(symbol) = symbol { " " bdi { b { (symbol) } } }
         @if let Some(decimals) = decimals { " (" (decimals) " decimals)" }
         @if undecoded { " †" }
+        @if unexplained { " ‡" }
     }
 }
 
 fn amounts<const N: usize>(amounts: [&Amount; N]) -> Markup {
     html! { @for amount in amounts { td.number { (amount) } } }
+}
+
+fn rule_in_words(rule: TokenRule) -> &'static str {
+    match rule {
+        TokenRule::Standard => "standard",
+        TokenRule::Wrapped => "wrapped: deposits and withdrawals count too",
+        TokenRule::NonFungible => "not fungible: each item counts as 1",
+        TokenRule::IndexedAmount => "fungible, with its amount in a topic",
+    }
 }
 
 fn words(kind: BreakKind) -> &'static str {

@@ -4,6 +4,7 @@ use crate::canonical::Canonical;
 use crate::rejection::{Rejection, require};
 use crate::{Amount, canonical};
 use corvid::{Address, B256, Height};
+use ledger::TokenRule;
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
 
@@ -12,6 +13,19 @@ use std::ops::Not;
 pub struct Report {
     pub funds_version: u64,
     pub decoder_version: u64,
+    /// This and the next five are absent from the certificates of 0.1.0 and 0.2.0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens_version: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub funds_digest: Option<B256>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens_digest: Option<B256>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decoder_digest: Option<B256>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_rules: Option<Vec<RuledToken>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unexplained: Option<Unexplained>,
     pub undecoded: Undecoded,
     /// With `rows_hash`, it lets a verifier say what happened to the rows. The signature alone could not.
     pub row_count: u64,
@@ -19,6 +33,24 @@ pub struct Report {
     pub answer: Answer,
     /// Whose balances are reported, in order of name.
     pub funds: Vec<Fund>,
+}
+
+/// Every token that has a rule is listed, in order, since a replay must also know of those that have no row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RuledToken {
+    pub token: Address,
+    pub rule: TokenRule,
+}
+
+/// Tokens' events through the bound that may have moved a balance, and that no rule puts in one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Unexplained {
+    pub wallet_events: u64,
+    pub tokens: u64,
+    /// Of the list of events that are taken to move none.
+    pub harmless_version: u64,
 }
 
 /// Events through the bound that no ABI explains.
@@ -83,6 +115,8 @@ macro_rules! row {
             pub decimals: Option<u8>,
             #[serde(default, skip_serializing_if = "Not::not")]
             pub undecoded: bool,
+            #[serde(default, skip_serializing_if = "Not::not")]
+            pub unexplained: bool,
         }
     };
 }
@@ -180,7 +214,27 @@ impl Report {
         decoder_version: u64,
     ) -> Self {
         let (row_count, rows_hash) = (answer.keys().len() as u64, answer.rows_hash());
-        Self { funds_version, decoder_version, undecoded, row_count, rows_hash, answer, funds }
+        let (tokens_version, funds_digest, tokens_digest, decoder_digest, token_rules, unexplained) =
+            Default::default();
+        Self {
+            funds_version,
+            decoder_version,
+            tokens_version,
+            funds_digest,
+            tokens_digest,
+            decoder_digest,
+            token_rules,
+            unexplained,
+            undecoded,
+            row_count,
+            rows_hash,
+            answer,
+            funds,
+        }
+    }
+
+    pub(crate) fn rules(&self) -> &[RuledToken] {
+        self.token_rules.as_deref().unwrap_or_default()
     }
 
     pub(crate) fn check(&self, block: Height) -> Result<(), Rejection> {
@@ -197,6 +251,9 @@ impl Report {
         require!(found >= signed, "a row was removed: there are {found}, and row_count is {signed}");
         require!(found == signed, "a row was added: there are {found}, and row_count is {signed}");
         require!(self.answer.rows_hash() == self.rows_hash, "a row was altered: the rows do not match rows_hash");
+        let is_listed_once = self.rules().is_sorted_by(|a, b| a.token < b.token);
+        let is_plain = self.rules().iter().any(|listed| listed.rule == TokenRule::Standard);
+        require!(is_listed_once && !is_plain, "a token's rule is repeated, out of order or the standard one");
         if let Some(nth) = self.answer.wrong_sum() {
             return Err(Rejection(format!("row {} does not add up", nth + 1)));
         }

@@ -2,14 +2,11 @@
 
 use crate::rejection::{Rejection, require};
 use crate::{Amount, Answer, BookEntry, Break, BreakKind, Line, Report, Wallet};
-use alloy_primitives::b256;
-use corvid::{Address, B256, Height, body::Event};
+use corvid::{Address, Height, body::Event};
 use foldhash::HashMap;
+use ledger::TokenRule;
 use num_bigint::{BigInt, Sign};
 use std::collections::BTreeMap;
-
-/// The Keccak-256 of `Transfer(address,address,uint256)`.
-const TRANSFER: B256 = b256!("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef");
 
 /// One fund's holds on one wallet.
 struct Holds {
@@ -28,6 +25,7 @@ impl Holds {
 /// What is asked: every report is derived from its funds' statements over the blocks `first` through `last`.
 pub struct Rules {
     wallets: HashMap<Address, Vec<Holds>>,
+    tokens: HashMap<Address, TokenRule>,
     first: Height,
     last: Height,
 }
@@ -53,15 +51,22 @@ impl Rules {
                 wallets.entry(wallet).or_default().push(Holds { changes, ..holds });
             }
         }
-        Self { wallets, first, last }
+        let tokens = report.rules().iter().map(|listed| (listed.token, listed.rule)).collect();
+        Self { wallets, tokens, first, last }
     }
 
     pub fn count(&self, block: Height, event: &Event<'_>, tally: &mut Tally) {
-        let Some((sender, recipient)) = parties(event) else { return };
+        let Some(movement) = event.movement() else { return };
+        let rule = self.tokens.get(&Address::from(event.contract)).copied().unwrap_or_default();
+        if !rule.counts(movement.form) {
+            return;
+        }
+        let amount: &[u8] = if rule == TokenRule::NonFungible { &[1] } else { movement.value };
+        let (sender, recipient) = (Address::from(movement.sender), Address::from(movement.recipient));
         let [senders, recipients] = [sender, recipient].map(|it| self.wallets.get(&it).map_or(&[][..], Vec::as_slice));
         for (sign, side, other_side) in [(Sign::Minus, senders, recipients), (Sign::Plus, recipients, senders)] {
             for holds in side {
-                let change = BigInt::from_bytes_be(sign, event.data);
+                let change = BigInt::from_bytes_be(sign, amount);
                 let line = tally.0.entry((holds.fund, event.contract.into())).or_default();
                 if holds.owns(self.last) {
                     line.closing.0 += &change;
@@ -82,17 +87,6 @@ impl Rules {
                 }
             }
         }
-    }
-}
-
-/// The sender and recipient, if this is an ERC-20 transfer.
-fn parties(event: &Event<'_>) -> Option<(Address, Address)> {
-    let address = |topic: &[u8; 32]| topic.strip_prefix(&[0; 12]).map(Address::from_slice);
-    match event.topics {
-        [topic, sender, recipient] if *topic == TRANSFER && event.data.len() == 32 => {
-            address(sender).zip(address(recipient))
-        }
-        _ => None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
 
-use crate::{Answer, Bound, Claim, Replayed, Report, Signed};
+use crate::{Answer, Bound, Claim, Replayed, Report, Signed, Unexplained};
+use corvid::B256;
 use serde::Serialize;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -37,7 +38,9 @@ impl Signed {
         }
         let title = match self.claim() {
             Claim::Certificate(bound, report) => {
-                let complete = "The rows are right, and leave out no ERC-20 transfer of the listed wallets";
+                let ruled = if report.rules().is_empty() { "" } else { ", nor any event that the listed rules count" };
+                let complete =
+                    format!("The rows are right, and leave out no ERC-20 transfer of the listed wallets{ruled}");
                 match replayed {
                     Some(Replayed { blocks, events }) => proved.push(format!(
                         "{complete}: they were recomputed from all {events} events of {blocks} blocks, each \
@@ -69,8 +72,9 @@ fn beyond_replay(report: &Report) -> Vec<String> {
     let mut attested = Vec::new();
     if report.funds.iter().any(|fund| fund.name.is_some()) {
         attested.push(format!(
-            "The listed wallets are those in version {funds_version} of the fund list. No chain shows \
-             who owns a wallet."
+            "The listed wallets are those in version {funds_version} of the fund list{}. No chain shows \
+             who owns a wallet.",
+            content(report.funds_digest)
         ));
     }
     if let Answer::Reconciliation { books_sha256, not_in_books, .. } = &report.answer {
@@ -83,12 +87,32 @@ fn beyond_replay(report: &Report) -> Vec<String> {
         }
     }
     attested.push(format!(
-        "The decoder version is {decoder_version}. Events that none of its ABIs explains are in no balance. \
-         Those that name these wallets: {}. Tokens here that have emitted any: {}.",
-        undecoded.wallet_events, undecoded.tokens
+        "The decoder version is {decoder_version}{}. Events that none of its ABIs decodes, and that name these \
+         wallets: {}. Tokens here that have emitted any undecoded event: {}.",
+        content(report.decoder_digest),
+        undecoded.wallet_events,
+        undecoded.tokens
     ));
+    if let Some(Unexplained { wallet_events, tokens, harmless_version }) = report.unexplained {
+        attested.push(format!(
+            "A token's event that no rule counts is in no balance, though it may have moved one. Leaving out the harmless \
+             kinds (list {harmless_version}), those that name these wallets: {wallet_events}. Tokens here that have \
+             emitted any: {tokens}."
+        ));
+    }
+    if let Some(version) = report.tokens_version {
+        attested.push(format!(
+            "Tokens that have a rule in version {version} of the token list{}: {}. No chain shows which rule is right.",
+            content(report.tokens_digest),
+            report.rules().len()
+        ));
+    }
     attested.push("Token symbols and decimals are from the cluster's list, and enter no sum.".into());
     attested
+}
+
+fn content(digest: Option<B256>) -> String {
+    digest.map_or(String::new(), |digest| format!(" (digest {digest})"))
 }
 
 /// The title, up to its bound.

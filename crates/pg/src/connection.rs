@@ -55,6 +55,7 @@ impl Portal {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly every portal is started")]
 pub enum Stage {
     Bound(Statement, Vec<Param>),
     Started(Started),

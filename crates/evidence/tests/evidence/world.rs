@@ -5,9 +5,10 @@ use corvid::{Address, B256, Height, Span, U256};
 use corvid_sim::{Profile, Simulator};
 use ed25519_dalek::SigningKey;
 use evidence::{
-    Amount, Answer, BookEntry, Bound, Break, BreakKind, Draft, Event, Fund, Holding, Keys, Line, Report, Undecoded,
-    Wallet,
+    Amount, Answer, BookEntry, Bound, Break, BreakKind, Draft, Event, Fund, Holding, Keys, Line, Report, RuledToken,
+    Undecoded, Unexplained, Wallet,
 };
+use ledger::TokenRule;
 use serde_json::json;
 use std::sync::LazyLock;
 use tempfile::TempDir;
@@ -59,12 +60,28 @@ fn report(answer: Answer) -> Report {
     let holds = [(1, 0, Some(150)), (1, 140, None), (2, 120, None), (3, 0, Some(200))];
     let wallets = holds.map(|(nth, from_block, to_block)| Wallet { wallet: wallet(nth), from_block, to_block });
     let funds = vec![Fund { name: Some(FUND.into()), wallets: wallets.into() }];
-    Report::new(answer, funds, Undecoded { wallet_events: 1, tokens: 1 }, 1, 2)
+    let rules = [(LEAD, TokenRule::Wrapped), (TIN, TokenRule::NonFungible)];
+    Report {
+        tokens_version: Some(3),
+        funds_digest: Some(B256::repeat_byte(0xd1)),
+        tokens_digest: Some(B256::repeat_byte(0xd2)),
+        decoder_digest: Some(B256::repeat_byte(0xd3)),
+        token_rules: Some(rules.map(|(token, rule)| RuledToken { token, rule }).into()),
+        unexplained: Some(Unexplained { wallet_events: 1, tokens: 1, harmless_version: 1 }),
+        ..Report::new(answer, funds, Undecoded { wallet_events: 1, tokens: 1 }, 1, 2)
+    }
 }
 
 pub fn holdings() -> Answer {
     let symbol = Some("<script>alert(1)</script>".into());
-    let gold = Holding { token: GOLD, amount: amount("81203"), symbol, decimals: Some(18), undecoded: true };
+    let gold = Holding {
+        token: GOLD,
+        amount: amount("81203"),
+        symbol,
+        decimals: Some(18),
+        undecoded: true,
+        unexplained: true,
+    };
     Answer::Holdings { rows: vec![gold, Holding { token: LEAD, amount: amount(OVERDRAWN), ..Holding::default() }] }
 }
 

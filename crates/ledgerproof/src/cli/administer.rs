@@ -185,7 +185,9 @@ impl Administer {
             A::Funds(Funds::Import { file, options }) => {
                 (upload("funds", file, options)?, Fields("funds_version funds wallets"))
             }
-            A::Tokens(Tokens::Import { file, options }) => (upload("tokens", file, options)?, Fields("tokens_version tokens")),
+            A::Tokens(Tokens::Import { file, options }) => {
+                (upload("tokens", file, options)?, Fields("tokens_version tokens"))
+            }
             A::Abi(Abi::List) => (Call::get("abis"), List("abis", "name decoder_version active contracts")),
             A::Abi(Abi::Add { file, name, contracts }) => {
                 let name = name.clone().or_else(|| Some(file.file_stem()?.to_string_lossy().into_owned()));

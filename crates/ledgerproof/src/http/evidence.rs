@@ -124,7 +124,7 @@ async fn certify(
             let balances = node.holdings.holdings(&as_of(&bound), &subject).await?;
             block_in_place(|| report::of_holdings(&bound, subject, balances))
         };
-        notary.issue(&*node.store, &bound, Content::Report(report), form).await
+        notary.issue(&*node.store, &bound, Content::Report(report.into()), form).await
     })
     .await
 }
@@ -149,7 +149,7 @@ async fn certify_books(
         let books = read.books.clone();
         let (bound, result) = question.reconcile(&node, &caller, read).await?;
         let report = block_in_place(|| report::of_reconciliation(&bound, &file, books, result));
-        notary.issue(&*node.store, &bound, Content::Report(report), form).await
+        notary.issue(&*node.store, &bound, Content::Report(report.into()), form).await
     })
     .await
 }

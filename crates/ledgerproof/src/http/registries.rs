@@ -95,7 +95,9 @@ async fn import_tokens(
     let options = params.of_list()?;
     let import = block_in_place(|| import::tokens(&file, &options, &admin.0.view.tokens))?;
     let tokens = import.len();
-    let outcome = change(&node, &admin, with_file(params.noted_on("import tokens"), &file), Command::ImportTokens(import)).await?;
+    let outcome =
+        change(&node, &admin, with_file(params.noted_on("import tokens"), &file), Command::ImportTokens(import))
+            .await?;
     let Outcome::Tokens(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
     Ok(Json(TokensImported { tokens_version: version.0, tokens }))
 }

@@ -3,11 +3,17 @@
 use crate::operations::{assert_refused, cli, text};
 use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
 use anyhow::{Context, Result, ensure};
+use harness::oracle::TRANSFER_TOPIC as TRANSFER;
+use harness::process::run;
 use harness::wait::until;
 use serde_json::{Value, json};
+use std::process::Command;
 
 /// The Keccak-256 of `Exited(uint256,uint256)`.
 const EXITED: &str = "0x2a218cc18e10de49275d2c9f6cbbccee12ec2202a028f3e245d3a8163791981c";
+
+const DEPOSIT: &str = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c";
+const WITHDRAWAL: &str = "0x7fcf532c15f0a6db0bd6d0e038bea71d30d808c7d98cb3bf7268a95bf5081b65";
 
 fn address(byte: u8) -> String {
     format!("0x{}", format!("{byte:02x}").repeat(20))
@@ -98,5 +104,52 @@ async fn two_abis_with_one_signature_read_their_own_contracts() -> Result<()> {
     let version = format!("--decoder-version={}", earlier["decoder_version"]);
     assert_eq!(cli(admin, &["sql", "select count(*) from exited", &version]).await?["rows"], json!([[2]]));
     assert_eq!(cli(admin, &["check"]).await?["clean"], true);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_is_replayed_under_the_rules_that_it_lists() -> Result<()> {
+    let (word, wallet) = (|number: u64| format!("0x{number:064x}"), address(0xb1));
+    let party = format!("0x{:0>64}", &wallet[2..]);
+    let event = |token, topics: &[&str], data: &str| json!({"block": 100, "address": address(token), "topics": topics, "data": data});
+    let world = with_events(&[
+        event(1, &[DEPOSIT, &party], &word(800)),
+        event(1, &[WITHDRAWAL, &party], &word(50)),
+        event(1, &[TRANSFER, &party, &word(9)], &word(300)),
+        event(2, &[TRANSFER, &word(0), &party, &word(7001)], "0x"),
+        event(2, &[TRANSFER, &word(0), &party], &word(7002)),
+        event(3, &[TRANSFER, &word(0), &party, &word(40)], "0x"),
+    ])
+    .await?;
+    let (admin, site) = (&world.cluster.manifest, &world.turn.site);
+    let out = site.dir.join("certificate.json");
+    let replayed = async || {
+        let file =
+            world.client().get("/v1/certificate", &[("wallet", wallet.clone()), ("at", "255".into())]).await?.ok()?;
+        std::fs::write(&out, file.to_string())?;
+        let keys = ["chain", "cluster"]
+            .map(|key| format!("--{key}-key={}", file[format!("{key}_key")].as_str().unwrap_or_default()));
+        run(Command::new(&site.binary).args(["verify", text(&out), "--replay", world.chain.rpc().url()]).args(keys))?;
+        let rows = file["report"]["answer"]["holdings"]["rows"].as_array().context("rows")?;
+        let rows: Value = rows.iter().map(|row| json!([row["amount"], row["unexplained"]])).collect();
+        anyhow::Ok((rows, file["report"].clone()))
+    };
+    let (rows, before) = replayed().await?;
+    assert_eq!((rows, &before["unexplained"]["wallet_events"]), (json!([["-300", true], ["7002", true]]), &json!(4)));
+
+    let rules = ["wrapped", "non_fungible", "indexed_amount"].iter().zip(1..);
+    let lines: String = rules.map(|(rule, token)| format!("{},T{token},0,{rule}\n", address(token))).collect();
+    cli(
+        admin,
+        &["tokens", "import", text(&site.write("tokens.csv", &format!("token,symbol,decimals,rule\n{lines}"))?)],
+    )
+    .await?;
+    let (rows, after) = replayed().await?;
+    assert_eq!(rows, json!([["450", null], ["2", null], ["40", null]]));
+    assert_eq!(after["token_rules"][0], json!({"token": address(1), "rule": "wrapped"}));
+    let answer = cli(admin, &["holdings", "--wallet", &wallet, "--at=255"]).await?;
+    for field in ["tokens_version", "funds_digest", "tokens_digest", "decoder_digest", "unexplained"] {
+        assert!(after[field] == answer[field] && !answer[field].is_null(), "{field}");
+    }
     Ok(())
 }

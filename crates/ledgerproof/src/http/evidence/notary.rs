@@ -35,7 +35,7 @@ pub struct Form {
 }
 
 pub enum Content {
-    Report(Report),
+    Report(Box<Report>),
     Event(Event),
     Link,
 }
@@ -73,7 +73,7 @@ impl Notary {
             let tree = self.prover.tree(&view.log, size, &pages)?;
             let tie = Some(evidence::Bound::new(&headers, checkpoint, tree.inclusion(block)?));
             let (bound, report, event) = match content {
-                Content::Report(report) => (tie, Some(report), None),
+                Content::Report(report) => (tie, Some(*report), None),
                 Content::Event(event) => (tie, None, Some(event)),
                 Content::Link => (None, None, None),
             };

@@ -3,7 +3,8 @@
 
 use corvid::B256;
 use evidence::{
-    Amount, Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, MAX_NUMBER, Report, Undecoded, Wallet,
+    Amount, Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, MAX_NUMBER, Report, RuledToken, Undecoded,
+    Unexplained, Wallet,
 };
 use holdings::{Balances, Books, Reconciliation, Statement, Subject};
 use query::Bound;
@@ -16,9 +17,10 @@ pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Repor
         symbol: row.label.symbol,
         decimals: row.label.decimals,
         undecoded: row.label.marks.undecoded,
+        unexplained: row.label.marks.unexplained,
     };
     let rows = balances.holdings.into_iter().map(row).collect();
-    report(bound, [subject], Answer::Holdings { rows }, balances.warnings.undecoded)
+    report(bound, [subject], Answer::Holdings { rows }, balances.warnings)
 }
 
 pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Report {
@@ -34,9 +36,10 @@ pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Re
         symbol: row.label.symbol,
         decimals: row.label.decimals,
         undecoded: row.label.marks.undecoded,
+        unexplained: row.label.marks.unexplained,
     };
     let (from_block, rows) = (statement.from_block, statement.lines.into_iter().map(row).collect());
-    report(bound, [subject], Answer::Statement { from_block, rows }, statement.warnings.undecoded)
+    report(bound, [subject], Answer::Statement { from_block, rows }, statement.warnings)
 }
 
 /// `books` are those of the funds that were compared, as read from `file`.
@@ -55,6 +58,7 @@ pub fn of_reconciliation(bound: &Bound, file: &[u8], books: Books, result: Recon
         symbol: row.label.symbol,
         decimals: row.label.decimals,
         undecoded: row.label.marks.undecoded,
+        unexplained: row.label.marks.unexplained,
     };
     let entries = books.funds.iter().flat_map(|(fund, balances)| {
         balances.iter().map(|&(token, booked)| BookEntry { fund: fund.clone(), token, amount: amount(booked) })
@@ -66,18 +70,28 @@ pub fn of_reconciliation(bound: &Bound, file: &[u8], books: Books, result: Recon
         not_in_books: result.not_in_books,
         books: entries.collect(),
     };
-    report(bound, books.funds.into_keys().map(Subject::Fund), answer, result.warnings.undecoded)
+    report(bound, books.funds.into_keys().map(Subject::Fund), answer, result.warnings)
 }
 
 fn report(
     bound: &Bound,
     subjects: impl IntoIterator<Item = Subject>,
     answer: Answer,
-    undecoded: holdings::Undecoded,
+    holdings::Warnings { undecoded, unexplained }: holdings::Warnings,
 ) -> Report {
     let funds = subjects.into_iter().map(|subject| fund(bound, subject)).collect();
     let undecoded = Undecoded { wallet_events: undecoded.wallet_events, tokens: undecoded.tokens };
-    Report::new(answer, funds, undecoded, bound.funds_version.0, bound.decoder_version.0)
+    let holdings::Unexplained { wallet_events, tokens, harmless_version } = unexplained;
+    let (stamp, rules) = (bound.stamp(), bound.view.tokens.rules(bound.tokens_version));
+    Report {
+        tokens_version: Some(stamp.tokens_version.0),
+        funds_digest: Some(stamp.funds_digest),
+        tokens_digest: Some(stamp.tokens_digest),
+        decoder_digest: Some(stamp.decoder_digest),
+        token_rules: Some(rules.map(|(token, rule)| RuledToken { token, rule }).collect()),
+        unexplained: Some(Unexplained { wallet_events, tokens, harmless_version }),
+        ..Report::new(answer, funds, undecoded, stamp.funds_version.0, stamp.decoder_version.0)
+    }
 }
 
 fn fund(bound: &Bound, subject: Subject) -> Fund {
