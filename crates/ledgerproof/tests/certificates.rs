@@ -109,7 +109,8 @@ async fn every_kind_of_report_is_verified_and_replayed_with_the_cluster_gone() -
         .site
         .write("books.csv", &format!("fund,token,amount\nfund-0001,{token},1\n{agreeing}fund-0012,{token},5\n"))?;
     world.says(0, "certify --books books.csv --at 1200 --out books.json", "Reconciliation of 2 funds")?;
-    world.run(0, "certify fund-0002 --books books.csv --at 63 --out absent.json")?;
+    world.site.write("nothing.csv", &format!("fund,token,amount\nfund-0001,{token},1\nfund-0002,{token},0\n"))?;
+    world.run(0, "certify fund-0002 --books nothing.csv --at 63 --out absent.json")?;
     world.run(0, "certify restless --statement --after 599 --at 1250 --out statement.json")?;
     world.run(0, "certify restless --statement --at 0 --out first.json")?;
     let wallet = certificate["report"]["funds"][0]["wallets"][0]["wallet"].as_str().unwrap();
