@@ -43,6 +43,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [holdings-at-scale](holdings-at-scale.md): folding ahead of W, and which nodes sum a question
 - [undecoded-counts](undecoded-counts.md): keeping counts of undecoded events repeatable as ABIs are added
 - [marks-and-rules](marks-and-rules.md): warnings that no ABI removes, and rules that cost nothing to change
+- [reading-files](reading-files.md): unknown columns, units and totals, without guessing
 - [query-bounds](query-bounds.md): finding the limits in a query that reach past W
 - [limits-fail-closed](limits-fail-closed.md): refusing every limit that is not shown to be within W
 - [exact-numbers](exact-numbers.md): 256-bit amounts in SQL with no rounding

@@ -48,3 +48,14 @@ file with a column of integers after the amount.
 Whether `1.234` has a fraction, and what the unit is, depend on rows further down. Keeping each amount unscaled until the end
 would have made every row larger, and lost the text that a refusal quotes. Instead the file is surveyed in a pass of its own
 when the first such amount is met, and totals are checked in another. Plain books take one pass.
+
+Books of 8 million lines and 1,200 funds, 583 MB of text, took 553 MiB more at the peak, or 72 bytes a line, and kept 64 bytes a
+line. That is the resident size of a test build. Time was not measured in an optimised one.
+
+## Workbooks
+
+calamine reads the cells as a stream, so a sheet's declared size allocates nothing. A spreadsheet keeps 15 digits, and
+1,200,000,000,000,000,000 looks the same whether it was typed so or cut. So a number is refused once it has used all 15, not
+when it looks rounded. A total is the exception: it is a floating-point sum, and is checked to 12 digits. Two kinds of cell read
+as empty though they look filled, which in `to_block` would mean owned for ever: one merged with the cell above, and a formula that
+its writer never computed. Both are refused.
