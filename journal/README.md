@@ -57,6 +57,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [query-log](query-log.md): keeping the record of a question through the loss of its node
 - [requests](requests.md): when a request's sender is confirmed
 - [console](console.md): a console with no build step
+- [cut-exports](cut-exports.md): keeping an export that fails midway from passing for a whole one
 
 ## Checks and comparisons
 
