@@ -15,6 +15,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [ledger-core](ledger-core.md): leases, commits and W as a pure state machine
 - [consensus](consensus.md): who runs Raft, how 400 other nodes follow, and how fast a leader is replaced
 - [restart-rule](restart-rule.md): keeping a member with an older disk from losing acknowledged writes
+- [older-disks](older-disks.md): several older disks at once, finding what they lost without a hash chain, and syncs that say "no room"
 - [calls-between-nodes](calls-between-nodes.md): heartbeats and large uploads on one port
 
 ## Ingest

@@ -19,7 +19,8 @@ so even an answer from n3 could be ignored.
 
 The wait is 7 s, which leaves 2 s for a process to start listening. It is counted from when enough have answered, not from the
 member's own start, since the first member may be up for an hour before the fourth. A member that is reading its disk now says so,
-and is given 15 s.
+and is given 15 s. After all five nodes of a demo were killed, the first W came 7.9, 8.0 and 7.9 s after starting four of them, and 1.3,
+0.7 and 1.0 s after starting all five. That was an unoptimised build on a busy machine.
 
 The floor is the best log among the voters that still answer. When one falls silent, only the part that it knew to be committed
 keeps counting. Its tail cannot block elections, and a member that answers once and crashes still protects what it had. A learner's
