@@ -55,7 +55,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [scan-cost](scan-cost.md): what a SQL scan spends on each event
 - [postgres-protocol](postgres-protocol.md): the server, its catalogue, and a transaction's bound
 - [proof-scheme](proof-scheme.md): what a certificate proves, and with which accumulator
-- [query-log](query-log.md): keeping the record of a question through the loss of its node
+- [query-log](query-log.md): keeping the record of a question through the loss of its node, naming what it may lack, and merging it
 - [requests](requests.md): when a request's sender is confirmed
 - [console](console.md): a console with no build step
 - [cut-exports](cut-exports.md): keeping an export that fails midway from passing for a whole one

@@ -25,7 +25,9 @@ alternating on a shared machine with a load of 15 to 60, so only the differences
 The last was chosen. No single failure loses an entry, and the aim of 10 ms at p99 stays in reach. The first question after a
 pause is synced at once, so the 50 ms apply only under load. The checker no longer excuses anything.
 
-## What it costs
+## What it cost
+
+This section and the next were reversed by [collecting in rounds](#naming-what-is-missing).
 
 Both nodes archive their spool, so the store has each entry twice and readers drop the repeat. Holding the second copy only
 until the first is archived would halve that, but needs sequence numbers and a time-out. It was not built.
@@ -45,3 +47,53 @@ Failing every later reading would have been as bad. Naming the lost node and tim
 stored format. So a dead piece is replaced, by the commit that replaces any piece, with a note of the loss. The note is in the
 log itself, so it outlives a restore. It gives only an upper limit on the time. The neighbour's piece often has the same entries,
 so it says that they *may* be missing.
+
+## Naming what is missing
+
+**Problem.** The reader asked only the nodes that were up to archive their spools, and knew nothing of the others. With two of
+five nodes killed it showed none of 20 answered questions and no loss. Two wiped disks left no trace at all. A handler that was
+dropped because its client hung up wrote nothing, and a streamed answer was logged as certified before it could fail.
+Each node also committed its own unsorted pieces every 5 s, they never merged, and `log --limit 1` read them all.
+
+These options were weighed on paper. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Report every node that is down | One dead or replaced node is within the fault model, and would fail every backup |
+| Number each node's entries, and look for holes | What a wiped disk loses is the tail, which leaves no hole |
+| Each node archives its own spool, once a minute | Ledger entries still grow with the nodes, every entry is stored twice, and a minute is at risk |
+| **One node collects all spools in a round** | |
+
+A round is one moment for all spools, so "may be missing" has an exact rule with no clock in it: two spools lapse in the same
+round. It costs two ledger entries for any number of nodes, drops the second copy before storing, and gives pieces in order of
+time. The ledger holds each spool's position, a file with a random name, so an empty or older disk cannot show it.
+
+The rule needed three changes of behaviour.
+
+- **One spool no longer does.** An answer needs two, or the loss of one disk would have to be reported. A node that can confirm
+  a view reaches at least two members that can write.
+- **A spool takes no entries until the ledger has its position**, or a disk wiped in its first seconds would pass for a new one.
+- **Power loss must be told from a restart.** Waiting for each sync was measured above, and sets the tail. Reporting every reboot
+  would leave a false loss for good. So a marker with the boot's ID is on disk while lines may be unsynced. Only the first entry
+  after 3 s of quiet waits, for the marker's sync.
+
+It errs on the safe side. A node that stays down for a week lapses for that week, so a disk that is replaced meanwhile is reported
+until the first node returns, and for good if that is removed instead.
+
+An answer that is whole before it is sent, such as holdings, is still one write. A streamed one writes its start, and then its end
+under the same key without waiting for the second spool. Statements on the PostgreSQL port all count as streamed.
+
+## Reading and merging
+
+A merge of sorted pieces holds a frame of each piece that overlaps, and a wrong clock makes all of them overlap. So the reader
+makes a page at a time: it keeps the lowest 8 MiB past its last key, and skips frames that start beyond them. It needs no view
+between pages. `--limit` runs the same code backwards. In `pieces_merge_and_the_newest_entry_costs_one_frame`, 70 rounds of
+300 entries leave at most 14 pieces, and one entry costs under 100 kB of reads.
+
+By arithmetic, 300 questions a second at about 50 bytes each make 40 to 80 full pieces a day, where there were 10,600. That rate
+has not been run for long.
+
+Pieces of 0.2.0 are sorted once, in the background or by the first reader, so the reader knows one format.
+A folder in which 0.2.0 had logged 700 refused statements of 8 MiB was upgraded with a development build, on a busy machine. Sorting
+it took 11 minutes of one core, most of it in unoptimised JSON escaping, and the first `log` waited for that. The node peaked at
+266 MiB, where 0.2.0 took over 5 GiB. After that `log --limit 1` took 0.6 s, and the command 67 MiB.

@@ -102,7 +102,7 @@ candidates are the older files of that size that are short of copies, and the ha
 can overtake the other. Since a report can be taken back, a refused folder's copies are now reported too, after the usual grace.
 
 The price is in the query log. A lost piece has to stay listed, so its note is made at each reading and bears that time:
-`--since` can no longer leave an old loss out.
+`--since` can no longer leave an old loss out. (Reversed: the ledger now has [each piece's period](query-log.md).)
 
 On a demo of three nodes we had `strace` fail every `pread64` and `preadv2` with `EIO`, and ran a full check. The log then showed two lost
 pieces. Thirty seconds after the fault ended it showed none, had its entries again, and the check was clean.

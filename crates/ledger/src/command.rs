@@ -159,11 +159,7 @@ pub enum Work {
         added: Vec<(FileId, Replica)>,
         dropped: Vec<(FileId, NodeName)>,
     },
-    /// A piece of the query log, which may repeat and so replace an earlier one.
-    Archive {
-        piece: FileId,
-        replaces: Option<FileId>,
-    },
+    QueryLog(Box<crate::query_log::Change>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

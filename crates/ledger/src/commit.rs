@@ -20,7 +20,7 @@ impl Work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Index(work) => work.files(),
             Work::Copy { .. } => Vec::new(),
-            Work::Archive { piece, .. } => vec![*piece],
+            Work::QueryLog(change) => change.piece.iter().map(|(id, _)| *id).collect(),
         }
     }
 }
@@ -53,10 +53,7 @@ impl State {
                 self.commit_copies(&lease, added, dropped)?;
                 Vec::new()
             }
-            (Task::Archive, Work::Archive { piece, replaces }) => {
-                self.query_log.insert(piece);
-                replaces.and_then(|earlier| self.query_log.remove(&earlier)).into_iter().collect()
-            }
+            (Task::Archive, Work::QueryLog(change)) => self.query_log.commit(*change)?,
             (task, _) => return Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
         };
         self.files.unlist(replaced, self.revision);

@@ -22,6 +22,7 @@ mod loss;
 pub mod merkle;
 mod nodes;
 mod overseer;
+pub mod query_log;
 mod segment;
 mod state;
 pub mod stored;

@@ -2,13 +2,14 @@
 
 use crate::command::{GenesisPart, require};
 use crate::index::Index;
+use crate::query_log::QueryLog;
 use crate::segment::files_of;
 use crate::{
     Access, Command, Decoders, Epoch, File, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog, Lease,
     Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Tokens,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
-use imbl::{OrdMap, OrdSet, Vector};
+use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -36,8 +37,7 @@ pub struct State {
     pub tokens: Tokens,
     pub decoders: Decoders,
     pub access: Access,
-    /// The pieces of the query log.
-    pub query_log: OrdSet<FileId>,
+    pub query_log: QueryLog,
     /// See [`Genesis::issued`].
     pub issued: Option<Checkpoint>,
     /// The parts of a genesis that have come so far.
@@ -83,7 +83,7 @@ impl State {
     /// Whether `file` is a piece of the query log that has lost every copy. Nothing can make it again, so the log reports
     /// it and repair owes it nothing. It stays listed in case a copy turns up.
     pub fn is_beyond_repair(&self, file: &File) -> bool {
-        file.copies.is_empty() && self.query_log.contains(&file.id)
+        file.copies.is_empty() && self.query_log.pieces.contains_key(&file.id)
     }
 
     /// What a backup keeps.

@@ -6,7 +6,6 @@ mod demo;
 mod http;
 mod node;
 mod postgres;
-mod query_log;
 mod setup;
 mod sql_holdings;
 

@@ -1,7 +1,6 @@
 //! Starts the parts of one node and wires them together.
 
 use crate::http::export::Spool;
-use crate::query_log::QueryLog;
 use crate::setup::{Backup, Config, claim_data};
 use crate::sql_holdings::SqlHoldings;
 use anyhow::{Context, Result, ensure};
@@ -9,6 +8,7 @@ use consensus::Consensus;
 use holdings::Holdings;
 use ledger::{Command, Ledger};
 use net::{Credentials, Peers, Routes};
+use query_log::QueryLog;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -127,7 +127,8 @@ fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> 
     engine_config.holdings = Some(Arc::new(SqlHoldings(holdings.clone())));
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
 
-    let query_log = QueryLog::start(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;
+    let query_log = QueryLog::open(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;
+    tokio::spawn(query_log.clone().maintain());
     Ok(Node { ledger, peers, store, holdings, engine, query_log, export_spool: Spool::new(spill_dir) })
 }
 

@@ -18,13 +18,6 @@ pub async fn serve(
     tls: Option<rustls::ServerConfig>,
 ) -> Result<()> {
     let Some(listener) = listener else { return Ok(()) };
-    let (log, home) = (node.query_log.clone(), tokio::runtime::Handle::current());
-    let record: Box<pg::Record> = Box::new(move |user, statement, outcome| {
-        let (log, user) = (log.clone(), user.to_owned());
-        // Connections to other nodes are shared, so they must belong to the node's own runtime.
-        let recorded = home.spawn(async move { log.record(&user, format!("postgres: {statement}"), outcome).await });
-        Box::pin(async { async { recorded.await? }.await.map_err(|error| format!("{error:#}")) })
-    });
-    Ok(pg::serve(pg::Config { ledger: node.ledger.clone(), engine: node.engine.clone(), tls, record }, listener)
-        .await?)
+    let (ledger, engine, query_log) = (node.ledger.clone(), node.engine.clone(), node.query_log.clone());
+    Ok(pg::serve(pg::Config { ledger, engine, tls, query_log }, listener).await?)
 }

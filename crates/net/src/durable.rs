@@ -1,33 +1,69 @@
 //! The one way in which a file is made to survive a power loss. After an error, nothing may be assumed on disk.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::Path;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
 
 /// A file is written as `.<name>.<random>.partial`, and then renamed.
 const RANDOM_BYTES: usize = 6;
 const SUFFIX: &str = ".partial";
 
 /// Makes `path` hold `bytes`, readable by its owner only. After a crash it holds these or what it held before.
-///
-/// It removes what a crash left of an earlier write to `path`. So of two such writes at once, one may fail.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
-    for entry in fs::read_dir(parent(path))? {
-        let entry = entry?;
-        let name = entry.file_name();
-        let random = name.to_str().and_then(|name| name.strip_prefix(&prefix)?.strip_suffix(SUFFIX));
-        if random.is_some_and(|random| random.len() == RANDOM_BYTES) {
-            // One that cannot be removed, such as another user's, is not in the way.
-            fs::remove_file(entry.path()).ok();
-        }
-    }
-    let mut file =
-        tempfile::Builder::new().prefix(&prefix).rand_bytes(RANDOM_BYTES).suffix(SUFFIX).tempfile_in(parent(path))?;
+    let mut file = Partial::create(path)?;
     file.write_all(bytes)?;
-    file.as_file().sync_data().map_err(failed_sync)?;
-    file.persist(path)?;
-    sync_dir(parent(path))
+    file.persist()
+}
+
+/// A [`write`] whose bytes come in parts. Dropping it leaves what was there.
+pub struct Partial {
+    file: BufWriter<NamedTempFile>,
+    target: PathBuf,
+}
+
+impl Write for Partial {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl Partial {
+    /// It removes what a crash left of an earlier write to `path`. So of two such writes at once, one may fail.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
+        for entry in fs::read_dir(parent(path))? {
+            let entry = entry?;
+            let name = entry.file_name();
+            let random = name.to_str().and_then(|name| name.strip_prefix(&prefix)?.strip_suffix(SUFFIX));
+            if random.is_some_and(|random| random.len() == RANDOM_BYTES) {
+                // One that cannot be removed, such as another user's, is not in the way.
+                fs::remove_file(entry.path()).ok();
+            }
+        }
+        let file = tempfile::Builder::new()
+            .prefix(&prefix)
+            .rand_bytes(RANDOM_BYTES)
+            .suffix(SUFFIX)
+            .tempfile_in(parent(path))?;
+        Ok(Self { file: BufWriter::new(file), target: path.to_owned() })
+    }
+
+    /// Where what has been flushed can be read meanwhile.
+    pub fn path(&self) -> &Path {
+        self.file.get_ref().path()
+    }
+
+    pub fn persist(self) -> io::Result<()> {
+        let file = self.file.into_inner()?;
+        file.as_file().sync_data().map_err(failed_sync)?;
+        file.persist(&self.target)?;
+        sync_dir(parent(&self.target))
+    }
 }
 
 /// Makes a folder, and those above it that are absent.

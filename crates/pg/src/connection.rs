@@ -2,6 +2,7 @@
 
 use crate::error::{Error, Result};
 use crate::execute::{Cursor, Started};
+use crate::logging::Suspended;
 use crate::params::{self, Parameter};
 use crate::rows::{self, Columns};
 use crate::server::Seat;
@@ -45,13 +46,14 @@ pub struct Portal {
     pub promised: Option<Columns>,
     pub heard: Heard,
     pub stage: Stage,
+    pub suspended: Suspended,
 }
 
 impl Portal {
     /// One that comes from no prepared statement.
     pub fn of(request: Arc<str>, statement: Statement) -> Self {
-        let (formats, promised, heard) = Default::default();
-        Self { request, formats, promised, heard, stage: Stage::Bound(statement, Vec::new()) }
+        let (formats, promised, heard, suspended) = Default::default();
+        Self { request, formats, promised, heard, suspended, stage: Stage::Bound(statement, Vec::new()) }
     }
 }
 
@@ -74,11 +76,13 @@ pub struct Connection {
     pub request: Option<Arc<str>>,
     /// The time zone that the client was last told. Drivers give times in it.
     reported_zone: String,
+    /// Its entry in the query log instead, once its answer has begun.
+    pub answering: Option<query_log::Request>,
 }
 
 impl Connection {
     pub fn new(seat: Seat, settings: Settings, writer: Writer) -> Self {
-        let (prepared, portals, cursors, request, reported_zone) = Default::default();
+        let (prepared, portals, cursors, request, answering, reported_zone) = Default::default();
         Self {
             seat,
             writer,
@@ -87,12 +91,14 @@ impl Connection {
             portals,
             cursors,
             request,
+            answering,
             reported_zone,
         }
     }
 
     pub async fn run(mut self, reader: Reader) {
         if let Err(error) = self.converse(reader).await {
+            self.portals.values_mut().for_each(|portal| portal.suspended.fail(&error));
             self.writer.close(error).await;
         }
     }
@@ -142,11 +148,7 @@ impl Connection {
     }
 
     async fn fail(&mut self, error: Error, request: Option<Arc<str>>) -> Result<()> {
-        if let Some(request) = request
-            && let Err(unrecorded) = self.record(&request, Err(error.message.clone())).await
-        {
-            tracing::warn!(error = unrecorded.message, "a failed statement is not in the query log");
-        }
+        self.record_failure(request.as_deref(), &error).await;
         if error.is_fatal {
             return Err(error);
         }
@@ -184,13 +186,14 @@ impl Connection {
             Request::Describe(Target::Portal(name)) => {
                 let portal = self.take_portal(&name)?;
                 let portal = self.describe_portal(portal).await?;
-                self.portals.insert(name, portal);
+                self.keep_portal(name, portal);
                 Ok(())
             }
             Request::Execute { portal: name, max_rows } => {
                 let portal = self.take_portal(&name)?;
-                let portal = self.execute(&name, portal, max_rows).await?;
-                self.portals.extend(portal.map(|portal| (name, portal)));
+                if let Some(portal) = self.execute(&name, portal, max_rows).await? {
+                    self.keep_portal(name, portal);
+                }
                 Ok(())
             }
             Request::Close(target) => {
@@ -270,8 +273,8 @@ impl Connection {
         let request =
             if values.is_empty() { prepared.sql.clone() } else { format!("{} -- {values:?}", prepared.sql).into() };
         let (promised, stage) = (prepared.columns.clone(), Stage::Bound(prepared.statement.clone(), values));
-        let heard = prepared.heard.clone();
-        self.portals.insert(portal, Portal { request, formats: result_formats, promised, heard, stage });
+        let (heard, suspended) = (prepared.heard.clone(), Suspended::default());
+        self.portals.insert(portal, Portal { request, formats: result_formats, promised, heard, stage, suspended });
         self.writer.send(BindComplete::new())
     }
 
@@ -279,9 +282,14 @@ impl Connection {
         // A cursor is a portal too, and psycopg describes it as one.
         let of_cursor = || self.cursors.get(name).map(|cursor| cursor.portal(name));
         let portal = self.portals.remove(name).or_else(of_cursor);
-        let portal = portal.ok_or_else(|| Error::invalid("34000", format_args!("there is no portal {name:?}")))?;
-        self.request = Some(portal.request.clone());
+        let mut portal = portal.ok_or_else(|| Error::invalid("34000", format_args!("there is no portal {name:?}")))?;
+        (self.request, self.answering) = (Some(portal.request.clone()), portal.suspended.0.take());
         Ok(portal)
+    }
+
+    fn keep_portal(&mut self, name: String, mut portal: Portal) {
+        portal.suspended.0 = self.answering.take();
+        self.portals.insert(name, portal);
     }
 
     /// Starts the portal's query, so that it is planned only once.

@@ -10,7 +10,7 @@ use crate::transaction::describe;
 use datafusion::sql::sqlparser::ast::Statement as Ast;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{EmptyQueryResponse, TransactionStatus as Status};
-use query::{Description, Param, QueryError, Session, Stamp};
+use query::{Description, Param, Session, Stamp};
 
 /// A statement whose rows are on their way.
 pub struct Started {
@@ -39,11 +39,6 @@ fn no_cursor(name: &str) -> Error {
 }
 
 impl Connection {
-    pub async fn record(&mut self, request: &str, outcome: Result<Option<Stamp>, String>) -> Result<()> {
-        let recorded = (self.seat.server.record)(&self.seat.name, request.into(), outcome);
-        Ok(recorded.await.map_err(QueryError::Unavailable)?)
-    }
-
     fn check_not_failed(&self) -> Result<()> {
         let failed = || Error::invalid("25P02", "the transaction has failed, and takes nothing but ROLLBACK");
         (self.transaction.status != Status::Error).then_some(()).ok_or_else(failed)
@@ -127,7 +122,7 @@ impl Connection {
         let zone = self.transaction.settings().zone.clone();
         let request = if zone.is_utc() { request.into() } else { format!("{request} -- in {}", zone.name()) };
         let (bound, rows) = (has_bound.then_some(answer.bound), Rows::new(answer, zone)?);
-        self.record(&request, Ok(bound)).await?;
+        self.begin_answer(&request, bound).await?;
         Ok(Started { rows, bound })
     }
 
@@ -149,6 +144,7 @@ impl Connection {
                 if Some(count) == max_rows {
                     self.writer.send(PortalSuspended::new())?;
                 } else {
+                    self.end_answer();
                     self.writer.complete(format!("SELECT {count}"))?;
                 }
                 Ok(Some(portal))
@@ -160,6 +156,7 @@ impl Connection {
                     self.check_not_failed()?;
                 }
                 let tag = self.carry_out(statement, params, &portal.request).await?;
+                self.end_answer();
                 self.writer.complete(tag).map(|()| None)
             }
         }
@@ -180,7 +177,7 @@ impl Connection {
         let mut cursor = self.cursors.remove(&from).ok_or_else(|| no_cursor(&from))?;
         let left = match (count, cursor.owed.take()) {
             (Some(count), owed) => {
-                self.record(&portal.request, Ok(cursor.bound)).await?;
+                self.begin_answer(&portal.request, cursor.bound).await?;
                 cursor.rows.skip(owed.map_or(0, |(_, left)| left)).await?;
                 count
             }
@@ -198,6 +195,7 @@ impl Connection {
         if is_suspended {
             return self.writer.send(PortalSuspended::new()).map(|()| Some(portal));
         }
+        self.end_answer();
         self.writer.complete(format!("FETCH {sent}")).map(|()| None)
     }
 

@@ -11,6 +11,7 @@ mod connection;
 mod error;
 mod execute;
 mod lists;
+mod logging;
 mod numeric;
 mod params;
 mod rows;
@@ -20,4 +21,4 @@ mod statement;
 mod transaction;
 mod wire;
 
-pub use server::{Config, MAX_CONNECTIONS, Record, serve};
+pub use server::{Config, MAX_CONNECTIONS, serve};

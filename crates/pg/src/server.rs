@@ -5,11 +5,11 @@ use crate::error::{Error, Result};
 use crate::settings::Settings;
 use crate::wire::{self, MAX_STARTUP_BYTES, Reader, Request, Writer};
 use bytes::{Buf, Bytes};
-use futures::future::BoxFuture;
 use ledger::{Ledger, State, User};
 use parking_lot::Mutex;
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
-use query::{Engine, Stamp};
+use query::Engine;
+use query_log::QueryLog;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,22 +36,18 @@ const CANCEL_REQUEST: u32 = 80_877_102;
 const TLS_REQUEST: u32 = 80_877_103;
 const GSS_REQUEST: u32 = 80_877_104;
 
-/// Notes a user's statement with its bound or its error. If that fails, the statement gets no answer.
-pub type Record =
-    dyn Fn(&str, String, Result<Option<Stamp>, String>) -> BoxFuture<'static, Result<(), String>> + Send + Sync;
-
 pub struct Config {
     pub ledger: Arc<dyn Ledger>,
     pub engine: Arc<Engine>,
     /// When it is given, no client may sign in without it.
     pub tls: Option<rustls::ServerConfig>,
-    pub record: Box<Record>,
+    pub query_log: Arc<QueryLog>,
 }
 
 pub struct Server {
     pub ledger: Arc<dyn Ledger>,
     pub engine: Arc<Engine>,
-    pub record: Box<Record>,
+    pub query_log: Arc<QueryLog>,
     /// The node's runtime. Whatever may dial a peer runs there.
     pub home: Handle,
     tls: Option<TlsAcceptor>,
@@ -60,9 +56,9 @@ pub struct Server {
 }
 
 /// Serves until the future is dropped.
-pub async fn serve(Config { ledger, engine, tls, record }: Config, listener: TcpListener) -> std::io::Result<()> {
+pub async fn serve(Config { ledger, engine, tls, query_log }: Config, listener: TcpListener) -> std::io::Result<()> {
     let tls = tls.map(|tls| TlsAcceptor::from(Arc::new(tls)));
-    let server = Arc::new(Server { ledger, engine, record, home: Handle::current(), tls, seats: Mutex::default() });
+    let server = Arc::new(Server { ledger, engine, query_log, home: Handle::current(), tls, seats: Mutex::default() });
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     let mut builder = Builder::new_multi_thread();
     let runtime = builder.worker_threads(threads).thread_name("postgres").thread_stack_size(STACK_BYTES).enable_all();

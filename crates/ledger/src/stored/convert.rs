@@ -22,7 +22,7 @@ pub fn state(mut old: old::State) -> State {
     state.tokens = tokens(old.tokens);
     state.decoders = decoders(old.decoders);
     state.access = access(old.access);
-    state.query_log = old.query_log;
+    state.query_log.pieces = old.query_log.into_iter().map(|piece| (piece, None)).collect();
     state
 }
 

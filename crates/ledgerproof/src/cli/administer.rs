@@ -3,9 +3,9 @@
 use super::Options;
 use super::client::{Call, read_upload};
 use super::files::upload;
+use super::log;
 use super::print::Rows;
-use crate::setup::Backup;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use reqwest::Method;
 use serde_json::{Value, json};
 use std::io::Write;
@@ -54,6 +54,9 @@ pub enum Administer {
         /// The file holds the signing key, so keep it secret
         #[arg(long)]
         out: PathBuf,
+        /// Succeeds even if the query log may lack entries from before this time
+        #[arg(long, value_name = "TIME")]
+        known_losses_until: Option<jiff::Timestamp>,
     },
 }
 
@@ -138,6 +141,7 @@ pub enum Nodes {
 /// How a reply is shown.
 enum Shown {
     Nothing,
+    Log,
     /// Too deep for a table. It has a field `clean`.
     Report,
     Fields(&'static str),
@@ -148,18 +152,20 @@ enum Shown {
 impl Administer {
     pub async fn run(self, options: Options) -> Result<ExitCode> {
         let (call, shown) = self.call()?;
+        if let Administer::Backup { out, known_losses_until } = &self {
+            return log::back_up(&options.connect()?, &call, out, *known_losses_until)
+                .await
+                .map(|()| ExitCode::SUCCESS);
+        } else if let Shown::Log = shown {
+            return log::show(&options.connect()?, &call, options.format).await.map(|()| ExitCode::SUCCESS);
+        }
         if let Shown::Fields(_) | Shown::List(..) = shown {
             // A change must not be made if its result, such as a new token, cannot be shown.
             options.format.check_printable()?;
         }
         let body = options.connect()?.send(&call).await?.bytes().await?;
-        if let Administer::Backup { out } = &self {
-            let backup = Backup::parse(&body)?;
-            let saved = net::durable::write(out, &serde_json::to_vec(&backup)?);
-            saved.with_context(|| format!("cannot write {}", out.display()))?;
-        }
         let (list, columns) = match shown {
-            Shown::Nothing => return Ok(ExitCode::SUCCESS),
+            Shown::Nothing | Shown::Log => return Ok(ExitCode::SUCCESS),
             Shown::Report => {
                 let report: Value = serde_json::from_slice(&body)?;
                 let printed = writeln!(std::io::stdout(), "{report:#}").map(|()| ExitCode::SUCCESS);
@@ -171,9 +177,6 @@ impl Administer {
         };
         let reply: Value = serde_json::from_slice(&body)?;
         options.format.print(&reply, &Rows::pick(list.map_or(&reply, |list| &reply[list]), columns))?;
-        if let Some(time) = reply["losses"].as_array().and_then(|losses| losses.last()?["time"].as_str()) {
-            options.format.remark(&format!("Part of the log was lost: entries from before {time} may be missing."))?;
-        }
         Ok(ExitCode::SUCCESS)
     }
 
@@ -214,10 +217,7 @@ impl Administer {
             }
             A::Log { user, since, until, limit } => {
                 let call = Call::get("log").with("user", user.as_ref()).with("limit", Some(limit));
-                (
-                    call.with("since", *since).with("until", *until),
-                    List("entries", "time user node block certified request error"),
-                )
+                (call.with("since", *since).with("until", *until), Log)
             }
             A::Check => (Call::post("check", ""), Report),
             A::Backup { .. } => (Call::get("backup"), Nothing),

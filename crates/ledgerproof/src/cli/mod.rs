@@ -6,6 +6,7 @@ mod client;
 mod download;
 mod evidence;
 mod files;
+mod log;
 mod pages;
 mod print;
 mod status;

@@ -35,13 +35,13 @@ pub async fn change(node: &Node, admin: &Admin, request: String, command: Comman
     let result = node.ledger.submit(command).await;
     if let Err(LedgerError::Refused(refusal)) = &result {
         let refused = Err(format!("refused: {refusal}"));
-        node.query_log.record(&admin.0.user.name, request, refused).await.map_err(ApiError::unavailable)?;
+        node.query_log.request(&admin.0.user.name, request).record(refused).await.map_err(ApiError::unavailable)?;
     }
     Ok(result?)
 }
 
 pub async fn note(node: &Node, admin: &User, request: String) -> Result<()> {
-    node.query_log.record(&admin.name, request, Ok(None)).await.map_err(ApiError::unavailable)
+    node.query_log.request(&admin.name, request).record(Ok(None)).await.map_err(ApiError::unavailable)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -194,7 +194,10 @@ async fn remove_node(
     if nodes.get(&name).is_none() && !nodes.is_removed(&name) && !is_member {
         return Err(ApiError::not_found(format!("there is no node named {name}")));
     }
-    change(&node, &admin, format!("remove {name}"), Command::RemoveNode { node: name, force }).await.map(no_content)
+    change(&node, &admin, format!("remove {name}"), Command::RemoveNode { node: name, force }).await?;
+    // If the next removal came before a collection, the log would have to report both spools as lost.
+    node.query_log.collect().await.ok();
+    Ok(StatusCode::NO_CONTENT)
 }
 
 #[derive(Serialize, ToSchema)]

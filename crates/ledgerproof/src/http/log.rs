@@ -1,28 +1,25 @@
-//! The query log, and the backup that holds it. Neither call keeps the whole log in memory.
+//! The query log, and the backup that holds it. Both are streamed.
 
 use super::App;
 use super::admin::note;
 use super::error::{ApiError, Result};
 use super::request::{Admin, Caller, Params};
 use crate::node::Node;
-use crate::query_log::Entry;
 use crate::setup::Backup;
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures::TryStreamExt;
+use futures::{Stream, StreamExt};
 use jiff::Timestamp;
 use ledger::Ledger;
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use query_log::{Entry, Filter, json};
+use serde::Deserialize;
+use std::convert::Infallible;
 use std::sync::Arc;
+use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
-
-/// The most entries in one reply, which is held whole: about 1 GB.
-const MAX_ENTRIES: usize = 1_000_000;
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new().routes(routes!(query_log)).routes(routes!(backup))
@@ -31,7 +28,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Filter {
+struct Selection {
     user: Option<String>,
     /// Only entries at or after this RFC 3339 time.
     #[param(value_type = Option<String>)]
@@ -43,55 +40,40 @@ struct Filter {
     limit: Option<usize>,
 }
 
-impl Filter {
-    fn admits(&self, entry: &Entry) -> bool {
-        self.user.as_ref().is_none_or(|user| *user == entry.user)
-            && self.since.is_none_or(|since| since <= entry.time)
-            && self.until.is_none_or(|until| entry.time < until)
-    }
-}
-
-#[derive(Serialize, ToSchema)]
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it describes a reply that is never held whole")]
 struct Log {
-    #[schema(value_type = Vec<Entry>)]
-    entries: BTreeSet<Entry>,
-    /// A note for each piece of the log that lost every copy, and may have held entries that were asked for.
-    #[schema(value_type = Vec<Entry>)]
-    losses: BTreeSet<Entry>,
+    entries: Vec<Entry>,
+    /// Where entries of the period asked for may be missing: `node` (null for any), `since` (null from the start),
+    /// `until` and `error` of each.
+    #[schema(value_type = Vec<Object>)]
+    losses: Vec<query_log::Loss>,
 }
 
 /// Who asked what, at which bound, oldest first.
-#[utoipa::path(get, path = "/v1/log", params(Filter), responses((status = OK, body = Log), ApiError))]
-async fn query_log(State(node): App, _: Admin, Params(filter): Params<Filter>) -> Result<Json<Log>> {
-    let mut batches = std::pin::pin!(node.query_log.entries().await.map_err(ApiError::unavailable)?);
-    let (mut entries, mut losses) = (std::collections::BTreeMap::new(), BTreeSet::new());
-    while let Some(batch) = batches.try_next().await.map_err(ApiError::unavailable)? {
-        let (lost, asked): (Vec<_>, Vec<_>) = batch.into_iter().partition(Entry::is_loss);
-        losses.extend(lost.into_iter().filter(|loss| filter.since.is_none_or(|since| since <= loss.time)));
-        for entry in asked.into_iter().filter(|entry| filter.admits(entry)) {
-            let kept = entries.entry((entry.time, entry.nonce)).or_insert_with(|| entry.clone());
-            if kept.unfinished || entry.error.is_some() {
-                *kept = entry;
-            }
-        }
-        while filter.limit.is_some_and(|limit| entries.len() > limit) {
-            entries.pop_first();
-        }
-        if entries.len() > MAX_ENTRIES {
-            return Err(ApiError::limit(format!("over {MAX_ENTRIES} entries match: narrow `since` and `until`")));
-        }
-    }
-    Ok(Json(Log { entries: entries.into_values().collect(), losses }))
+#[utoipa::path(get, path = "/v1/log", params(Selection), responses((status = OK, body = Log), ApiError))]
+async fn query_log(State(node): App, admin: Admin, Params(selection): Params<Selection>) -> Result<Response> {
+    drop(admin);
+    let Selection { user, since, until, limit } = selection;
+    let reading = node.query_log.read(Filter { user, since, until }, limit).await.map_err(ApiError::unavailable)?;
+    Ok(send(json::write(b"{}".into(), json::ENTRIES, reading)))
 }
 
 /// What the chain cannot give again, for `ledgerproof restore`. It holds the signing key, so keep it secret.
 #[utoipa::path(get, path = "/v1/backup", responses(
-    (status = OK, body = Object, description = "A streamed file, whose transfer is broken off if a part cannot be read."),
+    (status = OK, body = Object, description = "A streamed file. Its query log is whole only if `losses` is empty."),
     ApiError,
 ))]
-async fn backup(State(node): App, Admin(Caller { user, .. }): Admin) -> Result<Response> {
+async fn backup(State(node): App, Admin(Caller { user, view }): Admin) -> Result<Response> {
+    drop(view);
     note(&node, &user, "take a backup".into()).await?;
-    let query_log = node.query_log.entries().await.map_err(ApiError::unavailable)?;
+    let reading = node.query_log.read(Filter::default(), None).await.map_err(ApiError::unavailable)?;
     let genesis = node.ledger.view().genesis().expect("the caller was found in a founded ledger");
-    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(Backup::stream(genesis, query_log))).into_response())
+    let head = block_in_place(|| serde_json::to_vec(&Backup::new(genesis))).expect("a backup is plain data");
+    Ok(send(json::write(head, json::QUERY_LOG, reading)))
+}
+
+/// It cannot fail midway: a piece that cannot be read becomes one of the losses.
+fn send(text: impl Stream<Item = Vec<u8>> + Send + 'static) -> Response {
+    ([(CONTENT_TYPE, "application/json")], Body::from_stream(text.map(Ok::<_, Infallible>))).into_response()
 }

@@ -2,7 +2,6 @@
 
 use super::config::Role;
 use super::{Backup, ClusterFile, Config, Directory, NodeSpec, new_token, read};
-use crate::query_log::QueryLog;
 use anyhow::{Context, Result, ensure};
 use corvid::{B256, Chain};
 use ledger::{Genesis, User};
@@ -69,6 +68,10 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     let dir = Directory::new(&layout.dir)?;
     let is_used = ["cluster.json", "authority.pem"].iter().any(|name| dir.join(name).exists());
     ensure!(!is_used, "{} holds a cluster already", layout.dir.display());
+    if let Some(file) = &backup.file {
+        let checked = query_log::json::read(std::fs::File::open(file)?, query_log::json::QUERY_LOG, |_| Ok(()));
+        checked.with_context(|| format!("cannot use {} as a backup", file.display()))?;
+    }
     let configs = plan(layout, backup.genesis.chain)?;
     for config in &configs {
         ensure!(!dir.join(&config.data).exists(), "{} exists already", dir.join(&config.data).display());
@@ -78,21 +81,24 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     let user =
         User { name: admin.into(), role: ledger::Role::Admin, funds: None, token_hash: User::hash_token(&token) };
     backup.genesis.access.users.insert(admin.into(), user);
-    let mut query_log = std::mem::take(&mut backup.query_log);
     let genesis = serde_json::to_vec(&backup)?;
 
     let authority = Authority::generate()?;
     durable::create_dir(&layout.dir).with_context(|| format!("cannot create {}", layout.dir.display()))?;
     dir.write("authority.pem", authority.to_pem())?;
     dir.write("ca.pem", authority.certificate())?;
+    let mut spools = Vec::new();
     for config in &configs {
         let config = write_node(&dir, &authority, config)?;
         durable::create_dir(&config.data)?;
         if config.has(Role::Ledger) {
             durable::write(&config.genesis_file(), &genesis)?;
-            QueryLog::restore(&config.query_log_dir(), &std::mem::take(&mut query_log))?;
+            spools.push(config.query_log_dir());
             consensus::mark_founder(&config.ledger_dir())?;
         }
+    }
+    if let Some(file) = &backup.file {
+        query_log::json::restore(file, &spools)?;
     }
     let cluster = ClusterFile {
         corvid: layout.sources[0].clone(),

@@ -11,6 +11,7 @@ mod forks;
 mod interface;
 mod operations;
 mod promises;
+mod query_log;
 mod recovery;
 mod registries;
 mod sources;

@@ -188,7 +188,7 @@ async fn a_log_that_lost_every_copy_says_so_and_leaves_no_file_short() -> Result
     let is_whole = || async { require(cluster.status().await?.under_replicated == 0, "some files are short") };
     until("every file to have its copies", is_whole).await?;
     let backup = world.turn.site.dir.join("backup.json");
-    cli(admin, &["backup", "--out", text(&backup)]).await?;
+    assert_refused(cli(admin, &["backup", "--out", text(&backup)]).await, "lost every copy");
     assert!(std::fs::read_to_string(backup)?.contains("lost every copy"));
     Ok(())
 }

@@ -34,7 +34,8 @@ impl Model {
             let stores = ring.first_choice(&writer, &model.state.nodes);
             let copies = stores.iter().map(|store| model.receipt(&store.info.name, id)).collect();
             let files = vec![File { id, hash: Default::default(), bytes: FILE_BYTES, copies }];
-            model.apply(Command::Commit { epoch, files, work: Work::Archive { piece: id, replaces: None } });
+            let change = ledger::query_log::Change { piece: Some((id, Default::default())), ..Default::default() };
+            model.apply(Command::Commit { epoch, files, work: Work::QueryLog(change.into()) });
         }
         model
     }

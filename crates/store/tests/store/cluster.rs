@@ -182,5 +182,7 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
 
 /// The simplest work that lists a file.
 pub fn listing(file: &File) -> Work {
-    Work::Archive { piece: file.id, replaces: None }
+    Work::QueryLog(
+        ledger::query_log::Change { piece: Some((file.id, Default::default())), ..Default::default() }.into(),
+    )
 }

@@ -1,13 +1,16 @@
 //! One request, from its arrival until the log has its end.
 
-use super::{Entry, Outcome, QueryLog};
+use crate::QueryLog;
+use crate::entry::{Entry, abridged};
 use anyhow::Result;
-use futures::{Stream, StreamExt, stream};
 use query::Stamp;
-use std::fmt::Display;
 use std::sync::Arc;
 
 const ABANDONED: &str = "the client left before the end of the answer";
+const UNFINISHED: &str = "no end is recorded: the answer is still being sent, or its node stopped";
+
+/// A request's bound, if it has one, or why it failed.
+pub type Outcome = Result<Option<Stamp>, String>;
 
 /// However it ends, it leaves one entry. If it is dropped, that entry says that the client left.
 #[must_use]
@@ -15,22 +18,28 @@ pub struct Request {
     log: Arc<QueryLog>,
     /// `None` once its end is written.
     entry: Option<Entry>,
+    /// Its time and its bound are then fixed.
+    has_begun: bool,
 }
 
-#[allow(dead_code)]
-impl Request {
-    pub(super) fn new(log: Arc<QueryLog>, entry: Entry) -> Self {
-        Self { log, entry: Some(entry) }
+impl QueryLog {
+    /// Nothing is written yet.
+    pub fn request(self: &Arc<Self>, user: &str, request: String) -> Request {
+        let (node, user, request) = (self.name().to_string(), user.to_owned(), abridged(request));
+        let entry =
+            Entry { time: jiff::Timestamp::now(), nonce: rand::random(), node, user, request, ..Entry::default() };
+        Request { log: self.clone(), entry: Some(entry), has_begun: false }
     }
+}
 
+impl Request {
     /// Records an error, or an answer that is complete and not yet sent. If this fails, the answer must not be sent.
     pub async fn record(mut self, outcome: Outcome) -> Result<()> {
+        self.fix(outcome.as_ref().ok().copied().flatten());
         let Some(mut entry) = self.entry.take() else { return Ok(()) };
-        entry.time = jiff::Timestamp::now();
-        entry.set_bound(outcome.as_ref().ok().copied().flatten());
         entry.set_end(outcome.map(drop));
         let written = self.log.write(&entry).await?;
-        if let Err(error) = &written {
+        if let (Err(error), None) = (&written, &entry.error) {
             // One spool may have it as answered.
             self.entry = Some(entry);
             self.end(Err(error.to_string()));
@@ -42,10 +51,10 @@ impl Request {
     ///
     /// The entry is `unfinished` until [`Request::end`].
     pub async fn begin(&mut self, bound: Option<Stamp>) -> Result<()> {
-        let Some(entry) = &mut self.entry else { return Ok(()) };
-        (entry.time, entry.unfinished) = (jiff::Timestamp::now(), true);
-        entry.set_bound(bound);
-        let written = self.log.write(entry).await?;
+        self.fix(bound);
+        let Some(entry) = &self.entry else { return Ok(()) };
+        let start = Entry { unfinished: true, certified: None, error: Some(UNFINISHED.into()), ..entry.clone() };
+        let written = self.log.write(&start).await?;
         if let Err(error) = &written {
             self.write_end(Err(error.to_string()));
         }
@@ -57,25 +66,15 @@ impl Request {
         self.write_end(result);
     }
 
-    /// Passes on the parts of an answer, and ends as they do. Nothing follows an error.
-    pub fn follow<T, E: Display, S>(self, parts: S) -> impl Stream<Item = Result<T, E>> + use<T, E, S>
-    where
-        S: Stream<Item = Result<T, E>>,
-    {
-        stream::unfold(Some((self, Box::pin(parts))), async |state| {
-            let (request, mut parts) = state?;
-            match parts.next().await {
-                Some(Ok(part)) => Some((Ok(part), Some((request, parts)))),
-                last => {
-                    let error = last.as_ref().and_then(|last| last.as_ref().err());
-                    request.end(error.map_or(Ok(()), |error| Err(error.to_string())));
-                    last.map(|last| (last, None))
-                }
-            }
-        })
+    fn fix(&mut self, bound: Option<Stamp>) {
+        if let (Some(entry), false) = (&mut self.entry, std::mem::replace(&mut self.has_begun, true)) {
+            entry.time = jiff::Timestamp::now();
+            entry.set_bound(bound);
+        }
     }
 
     fn write_end(&mut self, result: Result<(), String>) {
+        self.fix(None);
         if let Some(mut entry) = self.entry.take() {
             entry.set_end(result);
             drop(self.log.write(&entry));

@@ -1,0 +1,103 @@
+//! The query log's pieces, and how far each node's spool has been moved into them.
+
+use crate::{FileId, NodeName, Refusal};
+use imbl::{OrdMap, OrdSet};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueryLog {
+    /// `None` for a piece that an earlier version wrote, until it has been sorted.
+    pub pieces: OrdMap<FileId, Option<Piece>>,
+    pub spools: Arc<Spools>,
+    /// What the backup that this cluster was restored from lacked.
+    pub inherited: OrdSet<Loss>,
+}
+
+/// A file of entries, in order of time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    pub first: Timestamp,
+    pub last: Timestamp,
+    /// Its size before compression.
+    pub text_bytes: u64,
+    /// The offset of its index, which runs to the end of the file.
+    pub index_at: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spools {
+    /// How many collections have been committed. Clocks may be wrong, so periods are compared in rounds.
+    pub round: u64,
+    /// When the first one was. The pieces of earlier versions have nothing later.
+    pub began: Option<Timestamp>,
+    pub by_node: BTreeMap<NodeName, Spool>,
+    /// Periods that a spool lost, while another one did too or has not been collected since.
+    pub lapses: Vec<Lapse>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spool {
+    /// `None` if it has never been collected. It then takes no entries, since its loss would go unnoticed.
+    pub position: Option<Position>,
+    /// The pieces have all that it took before this round.
+    pub round: u64,
+    /// The same, by the collector's clock.
+    pub time: Option<Timestamp>,
+}
+
+/// A place in a spool's files, whose names are unique and sort by age.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    pub file: String,
+    pub offset: u64,
+}
+
+/// A period for which the pieces may lack what one spool took.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lapse {
+    pub node: NodeName,
+    pub rounds: Range<u64>,
+    pub since: Option<Timestamp>,
+    pub until: Timestamp,
+}
+
+/// A period in which entries may be missing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Loss {
+    /// `None` means from the start.
+    pub since: Option<Timestamp>,
+    pub until: Timestamp,
+    /// The node that held them. `None` means any.
+    pub node: Option<NodeName>,
+    pub error: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub piece: Option<(FileId, Piece)>,
+    /// Pieces whose entries are all in `piece`, or in others that are listed.
+    pub replaces: Vec<FileId>,
+    /// It must be of the next round.
+    pub spools: Option<Spools>,
+    pub inherited: Vec<Loss>,
+}
+
+impl QueryLog {
+    /// Returns the pieces that it replaced.
+    pub(crate) fn commit(&mut self, change: Change) -> Result<Vec<FileId>, Refusal> {
+        let is_stale = change.spools.as_ref().is_some_and(|spools| spools.round != self.spools.round + 1);
+        if is_stale || change.replaces.iter().any(|piece| self.pieces.remove(piece).is_none()) {
+            return Err(Refusal::Taken);
+        }
+        if let Some(spools) = change.spools {
+            self.spools = Arc::new(spools);
+        }
+        self.pieces.extend(change.piece.map(|(id, piece)| (id, Some(piece))));
+        self.inherited.extend(change.inherited);
+        Ok(change.replaces)
+    }
+}

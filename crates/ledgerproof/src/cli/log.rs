@@ -1,0 +1,92 @@
+//! `log` and `backup`. A reply goes to a file and is read from there an entry at a time, so it may have any size.
+
+use super::client::{Call, Client};
+use super::print::{Format, Rows};
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+use net::durable::Partial;
+use query_log::{Loss, json};
+use serde_json::{Value, json};
+use std::fs::File;
+use std::io::{Seek, Write, stdout};
+use std::path::Path;
+
+const COLUMNS: &str = "time user node block certified request error";
+
+/// A table is held whole, so a longer log is shown as several.
+const TABLE_ROWS: usize = 1000;
+
+/// Every row of a table is as wide as its widest. JSON and CSV have the whole text.
+const CELL_BYTES: usize = 2000;
+
+pub async fn show(client: &Client, call: &Call, format: Format) -> Result<()> {
+    format.check_printable()?;
+    let mut reply = tempfile::tempfile().context("cannot make a temporary file")?;
+    save(client, call, &reply).await?;
+    reply.rewind()?;
+    // Nothing is shown of a reply that is not whole.
+    let losses = json::read(&reply, json::ENTRIES, |_| Ok(())).context("the reply is incomplete")?;
+    reply.rewind()?;
+    match format {
+        Format::Table => print_tables(&reply)?,
+        Format::Csv => {
+            let mut csv = Rows::pick(&json!([]), COLUMNS).csv_heading(&Value::Null)?;
+            stdout().write_all(&csv.take())?;
+            json::read(&reply, json::ENTRIES, |entry| {
+                Ok(stdout().write_all(&Rows::pick(&json!(entry), COLUMNS).add_to(&mut csv))?)
+            })?;
+        }
+        _ => std::io::copy(&mut reply, &mut stdout()).and_then(|_| writeln!(stdout()))?,
+    }
+    losses.iter().try_for_each(|loss| format.remark(&describe(loss)))
+}
+
+fn print_tables(reply: &File) -> Result<()> {
+    let print = |rows: Vec<Value>| Format::Table.print(&Value::Null, &Rows::pick(&rows.into(), COLUMNS));
+    let mut rows = Vec::new();
+    json::read(reply, json::ENTRIES, |mut entry| {
+        if rows.len() == TABLE_ROWS {
+            print(std::mem::take(&mut rows))?;
+        }
+        for text in entry.error.iter_mut().chain([&mut entry.request]).filter(|text| text.len() > CELL_BYTES) {
+            let kept = text.floor_char_boundary(CELL_BYTES);
+            *text = format!("{} [and {} more bytes]", &text[..kept], text.len() - kept);
+        }
+        rows.push(json!(entry));
+        Ok(())
+    })?;
+    print(rows)
+}
+
+/// Saves the file even if it may lack entries, and then fails unless they are all from before `known_until`.
+pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Option<Timestamp>) -> Result<()> {
+    let cannot_write = || format!("cannot write {}", out.display());
+    let mut file = Partial::create(out).with_context(cannot_write)?;
+    save(client, call, &mut file).await?;
+    let losses =
+        json::read(File::open(file.path())?, json::QUERY_LOG, |_| Ok(())).context("the reply is incomplete")?;
+    file.persist().with_context(cannot_write)?;
+    let is_new = |loss: &&Loss| known_until.is_none_or(|known| loss.until > known);
+    let news = Vec::from_iter(losses.iter().filter(is_new).map(describe));
+    ensure!(
+        news.is_empty(),
+        "the backup is saved, but its query log may be incomplete\n  {}\nStart the nodes that are down and try again. \
+         Once a loss is on record, --known-losses-until TIME accepts it.",
+        news.join("\n  ")
+    );
+    Ok(())
+}
+
+async fn save(client: &Client, call: &Call, mut file: impl Write) -> Result<()> {
+    let mut response = client.send(call).await?;
+    while let Some(part) = response.chunk().await.context("the reply is incomplete")? {
+        file.write_all(&part).context("cannot save the reply")?;
+    }
+    file.flush().context("cannot save the reply")
+}
+
+fn describe(Loss { since, until, node, error }: &Loss) -> String {
+    let node = node.as_ref().map_or("any node".into(), ToString::to_string);
+    let since = since.map_or("the start".into(), |since| since.to_string());
+    format!("Entries of {node} from {since} until {until} may be missing: {error}.")
+}

@@ -1,0 +1,54 @@
+//! Gives each statement one entry in the query log, which says how it really ended.
+
+use crate::connection::Connection;
+use crate::error::{Error, Result};
+use query::{QueryError, Stamp};
+use query_log::{Outcome, Request};
+
+/// The entry of a portal that waits for the client to ask for more rows. A client that closes it has all that it wanted.
+#[derive(Default)]
+pub struct Suspended(pub Option<Request>);
+
+impl Suspended {
+    pub fn fail(&mut self, error: &Error) {
+        self.0.take().into_iter().for_each(|request| request.end(Err(error.message.clone())));
+    }
+}
+
+impl Drop for Suspended {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(|request| request.end(Ok(())));
+    }
+}
+
+impl Connection {
+    fn logged(&self, statement: &str) -> Request {
+        self.seat.server.query_log.request(&self.seat.name, format!("postgres: {statement}"))
+    }
+
+    /// For a statement whose answer can no longer fail.
+    pub async fn record(&mut self, statement: &str, outcome: Outcome) -> Result<()> {
+        Ok(self.logged(statement).record(outcome).await.map_err(|error| QueryError::Unavailable(error.to_string()))?)
+    }
+
+    /// The entry stays with the connection, so that it gets the reason if the statement is interrupted.
+    pub async fn begin_answer(&mut self, statement: &str, bound: Option<Stamp>) -> Result<()> {
+        let request = self.logged(statement);
+        let begun = self.answering.insert(request).begin(bound).await;
+        Ok(begun.map_err(|error| QueryError::Unavailable(error.to_string()))?)
+    }
+
+    pub fn end_answer(&mut self) {
+        self.answering.take().into_iter().for_each(|request| request.end(Ok(())));
+    }
+
+    pub async fn record_failure(&mut self, statement: Option<&str>, error: &Error) {
+        if let Some(request) = self.answering.take() {
+            request.end(Err(error.message.clone()));
+        } else if let Some(statement) = statement
+            && let Err(unrecorded) = self.record(statement, Err(error.message.clone())).await
+        {
+            tracing::warn!(error = unrecorded.message, "a failed statement is not in the query log");
+        }
+    }
+}

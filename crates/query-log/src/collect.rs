@@ -1,0 +1,140 @@
+//! Moves every spool's entries into the store, in one round.
+
+use crate::coverage::{self, Finding};
+use crate::writer::{Writer, is_taken};
+use crate::{Loss, QueryLog, has_spool};
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use jiff::Timestamp;
+use ledger::query_log::{Change, Position};
+use net::{Call, Routes};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use store::blocking;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const READ_BYTES: u64 = 1 << 20;
+
+/// Rounds to try while other nodes commit theirs first.
+const ATTEMPTS: usize = 10;
+
+/// Asks for the end of each file of a node's spool.
+#[derive(Serialize, Deserialize)]
+struct List {
+    /// The position that the ledger has. Files before it may go.
+    collected: Option<Position>,
+}
+
+impl Call for List {
+    const NAME: &'static str = "query-log/list";
+    type Reply = Result<Vec<Position>, String>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Read {
+    file: String,
+    range: Range<u64>,
+}
+
+impl Call for Read {
+    const NAME: &'static str = "query-log/read";
+    type Reply = Result<Bytes, String>;
+}
+
+impl QueryLog {
+    pub(crate) fn serve_collectors(self: &Arc<Self>, routes: &mut Routes) {
+        let (listed, read) = (self.spool.clone(), self.spool.clone());
+        routes.handle(move |List { collected }| {
+            let spool = listed.clone();
+            blocking(move || spool.list(collected.as_ref()).map_err(|error| error.to_string()))
+        });
+        routes.handle(move |Read { file, range }| {
+            let spool = read.clone();
+            blocking(move || spool.read(&file, range).map_err(|error| error.to_string()))
+        });
+    }
+
+    /// On return, the pieces have every entry that was recorded before the call, but for the losses returned.
+    pub async fn collect(&self) -> Result<Vec<Loss>> {
+        let _collecting = self.collecting.lock().await;
+        for _ in 0..ATTEMPTS {
+            match self.try_round().await {
+                Ok(Some(losses)) => return Ok(losses),
+                Err(error) if !is_taken(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        bail!("other nodes keep collecting the query log at the same time")
+    }
+
+    /// `None` if another round came first, which may have removed files that this one expected.
+    async fn try_round(&self) -> Result<Option<Vec<Loss>>> {
+        let (view, started) = (self.ledger.confirmed_view().await?, Timestamp::now());
+        let before = view.query_log.spools.clone();
+        let removed = before.by_node.keys().filter(|node| view.nodes.get(node).is_none());
+        let mut findings = Vec::from_iter(removed.map(|node| (node.clone(), Finding::Removed)));
+        let nodes = view.nodes.iter().filter(|node| has_spool(node) || before.by_node.contains_key(&node.info.name));
+        let nodes = Vec::from_iter(nodes.map(|node| node.info.clone()));
+        drop(view);
+
+        // All at once, so that the round is one moment for all of them.
+        let lists = nodes.into_iter().map(|node| {
+            let list = List { collected: before.by_node.get(&node.name).and_then(|spool| spool.position.clone()) };
+            async move { (self.call(&node.address, &list).await, list.collected, node) }
+        });
+        let mut writer = Writer::new(self);
+        for (files, collected, node) in join_all(Vec::from_iter(lists)).await {
+            let finding = match files {
+                Ok(files) => self.take(&node.address, collected, files, &mut writer).await?,
+                Err(_) => Finding::Silent,
+            };
+            findings.push((node.name, finding));
+        }
+
+        let after = coverage::advance(&before, findings, started, Timestamp::now());
+        let losses = coverage::losses(&after, Timestamp::now());
+        if coverage::differs(&before, &after) {
+            writer.commit(Change { spools: Some(after), ..Change::default() }).await?;
+        } else if self.ledger.confirmed_view().await?.query_log.spools.round != before.round {
+            return Ok(None);
+        }
+        Ok(Some(losses))
+    }
+
+    /// Gives `writer` what follows `collected`, or everything if the spool does not have that position.
+    async fn take(
+        &self,
+        address: &str,
+        collected: Option<Position>,
+        files: Vec<Position>,
+        writer: &mut Writer<'_>,
+    ) -> Result<Finding> {
+        let Some(end) = files.last().cloned() else { return Ok(Finding::Silent) };
+        let has =
+            |position: &&Position| files.iter().any(|end| end.file == position.file && end.offset >= position.offset);
+        let start = collected.as_ref().filter(has);
+        for Position { file, offset: size } in files {
+            let from = match start {
+                Some(start) if file < start.file => continue,
+                Some(start) if file == start.file => start.offset,
+                _ => 0,
+            };
+            let chunks = stream::iter((from..size).step_by(READ_BYTES as usize)).then(|at| {
+                let read = Read { file: file.clone(), range: at..size.min(at + READ_BYTES) };
+                async move { self.call(address, &read).await }
+            });
+            if !writer.add_lines(chunks).await? {
+                return Ok(Finding::Silent);
+            }
+        }
+        Ok(Finding::Collected { end, is_intact: collected.is_none() || start.is_some() })
+    }
+
+    async fn call<T, C: Call<Reply = Result<T, String>>>(&self, address: &str, call: &C) -> Result<T> {
+        self.peers.call(address, call, CALL_TIMEOUT).await?.map_err(anyhow::Error::msg)
+    }
+}

@@ -1,0 +1,144 @@
+//! An entry, and the one rule by which its records are joined.
+
+use corvid::{B256, Height};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, btree_map};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+/// The most of a request or an error that is kept. Only a statement that is refused for its size is longer.
+const MAX_TEXT_BYTES: usize = 8 << 20;
+
+/// About what an entry takes beside its texts.
+const FIXED_BYTES: usize = 320;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[schema(as = LogEntry)]
+pub struct Entry {
+    /// When it failed or its answer began, by the node's clock.
+    #[schema(value_type = String)]
+    pub time: Timestamp,
+    /// Tells equal questions apart.
+    pub nonce: u32,
+    pub node: String,
+    pub user: String,
+    pub request: String,
+    pub block: Option<Height>,
+    #[schema(value_type = Option<String>)]
+    pub block_hash: Option<B256>,
+    /// Null unless the whole answer was given.
+    pub certified: Option<bool>,
+    pub funds_version: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tokens_version: Option<u64>,
+    pub decoder_version: Option<u64>,
+    pub error: Option<String>,
+    /// No end is recorded: the answer is still being sent, or its node stopped. Left out if false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unfinished: bool,
+}
+
+impl Entry {
+    pub(crate) fn set_bound(&mut self, stamp: Option<query::Stamp>) {
+        self.block = stamp.and_then(|stamp| stamp.block);
+        self.block_hash = stamp.and_then(|stamp| stamp.block_hash);
+        self.certified = stamp.map(|stamp| stamp.certified);
+        self.funds_version = stamp.map(|stamp| stamp.funds_version.0);
+        self.tokens_version = stamp.map(|stamp| stamp.tokens_version.0);
+        self.decoder_version = stamp.map(|stamp| stamp.decoder_version.0);
+    }
+
+    pub(crate) fn set_end(&mut self, result: Result<(), String>) {
+        self.certified = self.certified.filter(|_| result.is_ok());
+        self.error = result.err().map(abridged);
+    }
+
+    /// The same for every record of one request. It is never stored.
+    fn key(&self) -> Key {
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((&self.node, &self.user, &self.request));
+        Key { time: self.time.as_nanosecond(), tie: i128::from(self.nonce) << 64 | i128::from(hash) }
+    }
+
+    /// Of two records of one request, an end outranks a start, and a failure a success.
+    fn rank(&self) -> (bool, bool) {
+        (!self.unfinished, self.error.is_some())
+    }
+
+    fn bytes(&self) -> usize {
+        FIXED_BYTES + self.request.len() + self.error.as_ref().map_or(0, String::len)
+    }
+}
+
+pub(crate) fn abridged(mut text: String) -> String {
+    text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
+    text
+}
+
+/// The line break comes first, so that a line never joins one that was cut short.
+pub(crate) fn line(value: &impl Serialize) -> Vec<u8> {
+    let mut line = Vec::with_capacity(2 * FIXED_BYTES);
+    line.push(b'\n');
+    serde_json::to_writer(&mut line, value).expect("it is plain data");
+    line
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum Order {
+    #[default]
+    OldestFirst,
+    NewestFirst,
+}
+
+/// An entry's place in an [`Order`]. Newest first, both parts are negated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key {
+    pub time: i128,
+    pub tie: i128,
+}
+
+impl Order {
+    pub fn key(self, entry: &Entry) -> Key {
+        let key = entry.key();
+        if self == Order::OldestFirst { key } else { Key { time: -key.time, tie: -key.tie } }
+    }
+
+    /// The lowest and the highest [`Key::time`] of a period.
+    pub fn span(self, first: Timestamp, last: Timestamp) -> (i128, i128) {
+        let (first, last) = (first.as_nanosecond(), last.as_nanosecond());
+        if self == Order::OldestFirst { (first, last) } else { (-last, -first) }
+    }
+}
+
+/// Entries in order, each request once.
+#[derive(Default)]
+pub(crate) struct Sorted {
+    entries: BTreeMap<Key, Entry>,
+    pub bytes: usize,
+}
+
+impl Sorted {
+    pub fn insert(&mut self, key: Key, entry: Entry) {
+        match self.entries.entry(key) {
+            btree_map::Entry::Vacant(slot) => self.bytes += slot.insert(entry).bytes(),
+            btree_map::Entry::Occupied(mut slot) if entry.rank() > slot.get().rank() => {
+                self.bytes += entry.bytes();
+                self.bytes -= slot.insert(entry).bytes();
+            }
+            btree_map::Entry::Occupied(_) => {}
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn pop_last(&mut self) -> Option<Key> {
+        let (key, entry) = self.entries.pop_last()?;
+        self.bytes -= entry.bytes();
+        Some(key)
+    }
+
+    pub fn into_vec(self) -> Vec<Entry> {
+        self.entries.into_values().collect()
+    }
+}

@@ -1,0 +1,124 @@
+//! The record of who asked what, at which bound.
+//!
+//! An entry is written to the spools of two nodes before its answer is sent (`replicate`). Every few seconds one node
+//! collects all spools into a sorted piece in the store (`collect`), and it merges small pieces (`compact`). The ledger
+//! lists the pieces and how far each spool has been collected, so a reader can tell what may be missing (`coverage`).
+
+mod collect;
+mod compact;
+mod coverage;
+mod entry;
+pub mod json;
+mod piece;
+mod read;
+mod replicate;
+mod request;
+mod scan;
+mod spool;
+mod writer;
+
+pub use entry::Entry;
+pub use ledger::query_log::Loss;
+pub use read::Reading;
+pub use request::{Outcome, Request};
+pub use scan::Filter;
+
+use anyhow::Result;
+use ledger::{Ledger, Node, NodeName};
+use net::{Peers, Routes};
+use spool::Spool;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use store::Store;
+use tokio::runtime::Handle;
+use tokio::sync::Mutex;
+
+/// A collection that finds entries costs two ledger entries, however many nodes were asked.
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
+
+/// How soon a new node's spool is collected, which it must be before it takes entries.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct QueryLog {
+    ledger: Arc<dyn Ledger>,
+    store: Arc<dyn Store>,
+    peers: Peers,
+    /// The node's runtime. Connections to other nodes are shared, so they must belong to it.
+    home: Handle,
+    spool: Arc<Spool>,
+    collecting: Mutex<()>,
+    compacting: Mutex<()>,
+}
+
+impl QueryLog {
+    pub fn open(
+        dir: PathBuf,
+        ledger: Arc<dyn Ledger>,
+        store: Arc<dyn Store>,
+        peers: Peers,
+        routes: &mut Routes,
+    ) -> Result<Arc<Self>> {
+        let (collecting, compacting) = Default::default();
+        let spool = Spool::open(dir)?;
+        let log = Arc::new(Self { ledger, store, peers, home: Handle::current(), spool, collecting, compacting });
+        log.serve_appends(routes);
+        log.serve_collectors(routes);
+        Ok(log)
+    }
+
+    /// Collects and merges, whenever this node is the collector. It never returns.
+    pub async fn maintain(self: Arc<Self>) {
+        let collect = async {
+            let mut last = Instant::now();
+            loop {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                if self.is_collector() && (last.elapsed() >= COLLECTION_INTERVAL || self.has_new_spool()) {
+                    last = Instant::now();
+                    if let Err(error) = self.collect().await {
+                        tracing::warn!(error = format!("{error:#}"), "could not collect the query log yet");
+                    }
+                }
+            }
+        };
+        let log = self.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(COLLECTION_INTERVAL).await;
+                if log.is_collector()
+                    && let Err(error) = log.compact().await
+                {
+                    tracing::warn!(error = format!("{error:#}"), "could not merge the query log yet");
+                }
+            }
+        });
+        collect.await
+    }
+
+    /// Two nodes that both think so only waste work.
+    fn is_collector(&self) -> bool {
+        let view = self.ledger.view();
+        view.chain.is_some()
+            && view.nodes.iter().find(|node| takes_entries(node)).is_some_and(|node| node.info.name == *self.name())
+    }
+
+    fn has_new_spool(&self) -> bool {
+        let view = self.ledger.view();
+        view.nodes
+            .iter()
+            .any(|node| takes_entries(node) && !view.query_log.spools.by_node.contains_key(&node.info.name))
+    }
+
+    fn name(&self) -> &NodeName {
+        self.ledger.vitals().node()
+    }
+}
+
+/// Whoever answers can reach most of the ledger's members, so their spools are there when needed.
+fn has_spool(node: &Node) -> bool {
+    node.info.roles.query || node.info.roles.ledger
+}
+
+fn takes_entries(node: &Node) -> bool {
+    has_spool(node) && node.health.up
+}

@@ -1,0 +1,92 @@
+//! The stored form of entries: zstd frames of JSON lines in order of time, and then an [`Index`] in postcard.
+
+use crate::Entry;
+use anyhow::Result;
+use bytes::Bytes;
+use jiff::Timestamp;
+use ledger::File;
+use ledger::query_log::Piece;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use store::Store;
+use tokio::task::block_in_place;
+
+/// A frame ends with the entry that brings its text to this size. It is the least that a reader reads.
+const FRAME_BYTES: usize = 256 << 10;
+
+const ZSTD_LEVEL: i32 = 1;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Index {
+    pub users: BTreeSet<String>,
+    pub frames: Vec<Frame>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Frame {
+    pub first: Timestamp,
+    pub last: Timestamp,
+    bytes: Range<u64>,
+}
+
+impl Index {
+    pub async fn read(store: &dyn Store, file: &File, piece: &Piece) -> Result<Self> {
+        Ok(postcard::from_bytes(&store.read(file, piece.index_at..file.bytes).await?)?)
+    }
+}
+
+impl Frame {
+    pub async fn read(&self, store: &dyn Store, file: &File) -> Result<Vec<Entry>> {
+        let frame = store.read(file, self.bytes.clone()).await?;
+        block_in_place(|| {
+            let text = zstd::decode_all(&*frame)?;
+            Ok(serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?)
+        })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Builder {
+    bytes: Vec<u8>,
+    index: Index,
+    text_bytes: u64,
+    /// The next frame, and its first and last time.
+    text: Vec<u8>,
+    period: Option<(Timestamp, Timestamp)>,
+}
+
+impl Builder {
+    /// They must be in order, and follow those added before.
+    pub fn add(&mut self, entries: Vec<Entry>) -> Result<()> {
+        for entry in entries {
+            serde_json::to_writer(&mut self.text, &entry)?;
+            self.text.push(b'\n');
+            self.period = Some((self.period.map_or(entry.time, |(first, _)| first), entry.time));
+            self.index.users.insert(entry.user);
+            if self.text.len() >= FRAME_BYTES {
+                self.end_frame()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_frame(&mut self) -> Result<()> {
+        let Some((first, last)) = self.period.take() else { return Ok(()) };
+        let start = self.bytes.len() as u64;
+        self.bytes.extend(zstd::bulk::compress(&self.text, ZSTD_LEVEL)?);
+        self.index.frames.push(Frame { first, last, bytes: start..self.bytes.len() as u64 });
+        self.text_bytes += self.text.len() as u64;
+        self.text.clear();
+        Ok(())
+    }
+
+    /// `None` if it has no entries.
+    pub fn finish(mut self) -> Result<Option<(Piece, Bytes)>> {
+        self.end_frame()?;
+        let Some((oldest, newest)) = self.index.frames.first().zip(self.index.frames.last()) else { return Ok(None) };
+        let (text_bytes, index_at) = (self.text_bytes, self.bytes.len() as u64);
+        let piece = Piece { first: oldest.first, last: newest.last, text_bytes, index_at };
+        Ok(Some((piece, postcard::to_extend(&self.index, self.bytes)?.into())))
+    }
+}

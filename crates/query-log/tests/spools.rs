@@ -1,0 +1,353 @@
+//! Nodes in one process, with real spools and calls, and a ledger and a store in memory.
+
+use anyhow::Result;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use jiff::{SignedDuration, Timestamp};
+use ledger::{Command, CopyName, File, Ledger, LocalLedger, NodeInfo, Roles};
+use net::{Credentials, Peers, Routes, Server};
+use query_log::{Entry, Filter, Loss, QueryLog, json};
+use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use store::{MemoryStore, Priority, Store, StoreError};
+
+/// Counts the bytes that are read.
+struct Metered(Arc<MemoryStore>, AtomicU64);
+
+#[async_trait]
+impl Store for Metered {
+    async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+        self.0.put(files, priority).await
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.1.fetch_add(range.end - range.start, Ordering::Relaxed);
+        self.0.read(file, range).await
+    }
+}
+
+struct Cluster {
+    dir: tempfile::TempDir,
+    credentials: Credentials,
+    ledger: Arc<LocalLedger>,
+    store: Arc<Metered>,
+    nodes: Vec<Option<(Arc<QueryLog>, Server)>>,
+}
+
+fn info(name: &str, address: String, roles: Roles) -> NodeInfo {
+    NodeInfo { name: name.into(), address, zone: None, roles }
+}
+
+impl Cluster {
+    /// Five nodes, `n0` to `n4`. Each one's second spool is the next one's.
+    async fn new() -> Result<Self> {
+        let ledger =
+            LocalLedger::new(info("store", String::new(), Roles { query: false, ledger: false, ..Roles::ALL }));
+        ledger.apply(Command::Found(Box::default()))?;
+        let store = Arc::new(Metered(MemoryStore::new(ledger.clone()), AtomicU64::new(0)));
+        let (dir, nodes) = (tempfile::tempdir()?, Vec::from_iter((0..5).map(|_| None)));
+        let mut cluster = Self { dir, credentials: net::testing::credentials(), ledger, store, nodes };
+        for nth in 0..5 {
+            cluster.start(nth).await?;
+        }
+        cluster.log(4).collect().await?;
+        Ok(cluster)
+    }
+
+    fn spool(&self, nth: usize) -> PathBuf {
+        self.dir.path().join(nth.to_string())
+    }
+
+    async fn start(&mut self, nth: usize) -> Result<()> {
+        let ((listener, address), mut routes) = (net::testing::listener().await, Routes::default());
+        let (ledger, peers) =
+            (self.ledger.join(info(&format!("n{nth}"), address, Roles::ALL)), Peers::new(&self.credentials)?);
+        let log = QueryLog::open(self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
+        self.nodes[nth] = Some((log, routes.serve(listener, &self.credentials)?));
+        Ok(())
+    }
+
+    async fn stop(&mut self, nth: usize) {
+        self.nodes[nth].take().expect("it runs").1.stop().await;
+    }
+
+    async fn restart(&mut self, nth: usize, meanwhile: impl FnOnce(PathBuf) -> std::io::Result<()>) -> Result<()> {
+        self.stop(nth).await;
+        meanwhile(self.spool(nth))?;
+        self.start(nth).await
+    }
+
+    /// The others are stopped meanwhile, since one would stand in if `n1` were slow.
+    async fn ask_n0_and_n1_alone(&mut self, question: &str) -> Result<()> {
+        for nth in 2..5 {
+            self.stop(nth).await;
+        }
+        self.ask(0, question).await?;
+        for nth in 2..5 {
+            self.start(nth).await?;
+        }
+        Ok(())
+    }
+
+    fn log(&self, nth: usize) -> &Arc<QueryLog> {
+        &self.nodes[nth].as_ref().expect("it runs").0
+    }
+
+    async fn ask(&self, nth: usize, question: &str) -> Result<()> {
+        self.log(nth).request("ana", question.into()).record(Ok(None)).await
+    }
+
+    async fn text(&self, list: &str, filter: Filter, limit: Option<usize>) -> Result<Vec<u8>> {
+        Ok(json::write(b"{}".into(), list, self.log(4).read(filter, limit).await?).concat().await)
+    }
+
+    async fn read(&self, filter: Filter, limit: Option<usize>) -> Result<(Vec<Entry>, Vec<Loss>)> {
+        let (text, mut entries) = (self.text(json::ENTRIES, filter, limit).await?, Vec::new());
+        let losses = json::read(&*text, json::ENTRIES, |entry| {
+            entries.push(entry);
+            Ok(())
+        })?;
+        Ok((entries, losses))
+    }
+
+    /// Every request, and the node of every loss.
+    async fn summary(&self) -> Result<(Vec<String>, Vec<String>)> {
+        let (entries, losses) = self.read(Filter::default(), None).await?;
+        let node = |loss: Loss| loss.node.map_or("any".into(), |node| node.to_string());
+        let mut nodes = Vec::from_iter(losses.into_iter().map(node));
+        nodes.sort();
+        Ok((entries.into_iter().map(|entry| entry.request).collect(), nodes))
+    }
+
+    /// Leaves `entries` as an earlier version's spool.
+    fn plant(&self, nth: usize, entries: &[Entry]) -> Result<()> {
+        Ok(fs::write(self.spool(nth).join("spool-1.jsonl"), lines(entries))?)
+    }
+}
+
+fn lines(entries: &[Entry]) -> String {
+    entries.iter().map(|entry| format!("\n{}", serde_json::json!(entry))).collect()
+}
+
+fn entry(second: i64, request: String) -> Entry {
+    let time = Timestamp::UNIX_EPOCH + SignedDuration::from_secs(second);
+    Entry {
+        time,
+        nonce: rand::random(),
+        node: "n0".into(),
+        user: format!("user-{}", second % 3),
+        request,
+        ..Entry::default()
+    }
+}
+
+fn of(requests: &[&str], nodes: &[&str]) -> (Vec<String>, Vec<String>) {
+    [requests, nodes].map(|texts| texts.iter().map(ToString::to_string).collect()).into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_silent_nodes_are_named_with_the_period_until_one_returns() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.ask(0, "early").await?;
+    cluster.log(0).collect().await?;
+    let asked = Timestamp::now();
+    cluster.ask_n0_and_n1_alone("late").await?;
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    assert_eq!(cluster.summary().await?, of(&["early"], &["n0", "n1"]));
+    let (_, losses) = cluster.read(Filter::default(), Some(1)).await?;
+    let since = losses[0].since.expect("it was collected once");
+    assert!(losses.iter().all(|loss| loss.since < Some(asked) && asked < loss.until));
+    assert_eq!(cluster.read(Filter { until: Some(since), ..Filter::default() }, None).await?.1, []);
+
+    cluster.start(1).await?;
+    assert_eq!(cluster.summary().await?, of(&["early", "late"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_way_to_lose_a_spool_is_noticed_but_only_two_at_once_are_a_loss() -> Result<()> {
+    fn older_disk(dir: PathBuf) -> std::io::Result<()> {
+        fs::remove_dir_all(&dir)?;
+        fs::rename(dir.with_extension("copy"), dir)
+    }
+    fn power_loss(dir: PathBuf) -> std::io::Result<()> {
+        fs::read_dir(&dir)?.try_for_each(|file| fs::write(file?.path(), ""))?;
+        fs::write(dir.join("unsynced-an-earlier-boot"), "")
+    }
+    for fault in [fs::remove_dir_all, older_disk, power_loss] {
+        let mut cluster = Cluster::new().await?;
+        for nth in 0..4 {
+            let copy = cluster.spool(nth).with_extension("copy");
+            assert!(std::process::Command::new("cp").arg("-r").args([cluster.spool(nth), copy]).status()?.success());
+        }
+        for nth in [2, 3] {
+            cluster.ask(nth, "kept").await?;
+            cluster.restart(nth, fault).await?;
+            assert_eq!(cluster.summary().await?.1, [""; 0]);
+        }
+        cluster.ask(0, "kept").await?;
+        cluster.log(4).collect().await?;
+        cluster.ask_n0_and_n1_alone("lost").await?;
+        cluster.restart(0, fault).await?;
+        cluster.restart(1, fault).await?;
+        cluster.ask(0, "later").await?;
+        for _ in 0..2 {
+            assert_eq!(cluster.summary().await?, of(&["kept", "kept", "kept", "later"], &["n0", "n1"]));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restarting_every_node_loses_nothing_and_says_so() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.ask(0, "kept").await?;
+    for nth in 0..5 {
+        cluster.restart(nth, |_| Ok(())).await?;
+    }
+    assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_nodes_leave_a_loss_that_outlives_a_restore_and_log_elsewhere() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.ask_n0_and_n1_alone("lost").await?;
+    for node in ["n0", "n1"] {
+        cluster.ledger.apply(Command::RemoveNode { node: node.into(), force: true })?;
+    }
+    cluster.ask(0, "after its removal").await?;
+    assert_eq!(cluster.summary().await?, of(&["after its removal"], &["n0", "n1"]));
+
+    let (backup, restored) = (cluster.dir.path().join("backup"), Cluster::new().await?);
+    let text = cluster.text(json::QUERY_LOG, Filter::default(), None).await?;
+    for cut in 0..text.len() {
+        assert!(json::read(&text[..cut], json::QUERY_LOG, |_| Ok(())).is_err());
+    }
+    fs::write(&backup, text)?;
+    json::restore(&backup, &[restored.spool(0), restored.spool(1)])?;
+    assert_eq!(restored.read(Filter::default(), None).await?, cluster.read(Filter::default(), None).await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_answer_is_allowed_on_one_spool() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    for nth in 0..4 {
+        cluster.stop(nth).await;
+    }
+    assert!(cluster.ask(4, "refused").await.is_err());
+    let (entries, _) = cluster.read(Filter::default(), None).await?;
+    assert!(matches!(&entries[..], [Entry { error: Some(_), .. }]), "{entries:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_has_one_entry_with_its_real_end() -> Result<()> {
+    let cluster = Cluster::new().await?;
+    let begin = async |text: &str| {
+        let mut request = cluster.log(0).request("ana", text.into());
+        request.begin(None).await.map(|()| request)
+    };
+    let (whole, failed, left, _sending) =
+        (begin("whole").await?, begin("failed").await?, begin("left").await?, begin("sending").await?);
+    // The starts are now in one piece, and the ends will be in another.
+    cluster.log(4).collect().await?;
+    whole.end(Ok(()));
+    failed.end(Err("division by zero".into()));
+    drop((left, cluster.log(0).request("ana", "left early".into())));
+
+    let (entries, _) = cluster.read(Filter::default(), None).await?;
+    let ends =
+        entries.iter().map(|entry| (&*entry.request, entry.unfinished, entry.error.as_ref().map(|error| &error[..15])));
+    let expected = [
+        ("whole", false, None),
+        ("failed", false, Some("division by zer")),
+        ("left", false, Some("the client left")),
+        ("sending", true, Some("no end is recor")),
+        ("left early", false, Some("the client left")),
+    ];
+    assert_eq!(Vec::from_iter(ends), expected);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pieces_merge_and_the_newest_entry_costs_one_frame() -> Result<()> {
+    let (cluster, mut all) = (Cluster::new().await?, Vec::new());
+    for round in 0..70 {
+        let entries =
+            Vec::from_iter((0..300).map(|nth| entry(round * 300 + nth, format!("{:x}", rand::random::<u128>()))));
+        (0..2).try_for_each(|nth| cluster.plant(nth, &entries))?;
+        all.extend(entries);
+        let before = cluster.ledger.view().revision.0;
+        cluster.log(0).collect().await?;
+        assert_eq!(cluster.ledger.view().revision.0 - before, 2);
+        cluster.log(0).compact().await?;
+    }
+    let view = cluster.ledger.view();
+    assert!(view.query_log.pieces.len() <= 14, "{}", view.query_log.pieces.len());
+    assert_eq!(view.files.all().len(), view.query_log.pieces.len());
+
+    let newest = Filter { until: Some(all[10_000].time), ..Filter::default() };
+    cluster.store.1.store(0, Ordering::Relaxed);
+    assert_eq!(cluster.read(newest, Some(1)).await?.0, all[9_999..10_000]);
+    let read = cluster.store.1.load(Ordering::Relaxed);
+    assert!(read < 100_000 && read < view.files.bytes / 8, "{read} of {}", view.files.bytes);
+    assert_eq!(cluster.read(Filter::default(), None).await?, (all, Vec::new()));
+    assert_eq!(cluster.ledger.view().revision, view.revision, "an idle log commits nothing");
+    assert!(fs::read_dir(cluster.spool(0))?.count() <= 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_window_is_exact_over_large_entries_wrong_clocks_and_merges() -> Result<()> {
+    let (cluster, mut all) = (Cluster::new().await?, Vec::new());
+    for round in 0..8 {
+        let entries = Vec::from_iter((0..6).map(|nth| entry(nth * 8 + round, "x".repeat(500_000))));
+        cluster.plant(0, &entries)?;
+        cluster.log(0).collect().await?;
+        all.extend(entries);
+    }
+    all.sort_by_key(|entry| entry.time);
+
+    let view = Arc::downgrade(&cluster.ledger.view());
+    let mut stalled = cluster.log(4).read(Filter::default(), None).await?;
+    let mut read = stalled.next_page().await.expect("a page");
+    assert!(read.len() < all.len() / 2);
+    cluster.log(0).compact().await?;
+    assert_eq!((view.strong_count(), cluster.ledger.view().query_log.pieces.len()), (0, 1));
+    while let Some(page) = stalled.next_page().await {
+        read.extend(page);
+    }
+    assert!(read == all);
+
+    for (user, window, limit) in [(None, 0..47, 0), (None, 2..45, 40), (None, 0..47, 100), (Some("user-1"), 5..40, 3)] {
+        let (since, until) = (Some(all[window.start].time), Some(all[window.end].time));
+        let expected =
+            Vec::from_iter(all[window].iter().filter(|entry| user.is_none_or(|user| user == entry.user)).cloned());
+        let (entries, _) = cluster.read(Filter { user: user.map(String::from), since, until }, Some(limit)).await?;
+        assert!(entries == expected[expected.len().saturating_sub(limit)..], "{user:?} {limit}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_piece_that_cannot_be_read_is_a_loss_of_its_own_period() -> Result<()> {
+    let cluster = Cluster::new().await?;
+    let entries = [10, 20, 30].map(|second| entry(second, second.to_string()));
+    for piece in [&entries[..2], &entries[2..]] {
+        cluster.plant(0, piece)?;
+        cluster.log(0).collect().await?;
+    }
+    cluster.store.0.lose(*cluster.ledger.view().query_log.pieces.keys().next().expect("a piece"));
+    let (read, losses) = cluster.read(Filter::default(), None).await?;
+    assert_eq!((&read[..], losses.len()), (&entries[2..], 1));
+    assert_eq!((losses[0].since, losses[0].until), (Some(entries[0].time), entries[1].time));
+    assert_eq!(cluster.read(Filter { since: Some(entries[2].time), ..Filter::default() }, None).await?.1, []);
+    Ok(())
+}
