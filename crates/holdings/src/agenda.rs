@@ -3,7 +3,7 @@
 use crate::schedule::{self, Job, versions};
 use corvid::{Height, Span};
 use imbl::{OrdMap, ordmap::DiffItem};
-use ledger::{File, FundsVersion, Ledger, State, View};
+use ledger::{File, FundsVersion, Ledger, Loss, State, View};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -43,7 +43,7 @@ impl Agenda {
 
 /// The lowest block whose segment or folds differ. A file does not say where it belongs, so a loss counts as block 0.
 fn first_change(old: &State, new: &State) -> Height {
-    let is_lost = |file: &File| file.copies.is_empty();
+    let is_lost = |file: &File| file.loss(&new.nodes) == Some(Loss::Destroyed);
     let changes_losses = |change: DiffItem<_, File>| match change {
         DiffItem::Add(_, file) => is_lost(file),
         DiffItem::Update { old, new } => is_lost(old.1) != is_lost(new.1),

@@ -6,7 +6,7 @@ use crate::section::{self, Malformed, Piece};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use ledger::index::{Cohort, Fold, LEVELS, Part};
-use ledger::{DecoderVersion, File, FileId, Segment, State};
+use ledger::{DecoderVersion, FileId, Loss, Segment, State};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -67,9 +67,9 @@ pub fn plan<'a>(
     })
 }
 
-/// The file, unless every copy of it is known to be lost.
-pub fn surviving(view: &State, id: FileId) -> Option<&File> {
-    view.files.get(id).filter(|file| !file.copies.is_empty())
+/// Whether some copy of the file is listed, though perhaps on a node that is down.
+pub fn survives(view: &State, id: FileId) -> bool {
+    view.file_loss(id) != Some(Loss::Destroyed)
 }
 
 struct Planner<'a> {
@@ -117,8 +117,7 @@ impl<'a> Planner<'a> {
 
     /// A file whose holders are all down is passed over, since what it was made from may still be within reach.
     fn usable(&self, cohort: &Cohort, decoder: DecoderVersion, id: FileId) -> Option<FileId> {
-        let State { funds, files, nodes, .. } = self.view;
-        let covers = decoder == self.decoder && self.definition.name.is_in(cohort, funds);
-        (covers && files.get(id)?.copies_up(nodes) > 0).then_some(id)
+        let covers = decoder == self.decoder && self.definition.name.is_in(cohort, &self.view.funds);
+        (covers && self.view.file_loss(id).is_none()).then_some(id)
     }
 }

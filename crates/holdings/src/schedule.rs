@@ -1,7 +1,7 @@
 //! Works out from a view what the index still owes, and which node should do each piece.
 
 use crate::definition::whole_registry;
-use crate::plan::surviving;
+use crate::plan::survives;
 use corvid::{Height, Span, ends_on_checkpoint};
 use itertools::Itertools;
 use ledger::index::{Cohort, Fold, IndexTask, LEVELS, Part};
@@ -127,9 +127,9 @@ impl Schedule<'_> {
         let loose_start = self.cut(0, Span::new(folded_end, end)).last().map_or(folded_end, |next| next.span.end);
         for segment in view.log.segments_in(self.within).take_while(|segment| segment.span().end <= end) {
             let oldest = if segment.span().end <= loose_start { self.oldest_to_patch } else { view.funds.version };
-            let index = segment.index.as_ref().filter(|index| surviving(view, index.file).is_some());
+            let index = segment.index.as_ref().filter(|index| survives(view, index.file));
             let is_current = index.is_some_and(|index| index.funds >= oldest && index.decoder == view.decoders.active);
-            if !is_current && surviving(view, segment.events).is_some() {
+            if !is_current && survives(view, segment.events) {
                 self.jobs.push(Job::Segment(segment.span()));
             }
         }
@@ -223,7 +223,7 @@ impl Schedule<'_> {
         let version = self.view.funds.version;
         let is_usable = |part: &Part| {
             part.decoder == self.view.decoders.active
-                && part.file_ids().all(|file| surviving(self.view, file).is_some())
+                && part.file_ids().all(|file| survives(self.view, file))
         };
         let since = fold.base.cohort.since.end..version.next();
         let is_patched = fold.patch.as_ref().is_some_and(|patch| patch.cohort.at == version && is_usable(patch));

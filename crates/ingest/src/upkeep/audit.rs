@@ -8,7 +8,7 @@ use crate::{Class, Ingest, turns};
 use corvid::Span;
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryFutureExt, stream};
-use ledger::{Command, Ledger, LedgerError, NodeName, Segment, State, View};
+use ledger::{Command, Ledger, LedgerError, Loss, NodeName, Segment, State, View};
 use net::{Call, Peers, Routes};
 use segment::Decoder;
 use serde::{Deserialize, Serialize};
@@ -185,7 +185,7 @@ impl Ingest {
         let decoder = outcomes.first().map_or(view.decoders.active, |(rules, _)| rules.version());
         // A lost index is made again by whoever keeps the index.
         let index =
-            segment.index.as_ref().and_then(|index| view.files.get(index.file)).filter(|it| !it.copies.is_empty());
+            segment.index.as_ref().and_then(|index| view.files.get(index.file)).filter(|it| it.loss(&view.nodes) != Some(Loss::Destroyed));
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
         let checking = move || {
             let transfers = segment::verify(&segment, &records, &events, &outcomes)?;
