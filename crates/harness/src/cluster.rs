@@ -166,7 +166,13 @@ impl Cluster {
     /// Where to aim a load.
     pub fn target(&self, chain: &Chain) -> Result<Target> {
         let sources = chain.replicas.iter().map(|replica| replica.rpc.clone()).collect();
-        Ok(Target { clients: self.clients.clone(), sources, funds: chain.funds()?.names(), grid: None })
+        Ok(Target {
+            clients: self.clients.clone(),
+            sources,
+            funds: chain.funds()?.names(),
+            wallets: Vec::new(),
+            grid: None,
+        })
     }
 
     async fn diagnosis(&self) -> String {

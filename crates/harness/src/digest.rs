@@ -34,11 +34,13 @@ impl Row {
 }
 
 impl Digest {
-    /// Adds the row, and empties it for the next.
-    pub fn push(&mut self, row: &mut Row) {
+    /// Adds the row, and empties it for the next. Gives the digest of that row alone.
+    pub fn push(&mut self, row: &mut Row) -> Self {
         let hash = blake3::hash(&row.0);
-        self.add(Self { rows: 1, sum: u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) });
+        let one = Self { rows: 1, sum: u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) };
+        self.add(one);
         row.0.clear();
+        one
     }
 
     pub fn add(&mut self, other: Self) {

@@ -1,7 +1,7 @@
 //! Analysts: an open-loop stream of questions, and a watcher that times each checkpoint's way into the answers.
 
 use crate::client::Client;
-use crate::oracle::Grid;
+use crate::oracle::{Grid, Oracle};
 use crate::question::{Outcome, Question, Subject};
 use crate::record::{Entry, Recorder, now};
 use crate::rpc::Rpc;
@@ -39,6 +39,8 @@ pub enum Kind {
     Holdings,
     /// A fund's holdings at W.
     Latest,
+    /// The holdings of the next of the target's wallets, at the end of its grid.
+    Wallet,
     /// Every row of a few blocks' events, transfers or records.
     Rows,
     /// A count or an exact sum over a long span.
@@ -81,8 +83,19 @@ pub struct Target {
     /// With none, lag is not measured.
     pub sources: Vec<Rpc>,
     pub funds: Vec<String>,
+    /// Of no fund.
+    pub wallets: Vec<String>,
     /// Keeps questions to the blocks that a prepared oracle knows.
     pub grid: Option<Grid>,
+}
+
+impl Target {
+    /// All that a prepared oracle knows.
+    pub fn of_oracle(clients: &[Client], oracle: &Oracle) -> Self {
+        let (funds, mut wallets) = (oracle.owners(), oracle.sampled_wallets());
+        wallets.shuffle(&mut rand::rng());
+        Self { clients: clients.to_vec(), sources: Vec::new(), funds, wallets, grid: Some(oracle.grid()) }
+    }
 }
 
 /// What the clients have seen so far. Zero is no checkpoint's height, and stands for none.
@@ -209,6 +222,7 @@ struct Picker {
     rng: StdRng,
     kinds: (Vec<Kind>, WeightedIndex<f64>),
     funds: (Vec<String>, WeightedIndex<f64>),
+    wallets: std::iter::Cycle<std::vec::IntoIter<String>>,
     grid: Option<Grid>,
 }
 
@@ -220,7 +234,8 @@ impl Picker {
         let popularity = (1..=funds.len()).map(|rank| (rank as f64).powf(-plan.skew));
         let funds = (funds, WeightedIndex::new(popularity).context("a load needs funds")?);
         let weights = WeightedIndex::new(plan.mix.values()).context("the mix needs a weight above zero")?;
-        Ok(Self { rng, kinds: (plan.mix.keys().copied().collect(), weights), funds, grid: target.grid })
+        let wallets = target.wallets.clone().into_iter().cycle();
+        Ok(Self { rng, wallets, kinds: (plan.mix.keys().copied().collect(), weights), funds, grid: target.grid })
     }
 
     fn pick(&mut self, seen: &Seen) -> Question {
@@ -232,6 +247,10 @@ impl Picker {
             Kind::Watermark => Question::Watermark,
             Kind::Records => Question::Records { through: seen.first_settled.load(Relaxed) },
             Kind::Holdings => Question::at(self.holdings(), self.block(watermark)),
+            Kind::Wallet => match self.wallets.next().zip(self.grid) {
+                Some((wallet, grid)) => Question::at(Subject::Wallet { wallet }, grid.through),
+                None => Question::Watermark,
+            },
             Kind::Latest => query(self.holdings(), None, false),
             Kind::Rows => {
                 // Half go to the newest blocks, which have been through forks and are being compacted.

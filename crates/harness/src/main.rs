@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use futures::{StreamExt, TryStreamExt, stream};
 use harness::Oracle;
-use harness::bench::{backfill, gap, history_oracle, new_fund, queries};
+use harness::bench::{backfill, gap, history_oracle, new_fund, onboarding, queries, wallets};
 use harness::chain::Site;
 use harness::check::{Report, Timing, check, check_against_chain};
 use harness::client::Client;
@@ -33,6 +33,23 @@ enum Command {
         options: queries::Options,
         #[command(flatten)]
         place: Place,
+    },
+    /// Measures look-ups of wallets that are in no fund, of transactions, and of a fund's movements.
+    Wallets {
+        #[command(flatten)]
+        options: wallets::Options,
+        #[command(flatten)]
+        place: Place,
+    },
+    /// Measures holdings while hundreds of imports, a giant fund and an ABI arrive. They stay registered.
+    Onboarding {
+        #[command(flatten)]
+        options: onboarding::Options,
+        #[command(flatten)]
+        place: Place,
+        /// The funds file, for the cluster at --url.
+        #[arg(long, requires = "oracle")]
+        funds: Option<PathBuf>,
     },
     /// Measures how soon a running cluster answers for newly registered funds, which stay registered.
     NewFund {
@@ -195,6 +212,17 @@ async fn execute(command: Command) -> Result<()> {
             Some(oracle) => queries::run_against(&options, &place.remote.clients()?, &Oracle::load(oracle)?).await,
             None => queries::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
+        Command::Wallets { options, place } => match &place.oracle {
+            Some(oracle) => wallets::run_on(&options, &place.remote.clients()?, None, &Oracle::load(oracle)?).await,
+            None => wallets::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+        },
+        Command::Onboarding { options, place, funds } => match &place.oracle {
+            Some(oracle) => {
+                let funds = funds.context("--oracle needs --funds")?;
+                onboarding::run_on(&options, &place.remote.clients()?, None, &Oracle::load(oracle)?, &funds).await
+            }
+            None => onboarding::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+        },
         Command::NewFund { remote, oracle, funds, copy } => {
             new_fund::run(&remote.clients()?, &Oracle::load(&oracle)?, &funds, &copy).await
         }
@@ -290,11 +318,13 @@ impl LoadCommand {
             Some(path) => toml::from_str(&std::fs::read_to_string(path)?)?,
             None => Plan::default(),
         };
+        let oracle = self.oracle.as_deref().map(Oracle::load).transpose()?;
         let target = Target {
             clients: self.remote.clients()?,
             sources: sources(&self.source)?,
             funds: Funds::read(&self.funds)?.names(),
-            grid: self.oracle.as_deref().map(Oracle::load).transpose()?.map(|oracle| oracle.grid()),
+            wallets: oracle.iter().flat_map(Oracle::sampled_wallets).collect(),
+            grid: oracle.map(|oracle| oracle.grid()),
         };
         let load = Load::start(&plan, &target, &Recorder::to_file(&self.out)?)?;
         tokio::time::sleep(Duration::from_secs(self.seconds)).await;

@@ -53,6 +53,8 @@ pub struct Process {
 pub struct Usage {
     pub cpu_seconds: f64,
     pub peak_memory_bytes: u64,
+    /// From files, cached or not.
+    pub bytes_read: u64,
 }
 
 impl Process {
@@ -115,7 +117,9 @@ impl Process {
         let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
         let peak_kib: u64 = peak.context("the process has ended")?.trim().parse()?;
-        Ok(Usage { cpu_seconds: ticks as f64 / TICKS_PER_SECOND, peak_memory_bytes: peak_kib * 1024 })
+        let io = fs::read_to_string(format!("/proc/{pid}/io"))?;
+        let bytes_read = io.lines().find_map(|line| line.strip_prefix("rchar: ")).context("no rchar")?.parse()?;
+        Ok(Usage { cpu_seconds: ticks as f64 / TICKS_PER_SECOND, peak_memory_bytes: peak_kib * 1024, bytes_read })
     }
 }
 

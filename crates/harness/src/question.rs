@@ -2,6 +2,7 @@
 
 use crate::client::{Client, Unread};
 use crate::digest::{Digest, Row};
+use crate::oracle::LAST_TRANSFERS;
 use crate::rpc::Position;
 use anyhow::{Context, Result, bail, ensure};
 use dashu_int::UBig;
@@ -15,6 +16,18 @@ pub enum Subject {
     /// Of a fund.
     Holdings {
         owner: String,
+    },
+    /// The holdings of any address.
+    Wallet {
+        wallet: String,
+    },
+    /// The newest rows of `transfers` that an address sent or received.
+    LastTransfers {
+        wallet: String,
+    },
+    /// Every column of a transaction's events.
+    Transaction {
+        hash: String,
     },
     /// Every column of every event.
     Events {
@@ -107,8 +120,13 @@ impl Question {
                 let sql = format!("SELECT count(*) FROM blocks WHERE block <= {through}");
                 client.post_unread("/v1/sql", &json!({"sql": sql, "provisional": true})).await
             }
-            Self::Query { subject: Subject::Holdings { owner }, at, provisional } => {
-                let mut query = vec![("fund", owner.clone())];
+            Self::Query {
+                subject: subject @ (Subject::Holdings { owner } | Subject::Wallet { wallet: owner }),
+                at,
+                provisional,
+            } => {
+                let mut query =
+                    vec![(if matches!(subject, Subject::Wallet { .. }) { "wallet" } else { "fund" }, owner.clone())];
                 query.extend(at.map(|at| ("at", at.to_string())));
                 query.extend(provisional.then(|| ("provisional", "true".into())));
                 client.get_unread("/v1/holdings", &query).await
@@ -156,30 +174,37 @@ impl Question {
 impl Subject {
     fn sql(&self) -> String {
         const POSITION: &str = "block, tx_index, event_index, tx_hash";
+        let events = format!("SELECT {POSITION}, contract, topic0, topic1, topic2, topic3, data FROM events");
+        let transfers = format!("SELECT {POSITION}, token, sender, recipient, amount FROM transfers");
         let (select, from) = match self {
-            Self::Events { from } => {
-                (format!("{POSITION}, contract, topic0, topic1, topic2, topic3, data FROM events"), from)
+            Self::Events { from } => (events, from),
+            Self::Transfers { from } => (transfers, from),
+            Self::Blocks { from } => ("SELECT block, hash, committed_events, stored_events FROM blocks".into(), from),
+            Self::EventCount { from } => ("SELECT count(*) FROM events".into(), from),
+            Self::TransferSum { from } => ("SELECT count(*), sum(amount) FROM transfers".into(), from),
+            Self::Transaction { hash } => return format!("{events} WHERE tx_hash = '{hash}'"),
+            Self::LastTransfers { wallet } => {
+                let newest = format!("ORDER BY block DESC, tx_index DESC, event_index DESC LIMIT {LAST_TRANSFERS}");
+                return format!("{transfers} WHERE sender = '{wallet}' OR recipient = '{wallet}' {newest}");
             }
-            Self::Transfers { from } => (format!("{POSITION}, token, sender, recipient, amount FROM transfers"), from),
-            Self::Blocks { from } => ("block, hash, committed_events, stored_events FROM blocks".into(), from),
-            Self::EventCount { from } => ("count(*) FROM events".into(), from),
-            Self::TransferSum { from } => ("count(*), sum(amount) FROM transfers".into(), from),
-            Self::Holdings { .. } => unreachable!("holdings have their own call"),
+            Self::Holdings { .. } | Self::Wallet { .. } => unreachable!("holdings have their own call"),
         };
-        format!("SELECT {select} WHERE block >= {from}")
+        format!("{select} WHERE block >= {from}")
     }
 
     fn summarise(&self, body: &Value) -> Result<String> {
         let first = &body["rows"][0];
         Ok(match self {
-            Self::Holdings { .. } => {
+            Self::Holdings { .. } | Self::Wallet { .. } => {
                 let holding = |row: &Value| Ok((hex(&row["token"])?, text(&row["amount"])?.to_owned()));
                 let holdings = list(body, "holdings")?.iter().map(holding).collect::<Result<Vec<_>>>()?;
                 Digest::of_holdings(holdings.into_iter()).to_string()
             }
-            Self::Events { .. } | Self::Transfers { .. } | Self::Blocks { .. } => {
-                digest_rows(list(body, "rows")?)?.to_string()
-            }
+            Self::Events { .. }
+            | Self::Transfers { .. }
+            | Self::Blocks { .. }
+            | Self::LastTransfers { .. }
+            | Self::Transaction { .. } => digest_rows(list(body, "rows")?)?.to_string(),
             Self::EventCount { .. } => decimal(&first[0])?,
             Self::TransferSum { .. } if first[1].is_null() => describe_sum(decimal(&first[0])?, 0),
             Self::TransferSum { .. } => describe_sum(decimal(&first[0])?, text(&first[1])?),

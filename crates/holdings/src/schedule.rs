@@ -222,8 +222,7 @@ impl Schedule<'_> {
     fn refresh(&mut self, level: usize, fold: &Fold) {
         let version = self.view.funds.version;
         let is_usable = |part: &Part| {
-            part.decoder == self.view.decoders.active
-                && part.file_ids().all(|file| survives(self.view, file))
+            part.decoder == self.view.decoders.active && part.file_ids().all(|file| survives(self.view, file))
         };
         let since = fold.base.cohort.since.end..version.next();
         let is_patched = fold.patch.as_ref().is_some_and(|patch| patch.cohort.at == version && is_usable(patch));

@@ -4,11 +4,17 @@ pub mod backfill;
 mod features;
 pub mod gap;
 pub mod new_fund;
+pub mod onboarding;
 pub mod queries;
+pub mod wallets;
 
 use crate::chain::{Chain, Site};
+use crate::check::check;
 use crate::cluster::{Cluster, NodeSpec};
+use crate::load::{Load, Plan, Target};
 use crate::oracle::{Funds, Grid, Oracle};
+use crate::record::{Entry, Recorder};
+use crate::wait::{require, within};
 use anyhow::{Context, Result};
 use corvid_sim::{Profile, Simulator};
 use std::path::{Path, PathBuf};
@@ -72,6 +78,41 @@ impl Setup {
         let cluster = Cluster::init(site, &chain, &specs)?;
         Ok((chain, cluster))
     }
+
+    /// A running cluster that has certified and indexed the history, and an oracle of about `marks` blocks.
+    async fn indexed(&self, site: &Site, marks: u64) -> Result<(Chain, Cluster, Oracle)> {
+        let (chain, cluster) = self.prepare(site)?;
+        let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, marks)?;
+        chain.start().await?;
+        cluster.start()?;
+        let indexed = || async {
+            cluster.certified(chain.history_end()).await?;
+            require(cluster.status().await?.index_backlog == 0, "there is a backlog")
+        };
+        within(BACKFILL_LIMIT, "history to be indexed", indexed).await?;
+        Ok((chain, cluster, oracle))
+    }
+}
+
+/// Runs a load until `until` is done, and gives its record. A wrong answer is an error.
+async fn measure(
+    plan: &Plan,
+    target: &Target,
+    oracle: &Oracle,
+    until: impl Future<Output = Result<()>>,
+) -> Result<Vec<Entry>> {
+    let recorder = Recorder::default();
+    let load = Load::start(plan, target, &recorder)?;
+    until.await?;
+    load.finish().await?;
+    let entries = recorder.take();
+    check(&entries, oracle).verdict()?;
+    Ok(entries)
+}
+
+async fn sleep(seconds: u64) -> Result<()> {
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+    Ok(())
 }
 
 /// An oracle of a profile's history, from the generator, that knows about `marks` blocks.

@@ -42,13 +42,13 @@ pub async fn run(clients: &[Client], oracle: &Oracle, funds_file: &Path, funds: 
 }
 
 /// A clean funds file, whose first column is `fund`.
-struct FundsFile {
+pub(super) struct FundsFile {
     header: StringRecord,
     rows: BTreeMap<String, Vec<StringRecord>>,
 }
 
 impl FundsFile {
-    fn read(path: &Path) -> Result<Self> {
+    pub fn read(path: &Path) -> Result<Self> {
         let mut file = csv::Reader::from_path(path).with_context(|| format!("cannot read {}", path.display()))?;
         let (header, mut rows) = (file.headers()?.clone(), BTreeMap::<_, Vec<_>>::new());
         ensure!(header.get(0) == Some("fund"), "the first column of {} is not `fund`", path.display());
@@ -66,7 +66,7 @@ impl FundsFile {
         Ok(vec![funds[funds.len() / 2].clone(), largest.clone()])
     }
 
-    fn copy(&self, fund: &str, name: &str) -> Result<Vec<u8>> {
+    pub fn copy(&self, fund: &str, name: &str) -> Result<Vec<u8>> {
         let mut file = csv::Writer::from_writer(Vec::new());
         file.write_record(&self.header)?;
         for row in self.rows.get(fund).with_context(|| format!("the file has no fund {fund}"))? {

@@ -1,19 +1,18 @@
 //! Holdings latency under an open-loop load, beside scans and ingest, and the reconciliation of all funds.
 
-use super::{Setup, history_oracle};
+use super::{Setup, measure};
 use crate::chain::Site;
-use crate::check::{Latency, check};
+use crate::check::Latency;
 use crate::client::Client;
-use crate::load::{Kind, Load, Plan, Target};
+use crate::load::{Kind, Plan, Target};
 use crate::oracle::Oracle;
 use crate::question::{Question, Subject};
-use crate::record::{Recorder, exchanges};
-use crate::wait::{require, until};
+use crate::record::exchanges;
 use anyhow::{Context, Result, ensure};
 use dashu_int::IBig;
 use std::collections::BTreeSet;
 use std::fmt::Write;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 /// The limit on the 99th percentile, in seconds.
 const LATENCY_LIMIT: f64 = 0.1;
@@ -47,13 +46,7 @@ pub struct Options {
 
 /// Builds a cluster, and measures it first warm, then after a restart of every node.
 pub async fn run(options: &Options, site: &Site) -> Result<()> {
-    let (chain, cluster) = options.setup.prepare(site)?;
-    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, u64::MAX)?;
-    chain.start().await?;
-    cluster.start()?;
-    cluster.certified(chain.history_end()).await?;
-    let folded = || async { require(cluster.status().await?.index_backlog == 0, "there is a backlog") };
-    until("folding to end", folded).await?;
+    let (chain, cluster, oracle) = options.setup.indexed(site, u64::MAX).await?;
     run_against(options, &cluster.clients, &oracle).await?;
     super::features::run(&site.binary, &cluster, &oracle).await?;
 
@@ -110,14 +103,8 @@ impl Bench<'_> {
         let mix = [(Kind::Holdings, rate), (Kind::Scan, scans)].into();
         // A new seed asks about new blocks, so no phase is served from an earlier one's cached answers.
         let plan = Plan { rate: rate + scans, mix, seed: rand::random(), ..Plan::default() };
-        let target =
-            Target { clients: self.clients.to_vec(), sources: Vec::new(), funds, grid: Some(self.oracle.grid()) };
-        let recorder = Recorder::default();
-        let load = Load::start(&plan, &target, &recorder)?;
-        tokio::time::sleep(Duration::from_secs(self.options.seconds)).await;
-        load.finish().await?;
-        let entries = recorder.take();
-        check(&entries, self.oracle).verdict()?;
+        let target = Target { funds, ..Target::of_oracle(self.clients, self.oracle) };
+        let entries = measure(&plan, &target, self.oracle, super::sleep(self.options.seconds)).await?;
         let latency = |of_holdings: bool| {
             Latency::of(exchanges(&entries).filter(|exchange| match &exchange.question {
                 Question::Query { subject, .. } => matches!(subject, Subject::Holdings { .. }) == of_holdings,

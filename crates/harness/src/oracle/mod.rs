@@ -2,9 +2,11 @@
 
 mod funds;
 mod read;
+mod sample;
 mod tally;
 
 pub use funds::Funds;
+pub use sample::LAST_TRANSFERS;
 pub use tally::TRANSFER_TOPIC;
 
 use crate::digest::Digest;
@@ -17,7 +19,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 /// The first bytes of a saved oracle.
-const FILE_VERSION: &[u8] = b"ledgerproof oracle 1\n";
+const FILE_VERSION: &[u8] = b"ledgerproof oracle 2\n";
 
 /// The blocks at which an oracle knows the answers: the last of each `every` blocks, and `through`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +66,7 @@ pub struct Oracle {
     grid: Grid,
     marks: BTreeMap<u64, Mark>,
     owners: BTreeMap<String, Balances>,
+    sample: sample::Sample,
 }
 
 impl Oracle {
@@ -83,6 +86,15 @@ impl Oracle {
 
     pub fn owners(&self) -> Vec<String> {
         self.owners.keys().cloned().collect()
+    }
+
+    /// Wallets of no fund, with 20 to 300 transfers, whose answers it knows at its last block.
+    pub fn sampled_wallets(&self) -> Vec<String> {
+        self.sample.wallets.keys().cloned().collect()
+    }
+
+    pub fn sampled_transactions(&self) -> Vec<String> {
+        self.sample.transactions.keys().cloned().collect()
     }
 
     /// The owner that has held the most tokens.
@@ -106,7 +118,11 @@ impl Oracle {
             0 => Some(&genesis),
             from => self.marks.get(&(from - 1)),
         };
+        let sample = Some(&self.sample).filter(|_| block == self.grid.through);
         Some(match *subject {
+            Subject::Wallet { ref wallet } => sample?.wallets.get(wallet)?.0.to_string(),
+            Subject::LastTransfers { ref wallet } => sample?.wallets.get(wallet)?.1.to_string(),
+            Subject::Transaction { ref hash } => sample?.transactions.get(hash)?.to_string(),
             Subject::Holdings { ref owner } => {
                 let holdings = self.holdings(owner, block)?.map(|(token, balance)| (token, balance.to_string()));
                 Digest::of_holdings(holdings).to_string()

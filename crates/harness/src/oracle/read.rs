@@ -6,6 +6,7 @@ use crate::rpc::{Block, Log, Position, Rpc};
 use anyhow::{Result, ensure};
 use corvid_sim::Simulator;
 use futures::{StreamExt, TryStreamExt, stream};
+use rand::{SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -17,6 +18,10 @@ const CALLS_IN_FLIGHT: usize = 8;
 
 /// Blocks that one thread takes from the generator at a time.
 const BLOCKS_PER_TASK: u64 = 256;
+
+/// The sample is of the first few transfers of some random blocks.
+const SAMPLED_BLOCKS: usize = 20_000;
+const SAMPLED_TRANSFERS: usize = 6;
 
 impl Oracle {
     /// Reads settled blocks through JSON-RPC, which shares nothing with the endpoint that the product reads.
@@ -38,22 +43,39 @@ impl Oracle {
 
     /// Reads the canonical chain straight from the generator, on every core. For chains too long for JSON.
     pub fn from_generator(simulator: &Simulator, funds: Funds, grid: Grid) -> Self {
-        let tally = Tally::new(funds, grid);
+        let mut tally = Tally::new(funds, grid);
+        let drawn = rand::seq::index::sample(
+            &mut StdRng::seed_from_u64(0),
+            grid.through as usize,
+            SAMPLED_BLOCKS.min(grid.through as usize),
+        );
+        let drawn = drawn
+            .into_vec()
+            .into_par_iter()
+            .flat_map_iter(|height| simulator.blocks(corvid::Span::single(height as u64)));
+        for block in drawn.collect::<Vec<_>>() {
+            events(&block)
+                .filter(|event| event.parties().is_some())
+                .take(SAMPLED_TRANSFERS)
+                .for_each(|it| tally.follow(&it));
+        }
         pieces(grid.through, BLOCKS_PER_TASK).into_par_iter().with_max_len(1).for_each(|heights| {
             for block in simulator.blocks(corvid::Span::new(*heights.start(), heights.end() + 1)) {
-                let height = block.header.height;
-                let events = block.events().map(|event| {
-                    let event = event.expect("the generator makes whole blocks");
-                    let (tx_index, event_index) = (event.tx_index.into(), event.event_index.into());
-                    let position = Position { block: height, tx_index, event_index };
-                    let corvid::body::Event { tx_hash, contract, topics, data, .. } = event;
-                    Event { position, tx_hash, contract, topics, data }
-                });
-                tally.add_block(height, block.header.hash().0, events);
+                tally.add_block(block.header.height, block.header.hash().0, events(&block));
             }
         });
         tally.finish()
     }
+}
+
+fn events(block: &corvid::Block) -> impl Iterator<Item = Event<'_>> {
+    block.events().map(|event| {
+        let corvid::body::Event { tx_index, event_index, tx_hash, contract, topics, data } =
+            event.expect("the generator makes whole blocks");
+        let position =
+            Position { block: block.header.height, tx_index: tx_index.into(), event_index: event_index.into() };
+        Event { position, tx_hash, contract, topics, data }
+    })
 }
 
 fn pieces(through: u64, blocks: u64) -> Vec<RangeInclusive<u64>> {

@@ -1,6 +1,7 @@
 //! The oracle's own decoding and arithmetic: from raw events to totals and balance changes.
 
 use super::funds::{Address, Funds};
+use super::sample::Sampler;
 use super::{Grid, Mark, Oracle};
 use crate::digest::Row;
 use crate::rpc::Position;
@@ -27,7 +28,7 @@ pub(super) struct Event<'a> {
 
 impl Event<'_> {
     /// The sender and recipient, if this is a well-formed ERC-20 transfer. Its data is then the amount.
-    fn parties(&self) -> Option<(&Address, &Address)> {
+    pub fn parties(&self) -> Option<(&Address, &Address)> {
         fn address(word: &[u8; 32]) -> Option<&Address> {
             word.split_last_chunk().and_then(|(padding, address)| (padding == [0; 12]).then_some(address))
         }
@@ -53,12 +54,18 @@ pub(super) struct Tally {
     grid: Grid,
     marks: Mutex<BTreeMap<u64, Mark>>,
     changes: Vec<Mutex<Changes>>,
+    sampler: Sampler,
 }
 
 impl Tally {
     pub fn new(funds: Funds, grid: Grid) -> Self {
         let changes = funds.owners.iter().map(|_| Mutex::default()).collect();
-        Self { funds, grid, marks: Mutex::default(), changes }
+        Self { funds, grid, marks: Mutex::default(), changes, sampler: Sampler::default() }
+    }
+
+    /// Adds an event's transaction and recipient to the sample, before any block is added.
+    pub fn follow(&mut self, event: &Event<'_>) {
+        self.sampler.follow(event, &self.funds);
     }
 
     pub fn add_block<'a>(&self, height: u64, hash: [u8; 32], events: impl Iterator<Item = Event<'a>>) {
@@ -71,9 +78,10 @@ impl Tally {
                     None => row.null(),
                 };
             }
-            block.events.push(row.bytes(event.data));
+            self.sampler.add_event(&event, block.events.push(row.bytes(event.data)));
             if let Some((sender, recipient)) = event.parties() {
-                block.transfers.push(event.start_row(&mut row).bytes(sender).bytes(recipient).number(event.data));
+                let row = event.start_row(&mut row).bytes(sender).bytes(recipient).number(event.data);
+                self.sampler.add_transfer(&event, sender, recipient, block.transfers.push(row));
                 let amount = UBig::from_be_bytes(event.data);
                 self.credit(recipient, event.contract, height, || IBig::from(amount.clone()));
                 self.credit(sender, event.contract, height, || -IBig::from(amount.clone()));
@@ -117,7 +125,7 @@ impl Tally {
         }
         let mut balances: Vec<_> = self.changes.into_par_iter().map(|owner| accumulate(owner.into_inner())).collect();
         let owners = self.funds.owners.into_iter().map(|(name, owner)| (name, std::mem::take(&mut balances[owner])));
-        Oracle { grid: self.grid, marks, owners: owners.collect() }
+        Oracle { grid: self.grid, marks, owners: owners.collect(), sample: self.sampler.finish() }
     }
 }
 

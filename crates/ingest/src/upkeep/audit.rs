@@ -184,8 +184,11 @@ impl Ingest {
         outcomes.sort_by_key(|(rules, _)| segment.index.as_ref().is_none_or(|index| index.decoder != rules.version()));
         let decoder = outcomes.first().map_or(view.decoders.active, |(rules, _)| rules.version());
         // A lost index is made again by whoever keeps the index.
-        let index =
-            segment.index.as_ref().and_then(|index| view.files.get(index.file)).filter(|it| it.loss(&view.nodes) != Some(Loss::Destroyed));
+        let index = segment
+            .index
+            .as_ref()
+            .and_then(|index| view.files.get(index.file))
+            .filter(|it| it.loss(&view.nodes) != Some(Loss::Destroyed));
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
         let checking = move || {
             let transfers = segment::verify(&segment, &records, &events, &outcomes)?;

@@ -2,7 +2,7 @@
 
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::Result;
-use harness::bench::{backfill, gap, history_oracle, new_fund};
+use harness::bench::{backfill, gap, history_oracle, new_fund, onboarding, wallets};
 use harness::wait::{require, until};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -21,4 +21,24 @@ async fn a_gap_in_history_every_fund_and_copies_of_two_come_out_right() -> Resul
     let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 1)?;
     backfill::run_against(clients, &oracle).await?;
     new_fund::run(clients, &oracle, &chain.description.funds_csv, &[]).await
+}
+
+#[derive(clap::Parser)]
+struct Parsed<T: clap::Args> {
+    #[command(flatten)]
+    options: T,
+}
+
+fn options<T: clap::Args>(line: &str) -> T {
+    <Parsed<T> as clap::Parser>::parse_from(line.split(' ')).options
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wallets_of_no_fund_transactions_and_funds_that_arrive_under_load_come_out_right() -> Result<()> {
+    let world = World::certified(&format!("{SMALL_CHAIN}accounts = 2000")).await?;
+    let (chain, clients) = (&world.chain, &world.cluster.clients);
+    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 4)?;
+    wallets::run_on(&options("wallets --rates 5 --seconds 2"), clients, Some(&world.cluster), &oracle).await?;
+    let onboarding = options("onboarding --imports 5 --seconds 2 --rate 5");
+    onboarding::run_on(&onboarding, clients, None, &oracle, &chain.description.funds_csv).await
 }

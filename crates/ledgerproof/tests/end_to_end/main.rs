@@ -17,5 +17,6 @@ mod registries;
 mod sources;
 mod status;
 mod stored;
+mod tokens;
 mod uploads;
 mod world;

@@ -1,0 +1,110 @@
+//! Tokens that move balances by other events than ERC-20 transfers, through the command line.
+
+use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
+use anyhow::Result;
+use harness::oracle::TRANSFER_TOPIC as TRANSFER;
+use harness::process::run;
+use harness::wait::{require, until};
+use serde_json::{Value, json};
+use std::process::Command;
+
+const DEPOSIT: &str = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c";
+const WITHDRAWAL: &str = "0x7fcf532c15f0a6db0bd6d0e038bea71d30d808c7d98cb3bf7268a95bf5081b65";
+const ABI: &str = r#"[
+    {"type": "event", "name": "Deposit", "inputs": [{"name": "dst", "type": "address", "indexed": true}, {"name": "wad", "type": "uint256", "indexed": false}]},
+    {"type": "event", "name": "Withdrawal", "inputs": [{"name": "src", "type": "address", "indexed": true}, {"name": "wad", "type": "uint256", "indexed": false}]}
+]"#;
+
+fn address(byte: u8) -> String {
+    format!("0x{}", format!("{byte:02x}").repeat(20))
+}
+
+fn party(byte: u8) -> String {
+    format!("0x{:0>64}", &address(byte)[2..])
+}
+
+fn number(value: u64) -> String {
+    format!("{value:#066x}")
+}
+
+/// Token 1 wraps, 7 has its IDs in the data, 8 has its amount in a topic, and 9 and 10 emit malformed transfers.
+fn planted() -> String {
+    let log = |token, topics: &[&str], data: &[String]| {
+        let data: String = data.iter().map(|word| &word[2..]).collect();
+        format!("{}\n", json!({"block": 100, "address": address(token), "topics": topics, "data": format!("0x{data}")}))
+    };
+    let [nobody, one, two, odd, named] = [0, 0xa1, 0xa2, 0xa5, 0xa6].map(party);
+    let logs = [
+        log(1, &[DEPOSIT, &one], &[number(1000)]),
+        log(1, &[TRANSFER, &one, &party(0xa9)], &[number(300)]),
+        log(1, &[WITHDRAWAL, &one], &[number(200)]),
+        log(1, &[DEPOSIT, &two], &[number(750)]),
+        log(7, &[TRANSFER, &nobody, &odd], &[number(7001)]),
+        log(7, &[TRANSFER, &nobody, &odd], &[number(7002)]),
+        log(8, &[TRANSFER, &nobody, &odd, &number(40)], &[]),
+        log(9, &[TRANSFER], &[nobody.clone(), named.clone(), number(40)]),
+        log(10, &[TRANSFER, &one, &named.replacen("0x00", "0x01", 1)], &[number(70)]),
+    ];
+    logs.concat()
+}
+
+/// What a command prints as JSON, whatever its exit code.
+fn ask(world: &World, line: &str) -> Result<Value> {
+    let mut command = Command::new("sh");
+    command.args(["-c", r#""$@" || [ $? = 1 ]"#, "sh"]).arg(&world.turn.site.binary).args(line.split(' '));
+    command.args(["--format", "json", "--url", world.client().url(), "--token", &world.cluster.manifest.token]);
+    Ok(serde_json::from_str(&run(command.current_dir(&world.turn.site.dir))?)?)
+}
+
+fn column(answer: &Value, list: &str, name: &str) -> Value {
+    answer[list].as_array().into_iter().flatten().map(|row| row[name].clone()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_abi_removes_a_mark_and_a_rule_gives_the_true_balance() -> Result<()> {
+    let turn = Turn::take().await?;
+    turn.site.write("logs.jsonl", &planted())?;
+    let world = World::in_turn(turn, &format!("{SMALL_CHAIN}extra_events = \"logs.jsonl\""), THREE_NODES).await?;
+    let (site, [wrapped, items, indexed]) = (&world.turn.site, [1, 7, 8].map(address));
+    world.cluster.start()?;
+    world.cluster.certified(world.chain.history_end()).await?;
+    let funds = [("One", 0xa1), ("Two", 0xa2), ("Odd", 0xa5), ("Named", 0xa6)]
+        .map(|(name, it)| format!("{name},{}\n", address(it)));
+    site.write("funds.csv", &format!("fund,wallet\n{}", funds.concat()))?;
+    site.write("books.csv", &format!("fund,token,amount\nTwo,{wrapped},0\n"))?;
+    site.write("wrapped.json", ABI)?;
+    let rules = format!("{wrapped},W,0,wrapped\n{items},N,0,non_fungible\n{indexed},I,0,indexed_amount\n");
+    site.write("tokens.csv", &format!("token,symbol,decimals,rule\n{rules}"))?;
+    ask(&world, "funds import funds.csv")?;
+    let version = ask(&world, "abi add wrapped.json")?["decoder_version"].take();
+    let taken_over = || async { require(ask(&world, "holdings Two")?["decoder_version"] == version, "it has not") };
+    until("the ABI to take over", taken_over).await?;
+
+    let before = ask(&world, "reconcile books.csv --at 255")?;
+    assert_eq!((&before["breaks"], &before["undecoded"]["wallet_events"]), (&json!([]), &json!(0)));
+    assert_eq!(before["unexplained"], json!({"wallet_events": 1, "tokens": 1, "harmless_version": 1}));
+    assert_eq!(column(&ask(&world, "unexplained Two")?, "events", "data"), json!([number(750)]));
+    assert_eq!(
+        column(&ask(&world, &format!("unexplained --of-token {wrapped}"))?, "events", "block"),
+        json!([100, 100, 100])
+    );
+    assert_eq!(ask(&world, "holdings Named")?["unexplained"]["wallet_events"], 2);
+    assert_eq!(column(&ask(&world, "unexplained Named")?, "events", "token"), json!([address(9), address(10)]));
+
+    ask(&world, "tokens import tokens.csv")?;
+    let after = ask(&world, "reconcile books.csv --at 255")?;
+    assert_eq!(column(&after, "breaks", "chain"), json!(["750"]));
+    assert_eq!(after["unexplained"], json!({"wallet_events": 0, "tokens": 0, "harmless_version": 1}));
+    assert_eq!(
+        column(&ask(&world, "statement One --movements")?, "movements", "balance"),
+        json!(["1000", "700", "500"])
+    );
+    assert_eq!(column(&ask(&world, "holdings Odd")?, "holdings", "amount"), json!(["2", "40"]));
+    assert_eq!(
+        column(&ask(&world, "statement Odd --movements")?, "movements", "token_id"),
+        json!(["7001", "7002", null])
+    );
+    let earlier = ask(&world, &format!("holdings Odd --tokens-version {}", before["tokens_version"]))?;
+    assert_eq!(column(&earlier, "holdings", "amount"), json!(["14003"]));
+    Ok(())
+}
