@@ -6,7 +6,7 @@ come and go. Segments are written in any order by 400 workers, so none of them k
 
 ## Every account, or registered funds
 
-Both were built and run on the same transfers by `experiments/every-account`, which checks each design's answers against
+Both were built and run on the same transfers by `experiments/every-account` (last in `0f316cb`), which checks each design's answers against
 the other's. The one that indexes every account was given every advantage: 4-byte token numbers from a free dictionary,
 net sums only (so no statements), and no read-back check. 100M events in 187 segments, 1,200 funds with a tenth of the
 traffic, 1,500 look-ups at random blocks of which five funds, the largest among them, took half. CPU time, in memory, on

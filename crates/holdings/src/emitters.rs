@@ -3,21 +3,22 @@
 //! Every file lists its emitters, and most are not new. So in a large cluster one keeper reads the lists, and tells the
 //! nodes that take questions only the news.
 
-use crate::definition::Name;
-use crate::first_blocks::{Fact, FirstBlocks};
-use crate::gather::{Gatherer, PATIENCE};
-use crate::plan::Detail;
-use crate::posting::Kind;
-use crate::remote::Patience;
-use crate::{AsOf, HoldingsError, keepers, section};
+use crate::{AsOf, HoldingsError, keepers};
 use corvid::{Address, Height, Span, token::Form};
 use foldhash::HashMap;
 use futures::future::{self, BoxFuture, FutureExt, Shared, TryFutureExt};
+use holdings_index::definition::Name;
+use holdings_index::first_blocks::{Fact, FirstBlocks};
+use holdings_index::gather::{Gatherer, PATIENCE};
+use holdings_index::plan::Detail;
+use holdings_index::posting::Kind;
+use holdings_index::section;
 use ledger::{DecoderVersion, IndexEdition, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use store::Patience;
 use store::blocking;
 use tokio::task::JoinError;
 

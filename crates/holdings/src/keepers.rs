@@ -3,12 +3,12 @@
 //! A keeper holds nothing but caches, and is asked only about certified blocks. Any node would give the same reply.
 
 use crate::HoldingsError;
-use crate::definition::Key;
-use crate::remote::Remote;
 use corvid::Height;
+use holdings_index::definition::Key;
 use ledger::{DecoderVersion, IndexEdition, Node, State, View};
 use std::hash::BuildHasher;
 use std::time::Duration;
+use store::Remote;
 
 /// With fewer stores than this beside the ledger's members, the node that is asked has much of the index on its own
 /// disk, and passing the question on would only add a call.
@@ -48,5 +48,5 @@ pub async fn view_for(
     let has_all = |view: &State| {
         end <= view.log.watermark_end() && decoder <= view.decoders.active && edition <= view.index_edition
     };
-    remote.view_with(CATCH_UP, has_all).await
+    Ok(remote.view_with(CATCH_UP, has_all).await?)
 }

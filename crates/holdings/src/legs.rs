@@ -1,12 +1,12 @@
 //! Walks a definition's single postings in chain order, a window of segments at a time.
 
-use crate::definition::Definition;
-use crate::plan::Detail;
-use crate::posting::Posting;
-use crate::section::Piece;
 use crate::tokens::Tokens;
 use crate::{AsOf, Holdings, HoldingsError};
 use corvid::{Address, Height, Span};
+use holdings_index::definition::Definition;
+use holdings_index::plan::Detail;
+use holdings_index::posting::Posting;
+use holdings_index::section::Piece;
 use std::sync::Arc;
 use store::blocking;
 

@@ -1,15 +1,15 @@
 //! Pages of movements. The index gives the balances and says where to look, and the stored events give the rows.
 
 use crate::cursor::MAX_PAGE_SEGMENTS;
-use crate::definition::Definition;
 use crate::legs::Legs;
-use crate::posting::{Kind, Posting};
-use crate::section::{Malformed, Piece};
 use crate::tokens::Tokens;
 use crate::totals::Totals;
 use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements};
 use corvid::{Address, Height, Position, Span, U256};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use holdings_index::definition::Definition;
+use holdings_index::posting::{Kind, Posting};
+use holdings_index::section::{Malformed, Piece};
 use itertools::Itertools;
 use ledger::{Segment, TokenRule};
 use segment::{Reader, WholeTransfer};

@@ -1,20 +1,20 @@
 //! Net balances from block 0, remembered at the borders of folds, so that a look-up adds only what came since one.
 
-use crate::cache::weight;
-use crate::definition::{Definition, Key, Name};
-use crate::gather::{Gatherer, Order};
-use crate::plan::Detail;
-use crate::remote::Patience;
-use crate::section::{self, Piece};
 use crate::{AsOf, HoldingsError, keepers};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use futures::{FutureExt, future::try_join_all};
+use holdings_index::cache::weight;
+use holdings_index::definition::{Definition, Key, Name};
+use holdings_index::gather::{Gatherer, Order};
+use holdings_index::plan::Detail;
+use holdings_index::section::{self, Piece};
 use itertools::Itertools;
 use ledger::{DecoderVersion, IndexEdition, State, View};
 use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use store::Patience;
 
 /// Balances are remembered at the borders of this many levels of folds. A higher one has too few folds to matter.
 const LEVELS_KEPT: usize = 3;

@@ -1,13 +1,13 @@
 //! Compares books with the chain.
 
-use crate::definition::Name;
 use crate::keepers;
-use crate::section::rank;
 use crate::tokens::Tokens;
 use crate::totals::Totals;
 use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Marks, Reconciliation, Subject, Warnings};
 use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use holdings_index::definition::Name;
+use holdings_index::section::rank;
 use itertools::{EitherOrBoth, Itertools};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -1,22 +1,22 @@
 //! A node's holdings service.
 
-use crate::agenda::Agenda;
-use crate::definition::{Definition, Name};
 use crate::emitters::{Emitters, News};
-use crate::folder::Folder;
-use crate::gather::Gatherer;
-use crate::holders::Read;
 use crate::openings::{Net, Openings};
-use crate::plan::Detail;
-use crate::remote::Remote;
-use crate::scan::Scan;
-use crate::section::{self, Piece};
 use crate::tokens::Tokens;
 use crate::totals::{self, Totals};
 use crate::{AsOf, Balances, Holding, HoldingsError, Statement, Subject};
 use corvid::{Height, Span};
+use holdings_index::agenda::Agenda;
+use holdings_index::definition::{Definition, Name};
+use holdings_index::folder::Folder;
+use holdings_index::gather::Gatherer;
+use holdings_index::holders::Read;
+use holdings_index::plan::Detail;
+use holdings_index::scan::Scan;
+use holdings_index::section::{self, Piece};
 use ledger::Ledger;
 use std::{sync::Arc, time::Duration};
+use store::Remote;
 use store::{Store, blocking};
 
 #[derive(Clone, Debug)]
@@ -60,7 +60,7 @@ impl Holdings {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let remote = Remote::new(ledger.clone(), peers, &config);
+        let remote = Remote::new(ledger.clone(), peers, [config.look_up_silence, config.scan_silence]);
         let gatherer = Arc::new(Gatherer::new(remote, store.clone(), config.cache_bytes / 8 * 5));
         let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {

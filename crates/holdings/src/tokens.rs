@@ -1,11 +1,11 @@
 //! What one answer knows of tokens: their rules and labels in its version of the list, and their marks at its block.
 
 use crate::emitters::Emitted;
-use crate::posting::{Kind, Posting};
-use crate::section::{self, Malformed, Piece};
 use crate::{AsOf, Label, Marks};
 use corvid::{Address, Height, token::Form};
 use foldhash::HashMap;
+use holdings_index::posting::{Kind, Posting};
+use holdings_index::section::{self, Malformed, Piece};
 use ledger::{TokenRule, TokensVersion};
 use std::sync::Arc;
 

@@ -1,10 +1,10 @@
 //! Balances and statements from pieces.
 
-use crate::posting::{Kind, Posting};
-use crate::section::{Malformed, Piece};
 use crate::tokens::Tokens;
 use crate::{Amount, Label, StatementLine, Warnings};
 use corvid::{Address, Height};
+use holdings_index::posting::{Kind, Posting};
+use holdings_index::section::{Malformed, Piece};
 use ledger::TokenRule;
 
 /// What a definition holds at a block.

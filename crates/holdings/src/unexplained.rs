@@ -1,13 +1,14 @@
 //! Pages of the events behind the mark `unexplained`.
 
 use crate::cursor::MAX_PAGE_SEGMENTS;
-use crate::definition::{Definition, end_of};
 use crate::legs::Legs;
-use crate::posting::{Kind, Posting};
 use crate::tokens::Tokens;
-use crate::{AsOf, Cursor, Holdings, HoldingsError, UnexplainedEvent, UnexplainedEvents, scan};
+use crate::{AsOf, Cursor, Holdings, HoldingsError, UnexplainedEvent, UnexplainedEvents};
 use corvid::{Address, Height, Position, Span, body::Event};
 use futures::{FutureExt, StreamExt, stream};
+use holdings_index::definition::{Definition, end_of};
+use holdings_index::posting::{Kind, Posting};
+use holdings_index::scan;
 use itertools::Itertools;
 use segment::Reader;
 use std::collections::{BTreeMap, BTreeSet};

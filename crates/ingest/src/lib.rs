@@ -117,7 +117,7 @@ pub struct Ingest {
     workers: usize,
     watch_checkpoints: bool,
     /// What this node's backfill has seen contracts emit.
-    emitters: holdings::FirstBlocks,
+    emitters: holdings_index::FirstBlocks,
 }
 
 /// Starts this node's share of ingest on the current runtime. Dropping the result stops nothing.

@@ -44,14 +44,14 @@ pub(crate) struct Packed {
     records: Bytes,
     events: Bytes,
     outcomes: Vec<Outcomes>,
-    index: Option<holdings::Indexed>,
+    index: Option<holdings_index::Indexed>,
 }
 
 impl Packed {
     /// Indexes a sealed segment. Pure CPU. Only a signed one may come with `earlier`.
-    pub fn new(view: &View, sealed: Sealed, earlier: Option<&holdings::FirstBlocks>) -> Self {
+    pub fn new(view: &View, sealed: Sealed, earlier: Option<&holdings_index::FirstBlocks>) -> Self {
         let Sealed { summary, records, events, outcomes, transfers } = sealed;
-        let index = holdings::index_segment(view, summary.span(), outcomes[0].version, &transfers, earlier);
+        let index = holdings_index::index_segment(view, summary.span(), outcomes[0].version, &transfers, earlier);
         // The index is derived data, and a segment without one gets it later.
         let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
         Self { summary, records, events, outcomes, index }

@@ -254,8 +254,9 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
     let (segment, span) = (&view.log.segments[&0], Span::new(0, 64));
     let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
     let transfers = segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
-    let bytes = holdings::index_segment(&view, span, decoder.version(), &transfers, None).unwrap().bytes;
-    let audit = |bytes: &_, transfers: &_| holdings::audit_segment(&view, segment, bytes, decoder.version(), transfers);
+    let bytes = holdings_index::index_segment(&view, span, decoder.version(), &transfers, None).unwrap().bytes;
+    let audit =
+        |bytes: &_, transfers: &_| holdings_index::audit_segment(&view, segment, bytes, decoder.version(), transfers);
     assert_eq!(audit(&bytes, &transfers), Ok(()));
 
     let nth = transfers.rows.iter().position(|row| transfers.accounts[row.recipient as usize] == ONE).unwrap();
@@ -280,7 +281,7 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
         let mut changed = transfers.clone();
         change(&mut changed.undecoded, nth);
         assert!(audit(&bytes, &changed).is_err());
-        assert_eq!(holdings::audit_segment(&view, segment, &bytes, decoder.version().next(), &changed), Ok(()));
+        assert_eq!(holdings_index::audit_segment(&view, segment, &bytes, decoder.version().next(), &changed), Ok(()));
     }
     for length in 0..bytes.len() {
         assert!(audit(&bytes.slice(..length), &transfers).is_err());

@@ -352,7 +352,7 @@ async fn answers_do_not_wait_for_folding() {
     trial.world.backfill(20).await;
     trial.import(&FUNDS);
     trial.world.backfill(20).await;
-    assert!(holdings::backlog(&trial.world.view()) > 0);
+    assert!(holdings_index::backlog(&trial.world.view()) > 0);
     trial.check().await;
 }
 

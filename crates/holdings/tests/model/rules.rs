@@ -5,7 +5,8 @@ use crate::world::{HISTORY, Layout, World};
 use crate::{Trial, ready};
 use alloy_primitives::{Address, B256, U256, hex, keccak256};
 use corvid::{Block, Height, Position};
-use holdings::{Amount, AsOf, Cursor, FirstBlocks, Subject};
+use holdings::{Amount, AsOf, Cursor, Subject};
+use holdings_index::FirstBlocks;
 use ledger::{Command, FundsVersion, Ownership, Token, TokenRule};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::json;
@@ -236,10 +237,10 @@ async fn a_contract_is_listed_with_its_first_block_in_whatever_order_segments_ar
             segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, segment.span(), None).await;
         let mut transfers = transfers.unwrap();
         transfers.undecoded.clear();
-        let bytes = holdings::index_segment(&view, segment.span(), decoder.version(), &transfers, Some(&earlier))
+        let bytes = holdings_index::index_segment(&view, segment.span(), decoder.version(), &transfers, Some(&earlier))
             .unwrap()
             .bytes;
-        assert_eq!(holdings::audit_segment(&view, segment, &bytes, decoder.version(), &transfers), Ok(()));
+        assert_eq!(holdings_index::audit_segment(&view, segment, &bytes, decoder.version(), &transfers), Ok(()));
         listed.push(bytes.array_windows().any(|bytes| *bytes == token.0.0));
     }
     assert_eq!(listed, [true, true, false, true]);

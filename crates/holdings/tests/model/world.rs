@@ -216,7 +216,7 @@ impl World {
             segment::seal(&blocks, &[], &[Decoder::of(&view.decoders, view.decoders.active).unwrap()]).unwrap()
         };
         let index = |view: &View, sealed: &Sealed| {
-            holdings::index_segment(view, span, view.decoders.active, &sealed.transfers, None).unwrap()
+            holdings_index::index_segment(view, span, view.decoders.active, &sealed.transfers, None).unwrap()
         };
         let sealed = seal(&view);
         let indexed = match (self.layout, span.start % 7, self.pinned.first()) {
@@ -318,8 +318,10 @@ impl World {
         let reader = Reader::new(&*self.store, &view, &view.log.segments[&span.start]);
         let mut transfers = reader.transfers(&decoder, span, None).await.unwrap();
         change(&mut transfers);
-        let (indexed, name) =
-            (holdings::index_segment(&view, span, decoder.version(), &transfers, None).unwrap(), grant.next_name());
+        let (indexed, name) = (
+            holdings_index::index_segment(&view, span, decoder.version(), &transfers, None).unwrap(),
+            grant.next_name(),
+        );
         let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await.unwrap();
         grant.commit(files, Work::Index(IndexWork::Segment(indexed.entry(name)))).await.unwrap();
         name
@@ -359,7 +361,7 @@ impl World {
         loop {
             let (view, counted) = (self.view(), self.nodes[0].backlog().await);
             if view.revision == self.view().revision {
-                assert_eq!(counted, holdings::backlog(&view));
+                assert_eq!(counted, holdings_index::backlog(&view));
                 return counted;
             }
         }

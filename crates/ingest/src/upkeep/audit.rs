@@ -192,7 +192,8 @@ impl Ingest {
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
         let checking = move || {
             let transfers = segment::verify(&segment, &records, &events, &outcomes)?;
-            Ok(index.map_or(Ok(()), |index| holdings::audit_segment(&view, &segment, &index, decoder, &transfers))?)
+            Ok(index
+                .map_or(Ok(()), |index| holdings_index::audit_segment(&view, &segment, &index, decoder, &transfers))?)
         };
         self.cpu.computed(Class::Upkeep, checking).await
     }

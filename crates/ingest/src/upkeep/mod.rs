@@ -52,7 +52,7 @@ enum Undone {
     #[error(transparent)]
     Unsound(#[from] SealError),
     #[error(transparent)]
-    Misindexed(#[from] holdings::IndexMismatch),
+    Misindexed(#[from] holdings_index::IndexMismatch),
     #[error(transparent)]
     Unpublished(#[from] Unpublished),
 }

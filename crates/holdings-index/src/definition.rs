@@ -1,6 +1,6 @@
 //! The sets of wallets that the index keeps a history for.
 
-use crate::{HoldingsError, Subject};
+use crate::HoldingsError;
 use corvid::{Address, Height};
 use ledger::{Funds, FundsVersion, Ownership, index::Cohort};
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,15 @@ use std::fmt;
 
 /// Names a definition's section in every file. It hashes the definition, so a file is never read as another fund's.
 pub type Key = u128;
+
+/// Whose balances are asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    Fund(String),
+    /// Any address, registered or not.
+    Wallet(Address),
+}
 
 /// Names a definition to any node that has the registry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -41,7 +41,7 @@ impl Amount {
     }
 
     /// The amount of one transfer. That of a sum may not fit.
-    pub(crate) fn as_word(&self) -> U256 {
+    pub fn as_word(&self) -> U256 {
         let [a, b, c, d, _] = self.0.into_limbs();
         U256::from_limbs([a, b, c, d])
     }

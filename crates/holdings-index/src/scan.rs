@@ -2,7 +2,6 @@
 
 use crate::HoldingsError;
 use crate::definition::{Definition, Key, Name};
-use crate::remote::{Patience, Remote};
 use crate::roster::Roster;
 use crate::section::{self, Piece};
 use bytes::Bytes;
@@ -14,6 +13,7 @@ use segment::{Decoder, Reader, Transfers, Wallets};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{num::NonZero, sync::Arc, time::Duration};
+use store::{Patience, Remote};
 use store::{Store, blocking};
 use tokio::sync::Semaphore;
 
@@ -66,7 +66,7 @@ impl Scan {
             self.names.iter().all(|name| name.is_known(&view.funds))
                 && self.targets.iter().all(|it| it.segment(view).is_ok() && it.decoder <= view.decoders.newest())
         };
-        remote.view_with(CATCH_UP, |view| view.revision >= self.revision || has_all(view)).await
+        Ok(remote.view_with(CATCH_UP, |view| view.revision >= self.revision || has_all(view)).await?)
     }
 }
 

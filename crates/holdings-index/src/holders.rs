@@ -4,7 +4,6 @@ use crate::HoldingsError;
 use crate::cache::Sections;
 use crate::definition::Key;
 use crate::plan::Detail;
-use crate::remote::{Patience, Remote};
 use crate::section::{self, Piece};
 use bytes::Bytes;
 use corvid::Span;
@@ -12,6 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
 use ledger::{COPIES, File, State};
 use serde::{Deserialize, Serialize};
+use store::{Patience, Remote};
 
 /// Files that are read at once for one caller.
 const READS_AT_ONCE: usize = 32;

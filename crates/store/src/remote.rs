@@ -1,6 +1,5 @@
 //! Has another node do a piece of work, and finds another way if that node fails or is slow.
 
-use crate::{Config, HoldingsError};
 use futures::future::{Either, select};
 use ledger::{Ledger, Node, NodeName, State, View};
 use net::Pulse;
@@ -10,7 +9,17 @@ use std::{pin::pin, sync::Arc, time::Duration};
 /// How long a node may take over one call, even if it shows that it is working.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Which of [`Config`]'s silences a call allows.
+/// An error in a call's reply.
+pub trait RemoteError: std::fmt::Display {
+    /// Whether doing the work another way would give the same.
+    fn is_final(&self) -> bool;
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("this node's view of the ledger is behind")]
+pub struct Behind;
+
+/// How long a node may be silent: a scan costs far more than a look-up when it is made away from its files.
 #[derive(Clone, Copy)]
 pub enum Patience {
     LookUp,
@@ -60,8 +69,9 @@ pub struct Remote {
 }
 
 impl Remote {
-    pub fn new(ledger: Arc<dyn Ledger>, peers: net::Peers, config: &Config) -> Self {
-        Self { ledger, peers, hedges: Arc::new([config.look_up_silence, config.scan_silence].map(Hedges::after)) }
+    /// `silences` has one for each [`Patience`].
+    pub fn new(ledger: Arc<dyn Ledger>, peers: net::Peers, silences: [Duration; 2]) -> Self {
+        Self { ledger, peers, hedges: Arc::new(silences.map(Hedges::after)) }
     }
 
     pub fn here(&self) -> &NodeName {
@@ -71,15 +81,15 @@ impl Remote {
     /// Gives `node`'s reply, or the result of `otherwise` if that fails or is no other node. Both do the same work.
     ///
     /// If the node is silent for too long, `otherwise` starts, and the first to finish counts.
-    pub async fn call_or<C, T>(
+    pub async fn call_or<C, T, E: RemoteError>(
         &self,
         node: Option<&Node>,
         call: impl FnOnce() -> C,
         patience: Patience,
-        otherwise: impl Future<Output = Result<T, HoldingsError>>,
-    ) -> Result<T, HoldingsError>
+        otherwise: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E>
     where
-        C: net::Call<Reply = Result<T, HoldingsError>>,
+        C: net::Call<Reply = Result<T, E>>,
     {
         let Some(node) = node.filter(|node| node.info.name != *self.here()) else { return otherwise.await };
         let pulse = Pulse::default();
@@ -95,13 +105,13 @@ impl Remote {
     }
 
     /// `None` if the work is still to be done.
-    async fn call<C, T>(&self, node: &Node, call: C, pulse: &Pulse) -> Option<Result<T, HoldingsError>>
+    async fn call<C, T, E: RemoteError>(&self, node: &Node, call: C, pulse: &Pulse) -> Option<Result<T, E>>
     where
-        C: net::Call<Reply = Result<T, HoldingsError>>,
+        C: net::Call<Reply = Result<T, E>>,
     {
         let cause = match self.peers.upload(&node.info.address, &call, &[], pulse, CALL_TIMEOUT).await {
-            Ok(answer @ (Ok(_) | Err(HoldingsError::NotReady(_)))) => return Some(answer),
-            Ok(Err(error)) => error.to_string(),
+            Ok(Err(error)) if !error.is_final() => error.to_string(),
+            Ok(answer) => return Some(answer),
             Err(error) => error.to_string(),
         };
         tracing::debug!(node = %node.info.name, call = C::NAME, cause, "a call failed, and its work is done another way");
@@ -109,7 +119,7 @@ impl Remote {
     }
 
     /// Waits up to `limit` for this node to learn what a caller's view already had.
-    pub async fn view_with(&self, limit: Duration, has: impl Fn(&State) -> bool) -> Result<View, HoldingsError> {
+    pub async fn view_with(&self, limit: Duration, has: impl Fn(&State) -> bool) -> Result<View, Behind> {
         let caught_up = async {
             let mut view = self.ledger.view();
             while !has(&view) {
@@ -117,8 +127,7 @@ impl Remote {
             }
             view
         };
-        let behind = |_| HoldingsError::Unavailable("this node's view of the ledger is behind".into());
-        tokio::time::timeout(limit, caught_up).await.map_err(behind)
+        tokio::time::timeout(limit, caught_up).await.map_err(|_| Behind)
     }
 }
 

@@ -30,7 +30,7 @@ pub struct FirstBlocks(DashMap<Fact, [u8; BLOCK_BYTES], foldhash::fast::RandomSt
 
 impl FirstBlocks {
     /// Gives the first block that is known now.
-    pub(crate) fn note(&self, fact: Fact, block: Height) -> Height {
+    pub fn note(&self, fact: Fact, block: Height) -> Height {
         assert!(block >> (8 * BLOCK_BYTES) == 0, "no ledger holds 2^40 blocks");
         let short = *block.to_le_bytes().first_chunk().expect("5 of 8 bytes");
         let mut first = self.0.entry(fact).or_insert(short);
@@ -41,11 +41,11 @@ impl FirstBlocks {
     }
 
     #[inline]
-    pub(crate) fn get(&self, fact: Fact) -> Option<Height> {
+    pub fn get(&self, fact: Fact) -> Option<Height> {
         self.0.get(&fact).map(|first| widen(*first))
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (Fact, Height)> {
+    pub fn iter(&self) -> impl Iterator<Item = (Fact, Height)> {
         self.0.iter().map(|entry| (*entry.key(), widen(*entry.value())))
     }
 

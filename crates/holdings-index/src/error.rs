@@ -1,0 +1,56 @@
+//! Why there may be no answer.
+
+use ledger::FundsVersion;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum HoldingsError {
+    /// Name another fund.
+    #[error("there is no fund named {name:?} in version {version} of the fund list")]
+    UnknownFund { name: String, version: FundsVersion },
+    /// Change the request.
+    #[error("{0}")]
+    Invalid(String),
+    /// Ask again shortly. The work goes on in the background.
+    #[error("{0} is not ready yet: its history is being read from the stored events, so ask again in a few seconds")]
+    NotReady(String),
+    /// Ask again, perhaps on another node.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl HoldingsError {
+    /// A stable name for programs.
+    pub fn code(&self) -> &'static str {
+        match self {
+            HoldingsError::UnknownFund { .. } => "unknown_fund",
+            HoldingsError::Invalid(_) => "invalid",
+            HoldingsError::NotReady(_) => "not_ready",
+            HoldingsError::Unavailable(_) => "unavailable",
+        }
+    }
+}
+
+impl From<store::StoreError> for HoldingsError {
+    fn from(error: store::StoreError) -> Self {
+        HoldingsError::Unavailable(error.to_string())
+    }
+}
+
+impl From<segment::ReadError> for HoldingsError {
+    fn from(error: segment::ReadError) -> Self {
+        HoldingsError::Unavailable(error.to_string())
+    }
+}
+
+impl From<store::Behind> for HoldingsError {
+    fn from(error: store::Behind) -> Self {
+        HoldingsError::Unavailable(error.to_string())
+    }
+}
+
+impl store::RemoteError for HoldingsError {
+    fn is_final(&self) -> bool {
+        matches!(self, HoldingsError::NotReady(_))
+    }
+}

@@ -1,0 +1,33 @@
+//! The index of funds' balances, built during ingest. The crate `holdings` makes answers from it.
+//!
+//! The index keeps *postings* (`posting`, `section`) for each fund's *definition*. `roster` makes them from transfers, and
+//! `indexing` writes them beside each segment. `schedule` and `folder` sum those files into levels of folds. To read it,
+//! `plan` picks a few files that cover the blocks once, `gather` has their `holders` sum them, and `scan` makes up from
+//! the stored events whatever no file has. So the index only ever makes an answer faster.
+
+pub mod agenda;
+mod amount;
+pub mod cache;
+mod claims;
+pub mod definition;
+mod error;
+mod file;
+pub mod first_blocks;
+pub mod folder;
+pub mod gather;
+pub mod holders;
+mod indexing;
+mod marks;
+pub mod plan;
+pub mod posting;
+mod roster;
+pub mod scan;
+mod schedule;
+pub mod section;
+
+pub use amount::{Amount, NotAnAmount};
+pub use definition::Subject;
+pub use error::HoldingsError;
+pub use first_blocks::FirstBlocks;
+pub use indexing::{IndexMismatch, Indexed, audit_segment, index_segment};
+pub use schedule::backlog;
