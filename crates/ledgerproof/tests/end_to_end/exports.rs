@@ -22,7 +22,7 @@ fn query(name: &str, bad_row: usize) -> String {
 
 fn export(world: &World, sql: &str, format: &str) -> Command {
     let mut command = Command::new(&world.turn.site.binary);
-    command.args(["sql", sql, "--format", format, "--url", world.client().url()]);
+    command.args(["sql", sql, "--at=1279", "--format", format, "--url", world.client().url()]);
     command.args(["--token", &world.cluster.manifest.token]).kill_on_drop(true);
     command
 }
@@ -81,7 +81,7 @@ async fn a_failure_midway_reaches_the_client_and_the_log_on_every_path() -> Resu
 
         // Only a length lets an HTTP/1.0 client tell a whole file from one whose node died.
         let whole = query(&format!("whole_{format}"), 0);
-        let (head, body) = over_http_1_0(&world, json!({"sql": whole, "format": format})).await?;
+        let (head, body) = over_http_1_0(&world, json!({"sql": whole, "at": 1279, "format": format})).await?;
         assert!(head.contains(&format!("content-length: {}\r\n", body.len())), "{head}");
         assert_eq!(logged_error(&world, &whole).await?, "");
         let streamed = export(&world, &whole, format).output().await?;

@@ -377,6 +377,8 @@ async fn metrics_and_the_api_description_are_served() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let url = format!("{}/metrics", world.client().url());
     let request = reqwest::Client::builder().no_proxy().build()?.get(url).bearer_auth(&world.cluster.manifest.token);
+    let knows_lag = || async { require(world.client().get("/v1/status", &[]).await?.ok()?["lag_blocks"].is_u64(), "") };
+    until("a watcher to confirm the tip, without which there is no lag", knows_lag).await?;
     let metrics = request.send().await?.error_for_status()?.text().await?;
     let alerts = include_str!("../../../../deploy/alerts.yml");
     let names =
