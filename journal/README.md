@@ -13,6 +13,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 ## The ledger
 
 - [ledger-core](ledger-core.md): leases, commits and W as a pure state machine
+- [stored-formats](stored-formats.md): upgrading a replicated log, funds as changes, and digests of versions
 - [consensus](consensus.md): who runs Raft, how 400 other nodes follow, and how fast a leader is replaced
 - [restart-rule](restart-rule.md): keeping a member with an older disk from losing acknowledged writes
 - [older-disks](older-disks.md): several older disks at once, finding what they lost without a hash chain, and syncs that say "no room"
@@ -28,6 +29,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [tip](tip.md): following forks with one step that keeps no memory
 - [gaps](gaps.md): naming a missing event when the source controls the evidence
 - [status](status.md): lost segments, an unknown lag, and false gaps beside a lying endpoint
+- [abi-binding](abi-binding.md): which of two ABIs with one signature reads a contract
 - [anti-join](anti-join.md): a decoding check that can fail
 
 ## Storage

@@ -33,6 +33,10 @@ to undo. Ten years of daily corrections cost under 100 bytes each, the digest in
 version, which nearly every question uses, the dearest. Compactness alone cannot restore every old backup, since each version may
 replace every row, so a large genesis also goes in parts.
 
+To check it, 0.2.0 took 80 additions to a fund of 40,000 wallets and 30 full replacements of one of 60,000. It wrote a backup of 439 MB
+and said that it could not restore its 111 MiB. `restore` now took 16 s and the founding 19 s, and the same folders opened in place in
+14 s. Those are debug builds on a busy machine, and so only show that it ends. Both clusters gave the same rows and digest for version 100.
+
 ## Digests
 
 A fund list's digest is of its names and each fund's own digest, so an import hashes only the funds that it changes, and equal lists
