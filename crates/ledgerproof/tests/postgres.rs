@@ -188,6 +188,21 @@ async fn every_answer_names_its_bound_and_a_transaction_has_one() -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_session_pins_versions_by_number_and_content() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let session = Session::of_admin(&world).await?;
+    let tokens = format!("token,symbol,decimals\n0x{:040x},ONE,1\n", 1);
+    world.client().upload("/v1/tokens", &[], tokens.into()).await?.ok()?;
+    assert_eq!(session.rows("SET tokens_version = 0; SELECT count(*) FROM tokens").await?, ["0"]);
+    session.rows("SET funds_version = '1:0x0000000000000000'").await?;
+    assert!(session.refusal("SELECT count(*) FROM funds").await.contains("has other content"));
+    assert_eq!(session.rows("RESET funds_version; SELECT count(*) FROM tokens").await?, ["0"]);
+    assert_ne!(session.rows("RESET tokens_version; SELECT count(*) FROM tokens").await?, ["0"]);
+    assert_starts(&session.refusal("SET tokens_version = '1:0x00'").await, "22023");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn mistakes_are_refused_and_the_connection_lives_on() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (session, file) = (Session::of_admin(&world).await?, world.turn.site.dir.join("out.csv"));
