@@ -54,6 +54,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [sql-against-postgres](sql-against-postgres.md): holding SQL to PostgreSQL's answers
 - [postgres-types](postgres-types.md): PostgreSQL's types for sums and parts of times, with numbers kept in JSON
 - [session-time-zone](session-time-zone.md): writing a session's time zone into its plan
+- [supported-sql](supported-sql.md): one table of what is supported, and everything else refused
 - [trusting-less](trusting-less.md): taking whole classes of wrong answer out of the SQL optimiser
 - [query-memory](query-memory.md): keeping one query from taking a node's memory
 - [scan-cost](scan-cost.md): what a SQL scan spends on each event

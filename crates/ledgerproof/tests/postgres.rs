@@ -520,7 +520,7 @@ async fn catalogue_answers_as_postgres_does(session: &Session) -> Result<()> {
         (&format!("{TWO} oid <> ALL{AMOUNTS}"), ""),
         (&format!("{TWO} oid <> ALL(SELECT inhrelid FROM pg_inherits) ORDER BY 1"), "funds transfers"),
         (&format!("{TWO} (SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = 1) = 'fund'"), "funds"),
-        ("SELECT stddev(inhseqno), regr_count(inhseqno, inhseqno) FROM pg_inherits", "null|0"),
+        ("SELECT stddev(inhseqno), count(inhseqno) FROM pg_inherits", "null|0"),
         ("SELECT count(*) FROM pg_inherits i GROUP BY ROLLUP(i.inhseqno)", "0"),
         ("SELECT ARRAY(SELECT inhseqno FROM pg_inherits) IS NULL", "f"),
         ("SELECT array_to_string(options, ',') FROM (SELECT ARRAY['a', 'b'] AS options) o, pg_database", "a,b"),

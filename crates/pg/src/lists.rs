@@ -75,7 +75,7 @@ impl VisitorMut for OtherLists<'_> {
             let types = distinct_casts(types).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
             let listed = |items: &[Param]| array(items.iter().map(|item| literal(item, &types)).collect());
             *expr = match items[..] {
-                [] => functions::expand("array_slice($1, 2, 1)", Some(listed(&[Param::Null]))),
+                [] => functions::expand("($1)[2:1]", Some(listed(&[Param::Null]))),
                 _ => listed(items),
             };
         }

@@ -1,6 +1,9 @@
 //! One node's query engine: its threads, memory and admission.
 
-use crate::exact::{distinct::CountDistinct, percentile::Percentile, picking::Picking, spread::Spread, sum::Summing};
+use crate::exact::{
+    collecting::Collecting, distinct::CountDistinct, percentile::Percentile, picking::Picking, spread::Spread,
+    sum::Summing,
+};
 use crate::memory::{MERGED_FILES, Pool};
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, scopes::BareNames, stars::SharedFirst};
@@ -183,7 +186,14 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     // A fragment names its aggregates, and the later of two with one name stands.
-    let ours = [CountDistinct.into(), Percentile.into(), Picking::Percentile.into(), Picking::Mode.into()];
+    let ours = [
+        CountDistinct.into(),
+        Percentile.into(),
+        Picking::Percentile.into(),
+        Picking::Mode.into(),
+        Collecting::Text.into(),
+        Collecting::Array.into(),
+    ];
     Ok(SessionStateBuilder::new()
         .with_config(session)
         .with_runtime_env(runtime.build_arc()?)
@@ -198,8 +208,6 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
 fn exact_state(plain: SessionState) -> SessionState {
     let scalars = deferred(Defaults::default_scalar_functions());
     let mut aggregates = Defaults::default_aggregate_functions();
-    // An approximate percentile allocates as many centroids as it is asked for. `regr_r2` of a level line is not 1.
-    aggregates.retain(|function| function.name() != "regr_r2" && !function.name().contains("percentile"));
     let summings = [Summing::Sum, Summing::Average].into_iter().chain(Spread::ALL.map(Summing::Spread));
     let every = AggregateUDF::clone(&bool_and_udaf()).with_aliases(["every"]);
     let ours = [Percentile.into(), Picking::Percentile.into(), Picking::Mode.into(), every];

@@ -2,7 +2,8 @@
 //!
 //! A [`Bound`] is the block that an answer ends at. An [`Engine`] pins one as a [`Snapshot`], and a [`Session`] over
 //! that plans statements (`plan`), reads `tables`, runs wide scans where their data is (`scatter`), and gives an
-//! [`Answer`] to `render`. `exact` has the number type, and `memory` the limit that all queries share.
+//! [`Answer`] to `render`. [`supported`] lists the SQL that it takes, `exact` has the number type, and `memory` the
+//! limit that all queries share.
 
 mod at;
 mod bound;
@@ -17,6 +18,7 @@ mod render;
 mod scatter;
 mod session;
 mod snapshot;
+pub mod supported;
 mod tables;
 mod threads;
 

@@ -4,12 +4,12 @@
 //! so the answer is known without planning, whichever client or version asks.
 
 use super::functions;
-use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
     Statement, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
 };
 use query::normalized;
+use query::supported::{Form, TABLE};
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
@@ -26,16 +26,13 @@ const INFORMATION_SCHEMA: &str = "check_constraints constraint_column_usage doma
 /// The columns of privileges and options, which are always NULL here.
 const EMPTY_LISTS: &str = "attacl attfdwoptions attoptions datacl nspacl relacl reloptions spcacl spcoptions typacl";
 
-static AGGREGATES: LazyLock<HashSet<String>> = LazyLock::new(|| {
-    let only_in_postgres = "every json_agg json_object_agg jsonb_agg jsonb_object_agg mode percentile_disc range_agg";
-    let mut names: HashSet<_> = only_in_postgres.split(' ').map(String::from).collect();
-    for function in all_default_aggregate_functions() {
-        names.extend(function.aliases().iter().cloned().chain([function.name().into()]));
-    }
-    names
-});
-/// Those that give 0 over no rows. The others give NULL.
-const COUNTS: [&str; 3] = ["count", "regr_count", "approx_distinct"];
+/// Those that clients call on tables with no rows, though they are not supported on others.
+const CATALOG_AGGREGATES: &str = "json_agg json_object_agg jsonb_agg jsonb_object_agg bit_and bit_or range_agg";
+
+fn is_aggregate(name: &str) -> bool {
+    let is_listed = TABLE.iter().any(|row| row.form == Form::Aggregate && row.names.contains(&name));
+    is_listed || CATALOG_AGGREGATES.split(' ').any(|other| other == name)
+}
 
 static NO_ROWS: LazyLock<Query> = LazyLock::new(|| match query::parse("SELECT NULL WHERE false").as_deref() {
     Ok([Statement::Query(query)]) => (**query).clone(),
@@ -176,11 +173,11 @@ impl VisitorMut for Totals {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         if let Expr::Function(call) = expr
             && let name = call.name.to_string().to_lowercase()
-            && AGGREGATES.contains(&name)
+            && is_aggregate(&name)
             && call.over.is_none()
             && self.subqueries == 0
         {
-            *expr = Expr::value(if COUNTS.contains(&&*name) { Value::Number("0".into(), false) } else { Value::Null });
+            *expr = Expr::value(if name == "count" { Value::Number("0".into(), false) } else { Value::Null });
             self.found = true;
         }
         ControlFlow::Continue(())

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::ast::{Query, SelectItem, SetExpr};
 
 /// The only value, or NULL if there is none. A second row fails the cast, as it fails in PostgreSQL.
 const ONLY_VALUE: &str = "CASE WHEN CAST(CASE WHEN count(*) > 1 THEN 'a subquery gave more than one row' END AS bigint) \
-    IS NULL THEN max($1) END";
+    IS NULL THEN mode() WITHIN GROUP (ORDER BY $1) END";
 
 pub fn aggregate(query: &mut Query) {
     if let Query { limit_clause: None, fetch: None, order_by: None, body, .. } = query

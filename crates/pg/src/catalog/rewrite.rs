@@ -7,8 +7,9 @@ use crate::params::{cast, quoted};
 use crate::server::Seat;
 use crate::settings::Settings;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName,
-    Query, Select, SelectItem, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, Visitor, VisitorMut,
+    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    Ident, ObjectName, OrderByExpr, Query, Select, SelectItem, Statement, TableAlias, TableFactor, Value, Visit,
+    VisitMut, Visitor, VisitorMut,
 };
 use query::normalized;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -173,6 +174,8 @@ impl VisitorMut for Rewriter<'_> {
                 && !self.survey.reads_data
             {
                 lookup::aggregate(query);
+            } else if !self.survey.reads_data {
+                order_by_value(expr);
             }
         }
         flow(self.replace_call(expr))
@@ -291,6 +294,18 @@ fn name_again(expr: &mut Expr) {
     let reg_type = reg_type.trim_start_matches("pg_catalog.").trim_start_matches("to_");
     if reg_type.starts_with("reg") && functions::cast(reg_type, false).is_some() {
         cast(operand, DataType::Custom(Ident::new(reg_type).into(), Vec::new()));
+    }
+}
+
+/// Clients list names from the catalogue in no order, which the engine refuses. It sorts ties by the value.
+fn order_by_value(expr: &mut Expr) {
+    if matches!(called(expr).as_deref(), Some("string_agg" | "array_agg"))
+        && let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = expr
+        && list.clauses.is_empty()
+        && list.duplicate_treatment.is_none()
+    {
+        let tie = OrderByExpr { expr: Expr::value(Value::Boolean(true)), options: Default::default(), with_fill: None };
+        list.clauses.push(FunctionArgumentClause::OrderBy(vec![tie]));
     }
 }
 

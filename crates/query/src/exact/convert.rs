@@ -8,7 +8,7 @@ use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive, num_bigint::BigInt, num_
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, PrimitiveArray, StringBuilder, new_null_array,
 };
-use datafusion::arrow::compute::{CastOptions, cast_with_options, concat};
+use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int64Type};
 use std::sync::Arc;
 
@@ -50,21 +50,12 @@ pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Query
     } else if to.is_string() && from.is_floating() {
         strict_cast(&float::to_text(array)?, to)
     } else if to.is_floating() && from.is_numeric() {
-        float::fitted(array, to)
+        strict_cast(array, to)
     } else if to.is_string() {
         strict_cast(&to_text(array)?, to)
     } else {
-        float::fitted(&to_text(&convert(array, &NUMERIC)?)?, to)
+        strict_cast(&to_text(&convert(array, &NUMERIC)?)?, to)
     }
-}
-
-/// `TRY_CAST`: NULL for each value that [`convert`] refuses.
-pub(crate) fn try_convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
-    convert(array, to).or_else(|_| {
-        let one = |row| convert(&array.slice(row, 1), to).unwrap_or_else(|_| new_null_array(to, 1));
-        let rows: Vec<ArrayRef> = (0..array.len()).map(one).collect();
-        Ok(concat(&rows.iter().map(Arc::as_ref).collect::<Vec<_>>())?)
-    })
 }
 
 /// Reads a column of ABI words as numbers.

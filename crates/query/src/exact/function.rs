@@ -1,7 +1,7 @@
 //! The exact kernels as DataFusion functions.
 
 use super::arithmetic::Operation;
-use super::convert::{convert, try_convert};
+use super::convert::convert;
 use super::float;
 use super::pattern::{self, with_backslashes};
 use super::regex::{self, Search};
@@ -25,7 +25,6 @@ pub(crate) static AS_GIVEN: LazyLock<Signature> = LazyLock::new(|| Signature::va
 pub(crate) enum Exact {
     Apply(Operation),
     Cast(#[serde(serialize_with = "write_type", deserialize_with = "read_type")] DataType),
-    TryCast(#[serde(serialize_with = "write_type", deserialize_with = "read_type")] DataType),
     Time(Clock),
     /// A `LIKE` pattern with this escape character, as one with a backslash.
     Pattern(char),
@@ -48,8 +47,6 @@ pub(crate) enum Exact {
     Finite,
     /// See [`float::round`].
     RoundFloat,
-    /// See [`float::log`].
-    Log,
     /// The item of a list that may have only one.
     Only,
 }
@@ -88,7 +85,6 @@ impl ScalarUDFImpl for Exact {
     fn name(&self) -> &str {
         match self {
             Self::Cast(_) => "exact_cast",
-            Self::TryCast(_) => "exact_try_cast",
             Self::Apply(operation) => operation.name(),
             Self::Time(Clock::ToWall(name) | Clock::FromWall(name)) => name,
             Self::Time(_) => "exact_time",
@@ -103,7 +99,6 @@ impl ScalarUDFImpl for Exact {
             Self::NotNegative => "not_negative",
             Self::Finite => "finite",
             Self::RoundFloat => "round_float",
-            Self::Log => "logarithm",
         }
     }
 
@@ -119,14 +114,13 @@ impl ScalarUDFImpl for Exact {
     fn return_type(&self, args: &[DataType]) -> Result<DataType> {
         Ok(match self {
             Self::Apply(operation) => operation.result_type(args),
-            Self::Cast(to) | Self::TryCast(to) => to.clone(),
+            Self::Cast(to) => to.clone(),
             Self::Time(clock) => clock.result_type(&args[0]),
             Self::Pattern(_) | Self::Regex | Self::Part => DataType::Utf8,
             Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
             Self::Only if let DataType::List(item) = &args[0] => item.data_type().clone(),
             Self::Only => return invalid!("{} is not a list", args[0]),
-            Self::Log => DataType::Float64,
             Self::Limited(_) | Self::Hidden | Self::Varying | Self::Nullable | Self::Finite | Self::RoundFloat => {
                 args[0].clone()
             }
@@ -153,7 +147,6 @@ impl ScalarUDFImpl for Exact {
         let args = call.args.into_iter().map(array).collect::<Result<Vec<ArrayRef>>>()?;
         let result = match self {
             Self::Cast(to) => convert(&args[0], to)?,
-            Self::TryCast(to) => try_convert(&args[0], to)?,
             Self::Time(clock) => clock.apply(&args)?,
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,
             Self::Regex => regex::for_operator(&args[0])?,
@@ -171,7 +164,6 @@ impl ScalarUDFImpl for Exact {
             }
             Self::Finite => float::finite(&args[0])?,
             Self::RoundFloat => float::round(&args[0])?,
-            Self::Log => float::log(&args[0], &args[1], rows)?,
             Self::Apply(operation) => {
                 let right = args.get(1).cloned().unwrap_or_else(|| Arc::new(Int64Array::from(vec![0])));
                 operation.apply(&args[0], &right, rows)?

@@ -1,6 +1,7 @@
 //! The types that DataFusion lacks, and the kernels that work on them: exact numbers, addresses and hashes.
 
 pub(crate) mod arithmetic;
+pub(crate) mod collecting;
 pub(crate) mod convert;
 pub(crate) mod distinct;
 mod float;

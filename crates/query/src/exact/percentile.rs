@@ -18,11 +18,6 @@ impl AggregateUDFImpl for Percentile {
         "percentile_cont"
     }
 
-    fn aliases(&self) -> &[String] {
-        static ALIASES: LazyLock<[String; 1]> = LazyLock::new(|| ["quantile_cont".into()]);
-        &*ALIASES
-    }
-
     fn signature(&self) -> &Signature {
         static FLOATS: LazyLock<Signature> =
             LazyLock::new(|| Signature::exact(vec![DataType::Float64; 2], Volatility::Immutable));
@@ -40,11 +35,11 @@ impl AggregateUDFImpl for Percentile {
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         match args.exprs[1].downcast_ref::<Literal>().map(Literal::value) {
-            Some(&ScalarValue::Float64(Some(fraction @ 0.0..=1.0))) if !args.is_distinct => {
+            Some(&ScalarValue::Float64(Some(fraction @ 0.0..=1.0))) => {
                 let is_descending = args.order_bys.first().is_some_and(|key| key.options.descending);
                 Ok(Box::new(Values { values: Vec::new(), fraction, is_descending }))
             }
-            _ => invalid!("percentile_cont takes a constant from 0 to 1, and no DISTINCT"),
+            _ => invalid!("percentile_cont takes a constant from 0 to 1"),
         }
     }
 

@@ -38,9 +38,7 @@ impl AggregateUDFImpl for Picking {
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        let ([key], false) = (args.order_bys, args.is_distinct) else {
-            return invalid!("{} takes WITHIN GROUP (ORDER BY ...), and no DISTINCT", self.name());
-        };
+        let [key] = args.order_bys else { return invalid!("{} takes one key in WITHIN GROUP", self.name()) };
         let constant = args.exprs.get(1).and_then(|fraction| fraction.downcast_ref::<Literal>());
         let fraction = match (self, args.exprs.len(), constant.map(|it| it.value().cast_to(&DataType::Float64))) {
             (Self::Mode, 1, _) => None,

@@ -3,11 +3,11 @@
 //! Rust's give other meanings to some escapes and to marks within brackets, and take the first alternative that matches
 //! where PostgreSQL takes the longest.
 
-use super::convert::{convert, strict_cast};
+use super::convert::strict_cast;
 use crate::{QueryError, error::invalid, memory::values::MAX_BATCH_BYTES};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, ListBuilder};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListBuilder};
 use datafusion::arrow::array::{StringArray, StringBuilder};
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::datatypes::DataType;
 use regex_automata::{Anchored, Input, MatchKind, meta::Regex, util::captures::Captures, util::syntax};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
@@ -18,19 +18,15 @@ const MAX_GROUPS: usize = 64;
 /// That of a whole query, which cannot interrupt a batch. Some patterns read the rest of the text for every match.
 const TIME_LIMIT: Duration = Duration::from_secs(600);
 
-/// Each takes a text, a pattern and flags, and then what is named here.
+/// Each takes a text, a pattern and flags.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Search {
     Like,
     Groups,
     /// The first group, or the match if the pattern has none.
     Substring,
-    /// The replacement.
+    /// It has a replacement before the flags.
     Replace,
-    /// The character to start at.
-    Count,
-    /// The character to start at, and which match to find.
-    Position,
 }
 
 impl Search {
@@ -39,7 +35,6 @@ impl Search {
             Self::Like => DataType::Boolean,
             Self::Groups => DataType::new_list(DataType::Utf8, true),
             Self::Substring | Self::Replace => DataType::Utf8,
-            Self::Count | Self::Position => DataType::Int32,
         }
     }
 
@@ -49,13 +44,8 @@ impl Search {
     }
 
     fn within(self, budget: Budget, args: &[ArrayRef], rows: usize) -> Result<ArrayRef, QueryError> {
-        let (texts, counts) = args.split_at(if self == Self::Replace { 4 } else { 3 });
-        let texts = texts.iter().map(|arg| strict_cast(arg, &DataType::Utf8)).collect::<Result<Vec<_>, _>>()?;
-        let counts = counts.iter().map(|arg| convert(arg, &DataType::Int64)).collect::<Result<Vec<_>, _>>()?;
-        if counts.iter().flat_map(|counts| counts.as_primitive::<Int64Type>()).flatten().any(|count| count < 1) {
-            return invalid!("characters and matches are counted from 1");
-        }
-        let call = Call { search: self, texts, counts, rows, budget };
+        let texts = args.iter().map(|arg| strict_cast(arg, &DataType::Utf8)).collect::<Result<Vec<_>, _>>()?;
+        let call = Call { search: self, texts, rows, budget };
         Ok(match self {
             Self::Like => {
                 Arc::new(BooleanArray::from(call.each(|pattern, row| Some(pattern.first.is_match(call.text(0, row))))?))
@@ -69,17 +59,8 @@ impl Search {
                 Arc::new(StringArray::from(call.each(|pattern, row| pattern.groups(call.text(0, row))?[0])?))
             }
             Self::Replace => Arc::new(StringArray::from(call.each(|pattern, row| {
-                let most = if call.text(2, row).contains('g') { usize::MAX } else { 1 };
-                Some(pattern.replace(call.text(0, row), call.text(3, row), most))
-            })?)),
-            Self::Count | Self::Position => Arc::new(Int32Array::from(call.each(|pattern, row| {
-                let text = call.text(0, row);
-                let mut matches = pattern.matches(text, call.skipped(0, row));
-                let position = |found: Captures| Some(text[..found.get_match()?.start()].chars().count() + 1);
-                Some(match self {
-                    Self::Count => matches.count(),
-                    _ => matches.nth(call.skipped(1, row)).and_then(position).unwrap_or(0),
-                } as i32)
+                let most = if call.text(3, row).contains('g') { usize::MAX } else { 1 };
+                Some(pattern.replace(call.text(0, row), call.text(2, row), most))
             })?)),
         })
     }
@@ -88,7 +69,6 @@ impl Search {
 struct Call {
     search: Search,
     texts: Vec<ArrayRef>,
-    counts: Vec<ArrayRef>,
     rows: usize,
     budget: Budget,
 }
@@ -118,18 +98,13 @@ impl Call {
         self.texts[nth].as_string::<i32>().value(row % self.texts[nth].len())
     }
 
-    /// How many come before the one that a count names.
-    fn skipped(&self, nth: usize, row: usize) -> usize {
-        self.counts[nth].as_primitive::<Int64Type>().value(row % self.counts[nth].len()) as usize - 1
-    }
-
     fn each<T>(&self, result: impl Fn(&Pattern, usize) -> Option<T>) -> Result<Vec<Option<T>>, QueryError> {
         let mut compiled = None;
         let one = |row: usize| {
-            if self.texts.iter().chain(&self.counts).any(|arg| arg.is_null(row % arg.len())) {
+            if self.texts.iter().any(|arg| arg.is_null(row % arg.len())) {
                 return Ok(None);
             }
-            let written = (self.text(1, row), self.text(2, row));
+            let written = (self.text(1, row), self.text(self.texts.len() - 1, row));
             let pattern = match compiled.take() {
                 Some((last, pattern)) if last == written => pattern,
                 _ => Pattern::new(written.0, written.1, self.search, &self.budget)?,
@@ -173,8 +148,8 @@ impl<'b> Pattern<'b> {
         Ok(Self { first: build(MatchKind::LeftmostFirst)?, longest, budget })
     }
 
-    fn matches(&self, text: &str, skipped_characters: usize) -> impl Iterator<Item = Captures> {
-        let mut next = text.char_indices().map(|(at, _)| at).chain([text.len()]).nth(skipped_characters);
+    fn matches(&self, text: &str) -> impl Iterator<Item = Captures> {
+        let mut next = Some(0);
         std::iter::from_fn(move || {
             let from = next.filter(|_| !self.budget.is_spent())?;
             let start = self.first.find(Input::new(text).range(from..))?.start();
@@ -188,7 +163,7 @@ impl<'b> Pattern<'b> {
     }
 
     fn groups<'a>(&self, text: &'a str) -> Option<Vec<Option<&'a str>>> {
-        let found = self.matches(text, 0).next()?;
+        let found = self.matches(text).next()?;
         let groups = found.iter().skip(usize::from(found.group_len() > 1));
         let groups = groups.inspect(|group| self.budget.spend(group.map_or(0, |group| group.len())));
         Some(groups.map(|group| group.map(|group| &text[group])).collect())
@@ -196,7 +171,7 @@ impl<'b> Pattern<'b> {
 
     fn replace(&self, text: &str, replacement: &str, most: usize) -> String {
         let (mut out, mut copied) = (String::new(), 0);
-        for found in self.matches(text, 0).take(most) {
+        for found in self.matches(text).take(most) {
             let Some(whole) = found.get_match() else { break };
             let group = |nth| found.get_group(nth).map_or("", |group| &text[group]);
             out.push_str(&text[std::mem::replace(&mut copied, whole.end())..whole.start()]);
@@ -319,15 +294,14 @@ fn escape(written: &str) -> Option<&str> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use datafusion::arrow::array::Int64Array;
 
     #[test]
     fn a_search_ends_with_its_time() {
         let text = |text| Arc::new(StringArray::from(vec![text])) as ArrayRef;
-        let args = [text("aaa"), text("a"), text(""), Arc::new(Int64Array::from(vec![1]))];
+        let args = [text("aaa"), text("a"), text("")];
         let spent = Budget::new(Duration::ZERO);
-        assert_eq!(Pattern::new("a", "", Search::Count, &spent).unwrap().matches("aaa", 0).count(), 0);
-        assert!(matches!(Search::Count.within(spent, &args, 1), Err(QueryError::Limit(_))));
-        assert!(Search::Count.apply(&args, 1).is_ok());
+        assert_eq!(Pattern::new("a", "", Search::Groups, &spent).unwrap().matches("aaa").count(), 0);
+        assert!(matches!(Search::Groups.within(spent, &args, 1), Err(QueryError::Limit(_))));
+        assert!(Search::Groups.apply(&args, 1).is_ok());
     }
 }

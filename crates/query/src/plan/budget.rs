@@ -33,8 +33,7 @@ fn each_computed(plan: LogicalPlan, visit: &mut impl FnMut(Expr) -> Transformed<
             other => other.as_literal().is_some(),
         };
         whole.transform_up(|part| {
-            let is_computed =
-                matches!(part, Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_) | Expr::Case(_));
+            let is_computed = matches!(part, Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::Case(_));
             let is_counted = (is_computed || is_repeated && part.as_literal().is_some())
                 && part.get_type(schema).is_ok_and(|data_type| is_unbounded(&data_type));
             Ok(if is_counted { visit(part) } else { Transformed::no(part) })

@@ -1,7 +1,7 @@
 //! The type in which values meet, and their conversion to it.
 
 use super::lineage::{self, Source};
-use super::{floats, times};
+use super::times;
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
@@ -48,9 +48,6 @@ pub(super) fn coerce(expr: &mut Expr, to: &DataType, schema: &dyn ExprSchema) ->
 
 /// The type in which values meet, where DataFusion must not choose it.
 pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
-    if floats::is_real_mixed(types) {
-        return Some(DataType::Float64);
-    }
     if times::needs_zone(types) {
         return Some(instant_type());
     }
@@ -84,7 +81,7 @@ fn chosen_type(types: &[DataType], is_quoted_as: impl Fn(usize, &DataType) -> bo
     let known = || types.iter().filter(|data_type| !data_type.is_null());
     let is_mixed = known().zip(known().skip(1)).any(|(one, next)| one != next);
     let has_text = types.iter().any(DataType::is_string);
-    let plain = [DataType::Float64, DataType::Float32, DataType::Boolean].into_iter().find(|it| types.contains(it));
+    let plain = [DataType::Float64, DataType::Boolean].into_iter().find(|it| types.contains(it));
     let plain = plain.or((has_text && types.iter().any(DataType::is_integer)).then_some(DataType::Int64));
     let fits = |nth: usize, to: &DataType| match &types[nth] {
         from if from.is_string() => is_quoted_as(nth, to),
@@ -202,7 +199,7 @@ pub(super) fn with_types(plan: &Arc<LogicalPlan>, types: &[Option<DataType>]) ->
     Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, plan.clone())?)))
 }
 
-pub(super) fn is_constant(expr: &Expr) -> bool {
+pub(crate) fn is_constant(expr: &Expr) -> bool {
     let varies = |expr: &Expr| {
         use Expr::*;
         Ok(expr.is_volatile_node()

@@ -1,12 +1,11 @@
 //! Where DataFusion would misread a `WITH`.
 
-use super::names::{name_of, normalized};
+use super::names::normalized;
 use crate::{QueryError, error::invalid};
-use datafusion::sql::sqlparser::ast::{Cte, Expr, Query, SetExpr, visit_expressions, visit_relations};
+use datafusion::sql::sqlparser::ast::{Cte, Query, SetExpr, visit_relations};
 use std::ops::ControlFlow;
 
 pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
-    query.with.iter().flat_map(|with| &with.cte_tables).try_for_each(|cte| check_random(cte, query))?;
     query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables).try_for_each(keep_clauses)
 }
 
@@ -17,20 +16,6 @@ fn times_named(cte: &Cte, query: &Query) -> usize {
         ControlFlow::<std::convert::Infallible>::Continue(())
     });
     uses
-}
-
-/// A CTE is run again wherever it is named, so each use would draw other random values.
-fn check_random(cte: &Cte, query: &Query) -> Result<(), QueryError> {
-    let draws = |expr: &Expr| match expr {
-        Expr::Function(_) if matches!(name_of(expr).as_deref(), Some("random" | "rand" | "uuid")) => {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    };
-    if visit_expressions(&cte.query, draws).is_break() && times_named(cte, query) > 1 {
-        return invalid!("{} has random values, so it can be used only once: sample by a hash", cte.alias.name);
-    }
-    Ok(())
 }
 
 /// Under `WITH RECURSIVE`, DataFusion drops the clauses around any union, unless the union is in parentheses.

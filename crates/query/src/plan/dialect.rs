@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast::Expr;
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
 use std::{any::TypeId, cell::Cell};
 
 /// The parser's own default.
@@ -36,6 +37,13 @@ impl Bounded {
     }
 }
 
+/// The parser would drop the precision of `interval(0) '1.6'`, and the unit of `interval day '1'`.
+fn qualifies_interval(next: &Token) -> bool {
+    use Keyword::{DAY, HOUR, MINUTE, MONTH, SECOND, YEAR};
+    *next == Token::LParen
+        || matches!(next, Token::Word(word) if [YEAR, MONTH, DAY, HOUR, MINUTE, SECOND].contains(&word.keyword))
+}
+
 macro_rules! as_in_postgres {
     ($($flag:ident)+) => {
         $(fn $flag(&self) -> bool { PostgreSqlDialect {}.$flag() })+
@@ -46,6 +54,12 @@ impl Dialect for Bounded {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         if self.is_counted.take() {
             return None;
+        }
+        if let [Token::Word(first), next] = &parser.peek_tokens()
+            && first.keyword == Keyword::INTERVAL
+            && qualifies_interval(next)
+        {
+            return Some(Err(ParserError::ParserError(format!("INTERVAL before {next} is not supported"))));
         }
         let depth = self.depth.get();
         self.operands_left.update(|left| if depth < MAX_NESTING { left.saturating_sub(1) } else { 0 });

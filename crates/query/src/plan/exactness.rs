@@ -11,9 +11,8 @@ use super::lineage::Scope;
 use super::membership::{Place, as_result, with_unknowns};
 use super::{correlated, floats, guards, intervals, lists, logic, refusals, repeats, texts, times, widths, windows};
 use crate::error::invalid;
-use crate::exact::function::Exact;
-use crate::exact::{is_hex, is_ours, time::INTERVAL};
-use crate::memory::values::Size;
+use crate::exact::{collecting::Collecting, is_hex, is_ours, time::INTERVAL};
+use crate::{memory::values::Size, supported};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
@@ -21,7 +20,7 @@ use datafusion::logical_expr::expr::{InSubquery, SetComparison, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, TryCast, Union, WindowFrameUnits,
+    Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, Union, WindowFrameUnits,
     WindowFunctionDefinition,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
@@ -33,7 +32,9 @@ pub(crate) fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// The same for an expression that names no column.
 pub(crate) fn exact_constant(expr: Expr) -> Result<Expr> {
-    Ok(expr.transform_up(|part| exact_expr(part, &DFSchema::empty()).map(Transformed::yes))?.data)
+    let schema = DFSchema::empty();
+    let exact = |part| supported::types::check(&part, &schema).and_then(|()| exact_expr(part, &schema));
+    Ok(expr.transform_up(|part| exact(part).map(Transformed::yes))?.data)
 }
 
 /// `outer` has the final inputs of the enclosing queries.
@@ -53,6 +54,7 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     let has_results = matches!(plan, LogicalPlan::Projection(_));
     let exact_part = |part| {
         let mut part = retyped(part, outer);
+        supported::types::check(&part, &schema)?;
         widths::settle(&mut part, &scope, &schema)?;
         let part = exact_expr(part, &schema)?;
         Ok(Transformed::yes(if has_results { as_result(part, &schema)? } else { part }))
@@ -72,9 +74,11 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
         }
         LogicalPlan::Sort(mut sort) => {
             refusals::check_order(&sort)?;
+            supported::types::check_keys(&sort.expr, &schema)?;
             intervals::order_by_length(&mut sort.expr, &schema);
             LogicalPlan::Sort(sort)
         }
+        LogicalPlan::Window(step) => windows::by_order(step)?,
         LogicalPlan::Limit(limit) => repeats::keep_order(limit),
         LogicalPlan::Union(union) => exact_union(union)?,
         LogicalPlan::Filter(mut filter) => {
@@ -112,19 +116,17 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
         let schema = merge_schema(&node.inputs());
         windows::check_order_is_stated(node)?;
         intervals::check_keys(node, &schema)?;
-        lists::check_unnest(node)?;
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
                 intervals::check_ordered(ordered_by(expr), &schema)?;
                 if let Expr::WindowFunction(call) = expr {
                     windows::check_call(call, &schema)?;
                 }
-                if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = expr {
+                if let Expr::Cast(Cast { expr, field }) = expr {
                     let (from, to) = (expr.get_type(&schema)?, field.data_type());
                     if !from.is_null() && !from.equals_datatype(to) && (holds_ours(&from) || holds_ours(to)) {
                         return invalid!("{from} cannot stand for {to} here: cast it first");
                     }
-                    lists::check_cast(&from, to)?;
                 }
                 Ok(TreeNodeRecursion::Continue)
             })
@@ -146,7 +148,7 @@ fn ordered_by(expr: &Expr) -> Vec<&Expr> {
     args.iter().filter(|_| picks_one).chain(keys.iter().map(|key| &key.expr)).collect()
 }
 
-pub(crate) fn holds_ours(data_type: &DataType) -> bool {
+fn holds_ours(data_type: &DataType) -> bool {
     use DataType::*;
     match data_type {
         List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => holds_ours(item.data_type()),
@@ -167,18 +169,11 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 return times::converted(std::mem::take(inner), &from, to);
             }
         }
-        // In a comparison DataFusion would drop a cast between integers, and with it the NULL.
-        Expr::TryCast(TryCast { expr: inner, field })
-            if involves_ours(inner, field.data_type(), schema)?
-                || field.data_type().is_integer() && inner.get_type(schema)?.is_integer() =>
-        {
-            return Ok(Exact::TryCast(field.data_type().clone()).call(vec![std::mem::take(inner)]));
-        }
         Expr::ScalarFunction(call) => {
             if let Some(deferred) = call.func.inner().downcast_ref::<Deferred>() {
                 return deferred.resolve(std::mem::take(&mut call.args), schema);
             }
-            lists::mend_operator(call)?;
+            lists::mend_subscripts(call);
         }
         Expr::BinaryExpr(binary) if is_comparison(binary.op) => {
             lists::check_list_end(&binary.left, &binary.right, schema)?;
@@ -190,12 +185,6 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             }
         }
         Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {}
-        // The simplifier cancels operands that look alike, even if they are NULL.
-        Expr::BinaryExpr(binary) if binary.op == Operator::BitwiseXor => {
-            let wrapped = |operand| Exact::Nullable.call(vec![operand]);
-            *binary.left = wrapped(std::mem::take(&mut binary.left));
-            *binary.right = wrapped(wrapped(std::mem::take(&mut binary.right)));
-        }
         Expr::BinaryExpr(binary) => {
             for operand in
                 [&mut binary.left, &mut binary.right].into_iter().filter(|_| binary.op == Operator::StringConcat)
@@ -227,13 +216,6 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             compare(vec![&mut between.expr, &mut between.low, &mut between.high], schema)?
         }
         Expr::InList(list) => {
-            // Several constants take the type of a `real`, where one would not.
-            if list.list.len() > 1
-                && list.expr.get_type(schema)? == DataType::Float32
-                && list.list.iter().all(is_constant)
-            {
-                choose_among([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?;
-            }
             compare([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?;
             list.list.iter_mut().for_each(logic::keep_varying);
         }
@@ -250,7 +232,13 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => exact_subquery(expr, subquery, schema)?,
         Expr::ScalarSubquery(subquery) => return correlated::scalar(subquery.clone()),
         Expr::Exists(test) => correlated::check(&test.subquery, true)?,
-        Expr::AggregateFunction(call) => floats::keep_extremes_finite(call, schema)?,
+        Expr::AggregateFunction(call) => {
+            if matches!(call.func.name(), "string_agg" | "array_agg") {
+                intervals::order_by_length(&mut call.params.order_by, schema);
+            }
+            Collecting::replace(call)?;
+            floats::keep_extremes_finite(call, schema)?
+        }
         Expr::WindowFunction(call) => exact_window(call, schema)?,
         _ => {}
     }

@@ -1,33 +1,24 @@
 //! The types that PostgreSQL gives to floats where they meet other values.
 
 use super::times::text_of;
-use crate::exact::{NUMERIC, function::Exact};
-use datafusion::arrow::datatypes::DataType::{self, Boolean, Float32, Float64, Utf8};
+use crate::exact::function::Exact;
+use datafusion::arrow::datatypes::DataType::{self, Boolean, Float64, Utf8};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, case, cast, expr::AggregateFunction, lit};
 
-/// Whether a `real` meets another kind of number. An operator then takes both as `double precision`, where DataFusion
-/// would cut an integer to the seven digits of a `real`.
-pub(super) fn is_real_mixed(types: &[DataType]) -> bool {
-    types.contains(&Float32) && types.iter().any(|other| *other == NUMERIC || other.is_numeric() && *other != Float32)
-}
-
-/// Gives the operands of arithmetic one type of float, if one is a float. Only some operations keep a `real`.
-pub(super) fn align(operands: &mut [Expr], types: &mut [DataType], keeps_real: bool) {
-    if !types.iter().any(DataType::is_floating) {
-        return;
-    }
-    let to = if keeps_real && types.contains(&Float32) && !is_real_mixed(types) { Float32 } else { Float64 };
-    for (operand, from) in operands.iter_mut().zip(types) {
-        if *from != to && (*from == Float32 || text_of(operand).is_some()) {
-            (*operand, *from) = (cast(std::mem::take(operand), to.clone()), to.clone());
+/// Reads the quoted operands of arithmetic as floats, if another is one.
+pub(super) fn align(operands: &mut [Expr], types: &mut [DataType]) {
+    if types.contains(&Float64) {
+        for (operand, from) in operands.iter_mut().zip(types).filter(|(operand, _)| text_of(operand).is_some()) {
+            (*operand, *from) = (cast(std::mem::take(operand), Float64), Float64);
         }
     }
 }
 
-/// The grouped `min` and `max` of DataFusion start from the largest finite float, and misplace NaN.
+/// The grouped `min` and `max` of DataFusion start from the largest finite float, and misplace NaN. A point between
+/// an infinity and its neighbour would be NaN.
 pub(super) fn keep_extremes_finite(call: &mut AggregateFunction, schema: &DFSchema) -> Result<()> {
-    if let ("min" | "max", [arg]) = (call.func.name(), &mut call.params.args[..])
+    if let ("min" | "max" | "percentile_cont", [arg, ..]) = (call.func.name(), &mut call.params.args[..])
         && arg.get_type(schema)?.is_floating()
     {
         *arg = Exact::Finite.call(vec![std::mem::take(arg)]);

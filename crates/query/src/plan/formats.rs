@@ -26,16 +26,8 @@ const ONLY_WRITTEN: [(&str, &str); 17] = [
     ("Q", "%q"),
 ];
 
-/// Whether a format is `strftime`'s. A `%` in quotes could be text in one of PostgreSQL's.
-pub(super) fn is_strftime(format: &str) -> bool {
-    format.split('"').step_by(2).any(|unquoted| unquoted.contains('%'))
-}
-
-/// For `to_char`, which takes a `strftime` format too.
+/// For `to_char`.
 pub(super) fn to_write(format: &str) -> Result<String> {
-    if is_strftime(format) {
-        return Ok(format.into());
-    }
     translated(format, &[&READ[..], &ONLY_WRITTEN].concat())
 }
 

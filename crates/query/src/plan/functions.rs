@@ -4,20 +4,23 @@
 //! and operators are only noted here, and [`super::exactness`] picks their final form.
 
 use super::coercion::{self, choose_among, coerce, is_constant, unify};
-use super::exactness::holds_ours;
 use super::{floats, texts, times};
 use crate::error::invalid;
 use crate::exact::arithmetic::Operation;
 use crate::exact::function::Exact;
-use crate::exact::{ADDRESS, HASH, NUMERIC, is_hex, is_ours};
+use crate::exact::{ADDRESS, HASH, NUMERIC, is_hex, is_ours, time::INTERVAL};
+use crate::supported::{Form, find, types::check_call};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, internal_err};
 use datafusion::functions::{datetime, math, unicode};
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, TypePlanner};
+use datafusion::functions_nested::expr_fn::array_element;
+use datafusion::logical_expr::planner::{
+    ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawFieldAccessExpr, TypePlanner,
+};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, TypeSignature, Volatility, cast, lit,
+    ColumnarValue, Expr, ExprSchemable, GetFieldAccess, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, TypeSignature, Volatility, cast, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, TimezoneInfo};
 use std::sync::{Arc, LazyLock};
@@ -27,42 +30,25 @@ pub(crate) const NEGATE: &str = "negate";
 /// The function that `AT TIME ZONE` is parsed into.
 pub(crate) const TIMEZONE: &str = "timezone";
 
-/// These could forge a number's bytes, add integers as floats, fill memory that no pool accounts for, or mean
-/// something else in PostgreSQL.
-const WITHHELD: [&str; 14] = [
-    "array_dims",
-    "array_ndims",
-    "array_sum",
-    "array_product",
-    "arrow_cast",
-    "arrow_try_cast",
-    "cast_to_type",
-    "try_cast_to_type",
-    "repeat",
-    "array_repeat",
-    "array_resize",
-    "range",
-    "generate_series",
-    "version",
-];
-/// These pick one of their arguments, so all must have one type.
-const CHOOSERS: [&str; 5] = ["coalesce", "nullif", "nvl", "greatest", "least"];
-/// These hold or move values without reading them, as do those that start with `array_`, but for [`LIST_TO_TEXT`].
-const CONTAINERS: [&str; 8] =
-    ["make_array", "flatten", "struct", "named_struct", "get_field", "nvl2", "cardinality", "empty"];
-const LIST_TO_TEXT: &str = "array_to_string";
-/// These read an address, a hash or bytes as bytes. All others get the hex text.
-const BYTE_READERS: [&str; 7] = ["encode", "md5", "sha224", "sha256", "sha384", "sha512", "digest"];
+/// What an `EXISTS` or `IN (select ...)` in an aggregate is wrapped in, with a number that tells it from the others.
+pub(crate) const NUMBERED: &str = "numbered";
 
-/// DataFusion's scalar functions and ours, each deferred.
+/// These pick one of their arguments, or list them, so all must have one type.
+const CHOOSERS: [&str; 5] = ["coalesce", "nullif", "greatest", "least", "make_array"];
+/// These count an array's items without reading them.
+const COUNTERS: [&str; 2] = ["cardinality", "array_length"];
+/// These read an address, a hash or bytes as bytes. All others get the hex text.
+const BYTE_READERS: [&str; 6] = ["encode", "md5", "sha224", "sha256", "sha384", "sha512"];
+
+/// DataFusion's scalar functions that are supported, and ours, each deferred.
 pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
-    let offered = functions.into_iter().filter(|function| !WITHHELD.contains(&function.name()));
+    let offered = functions.into_iter().filter(|function| find(&[Form::Function], function.name()).is_some());
     let offered = offered.map(|function| match function.name() {
         "ceil" => Arc::new(Arc::unwrap_or_clone(function).with_aliases(["ceiling"])),
         _ => function,
     });
     let ours = [Operation::Div, Operation::Fit, Operation::Remainder, Operation::Sign].map(Deferred::Operation);
-    let all = offered.map(Deferred::Function).chain(ours).chain([Deferred::Negate, Deferred::Zone]);
+    let all = offered.map(Deferred::Function).chain(ours).chain([Deferred::Negate, Deferred::Zone, Deferred::Numbered]);
     all.map(|function| Arc::new(function.into())).collect()
 }
 
@@ -73,13 +59,14 @@ pub(crate) enum Deferred {
     Operation(Operation),
     Negate,
     Zone,
+    Numbered,
 }
 
 impl Deferred {
     fn operation(&self) -> Option<Operation> {
         match self {
             Self::Operation(operation) => Some(*operation),
-            Self::Negate | Self::Zone => None,
+            Self::Negate | Self::Zone | Self::Numbered => None,
             Self::Function(function) => match function.name() {
                 "abs" => Some(Operation::Abs),
                 "round" => Some(Operation::Round),
@@ -87,7 +74,6 @@ impl Deferred {
                 "floor" => Some(Operation::Floor),
                 "ceil" => Some(Operation::Ceil),
                 "power" => Some(Operation::Power),
-                "signum" => Some(Operation::Sign),
                 _ => None,
             },
         }
@@ -97,6 +83,21 @@ impl Deferred {
         !matches!(self, Self::Function(function) if !is_maths(function.name()))
     }
 
+    /// Refuses arguments that the table of supported SQL does not list.
+    pub fn check(&self, args: &[Expr], schema: &dyn ExprSchema) -> Result<()> {
+        let (form, name) = match (self, self.name()) {
+            (Self::Numbered | Self::Operation(Operation::Fit), _) => return Ok(()),
+            (Self::Negate, _) => (Form::Operator, "-"),
+            (Self::Operation(it), _) if let Some(operator) = operator_of(*it) => {
+                (Form::Operator, &*operator.to_string())
+            }
+            (_, "make_array") => (Form::Operator, "ARRAY[...]"),
+            (_, "substr") => (Form::Function, "substring"),
+            (_, name) => (Form::Function, name),
+        };
+        check_call(form, name, args.iter(), schema)
+    }
+
     pub fn resolve(&self, args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
         let call = self.pick(args, schema)?;
         let is_float = self.is_arithmetic() && call.get_type(schema).is_ok_and(|result| result.is_floating());
@@ -104,10 +105,20 @@ impl Deferred {
     }
 
     fn pick(&self, mut args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
+        // Some drivers cast each parameter, also one that names a unit or a format.
+        let listed = find(&[Form::Function], self.name());
+        for (nth, arg) in args.iter_mut().enumerate() {
+            if let Expr::Cast(cast) = arg
+                && listed.is_some_and(|row| row.takes_constant(nth))
+                && cast.field.data_type().is_string()
+                && times::text_of(&cast.expr).is_some()
+            {
+                *arg = std::mem::take(&mut cast.expr);
+            }
+        }
         let mut types = args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
         if self.is_arithmetic() {
-            let keeps_real = !matches!(self, Self::Function(function) if function.name() != "abs");
-            floats::align(&mut args, &mut types, keeps_real);
+            floats::align(&mut args, &mut types);
         }
         let is_exact = |data_type: &DataType| {
             *data_type == NUMERIC || data_type.is_integer() || data_type.is_decimal() || data_type.is_null()
@@ -117,8 +128,12 @@ impl Deferred {
             return apply(operation, args, &types);
         }
         match (self, &args[..]) {
+            (Self::Numbered, [_, _]) => Ok(args.remove(0)),
             (Self::Negate, [_]) if are_exact => {
                 Ok(Exact::Apply(Operation::Subtract).call(vec![lit(0i64), args.remove(0)]))
+            }
+            (Self::Negate, [_]) if matches!(types[0], DataType::Duration(_)) => {
+                Ok(Expr::Negative(times::converted(args.remove(0), &types[0], &INTERVAL)?.into()))
             }
             (Self::Negate, [_]) => Ok(Expr::Negative(Box::new(args.remove(0)))),
             (Self::Function(function), [_]) if function.name() == "octet_length" && is_hex(&types[0]) => {
@@ -132,23 +147,10 @@ impl Deferred {
                 Ok(Exact::RoundFloat.call(args))
             }
             // DataFusion's divides two logarithms, and so puts that of 1000 below 3.
-            (Self::Function(function), [base @ .., _])
-                if function.name() == "log"
-                    && let Some(logarithm) = logarithm_to(base) =>
-            {
-                Self::Function(logarithm).pick(Vec::from_iter(args.pop()), schema)
-            }
-            (Self::Function(function), [_, _]) if function.name() == "log" => {
-                args.iter_mut().try_for_each(|arg| coerce(arg, &DataType::Float64, schema))?;
-                Ok(Exact::Log.call(args))
+            (Self::Function(function), [_]) if function.name() == "log" => {
+                Self::Function(math::log10()).pick(args, schema)
             }
             (Self::Operation(Operation::Sign), [_]) if types[0].is_floating() => Ok(math::signum().call(args)),
-            // It compares as `=` does, and then gives its first argument.
-            (Self::Function(function), [_, _]) if function.name() == "nullif" && floats::is_real_mixed(&types) => {
-                unify(args.iter_mut().collect(), schema)?;
-                let is_real = types[0] == DataType::Float32;
-                Ok(if is_real { cast(function.call(args), DataType::Float32) } else { function.call(args) })
-            }
             (Self::Zone, _) => times::in_zone(&args, &types),
             (Self::Function(function), _) if let Some(call) = times::call(function, &args, &types)? => Ok(call),
             (Self::Function(function), _) => texts::call(function, adapt(function, args, &types, schema)?, schema),
@@ -166,14 +168,6 @@ impl Deferred {
 fn is_maths(name: &str) -> bool {
     static MATHS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(math::functions);
     MATHS.iter().any(|maths| maths.name() == name)
-}
-
-fn logarithm_to(base: &[Expr]) -> Option<Arc<ScalarUDF>> {
-    match base {
-        [] | [Expr::Literal(ScalarValue::Int64(Some(10)), _)] => Some(math::log10()),
-        [Expr::Literal(ScalarValue::Int64(Some(2)), _)] => Some(math::log2()),
-        _ => None,
-    }
 }
 
 fn operator_of(operation: Operation) -> Option<Operator> {
@@ -212,21 +206,20 @@ fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Result<Ex
 /// Converts the arguments that `function` would misread.
 fn adapt(function: &ScalarUDF, mut args: Vec<Expr>, types: &[DataType], schema: &dyn ExprSchema) -> Result<Vec<Expr>> {
     let name = function.name();
-    if CHOOSERS.contains(&name) || name == "make_array" {
+    if CHOOSERS.contains(&name) {
         choose_among(args.iter_mut().collect(), schema)?;
-    } else if name == LIST_TO_TEXT || !(CONTAINERS.contains(&name) || name.starts_with("array_")) {
-        if let Some(nested) = types.iter().find(|data_type| data_type.is_nested() && holds_ours(data_type)) {
-            return invalid!("{name} cannot read a {nested}: cast its items to text first");
-        }
+    } else if !COUNTERS.contains(&name) {
         if name.starts_with("concat") {
             args.iter_mut().zip(types).try_for_each(|(arg, data_type)| floats::as_output(arg, data_type))?;
             args.iter_mut().zip(types).for_each(|(arg, data_type)| times::as_text(arg, data_type));
         }
-        for (arg, data_type) in args.iter_mut().zip(types).filter(|(_, data_type)| is_ours(data_type)) {
-            let wanted = match is_hex(data_type) {
-                true if BYTE_READERS.contains(&name) => DataType::Binary,
-                false if is_maths(name) => DataType::Float64,
-                _ => DataType::Utf8,
+        for (arg, _) in args.iter_mut().zip(types).filter(|(_, data_type)| is_ours(data_type)) {
+            let wanted = if BYTE_READERS.contains(&name) {
+                DataType::Binary
+            } else if is_maths(name) {
+                DataType::Float64
+            } else {
+                DataType::Utf8
             };
             coerce(arg, &wanted, schema)?;
         }
@@ -241,6 +234,7 @@ impl ScalarUDFImpl for Deferred {
             Self::Operation(operation) => operation.name(),
             Self::Negate => NEGATE,
             Self::Zone => TIMEZONE,
+            Self::Numbered => NUMBERED,
         }
     }
 
@@ -277,6 +271,7 @@ impl ScalarUDFImpl for Deferred {
 
     /// The arguments of a table function are evaluated while the statement is still being planned.
     fn simplify(&self, args: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        self.check(&args, context.schema().as_ref())?;
         self.resolve(args, context.schema().as_ref()).map(ExprSimplifyResult::Simplified)
     }
 
@@ -293,6 +288,16 @@ fn defer(function: Deferred, args: Vec<Expr>) -> Expr {
     ScalarUDF::from(function).call(args)
 }
 
+/// The planner needs operands of our types converted at once, after which the types that they had are not known.
+fn check_before_conversion(raw: &RawBinaryExpr, schema: &DFSchema) -> Result<()> {
+    let operands = [&raw.left, &raw.right];
+    let name = if raw.op == BinaryOperator::Spaceship { "IS DISTINCT FROM".into() } else { raw.op.to_string() };
+    match operands.iter().any(|operand| operand.get_type(schema).is_ok_and(|it| is_ours(&it))) {
+        true => check_call(Form::Operator, &name, operands.into_iter(), schema),
+        false => Ok(()),
+    }
+}
+
 impl ExprPlanner for Planner {
     fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::*;
@@ -302,11 +307,11 @@ impl ExprPlanner for Planner {
             Multiply => Operation::Multiply,
             Divide => Operation::Divide,
             Modulo => Operation::Remainder,
-            PGBitwiseShiftLeft => return invalid!("<< would lose bits silently: multiply by a power of 2"),
             And | Or => return Ok(PlannerResult::Original(raw)),
             _ => {
                 // A name that only an enclosing query or a later step can resolve has no type yet.
                 if raw.left.get_type(schema).is_ok() && raw.right.get_type(schema).is_ok() {
+                    check_before_conversion(&raw, schema)?;
                     match raw.op {
                         Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship => {
                             coercion::compare(vec![&mut raw.left, &mut raw.right], schema)?
@@ -336,6 +341,14 @@ impl ExprPlanner for Planner {
     fn plan_array_literal(&self, items: Vec<Expr>, _: &DFSchema) -> Result<PlannerResult<Vec<Expr>>> {
         let make_array = datafusion::functions_nested::make_array::make_array_udf();
         Ok(PlannerResult::Planned(defer(Deferred::Function(make_array), items)))
+    }
+
+    /// DataFusion would make `nth_value` of `(array_agg(x))[n]`, which ignores `DISTINCT`.
+    fn plan_field_access(&self, raw: RawFieldAccessExpr, _: &DFSchema) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        Ok(match raw.field_access {
+            GetFieldAccess::ListIndex { key } => PlannerResult::Planned(array_element(raw.expr, *key)),
+            _ => PlannerResult::Original(raw),
+        })
     }
 
     /// The fraction in `percentile_cont(0.5)` is a float. `string_agg` joins the text of what it is given.
@@ -368,7 +381,7 @@ impl TypePlanner for Planner {
             ast::DataType::Float(ast::ExactNumberInfo::None | ast::ExactNumberInfo::Precision(25..=53)) => {
                 Some(DataType::Float64)
             }
-            ast::DataType::Timestamp(Some(..6), _) => return invalid!("times are not rounded: use date_trunc"),
+            ast::DataType::CharacterVarying(_) => Some(DataType::Utf8View),
             ast::DataType::Timestamp(_, zone) => {
                 let is_zoned = matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
                 Some(DataType::Timestamp(TimeUnit::Microsecond, is_zoned.then(|| "UTC".into())))

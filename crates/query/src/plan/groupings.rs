@@ -1,7 +1,9 @@
 //! What DataFusion lacks in `ROLLUP`, `CUBE` and `GROUPING SETS`. It would take the 1 of `rollup(1)` for a constant.
 
+use super::names::{name_of, normalized};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value};
+use std::collections::{HashMap, HashSet};
 
 /// The text of all keys that are written out for one `GROUP BY`.
 const MAX_COPIED_BYTES: usize = 16 << 10;
@@ -9,6 +11,7 @@ const MAX_COPIED_BYTES: usize = 16 << 10;
 /// Puts results in place of their positions, and lists the sets of a `ROLLUP` that has keys in brackets.
 pub(super) fn spell_out(select: &mut Select) -> Result<(), QueryError> {
     let GroupByExpr::Expressions(groupings, _) = &mut select.group_by else { return Ok(()) };
+    check_twins(groupings, &select.projection)?;
     let mut copied = 0;
     let mut copy = |key: &Expr| {
         copied += key.to_string().len();
@@ -27,6 +30,40 @@ pub(super) fn spell_out(select: &mut Select) -> Result<(), QueryError> {
         {
             let sets = (0..=steps.len()).rev().map(|end| steps[..end].iter().flatten().map(&mut copy).collect());
             *grouping = Expr::GroupingSets(sets.collect::<Result<_, _>>()?);
+        }
+    }
+    Ok(())
+}
+
+/// In `select x as a, x as b ... group by a, rollup (b)` PostgreSQL has two keys, and DataFusion one.
+fn check_twins(groupings: &[Expr], results: &[SelectItem]) -> Result<(), QueryError> {
+    fn sets_of(grouping: &Expr) -> Option<&Vec<Vec<Expr>>> {
+        if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = grouping { Some(sets) } else { None }
+    }
+    let in_sets: Vec<_> = groupings.iter().filter_map(sets_of).flatten().flatten().collect();
+    if in_sets.is_empty() {
+        return Ok(());
+    }
+    let keys = || in_sets.iter().copied().chain(groupings);
+    let (positions, names): (HashSet<_>, HashSet<_>) =
+        (keys().filter_map(position).collect(), keys().filter_map(name_of).collect());
+    let mut seen = HashMap::new();
+    for (result, nth) in results.iter().zip(1..) {
+        let (mut expr, is_named) = match result {
+            SelectItem::ExprWithAlias { expr, alias } => (expr, names.contains(&normalized(alias))),
+            SelectItem::UnnamedExpr(expr) => (expr, false),
+            _ => continue,
+        };
+        while let Expr::Nested(inner) = expr {
+            expr = inner;
+        }
+        let column = name_of(expr).filter(|_| matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_)));
+        let is_key = is_named || positions.contains(&nth);
+        if seen
+            .insert(column.unwrap_or_else(|| expr.to_string().to_lowercase()), is_key)
+            .is_some_and(|was| was || is_key)
+        {
+            return invalid!("{expr} is a result twice, and a key of grouping sets: group by the expression");
         }
     }
     Ok(())

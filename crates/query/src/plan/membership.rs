@@ -4,12 +4,13 @@
 //! operand is not a constant. Elsewhere it tests for a match alone, and would return rows that it must not.
 
 use crate::error::invalid;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::{count, max, min};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, binary_expr, ident, lit, when,
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, binary_expr, cast, ident, lit, when,
 };
 use std::sync::Arc;
 
@@ -54,7 +55,14 @@ pub(super) fn as_result(part: Expr, schema: &DFSchema) -> Result<Expr> {
                 }
                 other => Ok(Transformed::no(other)),
             };
-            let item = Expr::from(subquery.subquery.schema().qualified_field(0)).alias("listed item");
+            // A cast that was left to the comparison would hide the item from the join.
+            let listed = subquery.subquery.schema().qualified_field(0);
+            let item = match listed.1.data_type() {
+                integer if integer.is_integer() => cast(listed.into(), DataType::Int64),
+                text if text.is_string() => cast(listed.into(), DataType::Utf8View),
+                _ => listed.into(),
+            };
+            let item = item.alias("listed item");
             let is_match = ident("listed item").eq(expr.clone().transform_up(from_outside)?.data);
             let matches = LogicalPlanBuilder::from(subquery.subquery.clone()).project([item])?.filter(is_match)?;
             three_valued(has_rows(&subquery, matches)?, negated, *expr, &subquery)

@@ -7,7 +7,7 @@
 //! thing that DataFusion would answer differently from PostgreSQL.
 
 mod budget;
-mod coercion;
+pub(crate) mod coercion;
 mod conditions;
 mod correlated;
 mod ctes;

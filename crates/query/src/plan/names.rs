@@ -5,9 +5,11 @@ use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{self as planned, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-    ObjectName, SelectItem, SetExpr, TableAliasColumnDef, TableFactor,
+    ObjectName, Query, SelectItem, SetExpr, TableAlias, TableAliasColumnDef, TableFactor,
 };
+use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 use std::collections::{HashMap, HashSet};
+use std::sync::LazyLock;
 
 /// Stands between the name that a client sees and the number that makes it unique within the plan.
 const SEPARATOR: char = '\u{1f}';
@@ -63,6 +65,27 @@ pub(super) fn name_function(relation: &mut TableFactor) {
     if let Some(alias) = alias.filter(|alias| alias.columns.is_empty()) {
         alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
     }
+}
+
+pub(super) fn is_function(relation: &TableFactor) -> bool {
+    matches!(relation, TableFactor::Table { args: Some(_), .. } | TableFactor::Function { .. })
+}
+
+/// Puts a table function in a subquery, under a name with this number. DataFusion's plans leave out its arguments, so it
+/// would run only one of two subqueries that differ in nothing else.
+pub(super) fn number_function(relation: &mut TableFactor, nth: usize) {
+    static OUTLINE: LazyLock<Box<Query>> = LazyLock::new(|| {
+        let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql("select * from t");
+        parser.and_then(|mut parser| parser.parse_query()).expect("the constant parses")
+    });
+    let (TableFactor::Table { name, alias, .. } | TableFactor::Function { name, alias, .. }) = relation else { return };
+    let named = |name| TableAlias { explicit: true, name, columns: Vec::new(), at: None };
+    let alias = alias.replace(named(hidden("rows", nth))).or_else(|| Some(named(Ident::new(name.to_string()))));
+    let mut subquery = OUTLINE.clone();
+    if let SetExpr::Select(select) = &mut *subquery.body {
+        select.from[0].relation = relation.clone();
+    }
+    *relation = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
 }
 
 /// The name that an identifier stands for: in lower case, unless it is quoted.

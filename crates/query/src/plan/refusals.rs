@@ -1,21 +1,16 @@
-//! What DataFusion accepts, and then ignores or misreads.
+//! Uses of supported constructs that DataFusion, or its parser, would misread.
 
-use super::names::normalized;
 use crate::error::{QueryError, invalid};
 use crate::memory::values::MAX_CONSTANT_BYTES;
 use datafusion::common::Column;
 use datafusion::logical_expr::{
     self as planned, Distinct, LogicalPlan, Sort, expr::Alias, utils::find_aggregate_exprs,
 };
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Interval, Select,
-    SelectItem, TableFactor, UnaryOperator, Value,
-};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, DateTimeField, Expr, Interval, UnaryOperator, Value};
 use std::collections::HashSet;
 
 pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
     match expr {
-        Expr::SimilarTo { .. } => invalid!("SIMILAR TO is not supported: use LIKE or ~"),
         Expr::UnaryOp { op: UnaryOperator::Minus, expr }
             if matches!(**expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) =>
         {
@@ -30,9 +25,6 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
         Expr::Subquery(query) if query.body.as_select().is_some_and(|select| select.projection.is_empty()) => {
             invalid!("a subquery that stands for a value needs a result")
         }
-        Expr::Function(Function { args: FunctionArguments::List(list), .. }) if list.args.iter().any(is_whole_row) => {
-            invalid!("a function cannot take a table's whole row: name a column")
-        }
         Expr::Interval(Interval { value, leading_field: Some(unit), .. })
             if value.to_string().contains('.') && *unit != DateTimeField::Second =>
         {
@@ -46,35 +38,6 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
                 && text.len() > MAX_CONSTANT_BYTES =>
         {
             Err(QueryError::Limit(format!("a literal may have {MAX_CONSTANT_BYTES} bytes")))
-        }
-        _ => Ok(()),
-    }
-}
-
-/// DataFusion takes `count(t.*)` for `count(*)`, which also counts the rows that an outer join fills with NULL.
-fn is_whole_row(arg: &FunctionArg) -> bool {
-    matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)))
-}
-
-pub(super) fn check_select(select: &Select) -> Result<(), QueryError> {
-    if !select.connect_by.is_empty() {
-        return invalid!("CONNECT BY is not supported: use WITH RECURSIVE");
-    }
-    // The parser takes `ISNULL` after a result for its name.
-    let is_misread = |item: &SelectItem| match item {
-        SelectItem::ExprWithAlias { alias, .. } => alias.quote_style.is_none() && normalized(alias) == "isnull",
-        _ => false,
-    };
-    if select.projection.iter().any(is_misread) { invalid!("ISNULL is not supported: write IS NULL") } else { Ok(()) }
-}
-
-pub(super) fn check_relation(relation: &TableFactor) -> Result<(), QueryError> {
-    match relation {
-        TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
-            invalid!("TABLESAMPLE is not supported: filter with random(), or on a hash")
-        }
-        TableFactor::Table { with_ordinality: true, .. } | TableFactor::Function { with_ordinality: true, .. } => {
-            invalid!("WITH ORDINALITY is not supported: use row_number()")
         }
         _ => Ok(()),
     }

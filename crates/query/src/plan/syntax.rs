@@ -1,12 +1,14 @@
 //! The rewrites that must come before DataFusion reads a statement.
 
 use super::refusals;
+use crate::supported::{Form, find};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Fetch, Interval, LimitClause,
     Query, SetExpr, Statement, TableFactor, TimezoneInfo, TypedString, UnaryOperator, Value, VisitMut, VisitorMut,
+    visit_expressions_mut,
 };
-use std::ops::ControlFlow;
+use std::{collections::HashMap, convert::Infallible, ops::ControlFlow};
 
 /// The value of a `$1` parameter.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,10 +22,11 @@ pub enum Param {
     List(Vec<Param>),
 }
 
-/// Refuses all but queries, fills in `params` if they are given, and keeps every literal exact.
+/// Refuses what is not supported, fills in `params` if they are given, and keeps every literal exact.
 pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
+    crate::supported::syntax::check(statement)?;
     statement
-        .visit(&mut Preparer { params, enclosing: 0 })
+        .visit(&mut Preparer { params, enclosing: 0, numbers: HashMap::new() })
         .break_value()
         .map_or_else(|| super::windows::check_inherited(statement), Err)
 }
@@ -32,6 +35,8 @@ struct Preparer<'a> {
     params: Option<&'a [Param]>,
     /// The open expressions and lateral subqueries. A query within one can name an outer row.
     enclosing: usize,
+    /// For each part that DataFusion would take for another, a number by its text.
+    numbers: HashMap<String, usize>,
 }
 
 fn is_lateral(relation: &TableFactor) -> bool {
@@ -42,20 +47,11 @@ fn flow(result: Result<(), QueryError>) -> ControlFlow<QueryError> {
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
-fn read_only() -> QueryError {
-    QueryError::Forbidden("SQL is read-only here: only queries and EXPLAIN are run".into())
-}
-
 impl VisitorMut for Preparer<'_> {
     type Break = QueryError;
 
-    fn pre_visit_statement(&mut self, statement: &mut Statement) -> ControlFlow<QueryError> {
-        flow(matches!(statement, Statement::Query(_) | Statement::Explain { .. }).then_some(()).ok_or_else(read_only))
-    }
-
     fn pre_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
         super::names::name_columns(&mut select.projection);
-        flow(select.into.is_none().then_some(()).ok_or_else(read_only).and(refusals::check_select(select)))?;
         select.selection.iter_mut().for_each(super::lookups::rows_as_exists);
         flow(super::sorting::name_distinct_keys(select))
     }
@@ -84,7 +80,12 @@ impl VisitorMut for Preparer<'_> {
 
     fn post_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
         self.enclosing -= usize::from(is_lateral(relation));
-        flow(refusals::check_relation(relation).map(|()| super::keys::mark(relation)))
+        if super::names::is_function(relation) {
+            let nth = self.number_of(relation.to_string());
+            super::names::number_function(relation, nth);
+        }
+        super::keys::mark(relation);
+        ControlFlow::Continue(())
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
@@ -108,6 +109,7 @@ impl VisitorMut for Preparer<'_> {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<QueryError> {
         self.enclosing -= 1;
+        self.number_tests(expr);
         let typed = |item: Expr, to: DataType| self.rewrite(cast(item, to));
         flow(super::lists::spell_out(expr, typed))?;
         let written = std::mem::replace(expr, Expr::value(Value::Null));
@@ -116,6 +118,26 @@ impl VisitorMut for Preparer<'_> {
 }
 
 impl Preparer<'_> {
+    fn number_of(&mut self, written: String) -> usize {
+        let next = self.numbers.len();
+        *self.numbers.entry(written).or_insert(next)
+    }
+
+    /// DataFusion finds an aggregate by a name that leaves out its subqueries, so two that differ in one would clash.
+    fn number_tests(&mut self, total: &mut Expr) {
+        let is_total = |name: String| find(&[Form::Aggregate, Form::Window], &name).is_some();
+        if !matches!(total, Expr::Function(_)) || !super::names::name_of(total).is_some_and(is_total) {
+            return;
+        }
+        let ControlFlow::Continue(()) = visit_expressions_mut(total, |test| {
+            if let Expr::InSubquery { .. } | Expr::Exists { .. } = test {
+                let nth = self.number_of(test.to_string()).to_string();
+                *test = super::names::call(super::functions::NUMBERED, vec![test.clone(), number(nth)]);
+            }
+            ControlFlow::<Infallible>::Continue(())
+        });
+    }
+
     fn rewrite(&self, expr: Expr) -> Result<Expr, QueryError> {
         refusals::check_expr(&expr)?;
         Ok(match expr {
@@ -219,20 +241,12 @@ fn literal(param: &Param) -> Expr {
 
 /// The digits and places that a type declares, if it is one of the names of NUMERIC.
 pub(crate) fn exact_number_info(data_type: &DataType) -> Option<&ExactNumberInfo> {
-    use DataType::*;
-    if let Numeric(info) | Decimal(info) | Dec(info) | BigNumeric(info) | BigDecimal(info) = data_type {
-        return Some(info);
-    }
-    None
+    if let DataType::Numeric(info) | DataType::Decimal(info) = data_type { Some(info) } else { None }
 }
 
 /// The functions that fit a value to the size that a type declares, each with its second argument.
 fn fitting(data_type: &DataType) -> Option<Vec<(&'static str, i128)>> {
-    use DataType::{Char, CharVarying, Character, CharacterVarying, Varchar};
-    if let Char(size) | Character(size) | Varchar(size) | CharVarying(size) | CharacterVarying(size) = data_type {
-        if matches!(data_type, Char(None)) {
-            return Some(vec![("left", 1)]);
-        }
+    if let DataType::Varchar(size) | DataType::CharacterVarying(size) = data_type {
         let CharacterLength::IntegerLength { length, .. } = (*size)? else { return None };
         return Some(vec![("left", length.into())]);
     }
@@ -246,7 +260,7 @@ fn fitting(data_type: &DataType) -> Option<Vec<(&'static str, i128)>> {
 
 /// DataFusion has no `FETCH FIRST`.
 fn fetch_as_limit(query: &mut Query) {
-    if let Some(Fetch { with_ties: false, percent: false, quantity }) = &query.fetch {
+    if let Some(Fetch { quantity, .. }) = &query.fetch {
         let none = LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
         if let LimitClause::LimitOffset { limit: limit @ None, .. } = query.limit_clause.get_or_insert(none) {
             *limit = Some(quantity.clone().unwrap_or_else(|| number("1".into())));

@@ -1,34 +1,23 @@
 //! Operations on text: patterns and encodings as PostgreSQL reads them, and limits on the text and lists that may be built.
 
-use super::{lists, times::text_of};
+use super::times::text_of;
 use crate::exact::{function::Exact, regex::Search};
 use crate::{error::invalid, memory::values::Size};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ExprSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, Like, Operator, ScalarUDF, binary_expr, lit};
+use datafusion::functions::core::expr_fn::nullif;
+use datafusion::logical_expr::{Expr, ExprSchemable, Like, Operator, ScalarUDF, binary_expr, cast, lit};
 
 /// These give more than any one of their arguments, so nesting them could fill the memory.
-const GROWERS: [&str; 21] = [
-    "array_append",
-    "array_concat",
-    "array_prepend",
-    "array_replace",
-    "array_replace_all",
-    "array_replace_n",
+const GROWERS: [&str; 9] = [
     "array_to_string",
-    "arrays_zip",
     "concat",
     "concat_ws",
     "encode",
     "make_array",
-    "map",
-    "named_struct",
-    "overlay",
     "regexp_match",
     "regexp_replace",
     "replace",
-    "string_to_array",
-    "struct",
     "translate",
 ];
 
@@ -66,50 +55,42 @@ pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprS
     // A list that is written out is as long as the statement lets it be.
     let is_written = function.name() == "make_array" && args.iter().all(is_cast_literal);
     let call = match (function.name(), &args[..]) {
-        (name, _) if name.starts_with("regexp_") => search(name, &args, &types)?,
+        (name, _) if name.starts_with("regexp_") => search(name, args),
         ("substr", [_, from]) if text_of(from).is_some_and(|text| text.trim().parse::<i64>().is_ok()) => {
             return invalid!(
                 "a quoted number is a position in substr and a pattern in substring: leave out the quotes"
             );
         }
-        ("array_to_string", [_, ..]) if matches!(&types[0], DataType::List(item) if *item.data_type() == DataType::Boolean) =>
-        {
-            return invalid!("array_to_string cannot spell truth values: cast its items to text first");
-        }
+        // An empty list has no dimension.
+        ("array_length", _) => nullif(cast(function.call(args), DataType::Int64), lit(0i64)),
         ("split_part", [_, _, _]) if types[..2].iter().all(DataType::is_string) && types[2].is_integer() => {
             Exact::Part.call(args)
         }
-        ("substr", [_, _]) if types[1].is_string() => search("substring", &args, &types)?,
+        ("substr", [_, _]) if types[1].is_string() => search("substring", args),
         // PostgreSQL pads it, and ends a line after 76 characters.
         ("encode", [bytes, format]) if text_of(format) == Some("base64") => {
             let padded = function.call(vec![bytes.clone(), lit("base64pad")]);
-            Exact::Search(Search::Replace).call(vec![padded, lit("[^=]{76}"), lit("g"), lit("\\&\n")])
+            Exact::Search(Search::Replace).call(vec![padded, lit("[^=]{76}"), lit("\\&\n"), lit("g")])
         }
         ("decode", [digits, format]) if text_of(format) == Some("hex") && types[0].is_string() => {
             Exact::Cast(DataType::Binary).call(vec![binary_expr(lit("0x"), Operator::StringConcat, digits.clone())])
         }
-        _ => lists::call(function, &args)?.unwrap_or_else(|| function.call(args)),
+        _ => function.call(args),
     };
     Ok(if GROWERS.contains(&function.name()) && !is_written { limited(call, Size::Result) } else { call })
 }
 
-/// A function that takes a regular expression, with its arguments in the order of [`Search`].
-fn search(name: &str, args: &[Expr], types: &[DataType]) -> Result<Expr> {
-    let (search, flags_at, others): (_, _, &[usize]) = match (name, args.len()) {
-        ("regexp_like", 2..=3) => (Search::Like, 2, &[]),
-        ("regexp_match", 2..=3) => (Search::Groups, 2, &[]),
-        ("substring", _) => (Search::Substring, 2, &[]),
-        ("regexp_replace", 3..=4) => (Search::Replace, 3, &[2]),
-        ("regexp_count", 2..=4) => (Search::Count, 3, &[2]),
-        ("regexp_instr", 2..=4) => (Search::Position, 4, &[2, 3]),
-        (_, count) => return invalid!("{name} does not take {count} arguments here"),
+/// A function that takes a regular expression.
+fn search(name: &str, mut args: Vec<Expr>) -> Expr {
+    let search = match name {
+        "regexp_like" => Search::Like,
+        "regexp_match" => Search::Groups,
+        "regexp_replace" => Search::Replace,
+        _ => Search::Substring,
     };
-    if [0, 1, flags_at].iter().filter_map(|&nth| types.get(nth)).any(|it| !it.is_string() && !it.is_null()) {
-        return invalid!("{name} takes text, and its pattern and flags as text");
-    }
-    let or = |nth: usize, default: Expr| args.get(nth).cloned().unwrap_or(default);
-    let ordered = [args[0].clone(), args[1].clone(), or(flags_at, lit(""))];
-    Ok(Exact::Search(search).call(ordered.into_iter().chain(others.iter().map(|&nth| or(nth, lit(1i64)))).collect()))
+    // The flags come last, and may be left out.
+    args.resize(if search == Search::Replace { 4 } else { 3 }, lit(""));
+    Exact::Search(search).call(args)
 }
 
 /// Readies the pattern of `~`.

@@ -171,11 +171,16 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
             let time = clock(Clock::Parse(formats::to_read(format)?), args[0].clone());
             cast(time, if name == "to_date" { Date32 } else { instant_type() })
         }
+        ("to_date" | "to_timestamp", [_, _]) => return invalid!("a format must be written as a literal"),
         ("make_date", [_, _, _]) => function.call([&[clock(Clock::Year, args[0].clone())], &args[1..]].concat()),
         // The result has the type of the first.
         ("nullif", [first, _]) if is_span(first) => {
             Exact::Time(Clock::Unless).call(vec![args[0].clone(), as_type(1, &INTERVAL)?])
         }
+        ("nullif", [first, second]) if first.is_string() && is_span(second) => {
+            Exact::Time(Clock::Unless).call(vec![as_type(0, &INTERVAL)?, as_type(1, &INTERVAL)?])
+        }
+        ("date_bin", [_, time, _]) if time.is_string() => return invalid!("date_bin needs the type of its time"),
         ("nullif", [first @ (Date32 | Timestamp(..)), second @ (Date32 | Timestamp(..))]) if first != second => {
             let to = time_type(types);
             cast(function.call(vec![as_type(0, &to)?, as_type(1, &to)?]), first.clone())

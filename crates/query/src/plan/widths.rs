@@ -62,11 +62,12 @@ pub(crate) fn is_int4(expr: &Expr, scope: &Scope) -> bool {
     let of_call = |name: &str, args: &[Expr]| match name {
         "coalesce" | "nullif" | "greatest" | "least" | "min" | "max" | "array_agg" | "make_array" => all(args),
         "gcd" | "lcm" | "bit_and" | "bit_or" | "bit_xor" => all(args),
+        "sorted_array_agg" => all(&args[args.len() - 1..]),
         "mode" | "percentile_disc" | "lag" | "lead" | "first_value" | "last_value" | "nth_value" | "array_element" => {
             args.first().is_some_and(|value| is_int4(value, scope))
         }
         "character_length" | "strpos" | "ascii" | "ntile" | "grouping" => true,
-        "octet_length" | "bit_length" | "cardinality" | "array_length" | "array_position" => true,
+        "octet_length" | "cardinality" | "array_length" => true,
         _ => false,
     };
     match (expr, Exact::of(expr)) {

@@ -1,20 +1,19 @@
-//! Windows, and aggregates that depend on the order of their rows.
+//! Windows that DataFusion would misread.
 
 use super::names::normalized;
 use crate::error::{QueryError, invalid};
+use crate::exact::function::Exact;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr::{AggregateFunctionParams, WindowFunction};
+use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast,
+    Expr, ExprSchemable, LogicalPlan, Window, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast,
 };
 use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Select, WindowSpec, WindowType, visit_expressions_mut};
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, sync::Arc};
 
 /// These give the same for rows in any order.
 const RANKS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
-/// These do not.
-const COLLECTORS: [&str; 5] = ["array_agg", "string_agg", "first_value", "last_value", "nth_value"];
 
 /// Fills in what `OVER (w ORDER BY ...)` takes from `w`, which DataFusion would ignore.
 ///
@@ -63,24 +62,28 @@ pub(super) fn check_inherited(statement: &ast::Statement) -> Result<(), QueryErr
 
 pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()> {
     let (name, args) = (call.fun.name(), &call.params.args);
-    let is_aggregate = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_));
-    let is_sliding = is_aggregate && !call.params.window_frame.start_bound.is_unbounded();
-    let has_floats = || args.iter().any(|arg| arg.get_type(schema).is_ok_and(|it| it.is_floating()));
     let (frame, key) = (&call.params.window_frame, call.params.order_by.first());
     let is_by_date = key.is_some_and(|key| matches!(key.expr.get_type(schema), Ok(DataType::Date32)));
     match name {
         _ if is_by_date && [&frame.start_bound, &frame.end_bound].into_iter().any(has_hours) => {
             invalid!("a RANGE over dates takes whole days: cast them to timestamp")
         }
-        "array_agg" | "string_agg" => invalid!("{name} over a window would copy its rows into every row: use GROUP BY"),
-        "lag" | "lead" if args.get(1).and_then(Expr::as_literal).is_some_and(|offset| offset.is_null()) => {
-            invalid!("the offset of {name} cannot be NULL")
-        }
-        // A large value that has left the frame would have rounded away the small ones beside it.
-        _ if is_sliding && !["count", "min", "max"].contains(&name) && has_floats() => {
-            invalid!("{name} of floats over a sliding frame loses digits: use NUMERIC")
+        "lag" | "lead" | "nth_value" if args.get(1).is_some_and(|count| !is_count(count, name == "nth_value")) => {
+            invalid!("{name} takes a literal number of rows, which nth_value counts from 1")
         }
         _ => Ok(()),
+    }
+}
+
+/// DataFusion takes NULL for 1, and has `nth_value` count back from the end.
+fn is_count(count: &Expr, is_positive: bool) -> bool {
+    match (count, Exact::of(count)) {
+        (Expr::Cast(cast), _) => is_count(&cast.expr, is_positive),
+        (_, Some((Exact::Cast(_), [inner]))) => is_count(inner, is_positive),
+        (Expr::Literal(value, _), _) => {
+            matches!(value.cast_to(&DataType::Int64), Ok(ScalarValue::Int64(Some(rows))) if rows > 0 || !is_positive)
+        }
+        (other, _) => matches!(other, Expr::Placeholder(_)),
     }
 }
 
@@ -102,6 +105,17 @@ pub(super) fn widen_range(call: &mut WindowFunction, schema: &DFSchema) -> Resul
     Ok(())
 }
 
+/// A step's windows must have one order, and [`widen_range`] may have changed that of some.
+pub(super) fn by_order(step: Window) -> Result<LogicalPlan> {
+    let order = |call: &Expr| match call.clone().unalias() {
+        Expr::WindowFunction(call) => call.params.order_by,
+        _ => Vec::new(),
+    };
+    let mut alike = step.window_expr.chunk_by(|one, next| order(one) == order(next));
+    let add = |rows, calls: &[Expr]| Window::try_new(calls.to_vec(), Arc::new(rows)).map(LogicalPlan::Window);
+    alike.try_fold(Arc::unwrap_or_clone(step.input), add)
+}
+
 /// DataFusion would drop them when it adds them to a date.
 fn has_hours(bound: &WindowFrameBound) -> bool {
     use WindowFrameBound::{Following, Preceding};
@@ -109,49 +123,28 @@ fn has_hours(bound: &WindowFrameBound) -> bool {
     matches!(offset, ScalarValue::IntervalMonthDayNano(Some(offset)) if offset.nanoseconds != 0)
 }
 
-/// PostgreSQL hands a sorted subquery's rows on in order. Here only the function's own `ORDER BY` decides it.
+/// PostgreSQL hands a sorted subquery's rows on in order. Here only the window's own `ORDER BY` decides it.
 pub(super) fn check_order_is_stated(step: &LogicalPlan) -> Result<()> {
-    let (calls, mut rows) = match step {
-        LogicalPlan::Aggregate(step) => (&step.aggr_expr, &*step.input),
-        LogicalPlan::Window(step) => (&step.window_expr, &*step.input),
-        _ => return Ok(()),
-    };
-    let takes_input_order = |call: &Expr| match call.clone().unalias() {
-        Expr::AggregateFunction(call) => call.params.order_by.is_empty() && COLLECTORS.contains(&call.func.name()),
-        Expr::WindowFunction(call) => {
-            let frame = &call.params.window_frame;
-            let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
-            let counts_rows = match &call.fun {
-                WindowFunctionDefinition::AggregateUDF(_) => frame.units == WindowFrameUnits::Rows && !is_whole,
-                other => !RANKS.contains(&other.name()),
-            };
-            counts_rows && call.params.order_by.iter().all(|key| key.expr.as_literal().is_some())
-        }
-        _ => false,
+    let LogicalPlan::Window(step) = step else { return Ok(()) };
+    let takes_input_order = |call: &Expr| {
+        let Expr::WindowFunction(call) = call.clone().unalias() else { return false };
+        let frame = &call.params.window_frame;
+        let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+        let counts_rows = match &call.fun {
+            WindowFunctionDefinition::AggregateUDF(_) => frame.units == WindowFrameUnits::Rows && !is_whole,
+            other => !RANKS.contains(&other.name()),
+        };
+        counts_rows && call.params.order_by.iter().all(|key| key.expr.as_literal().is_some())
     };
     use LogicalPlan::{Filter, Limit, Projection, Sort, SubqueryAlias, Window};
+    let mut rows = &*step.input;
     while let (Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) | Window(_), [input]) =
         (rows, &rows.inputs()[..])
     {
         rows = input;
     }
-    let is_sorted = matches!(rows, Sort(_));
-    if is_sorted && calls.iter().any(takes_input_order) {
-        return invalid!("a subquery's order does not reach an aggregate or window: give it its own ORDER BY");
-    }
-    // To share a sort, DataFusion may turn an aggregate round, which one with DISTINCT then forgets.
-    let ordered: Vec<_> = calls.iter().filter_map(aggregate_of).filter(|call| !call.order_by.is_empty()).collect();
-    let has_other_order = is_sorted || ordered.iter().any(|call| call.order_by != ordered[0].order_by);
-    if has_other_order && ordered.iter().any(|call| call.distinct) {
-        return invalid!("an aggregate with DISTINCT and ORDER BY cannot stand beside another order: use a subquery");
+    if matches!(rows, Sort(_)) && step.window_expr.iter().any(takes_input_order) {
+        return invalid!("a subquery's order does not reach a window: give it its own ORDER BY");
     }
     Ok(())
-}
-
-fn aggregate_of(call: &Expr) -> Option<&AggregateFunctionParams> {
-    match call {
-        Expr::Alias(alias) => aggregate_of(&alias.expr),
-        Expr::AggregateFunction(call) => Some(&call.params),
-        _ => None,
-    }
 }

@@ -12,7 +12,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, WindowFrameBound, cast, expr_rewriter::NamePreserver,
+    Cast, Expr, ExprSchemable, LogicalPlan, Operator, WindowFrameBound, cast, expr_rewriter::NamePreserver,
     utils::merge_schema,
 };
 
@@ -78,16 +78,14 @@ fn localized(expr: &Expr, zone: &str, schema: &DFSchema) -> Result<Option<Expr>>
             clock(Clock::TextIn(zone.into()), time.clone())
         }
         (_, Some(_)) => return Ok(None),
-        (Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }), _) => {
-            match (&expr.get_type(schema)?, field.data_type()) {
-                (from, to) if has_zone(from) == has_zone(to) => return Ok(None),
-                (DataType::Null | Int64, _) | (_, Int64) => return Ok(None),
-                (List(item), _) if item.data_type().is_null() => return Ok(None),
-                (Date32 | Timestamp(_, None), Timestamp(..)) => clock(Clock::FromWall(zone.into()), (**expr).clone()),
-                (Timestamp(..), to) if to.is_temporal() => cast(wall(expr, zone), to.clone()),
-                (from, to) => return refused(format_args!("a cast from {from} to {to}")),
-            }
-        }
+        (Expr::Cast(Cast { expr, field }), _) => match (&expr.get_type(schema)?, field.data_type()) {
+            (from, to) if has_zone(from) == has_zone(to) => return Ok(None),
+            (DataType::Null | Int64, _) | (_, Int64) => return Ok(None),
+            (List(item), _) if item.data_type().is_null() => return Ok(None),
+            (Date32 | Timestamp(_, None), Timestamp(..)) => clock(Clock::FromWall(zone.into()), (**expr).clone()),
+            (Timestamp(..), to) if to.is_temporal() => cast(wall(expr, zone), to.clone()),
+            (from, to) => return refused(format_args!("a cast from {from} to {to}")),
+        },
         (Expr::BinaryExpr(binary), _) if matches!(binary.op, Operator::Plus | Operator::Minus) => {
             let mut operands = [&*binary.left, &*binary.right];
             operands.sort_by_key(|operand| !is_instant(operand));

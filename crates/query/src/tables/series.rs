@@ -1,4 +1,4 @@
-//! `generate_series` and `range`, with their ends kept where the check of limits can find them.
+//! `generate_series`, with its ends kept where the check of limits can find them.
 
 use crate::error::invalid;
 use crate::exact::time::{INTERVAL, WALL_TIME, added, instant_type};
@@ -42,11 +42,7 @@ impl TableFunctionImpl for SeriesFunction {
         };
         written.truncate(2);
         let data_type = rows.schema().field(0).data_type().clone();
-        let mut ends: Vec<Expr> = written.into_iter().map(|end| cast(end, data_type.clone())).collect();
-        // A range stops short of its last end.
-        if let Some(last) = ends.last_mut().filter(|_| self.0.name() == "range") {
-            *last = cast(cast(last.clone(), DataType::Int64) - lit(1i64), data_type);
-        }
+        let ends: Vec<Expr> = written.into_iter().map(|end| cast(end, data_type.clone())).collect();
         Ok(Arc::new(Series { rows, ends }))
     }
 }

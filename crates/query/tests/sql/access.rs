@@ -116,7 +116,7 @@ async fn deep_nesting_is_refused_or_answered_at_once() {
     let refused = [
         select("(X)", 5000, "1"),
         select("interval X", 9000, "1"),
-        select("interval day X", 200, "1"),
+        select("interval X day", 200, "1"),
         select("cast(X)", 40, "1"),
         select("position(X)", 40, "'a'"),
         format!("select null::{}", nested("X[]", 9000, "int")),

@@ -71,8 +71,10 @@ async fn random_queries_get_the_answers_that_postgres_gives() {
     let answered = questions.iter().zip(postgres_answers(&questions)).filter_map(|(sql, rows)| Some((sql, rows?)));
     let runs = answered.flat_map(|(sql, rows)| clusters.iter().map(move |cluster| (cluster, sql, rows.clone())));
     let run = async |(cluster, sql, mut theirs): (_, &String, Vec<String>)| {
+        // These are the rows up to W, with no check of limits past it.
+        let ask = query::Ask { provisional: true, ..at(W) };
         let mut ours =
-            our_answer(cluster, sql).await.inspect_err(|error| println!("refused: {error:?}\n  {sql}")).ok()?;
+            our_answer(cluster, sql, ask).await.inspect_err(|error| println!("refused: {error:?}\n  {sql}")).ok()?;
         if !sql.ends_with(ORDERED) {
             ours.sort();
             theirs.sort();

@@ -14,7 +14,6 @@ async fn addresses_and_hashes_read_as_hex_everywhere() {
     let cases = [
         matching(format!("sender = '{upper}'")),
         matching(format!("'{upper}' = sender and recipient <> '{upper}'")),
-        matching(format!("sender = {upper}")),
         matching(format!("sender in ('{upper}', '{BOB}', '{EDGE}', '{EDGE}', null)")),
         matching(format!("sender = '{upper}' or recipient = '{upper}'")),
         matching(format!("sender = '{upper}' or recipient = '{EDGE}' or token = '{BOB}'")),
@@ -50,6 +49,7 @@ async fn addresses_and_hashes_read_as_hex_everywhere() {
         refused(format!("sender = '{}'", &ALICE[2..])),
         refused(format!("sender in ('{ALICE}', '{}g')", &ALICE[..41])),
         refused(format!("tx_hash = '{ALICE}'")),
+        refused(format!("sender = {upper}")),
         refused("sender = 0".into()),
         refused("sender = amount".into()),
     ];

@@ -84,8 +84,6 @@ async fn arithmetic_is_exact_or_fails() {
         ("select row_number() over () - 2 from m", "-1"),
         ("select sum(block) / 2, count(*) / 2, sum(block) - 1 from m", "19.5 1 38"),
         ("select count(*) from generate_series(1, 2 * 3)", "6"),
-        ("select x # x, x # (x # 1) from (select nullif(block, block) x from m)", "null null"),
-        ("select 1 << 70", "!lose bits"),
         ("select 7 / 2, -7 / 2, 7.0 / 2, -7.5 % 2, 0.1 + 0.2, 1 / 1024.0", "3 -3 3.5 -1.5 0.3 0.0009765625"),
         (
             "select round(2 / 3.0, 4), round(-2.5), floor(-0.1), ceil(0.1), trunc(-1.99, 1), round(1250, -2), sign(-0.1)",
@@ -94,11 +92,10 @@ async fn arithmetic_is_exact_or_fails() {
         ("select power(2, 256) - 1, power(2, -2), '5' + 1, amount + '1' - 1 from m", "MAX 0.25 6 MAX"),
         ("select power(10, 100000)", "!exponent"),
         ("select amount * 1.5::float from m", "!rounded to a float"),
-        ("select sqrt(amount) from m", "!rounded to a float"),
-        ("select corr(amount, block) from m", "!NUMERIC"),
+        ("select sqrt(amount) from m", "!not supported for"),
         ("select amount & 1 from m", "!invalid"),
         (
-            "select 2::float * 1.5, sqrt(6.25), percentile_cont(0.5) within group (order by block) from m",
+            "select 2::float * 1.5, sqrt(6.25::float), percentile_cont(0.5) within group (order by block) from m",
             "3.0 2.5 13.0",
         ),
         (
@@ -122,10 +119,7 @@ async fn numbers_meet_other_types_without_loss() {
             "MAX MAX 78 true",
         ),
         ("select amount::bigint from m", "!64 bits"),
-        (
-            "select try_cast(amount as bigint), try_cast('x' as numeric), 2.5::int, 1.005::numeric(9, 2) from m",
-            "null null 3 1.01",
-        ),
+        ("select 2.5::int, 1.005::numeric(9, 2) from m", "3 1.01"),
         ("select amount::double precision from m", "1.157920892373162e+77"),
         ("select count(*) from e where amount = '12x'", "!not a number"),
         ("select count(*) from e where amount in (0, MAX, '18446744073709551616', null)", "5"),
@@ -169,7 +163,7 @@ async fn numbers_meet_other_types_without_loss() {
             "select count(*) from (select case when block = 0 then 0 else amount end x from e) a where exists (select 1 from blocks where block = a.x)",
             "1",
         ),
-        ("select array_to_string(array_agg(amount), ',') from m", "!cast its items"),
+        ("select array_to_string(array_agg(distinct amount), ',') from m", "!not supported for"),
         ("select 1 union all values (3), (4.5) order by 1 desc offset 0 fetch first row only", "4.5"),
         ("select count(*) from (select amount from m except all select MAX) t", "2"),
         ("select x / 2 from (select 1 x except select sum(3::bigint) from m) t", "0.5"),
@@ -177,8 +171,10 @@ async fn numbers_meet_other_types_without_loss() {
         ("select sum(x) from (values (0.1::float), (0.7)) v(x)", "0.7999999999999999"),
         ("select 0 intersect select amount from e", "0"),
         ("select sum(x) from (values (1), (MAX), (-1.0)) v(x)", "MAX"),
-        ("select array_agg(amount), string_agg(amount, '+') from m where block = 12", r#"["MAX"] MAX"#),
-        ("select array_agg(amount)::text from m", "!cast it first"),
+        (
+            "select array_agg(distinct amount), string_agg(distinct amount, '+') from m where block = 12",
+            r#"["MAX"] MAX"#,
+        ),
         ("select arrow_cast('x', 'LargeBinary')", "!arrow_cast"),
         (
             "select data::numeric from events where contract = '0x00000000000000000000000000000000000ed6ee' and block = 12",
@@ -203,35 +199,15 @@ async fn json_has_counts_as_numbers_and_amounts_as_strings() {
 async fn floats_are_converted_and_spelt_as_in_postgres() {
     let cases = over_edges(&[
         ("select floor((1.15::float * 100)::numeric), round((0.285::float * 100)::numeric)", "115 29"),
+        ("select (block / 36::float)::numeric from m order by block", "0.333333333333333"),
         (
-            "select (block / 36::float)::numeric, 1234567.89::real::numeric from m order by block",
-            "0.333333333333333 1234570",
-        ),
-        (
-            "select block::float::text, block::real || '%', concat(block * 1e14::float, block > 0) from m order by block",
+            "select block::float::text, block::float || '%', concat(block * 1e14::float, block > 0) from m order by block",
             "12 12% 1.2e+15t",
         ),
-        (
-            "select 0.00001::float::text, 1234567::real::text, 0.1::real::text, '-inf'::float::text",
-            "1e-05 1.234567e+06 0.1 -Infinity",
-        ),
-        ("select 16777217 - 16777216::real, 16777217 = 16777216::real, 16777217::float(40)", "1.0 false 16777217.0"),
-        (
-            "select 0.1::real = 0.1, 0.1::real = '0.1', 0.1::real in (0.1, 2), nullif(0.1::real, 0.1)",
-            "false true true 0.1",
-        ),
-        (
-            "select 0.1::real * 1, 0.1::real * 1::real, coalesce(0.1::real, 0.5), sqrt(2::real)",
-            "0.10000000149011612 0.1 0.1 1.4142135623730951",
-        ),
-        ("select amount::real from m", "!out of range"),
-        ("select 1e-300::float::real", "!out of range"),
+        ("select 0.00001::float::text, 0.1::float::text, '-inf'::float::text", "1e-05 0.1 -Infinity"),
         ("select '1e400'::float", "!out of range"),
-        ("select (block + 1 || 'e-50')::real from m", "!out of range"),
-        ("select '-NaN'::float > 1, '0e400'::float = 0, '-0'::float = 0, 'infinity'::real > 1", "true true true true"),
-        ("select floor(log(3, 243)), floor(log(10.0, 1000)), log(block, 1728) from m order by block", "5.0 3.0 3.0"),
+        ("select '-NaN'::float > 1, '0e400'::float = 0, '-0'::float = 0, 'infinity'::float > 1", "true true true true"),
         ("select min(coalesce(nullif(block, block)::float, 'Infinity')) from m group by token", "!no float can hold"),
-        ("select log(1, 5)", "!division by zero"),
         ("select lag(block, 1, 0.5::float) over (order by block) from m order by block", "0.5"),
         ("select 100::float union select '7' order by 1", "7.0"),
         (
@@ -418,7 +394,11 @@ async fn sums_and_parts_of_times_have_the_types_of_postgres() {
     for cluster in [Cluster::new().await, Cluster::wide().await] {
         for ((value, is_number), theirs) in TYPED.into_iter().zip(answers.chunks(2)) {
             let json = cluster.ask(&of(value), Default::default()).await.unwrap_or_default();
-            let ours = (our_answer(&cluster, &of(value)).await, &json["types"][0], json["rows"][0][0].is_number());
+            let ours = (
+                our_answer(&cluster, &of(value), Default::default()).await,
+                &json["types"][0],
+                json["rows"][0][0].is_number(),
+            );
             if (ours.0.as_ref().ok(), ours.1, ours.2) != (Some(&theirs[0]), &json!(theirs[1][0]), is_number) {
                 wrong.push(format!("{value}: {ours:?}, and in PostgreSQL {theirs:?}"));
             }

@@ -61,23 +61,29 @@ fn load() -> String {
     [SCHEMA, &copy("blocks", &headers), &copy("events", &events), &copy("funds", &funds), DECODE].concat()
 }
 
+/// What a script prints.
+pub fn psql(script: &str) -> String {
+    let url = std::env::var("LEDGERPROOF_TEST_POSTGRES").expect("LEDGERPROOF_TEST_POSTGRES names a server");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, script).unwrap();
+    let flags = ["-XqAt", "--pset=null=null", "--set=ON_ERROR_STOP=1", "--file"];
+    let output = std::process::Command::new("psql").args(flags).arg(file.path()).arg(url).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
 /// Each question's rows, or `None` if PostgreSQL refuses it.
 pub fn postgres_answers(questions: &[String]) -> Vec<Option<Vec<String>>> {
-    let url = std::env::var("LEDGERPROOF_TEST_POSTGRES").expect("LEDGERPROOF_TEST_POSTGRES names a server");
-    let script = tempfile::NamedTempFile::new().unwrap();
     let asking: String = questions.iter().map(|sql| format!("{sql};\n\\echo :ERROR END\n")).collect();
-    std::fs::write(&script, load() + "\\unset ON_ERROR_STOP\n" + &asking).unwrap();
-    let flags = ["-XqAt", "--pset=null=null", "--set=ON_ERROR_STOP=1", "--file"];
-    let output = std::process::Command::new("psql").args(flags).arg(script.path()).arg(url).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let output = psql(&(load() + "\\unset ON_ERROR_STOP\n" + &asking));
     let rows = |answer: &str| Some(answer.strip_suffix("false")?.lines().map(line).collect());
-    let answers: Vec<_> = String::from_utf8(output.stdout).unwrap().split_terminator(" END\n").map(rows).collect();
+    let answers: Vec<_> = output.split_terminator(" END\n").map(rows).collect();
     assert_eq!(answers.len(), questions.len());
     answers
 }
 
-pub async fn our_answer(cluster: &Cluster, sql: &str) -> Result<Vec<String>, query::QueryError> {
-    let answer = cluster.ask(sql, Default::default()).await?;
+pub async fn our_answer(cluster: &Cluster, sql: &str, ask: query::Ask) -> Result<Vec<String>, query::QueryError> {
+    let answer = cluster.ask(sql, ask).await?;
     Ok(answer["rows"].as_array().unwrap().iter().map(|row| line(&joined(row.as_array().unwrap(), "|"))).collect())
 }
 
@@ -128,7 +134,8 @@ async fn audit_questions_get_the_answers_that_postgres_gives() {
     let mut wrong = Vec::new();
     for (sql, theirs) in questions.iter().zip(answers) {
         for cluster in &clusters {
-            let ours = our_answer(cluster, sql).await.unwrap_or_else(|error| vec![error.to_string()]);
+            let ours =
+                our_answer(cluster, sql, Default::default()).await.unwrap_or_else(|error| vec![error.to_string()]);
             wrong.extend(difference(sql, &ours, &theirs));
         }
     }

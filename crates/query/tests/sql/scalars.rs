@@ -51,7 +51,7 @@ async fn times_are_written_and_read_by_postgres_patterns() {
         ("to_char(«date '2025-08-03'», '')", "!no pattern"),
         ("to_char(«date '2025-08-03'», 'mon')", "!no pattern"),
         (r#"to_char(«date '2025-08-03'», 'YYYY "%d"')"#, "!no pattern"),
-        (r#"to_char(«date '2025-08-03'», '%Y "%d"')"#, r#"2025 "03""#),
+        ("to_char(«date '2025-03-01'», 'YYYY%m')", "!no pattern"),
         (
             "to_date(«'03/04/2025'», 'DD/MM/YYYY'), to_date(«'Mar 2025'», 'Mon YYYY'), to_date(«null::text», 'YYYY')",
             "2025-04-03 2025-03-01 null",
@@ -115,8 +115,8 @@ async fn regular_expressions_match_as_in_postgres() {
         (r"«'a b'» ~ '\ba\b'", r"!edge is \y"),
         ("«'a b'» ~ '[[:<:]]a'", "!cannot have"),
         ("substr(«'ab2'», '2')", "!quoted number"),
-        ("regexp_like(«'a'», 'a', 'm')", "!flag m"),
-        ("regexp_like(«'A'», 'a', 'i'), regexp_like(«'a'», 'a', «null::text»)", "true null"),
+        ("regexp_like(«'a'», 'a', 'm')", "!not supported for"),
+        ("regexp_like(«'A'», 'a', 'i')", "true"),
         (r"regexp_match(«'fund-12'», «'fund|fund-\d+'»), regexp_match(«'b'», '(a)?(b)')", r#"["fund-12"] [null,"b"]"#),
         (r"regexp_replace(«E'a\nb'», 'a.b', 'x'), regexp_replace(«'baac'», 'a*', '-', 'g')", "x -b--c-"),
         (
@@ -124,7 +124,6 @@ async fn regular_expressions_match_as_in_postgres() {
             r"$1a0\1\0ab ..",
         ),
         (r"regexp_replace(«'ab123'», '.*?(\d+)', '\1')", "!no greedy repeat"),
-        ("regexp_count(«'aaa'», '^a', 2), regexp_count(«'baac'», 'a*'), regexp_instr(«'ébcb'», 'b', 1, «2»)", "0 4 4"),
         (r"substring(«'fund-12'» from '\d+'), substring(«'a1b2'» from 'b(.)'), substring(«'a'» from 'x')", "12 2 null"),
     ])
     .await;
@@ -141,7 +140,7 @@ async fn bytes_are_hashed_and_encoded_as_in_postgres() {
             r"left(encode(sha256('\x00'), 'hex'), 8), encode(«'\x01'::bytea», 'base64'), decode(«'01FF'», 'hex')",
             "6e340b9c AQ== 0x01ff",
         ),
-        (r"strpos(encode(sha512(«'\x00'::bytea»), 'base64'), E'\n'), «'abc'»::char", "77 a"),
+        (r"strpos(encode(sha512(«'\x00'::bytea»), 'base64'), E'\n')", "77"),
     ])
     .await;
 }
@@ -149,17 +148,15 @@ async fn bytes_are_hashed_and_encoded_as_in_postgres() {
 #[tokio::test]
 async fn lists_follow_postgres() {
     expect(&[
-        ("array_remove(«array[1, 2, 1]», «1»), array_remove(«array[1, null]», «null::bigint»)", "[2] [1]"),
-        ("array_remove(array_remove(«array['a', null, '']», null), ''), array_replace(«array[1, 2, 1]», 1, 9)", r#"["a"] [9,2,9]"#),
-        ("array_length(array_remove(«array[1]», 1), 1), «array[1, null]» @> «array[null::bigint]»", "null false"),
+        ("array_length((«array[1]»)[2:1], 1)", "null"),
         (r#"«'b c'» = any('{a,"b c"}'::text[]), «2» = any('{1,2}'), «2» <> all('{1,NULL}'), cardinality('{}'::int[])"#, "true true null 0"),
-        ("array['2025-01-01 01:00+02']::date[], (array['1']::interval[])[1]::text", r#"["2025-01-01"] 00:00:01"#),
-        ("«array['a']» || '{b,c}'", "!for a list"),
-        ("«array[1]» || null", "!for a list"),
+        ("array['2025-01-01 01:00+02']::date[]", r#"["2025-01-01"]"#),
+        ("«array['a']» || '{b,c}'", "!|| of arrays"),
+        ("«array[1]» || null", "!|| of arrays"),
         ("«array[1, 2]»::text", "!cast its items"),
-        ("concat(«array[1, 2]», 'a')", "!cast its items"),
+        ("concat(«array[1, 2]», 'a')", "!not supported for"),
         ("«array[1.5::float8]»::int[]", "!cast its items"),
-        ("array_to_string(«array[true]», ',')", "!cast its items"),
+        ("array_to_string(«array[true]», ',')", "!not supported for"),
         ("array_dims(«array[1, 2]»)", "!invalid"),
     ])
     .await;
@@ -201,11 +198,8 @@ async fn odd_operands_give_postgres_answer_or_none() {
         ("«'aa'» ~ '^a{ 2}$'", "!cannot have"),
         (r"sha256('\141')", "!hex digits"),
         ("row(«1», 2)", "!a result cannot hold a row"),
-        ("array_agg((«1», 2))", "!a result cannot hold a row"),
         ("count(distinct («1», 2))", "1"),
-        ("unnest(array[array[«1», 2], array[3, 4]])", "!array of arrays"),
-        ("unnest(flatten(array[array[«1.5»], array[3.5]]))", "1.5"),
-        ("struct(«1», 2)", r#"{"c0":1,"c1":2}"#),
+        ("unnest(array[array[«1», 2], array[3, 4]])", "!not supported for"),
         ("to_timestamp(«'2025-01-02 03'», '%Y-%m-%d %H')", "!no pattern"),
         ("(select from blocks)", "!needs a result"),
     ])

@@ -3,7 +3,7 @@
 use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, time::Clock};
 use crate::plan::times::{text_of, unit_of};
 use datafusion::arrow::datatypes::DataType;
-use datafusion::logical_expr::{Cast, Expr, Operator, TryCast, lit};
+use datafusion::logical_expr::{Cast, Expr, Operator, lit};
 
 /// Aggregates that give values of their first argument. A correlated lookup is planned as one of the last two.
 pub(super) const PICKERS: [&str; 8] =
@@ -61,7 +61,7 @@ pub(super) fn of(call: &Expr, nth: usize, from: &DataType) -> Form {
             Clock::Read(to) => of_cast(from, &to.data_type()),
             _ => Other,
         },
-        (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), _) => of_cast(from, field.data_type()),
+        (Expr::Cast(Cast { field, .. }), _) => of_cast(from, field.data_type()),
         (Expr::BinaryExpr(binary), _) => match binary.op {
             Operator::Plus | Operator::Minus | Operator::Multiply => Ordered,
             Operator::Divide => ordered_if(nth == 0),

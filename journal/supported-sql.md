@@ -1,0 +1,63 @@
+# Supported SQL: one table, and everything else refused
+
+## The problem
+
+SQL promised PostgreSQL's answer or a refusal, but accepted whatever was not on a list of known faults: all but 14 of
+DataFusion's scalar functions, nearly all of its aggregates, and any clause that it could plan. So each round of probes
+found more. Of 25,855 public queries, 52 got a silently different answer. `regr_count(distinct ...)` was certified as
+162,020 for 2,941, and `string_agg(distinct ...)` gave four results in four runs at one block.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Go on mending what probes find | It had doubled `plan/` in one release, and the rate of findings had not fallen |
+| A list of names | Not enough: `exp(100::numeric)`, `count(distinct x) over ()` and `to_date(x, 'YY' \|\| 'YY')` have good names |
+| **A table of names, argument types and modifiers** | Chosen. It is finite, so it can be compared in full |
+| A binder of our own, with DataFusion only to optimise and run | Not built. It would also end the patches for names and types, and could start from this table |
+
+The table is checked in two places. Names and clauses are judged on the syntax tree before any rewrite, so internal
+functions such as `negate` cannot be called, and the catalogue's functions, which are expanded earlier, need no second
+list. Types are judged while a plan is made exact, from the leaves up. DataFusion's planner guesses types, so it cannot
+judge them. The exception is an operator on a number, an address or a hash, whose operands the planner converts at once.
+
+## What the generated comparisons found
+
+Each name is tried with each kind of each argument: as constants, as columns, and in a scan on other nodes. A refusal
+passes, but a signature, kind or modifier with no compared answer fails. That rule found as much as the comparing did.
+It showed rows that claimed more than worked: `character varying`, `decode(..., 'base64')`, a column as `lag`'s default.
+
+| Found | Done |
+|---|---|
+| Two subqueries that differ only in a table function's arguments ran as one: `(select count(*) from generate_series(1, 5))` gave the count of `generate_series(3, 1)` beside it. A plan holds no arguments, and `holdings` is planned the same way | Each call gets a numbered alias |
+| `(array_agg(distinct x))[2]` is planned as `nth_value`, of which the table has no aggregate | Planned as a subscript |
+| `nth_value(x, -1)` counted from the end, and `lag(x, null::int)` was `lag(x, 1)` | Refused |
+| `nullif('1 day', interval '24 hours')` compared text | Mended |
+| `date_bin` of a quoted time lost its zone; `percentile_cont` of an infinity was NaN | Refused |
+| A `RANGE` with an offset, beside another window of the same order, broke an assertion of DataFusion's | They become two steps |
+
+## One answer in every run
+
+`string_agg` and `array_agg` now need `ORDER BY` or `DISTINCT`. Sorting by the value when there is neither would have
+been repeatable too, but silently unlike PostgreSQL, which gives a `VALUES` list in its order.
+
+The first attempt added the value as a last sort key of DataFusion's functions. Those sort their whole input, so
+`string_agg(distinct a), string_agg(distinct b)` failed with conflicting orders. `exact/collecting.rs` sorts within each
+group instead, which also ended the refusal of `DISTINCT` beside another order.
+
+`corr`, `covar_*` and `regr_*` add floats in the order of arrival, so they went. `now()` and `current_date` stayed,
+though they are not repeatable: BI tools write every relative period with them, and giving them the bound's time would
+differ from PostgreSQL silently. `LIMIT`, `DISTINCT ON` and windows over ties are as open as SQL leaves them, since
+breaking ties would sort by every column.
+
+## Wrong guesses
+
+- **That halving a refused batch would find its bad values cheaply.** Some calls refuse nearly all of their values, such
+  as text that is not hex beside an address. The first run made over 20,000 refused queries, and was stopped after 9
+  CPU-minutes. Now such text is hex, and refused values are found once, as constants.
+- **That scalar functions would take the time.** `count` took 28 CPU-seconds and `=` took 5, on a busy machine. So only
+  the first call of each aggregate has every use from every source.
+- **That the syntax tree holds all that was written.** The parser drops the precision of `interval(0) '1.6'`, so that is
+  refused among the tokens.
+- **That the code would shrink.** The table and its two checks are longer than what served only the dropped features.
+  Most of `plan/` mends names, joins and subqueries, which all stay. Only a binder would remove it.
