@@ -27,14 +27,24 @@ Each name is tried with each kind of each argument: as constants, as columns, an
 passes, but a signature, kind or modifier with no compared answer fails. That rule found as much as the comparing did.
 It showed rows that claimed more than worked: `character varying`, `decode(..., 'base64')`, a column as `lag`'s default.
 
+A run compares about 101,000 values, and took 3 to 4 CPU-minutes on a busy machine.
+
 | Found | Done |
 |---|---|
-| Two subqueries that differ only in a table function's arguments ran as one: `(select count(*) from generate_series(1, 5))` gave the count of `generate_series(3, 1)` beside it. A plan holds no arguments, and `holdings` is planned the same way | Each call gets a numbered alias |
+| Two subqueries that differ only in a table function's arguments ran as one: `(select count(*) from generate_series(1, 5))` gave the count of `generate_series(3, 1)` beside it. A plan holds no arguments. In 0.2.0, counts of two funds' `holdings` gave 0 and 0 for 0 and 14 | Each call gets a numbered alias |
 | `(array_agg(distinct x))[2]` is planned as `nth_value`, of which the table has no aggregate | Planned as a subscript |
 | `nth_value(x, -1)` counted from the end, and `lag(x, null::int)` was `lag(x, 1)` | Refused |
 | `nullif('1 day', interval '24 hours')` compared text | Mended |
 | `date_bin` of a quoted time lost its zone; `percentile_cont` of an infinity was NaN | Refused |
 | A `RANGE` with an offset, beside another window of the same order, broke an assertion of DataFusion's | They become two steps |
+
+## What stayed
+
+The TPC-H and TPC-DS queries ran on 12 made-up rows a table, before and after. The same 104 of 125 statements ran, with all 22 of
+TPC-H's. Only 36 gave rows, so this shows what is accepted more than what is answered. One answer changed, in a quotient's last digit.
+
+The real clients' tests found two things that the catalogue needs. Its look-ups took `max` of a truth value, and now take `mode`.
+JDBC asks for `string_agg` with no order, which a statement that reads only the catalogue is now given.
 
 ## One answer in every run
 
@@ -59,5 +69,5 @@ breaking ties would sort by every column.
   the first call of each aggregate has every use from every source.
 - **That the syntax tree holds all that was written.** The parser drops the precision of `interval(0) '1.6'`, so that is
   refused among the tokens.
-- **That the code would shrink.** The table and its two checks are longer than what served only the dropped features.
+- **That the code would shrink.** The table and its two checks have 1,000 lines, and `crates/query/src` grew by as many.
   Most of `plan/` mends names, joins and subqueries, which all stay. Only a binder would remove it.
