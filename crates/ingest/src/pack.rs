@@ -137,7 +137,7 @@ impl Ingest {
                 if let Ok(whole) = ingest.pack(&run.blocks, &run.checkpoints, &[]) {
                     packed.push(whole);
                 } else if !reports::has_room(&ingest.ledger.view().log, run.span().start) {
-                    gaps.push(reports::unknown(run.span(), reports::UNEXAMINED));
+                    gaps.push(reports::unknown(run.span(), ledger::GapReason::Unexamined));
                 } else {
                     for blocks in run.blocks.chunks(unit as usize) {
                         match ingest.pack(blocks, &run.checkpoints, &[]) {

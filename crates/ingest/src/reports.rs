@@ -13,9 +13,6 @@ pub(crate) const PER_COMMIT: usize = 1024;
 /// Reports that the ledger may hold before faults above them are no longer examined. About 2 MB on every node.
 const IN_LEDGER: usize = 20_000;
 
-/// Why blocks are reported as one span when the ledger [has no room](has_room) for more.
-pub(crate) const UNEXAMINED: GapReason = GapReason::Unexamined;
-
 /// A block as its child, a checkpoint or an endpoint's head names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Named {

@@ -63,7 +63,8 @@ impl Run {
     }
 }
 
-fn lock(config: &Config) -> Result<std::fs::File> {
+/// Holds the data folder against other processes.
+pub fn lock(config: &Config) -> Result<std::fs::File> {
     net::durable::create_dir(&config.data).with_context(|| format!("cannot create {}", config.data.display()))?;
     let (folder, started) = (std::fs::File::open(&config.data)?, Instant::now());
     while folder.try_lock().is_err() {

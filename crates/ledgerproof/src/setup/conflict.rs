@@ -1,7 +1,7 @@
 //! The way out when the ledger's members disagree on what was committed.
 
 use super::Config;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use consensus::StoppedMember;
 use std::path::PathBuf;
 
@@ -21,6 +21,8 @@ pub struct ResolveConflict {
 impl ResolveConflict {
     pub async fn run(self) -> Result<()> {
         let config = Config::load(&self.config)?;
+        // A member that meets a conflict closes its log for a moment, so the log's own lock is not enough.
+        let _lock = crate::node::lock(&config).context("cannot act on a running node")?;
         let (name, mut member) = (&config.name, StoppedMember::open(&config.ledger_dir(), &config.info()).await?);
         if self.keep {
             member.keep().await?;
