@@ -36,6 +36,11 @@ pub enum Command {
         node: NodeName,
         draining: bool,
     },
+    /// A store's word of what its copies may grow to.
+    SetCapacity {
+        node: NodeName,
+        bytes: u64,
+    },
     /// Forgets a node and its copies. Unless `force` is set, each of its files needs a copy on another node that is up.
     RemoveNode {
         node: NodeName,

@@ -3,6 +3,7 @@
 use crate::{Incarnation, NodeName, Refusal};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
@@ -73,6 +74,10 @@ pub struct Node {
     pub health: Health,
     /// An operator asked for its copies to be moved elsewhere.
     pub draining: bool,
+    /// A store's number within its zone, which decides its copy set. It keeps it until it is removed.
+    pub slot: Option<u32>,
+    /// What a store's copies may grow to, to within a few percent, once it has said so.
+    pub capacity_bytes: Option<u64>,
 }
 
 impl Node {
@@ -124,8 +129,21 @@ impl Nodes {
         self.last_incarnation = self.last_incarnation.next();
         let draining = self.get(&info.name).is_some_and(|node| node.draining);
         let health = Health { up: true, writable: true, ..Health::DOWN };
-        self.by_name.insert(info.name.clone(), Node { info, incarnation: self.last_incarnation, health, draining });
+        let capacity_bytes = self.get(&info.name).and_then(|node| node.capacity_bytes);
+        self.insert(Node { info, incarnation: self.last_incarnation, health, draining, slot: None, capacity_bytes });
         self.last_incarnation
+    }
+
+    /// Lists a node. A store gets the slot that it had, or else the lowest that is free in its zone.
+    pub(crate) fn insert(&mut self, node: Node) {
+        let in_zone = |other: &&Node| other.info.zone == node.info.zone;
+        let own = self.get(&node.info.name).filter(in_zone).and_then(|old| old.slot);
+        let lowest_free = || {
+            let taken: BTreeSet<u32> = self.iter().filter(in_zone).filter_map(|other| other.slot).collect();
+            (0..).find(|slot| !taken.contains(slot))
+        };
+        let slot = own.or_else(lowest_free).filter(|_| node.info.roles.store);
+        self.by_name.insert(node.info.name.clone(), Node { slot, ..node });
     }
 
     pub(crate) fn get_mut(&mut self, name: &NodeName) -> Result<&mut Node, Refusal> {

@@ -118,6 +118,7 @@ impl State {
                 self.nodes.get_mut(&node)?.health = health;
             }
             Command::SetDraining { node, draining } => self.nodes.get_mut(&node)?.draining = draining,
+            Command::SetCapacity { node, bytes } => self.nodes.get_mut(&node)?.capacity_bytes = Some(bytes),
             Command::RemoveNode { node, force } => self.remove_node(&node, force)?,
             Command::Lose { node, incarnation, copies } => {
                 self.nodes.check_current(&node, incarnation)?;

@@ -120,9 +120,12 @@ fn nodes(old::Nodes { by_name, removed, last_incarnation }: old::Nodes) -> Nodes
         let old::NodeInfo { name, address, zone, roles: old::Roles { ledger, worker, store, query } } = info;
         let info = NodeInfo { name, address, zone, roles: Roles { ledger, worker, store, query } };
         let old::Health { up, writable, problems } = health;
-        Node { info, incarnation, health: Health { up, writable, problems, source: SourceState::Unknown }, draining }
+        let health = Health { up, writable, problems, source: SourceState::Unknown };
+        Node { info, incarnation, health, draining, slot: None, capacity_bytes: None }
     };
-    Nodes { by_name: values(by_name, node), removed, last_incarnation }
+    let mut nodes = Nodes { by_name: Default::default(), removed, last_incarnation };
+    by_name.into_iter().for_each(|(_, old)| nodes.insert(node(old)));
+    nodes
 }
 
 /// Makes the imports again. Each version changed some fund, so each gets its number back.
