@@ -10,7 +10,7 @@ const MOST_RANGES: u64 = 1 << 17;
 /// Nodes that a cluster is taken to have at least, since history is cut before all have registered.
 const LEAST_NODES: usize = 3;
 
-/// Ranges that each lane gets of a short history. Memory that is used only once costs more than further segments do.
+/// Ranges that each task gets of a short history. Memory that is used only once costs more than further segments do.
 const LEAST_ROUNDS: u64 = 4;
 
 impl Ingest {
@@ -18,15 +18,15 @@ impl Ingest {
     pub(crate) async fn cuts(&self, span: Span) -> Vec<Height> {
         let density = Density::of(self, span).await;
         let nodes = turns::workers(&self.ledger.view()).count().max(LEAST_NODES);
-        cut(&density, (nodes * self.workers.max(1) * super::hauls_per_worker(self)) as u64, &self.sizes)
+        cut(&density, (nodes * self.workers.max(1) * super::batches_per_worker(self)) as u64, &self.sizes)
     }
 }
 
-/// The cluster works on about `hauls` ranges at once.
-fn cut(density: &Density, hauls: u64, sizes: &Sizes) -> Vec<Height> {
+/// The cluster works on about `batches` ranges at once.
+fn cut(density: &Density, batches: u64, sizes: &Sizes) -> Vec<Height> {
     let span = density.span;
     let least_blocks = span.len() / MOST_RANGES;
-    let target = (density.events(span) / (LEAST_ROUNDS * hauls)).clamp(sizes.least_range_events, sizes.range_events);
+    let target = (density.events(span) / (LEAST_ROUNDS * batches)).clamp(sizes.least_range_events, sizes.range_events);
     let (mut cuts, mut start, mut held) = (Vec::new(), span.start, 0u64);
     for (at, events) in density.windows(span) {
         let is_full = held.saturating_add(events / 2) >= target || at - start >= sizes.range_blocks;
@@ -43,8 +43,8 @@ fn cut(density: &Density, hauls: u64, sizes: &Sizes) -> Vec<Height> {
 mod tests {
     use super::*;
 
-    fn lengths(span: Span, parts: &[u64], hauls: u64) -> Vec<u64> {
-        let cuts = cut(&Density { span, parts: parts.to_vec() }, hauls, &Sizes::default());
+    fn lengths(span: Span, parts: &[u64], batches: u64) -> Vec<u64> {
+        let cuts = cut(&Density { span, parts: parts.to_vec() }, batches, &Sizes::default());
         let borders = [vec![span.start], cuts, vec![span.end]].concat();
         borders.array_windows().map(|[start, end]| end - start).collect()
     }
@@ -56,7 +56,7 @@ mod tests {
     }
 
     #[test]
-    fn a_short_history_gives_each_lane_several_ranges() {
+    fn a_short_history_gives_each_task_several_ranges() {
         let lengths = lengths(Span::new(0, 64_000), &[16_000_000], 32);
         assert!(lengths[..120].iter().all(|blocks| (blocks * 250).abs_diff(125_000) < 16_000), "{lengths:?}");
     }

@@ -1,15 +1,15 @@
 //! Workers that store leased ranges of settled blocks.
 //!
-//! A range is fetched, sealed and stored in turn, and only sealing needs a core. So a node runs more lanes than it has
+//! A range is fetched, sealed and stored in turn, and only sealing needs a core. So a node runs more tasks than it has
 //! workers, and the cores never wait for the network or the disks.
 
 pub(crate) mod cuts;
 mod density;
-mod hasty;
 mod retry;
+mod streamed;
 pub(crate) mod taper;
 
-use crate::fetch::{Haul, window_of};
+use crate::fetch::{Batch, window_of};
 use crate::pack::{Packed, Unpublished};
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
@@ -26,43 +26,43 @@ use store::Priority;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
-/// How long a node is thorough after a fault. A source that lies all the time then costs it one wasted round of hauls
-/// in this time, which is about what haste saves.
-const WARY_TIME: Duration = Duration::from_secs(30);
+/// How long a node buffers and checks blocks before it seals them, after a fault. A source that lies all the time then costs it one wasted round of batches
+/// in this time, which is about what streaming saves.
+const BUFFERING_TIME: Duration = Duration::from_secs(30);
 
 struct Backfill {
     ingest: Arc<Ingest>,
-    hauls: Semaphore,
-    /// Held by the one idle lane that watches the ledger.
-    lookout: tokio::sync::Mutex<()>,
+    batches: Semaphore,
+    /// Held by the one idle task that watches the ledger.
+    watching: tokio::sync::Mutex<()>,
     /// Requests for a lease that have no answer yet.
     asking: AtomicUsize,
     /// Faulty ranges that are worth another lease.
-    ripe: Mutex<BTreeSet<Span>>,
-    /// Wakes the lookout when `asking` or `ripe` changes.
+    retryable: Mutex<BTreeSet<Span>>,
+    /// Wakes the watching task when `asking` or `retryable` changes.
     news: Notify,
-    /// When a hasty haul last had to be done again.
+    /// When a streamed batch last had to be done again.
     last_fault: Mutex<Option<Instant>>,
 }
 
 pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
     let backfill = Arc::new(Backfill {
         ingest: ingest.clone(),
-        hauls: Semaphore::new(ingest.workers * hauls_per_worker(ingest)),
-        lookout: tokio::sync::Mutex::default(),
+        batches: Semaphore::new(ingest.workers * batches_per_worker(ingest)),
+        watching: tokio::sync::Mutex::default(),
         asking: AtomicUsize::new(0),
-        ripe: Mutex::default(),
+        retryable: Mutex::default(),
         news: Notify::new(),
         last_fault: Mutex::default(),
     });
-    let lanes = (0..ingest.workers * (hauls_per_worker(ingest) + 1)).map(|_| backfill.clone().lane().boxed());
-    lanes.chain([backfill.clone().retry_faulty().boxed()]).collect()
+    let tasks = (0..ingest.workers * (batches_per_worker(ingest) + 1)).map(|_| backfill.clone().store_ranges().boxed());
+    tasks.chain([backfill.clone().retry_faulty().boxed()]).collect()
 }
 
-/// The lanes for each worker that may be fetching or sealing, which bounds memory. One more may be storing.
+/// The tasks for each worker that may be fetching or sealing, which bounds memory. One more may be storing.
 ///
 /// A second one uses the core while the first waits for the source, unless the source is using it.
-fn hauls_per_worker(ingest: &Ingest) -> usize {
+fn batches_per_worker(ingest: &Ingest) -> usize {
     if ingest.source.is_local() { 1 } else { 2 }
 }
 
@@ -81,7 +81,7 @@ fn leased_ranges(view: &State) -> usize {
 }
 
 impl Backfill {
-    async fn lane(self: Arc<Self>) {
+    async fn store_ranges(self: Arc<Self>) {
         loop {
             let (task, permit) = self.next_task().await;
             let asked = Instant::now();
@@ -99,28 +99,28 @@ impl Backfill {
     }
 
     async fn permit(&self) -> SemaphorePermit<'_> {
-        self.hauls.acquire().await.expect("the semaphore is never closed")
+        self.batches.acquire().await.expect("the semaphore is never closed")
     }
 
     /// Waits until this node's view shows a range that it is likely to get, and it has the memory for one.
     async fn next_task(&self) -> (Option<Task>, SemaphorePermit<'_>) {
-        let _lookout = self.lookout.lock().await;
+        let _watching = self.watching.lock().await;
         let ledger = &self.ingest.ledger;
         let mut has_waited = false;
         let found = loop {
             self.ingest.source.until_any_ready().await;
             let permit = self.permit().await;
             let view = ledger.view();
-            let ripe = std::iter::from_fn(|| self.ripe.lock().pop_first());
+            let retryable = std::iter::from_fn(|| self.retryable.lock().pop_first());
             let is_pending = |span: &Span| view.log.pending.get(&span.start).is_some_and(|it| it.span == *span);
-            if let Some(span) = ripe.filter(is_pending).find(|_| can_commit(&view)) {
+            if let Some(span) = retryable.filter(is_pending).find(|_| can_commit(&view)) {
                 break (Some(Task::Range(span)), permit);
             }
             let (seen, wait) = (view.revision, self.wait_for_turn(&view));
             if wait.is_some_and(|wait| has_waited || wait.is_zero()) {
                 break (None, permit);
             }
-            // An idle lane must not keep memory from one that is in the middle of a range.
+            // An idle task must not keep memory from one that is in the middle of a range.
             drop((view, permit));
             match wait {
                 Some(wait) => sleep(wait).await,
@@ -140,26 +140,26 @@ impl Backfill {
         place.checked_div(spare).map(turns::wait)
     }
 
-    /// Fetches and seals the first part of `span`: hastily while the source has been faultless, and else thoroughly.
-    async fn haul(&self, span: Span) -> SealedHaul {
+    /// Fetches and seals the first part of `span`: streamed while the source has been faultless, and else buffered.
+    async fn fetch_and_seal(&self, span: Span) -> SealedBatch {
         let ingest = &self.ingest;
-        let is_wary = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < WARY_TIME);
+        let must_buffer = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < BUFFERING_TIME);
         let is_whole_windows = ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end);
         let has_gaps = ingest.ledger.view().log.gaps.range(span.heights()).next().is_some();
-        if !is_wary && is_whole_windows && !has_gaps {
-            if let Some(haul) = hasty::haul(ingest, span).await {
-                return haul;
+        if !must_buffer && is_whole_windows && !has_gaps {
+            if let Some(batch) = streamed::fetch_and_seal(ingest, span).await {
+                return batch;
             }
             *self.last_fault.lock() = Some(Instant::now());
         }
-        let Haul { through, runs, mut gaps, .. } = ingest.fetch(span).await;
+        let Batch { through, runs, mut gaps, .. } = ingest.fetch(span).await;
         let signers = runs.iter().flat_map(|run| run.checkpoints.iter().copied()).collect();
         let (packed, unsealed) = ingest.pack_runs(Class::Backfill, runs, CHECKPOINT_INTERVAL).await;
         gaps.extend(unsealed);
-        SealedHaul { through, packed, signers, gaps }
+        SealedBatch { through, packed, signers, gaps }
     }
 
-    /// Commits the leased blocks haul by haul.
+    /// Commits the leased blocks batch by batch.
     async fn store_range(&self, grant: &Grant, permit: SemaphorePermit<'_>) -> Result<(), Unpublished> {
         let Task::Range(mut rest) = grant.lease().task else { unreachable!("a range was asked for") };
         let (ingest, mut permit) = (&self.ingest, Some(permit));
@@ -169,19 +169,19 @@ impl Backfill {
                 Some(permit) => permit,
                 None => self.permit().await,
             };
-            let haul = self.haul(rest).await;
+            let batch = self.fetch_and_seal(rest).await;
             tracing::debug!(lease = grant.lease().epoch.0, from = rest.start, "sealed");
             drop(permit);
-            let (packed, gaps) = (haul.packed, haul.gaps);
-            if !ends_on_checkpoint(haul.through) && gaps.is_empty() {
+            let (packed, gaps) = (batch.packed, batch.gaps);
+            if !ends_on_checkpoint(batch.through) && gaps.is_empty() {
                 pieces.add(ingest, grant, &packed).await?;
-                rest.start = haul.through;
+                rest.start = batch.through;
                 continue;
             }
             // The pieces of a window stand or fall together.
             let pieces = Some(std::mem::take(&mut pieces)).filter(|_| gaps.is_empty()).unwrap_or_default();
-            rest.start = window_of(haul.through - 1).end;
-            let checkpoints = needed_checkpoints(&ingest.ledger.view(), haul.signers, &packed);
+            rest.start = window_of(batch.through - 1).end;
+            let checkpoints = needed_checkpoints(&ingest.ledger.view(), batch.signers, &packed);
             let publishing = ingest.publish(grant, Priority::Bulk, &pieces.files, |files| Work::Range {
                 through: rest.start,
                 segments: pieces.segments.iter().cloned().chain(packed.iter().map(|it| it.name(files))).collect(),
@@ -194,8 +194,8 @@ impl Backfill {
     }
 }
 
-/// A [`Haul`] whose runs have been sealed.
-struct SealedHaul {
+/// A [`Batch`] whose runs have been sealed.
+struct SealedBatch {
     through: Height,
     packed: Vec<Packed>,
     signers: Vec<Checkpoint>,

@@ -26,7 +26,7 @@ impl Backfill {
     pub(super) async fn retry_faulty(self: Arc<Self>) {
         let (mut cursor, mut has_changed) = (0, false);
         for round in 0.. {
-            // After an outage, thousands of ranges may be waiting to be found ripe.
+            // After an outage, thousands of ranges may be waiting to be found retryable.
             sleep(if has_changed && cursor > 0 { PROBE_INTERVAL / 8 } else { PROBE_INTERVAL }).await;
             self.ingest.source.until_any_ready().await;
             let due = self.due(&self.ingest.ledger.view(), round, &mut cursor);
@@ -39,7 +39,7 @@ impl Backfill {
             has_changed = false;
             while let Some(changed) = probes.next().await {
                 if let Some(span) = changed {
-                    has_changed |= self.ripe.lock().insert(span);
+                    has_changed |= self.retryable.lock().insert(span);
                     self.news.notify_one();
                 }
             }
@@ -58,10 +58,10 @@ impl Backfill {
             let stands_in = round.is_multiple_of(STAND_IN_ROUNDS) && worker(first + round / STAND_IN_ROUNDS) == me;
             worker(first) == me || (stands_in && worker(first).is_some_and(has_problems))
         };
-        let ripe = self.ripe.lock();
+        let retryable = self.retryable.lock();
         let spans = [lowest].into_iter().chain(faulty(std::mem::take(cursor).max(lowest.end)));
         let (mut due, mut probes) = (Vec::new(), 0);
-        for span in spans.filter(|span| is_mine(span) && !ripe.contains(span)) {
+        for span in spans.filter(|span| is_mine(span) && !retryable.contains(span)) {
             if probes >= PROBES_PER_ROUND && due.len() > 1 {
                 *cursor = span.start;
                 break;

@@ -1,9 +1,9 @@
 //! The way of a faultless range: each block is encoded as it arrives, and then dropped.
 //!
 //! Its events are hashed only once, when sealing reads them back. Nothing here names or mends a fault: the first one
-//! ends the haul, and the range is fetched again thoroughly.
+//! ends the batch, and the range is fetched again, buffered.
 
-use super::SealedHaul;
+use super::SealedBatch;
 use crate::fetch::weight;
 use crate::pack::Packed;
 use crate::source::SourceError;
@@ -19,7 +19,7 @@ use store::Priority;
 const SAMPLE_BYTES: usize = 1 << 20;
 
 /// Fetches and seals the first windows of `span`, which consists of whole ones.
-pub(super) async fn haul(ingest: &Arc<Ingest>, span: Span) -> Option<SealedHaul> {
+pub(super) async fn fetch_and_seal(ingest: &Arc<Ingest>, span: Span) -> Option<SealedBatch> {
     let intake = Intake {
         ingest: ingest.clone(),
         span,
@@ -149,10 +149,10 @@ impl Intake {
     }
 
     /// Pure CPU. It fails unless every block links to the last one, which is signed, and matches its header.
-    fn seal(mut self) -> Option<SealedHaul> {
+    fn seal(mut self) -> Option<SealedBatch> {
         self.encode()?;
         let sealed = self.sealer?.finish(&self.signers).ok()?;
         let packed = vec![Packed::new(&self.ingest.ledger.view(), sealed, Some(&self.ingest.emitters))];
-        Some(SealedHaul { through: self.next, packed, signers: self.signers, gaps: Vec::new() })
+        Some(SealedBatch { through: self.next, packed, signers: self.signers, gaps: Vec::new() })
     }
 }

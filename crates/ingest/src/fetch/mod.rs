@@ -20,7 +20,7 @@ use store::Priority;
 
 /// What became of the first part of a span.
 #[derive(Default)]
-pub(crate) struct Haul {
+pub(crate) struct Batch {
     /// The end of that part. It is inside a window only where the span ends, or if this is a piece of a large window.
     pub through: Height,
     /// Blocks that a checkpoint signs. A window with a gap gives none.
@@ -30,7 +30,7 @@ pub(crate) struct Haul {
     conflict: Vec<Checkpoint>,
 }
 
-impl Haul {
+impl Batch {
     fn add(&mut self, blocks: Vec<VerifiedBlock>, checkpoint: Checkpoint) {
         self.bytes += blocks.iter().map(|block| weight(block)).sum::<usize>();
         if self.runs.last().is_none_or(|run| !run.is_parent_of(&blocks[0])) {
@@ -60,16 +60,16 @@ pub(crate) fn weight(block: &corvid::Block) -> usize {
 
 impl Ingest {
     /// Fetches as much of `span` as fits in memory, and at least one block.
-    pub(crate) async fn fetch(self: &Arc<Self>, span: Span) -> Haul {
+    pub(crate) async fn fetch(self: &Arc<Self>, span: Span) -> Batch {
         let ingest = self.clone();
-        let job = async move { Fetch { ingest: &ingest, span, reply: None }.haul().await };
-        let mut haul = self.cpu.driven(Class::Backfill, job).await;
-        if !haul.conflict.is_empty() {
-            let checkpoints = std::mem::take(&mut haul.conflict);
+        let job = async move { Fetch { ingest: &ingest, span, reply: None }.run().await };
+        let mut batch = self.cpu.driven(Class::Backfill, job).await;
+        if !batch.conflict.is_empty() {
+            let checkpoints = std::mem::take(&mut batch.conflict);
             // If this is lost, the retry of the gap finds the conflict again.
             self.ledger.submit(Command::Settle { checkpoints, cuts: Vec::new() }).await.ok();
         }
-        haul
+        batch
     }
 
     /// An empty window around `block`, with the ledger's checkpoint if it has one.
@@ -97,24 +97,24 @@ enum Stop {
 }
 
 impl Fetch<'_> {
-    async fn haul(mut self) -> Haul {
-        let mut haul = Haul { through: self.span.start, ..Haul::default() };
-        while haul.through < self.span.end && haul.bytes < self.ingest.sizes.segment_bytes {
-            let (start, mut window) = (haul.through, self.ingest.window_at(haul.through));
+    async fn run(mut self) -> Batch {
+        let mut batch = Batch { through: self.span.start, ..Batch::default() };
+        while batch.through < self.span.end && batch.bytes < self.ingest.sizes.segment_bytes {
+            let (start, mut window) = (batch.through, self.ingest.window_at(batch.through));
             let is_whole = start == window.span.start;
             if is_whole {
                 self.stream(&mut window).await;
             }
-            self.complete(window, &mut haul).await;
-            if !is_whole || haul.through == start || haul.gaps.len() >= reports::PER_COMMIT {
+            self.complete(window, &mut batch).await;
+            if !is_whole || batch.through == start || batch.gaps.len() >= reports::PER_COMMIT {
                 break;
             }
         }
-        if let Some((_, mut reply)) = self.reply.filter(|_| haul.through == self.span.end) {
+        if let Some((_, mut reply)) = self.reply.filter(|_| batch.through == self.span.end) {
             // Finding the reply's end frees its connection for another request.
             reply.next().await;
         }
-        haul
+        batch
     }
 
     /// Reads a window from the open reply, or else from a new one on each endpoint in turn.
@@ -146,16 +146,16 @@ impl Fetch<'_> {
         }
     }
 
-    /// Gets what the stream left out or got wrong, and adds the window's blocks or its gaps to `haul`.
-    async fn complete(&mut self, mut window: Window, haul: &mut Haul) {
+    /// Gets what the stream left out or got wrong, and adds the window's blocks or its gaps to `batch`.
+    async fn complete(&mut self, mut window: Window, batch: &mut Batch) {
         let source = &self.ingest.source;
-        let wanted = Span::new(haul.through, window.span.end.min(self.span.end));
+        let wanted = Span::new(batch.through, window.span.end.min(self.span.end));
         if window.lacks_headers() && !window.find_headers(source).await {
-            return haul.skip(self.span.end, GapReason::NoAnswer);
+            return batch.skip(self.span.end, GapReason::NoAnswer);
         }
         if window.checkpoints.len() > 1 {
-            haul.conflict.extend(window.checkpoints);
-            return haul.skip(wanted.end, GapReason::Disputed);
+            batch.conflict.extend(window.checkpoints);
+            return batch.skip(wanted.end, GapReason::Disputed);
         }
         let signed: Vec<_> = window.signed().into_iter().filter(|block| wanted.contains(block.height)).collect();
         let unsigned = Span::new(wanted.start, signed.first().map_or(wanted.end, |block| block.height));
@@ -179,12 +179,12 @@ impl Fetch<'_> {
                 }
                 Ok(_) => {}
                 Err(_) if gaps.is_empty() && !reports::has_room(&self.ingest.ledger.view().log, wanted.start) => {
-                    return haul.skip(self.span.end, GapReason::Unexamined);
+                    return batch.skip(self.span.end, GapReason::Unexamined);
                 }
                 Err(found) => gaps.extend(reports::abridge(found, gaps.len())),
             }
             if bytes >= self.ingest.sizes.segment_bytes && gaps.is_empty() && blocks.len() < wanted.len() as usize {
-                // The pieces of a window that is too large make hauls of their own.
+                // The pieces of a window that is too large make batches of their own.
                 if wanted.start > self.span.start {
                     return;
                 }
@@ -192,13 +192,13 @@ impl Fetch<'_> {
             }
         }
         match checkpoint {
-            Some(checkpoint) if gaps.is_empty() && unsigned.is_empty() => haul.add(blocks, checkpoint),
+            Some(checkpoint) if gaps.is_empty() && unsigned.is_empty() => batch.add(blocks, checkpoint),
             _ => {
                 if !unsigned.is_empty() {
-                    haul.skip(unsigned.end, GapReason::NoSignedHeader);
+                    batch.skip(unsigned.end, GapReason::NoSignedHeader);
                 }
-                haul.gaps.extend(gaps);
-                haul.through = wanted.end;
+                batch.gaps.extend(gaps);
+                batch.through = wanted.end;
             }
         }
     }

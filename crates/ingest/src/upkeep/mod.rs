@@ -210,12 +210,12 @@ impl Ingest {
     ) -> Result<Vec<Packed>, Undone> {
         let mut packed = Vec::new();
         while !rest.is_empty() {
-            let haul = self.fetch(rest).await;
-            if !haul.gaps.is_empty() {
+            let batch = self.fetch(rest).await;
+            if !batch.gaps.is_empty() {
                 return Err(Undone::Unserved);
             }
-            rest.start = haul.through;
-            for run in haul.runs {
+            rest.start = batch.through;
+            for run in batch.runs {
                 packed.push(self.pack_again(run, versions).await?);
             }
         }

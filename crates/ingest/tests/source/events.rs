@@ -115,7 +115,7 @@ async fn a_wholly_broken_source_makes_a_bounded_report() {
     let view = rig.until_stalled().await;
     assert_eq!(holes(&view), [Span::new(0, 3200)]);
     assert_eq!(reported(&view)[0].0, 0, "the lowest fault is exact");
-    // The limit of 20,000, and one commit of each lane that passed it at the same time.
+    // The limit of 20,000, and one commit of each task that passed it at the same time.
     assert!(view.log.gaps.values().flatten().count() < 30_000);
     let last = &view.log.gaps.get_prev(&3199).unwrap().1[0];
     assert!(last.blocks.end == 3200 && last.reason == Some(ledger::GapReason::Unexamined), "{last:?}");
