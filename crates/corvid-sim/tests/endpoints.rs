@@ -65,7 +65,7 @@ impl Replica {
     }
 
     async fn blocks(&self, start: u64, end: u64) -> Vec<Block> {
-        let frames = self.ask(Request::Blocks { span: Span::new(start, end), compression: Compression::Lz4 }).await;
+        let frames = self.ask(Request::Blocks { span: Span::new(start, end), compression: Compression::Packed }).await;
         let block = |frame| if let Frame::Block(block) = frame { Some(block) } else { None };
         frames.unwrap().into_iter().filter_map(block).collect()
     }

@@ -105,7 +105,7 @@ fn words_repeat_in_a_packed_block_at_any_distance() {
 
 #[test]
 fn a_chunk_is_not_opened_before_its_frames_are_wanted() {
-    let one = wire::encode(&[Frame::Density(vec![0; 100_000])], Compression::Zstd);
+    let one = wire::encode(&[Frame::Density(vec![0; 100_000])], Compression::Packed);
     let mut reply = &one.repeat(3)[..];
     assert!(Decoder::default().read(&mut reply).unwrap().is_some());
     assert_eq!(reply.len(), 2 * one.len());
@@ -224,7 +224,7 @@ fn paths_parse_back() {
     let span = Span::new(3, u64::MAX);
     for request in [
         Request::ChainId,
-        Request::Blocks { span, compression: Compression::Lz4 },
+        Request::Blocks { span, compression: Compression::None },
         Request::Blocks { span, compression: Compression::Packed },
         Request::Headers { span },
         Request::Fingerprints { block: 9 },

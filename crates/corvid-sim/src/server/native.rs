@@ -39,7 +39,7 @@ const REPEAT_PAUSE: Duration = Duration::from_millis(10);
 type Chunks = BoxStream<'static, io::Result<Vec<Bytes>>>;
 
 pub async fn answer(State(replica): State<Arc<Replica>>, uri: Uri) -> Response {
-    let Some(request) = uri.path_and_query().and_then(|path| Request::parse(path.as_str())) else {
+    let Some(request) = Request::parse(uri.path()) else {
         return (StatusCode::NOT_FOUND, "no such request").into_response();
     };
     let active = replica.faults.active(tip::now());

@@ -5,8 +5,6 @@ use super::{Compression, Frame, MAX_CHUNK_BYTES, WireError};
 use bytes::{Buf, BufMut, Bytes};
 
 const HEAD_BYTES: usize = 9;
-/// The highest level that does not entropy-code literals, which are hashes and amounts, and would gain 2%.
-const ZSTD_LEVEL: i32 = -1;
 /// A smaller body is cheaper to copy than to send as a part of its own.
 const LEAST_SHARED_BYTES: usize = 16 << 10;
 
@@ -24,7 +22,8 @@ impl Head {
     }
 
     fn parse(mut bytes: &[u8]) -> Result<Self, WireError> {
-        let compression = *Compression::ALL.get(usize::from(bytes.get_u8())).ok_or(WireError::Chunk)?;
+        let codec = bytes.get_u8();
+        let compression = Compression::ALL.into_iter().find(|known| *known as u8 == codec).ok_or(WireError::Chunk)?;
         let (stored_len, plain_len) = (bytes.get_u32_le() as usize, bytes.get_u32_le() as usize);
         if stored_len.max(plain_len) > MAX_CHUNK_BYTES {
             return Err(WireError::TooLarge(stored_len.max(plain_len)));
@@ -42,17 +41,9 @@ pub fn encode(frames: &[Frame], compression: Compression) -> Bytes {
 ///
 /// Frames that the codec cannot express go uncompressed.
 pub fn encode_parts(frames: &[Frame], compression: Compression) -> Vec<Bytes> {
-    let squeeze = |compress: fn(&[u8]) -> Vec<u8>| {
-        let plain = plain_parts(frames).concat();
-        Some((compress(&plain), plain.len()))
-    };
-    let compressed = match compression {
-        Compression::None => None,
-        Compression::Lz4 => squeeze(lz4_flex::block::compress),
-        Compression::Zstd => squeeze(|plain| zstd::bulk::compress(plain, ZSTD_LEVEL).expect("any bytes compress")),
-        Compression::Packed => packed::pack(frames),
-    };
-    if let Some((stored, plain_len)) = compressed {
+    if compression == Compression::Packed
+        && let Some((stored, plain_len)) = packed::pack(frames)
+    {
         return vec![Head { compression, stored_len: stored.len(), plain_len }.to_bytes(), stored.into()];
     }
     let parts = plain_parts(frames);
@@ -98,16 +89,11 @@ impl Default for Opened {
 
 impl Opened {
     fn new(head: Head, stored: Vec<u8>) -> Result<Self, WireError> {
-        let plain = match head.compression {
-            Compression::None => Some(stored),
-            Compression::Lz4 => lz4_flex::block::decompress(&stored, head.plain_len).ok(),
-            Compression::Zstd => zstd::bulk::decompress(&stored, head.plain_len).ok(),
-            Compression::Packed => return Ok(Self::Packed(Unpacker::new(stored.into(), head.plain_len).into())),
-        };
-        plain
-            .filter(|plain| plain.len() == head.plain_len)
-            .map(|plain| Self::Plain(plain.into()))
-            .ok_or(WireError::Chunk)
+        match head.compression {
+            Compression::None if stored.len() == head.plain_len => Ok(Self::Plain(stored.into())),
+            Compression::None => Err(WireError::Chunk),
+            Compression::Packed => Ok(Self::Packed(Unpacker::new(stored.into(), head.plain_len).into())),
+        }
     }
 
     fn frame(&mut self) -> Result<Option<Frame>, WireError> {

@@ -35,22 +35,18 @@ const BLOCK_KIND: u8 = 2;
 pub enum Compression {
     #[default]
     None = 0,
-    Lz4 = 1,
-    Zstd = 2,
     /// Smaller than zstd and several times cheaper, as it knows what a block is made of.
     Packed = 3,
 }
 
 impl Compression {
-    pub const ALL: [Self; 4] = [Self::None, Self::Lz4, Self::Zstd, Self::Packed];
+    pub const ALL: [Self; 2] = [Self::None, Self::Packed];
 
-    /// How a request asks for it. An endpoint that lacks `packed` ignores the query, and answers with zstd.
+    /// How a request asks for it.
     pub const fn name(self) -> &'static str {
         match self {
             Self::None => "none",
-            Self::Lz4 => "lz4",
-            Self::Zstd => "zstd",
-            Self::Packed => "zstd?packed",
+            Self::Packed => "packed",
         }
     }
 }
@@ -76,7 +72,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// The URL's path and query, from the first slash.
+    /// The URL's path, from the first slash.
     pub fn path(&self) -> String {
         match *self {
             Self::ChainId => "/v1/chain".into(),
@@ -95,12 +91,8 @@ impl Request {
     /// The inverse of [`Request::path`].
     pub fn parse(path: &str) -> Option<Self> {
         let span = |start: &str, end: &str| Some(Span::new(start.parse().ok()?, end.parse().ok()?));
-        let (path, query) = path.split_once('?').unwrap_or((path, ""));
         Some(match path.strip_prefix("/v1/")?.split('/').collect::<Vec<_>>()[..] {
             ["chain"] => Self::ChainId,
-            ["blocks", start, end, "zstd"] if query == "packed" => {
-                Self::Blocks { span: span(start, end)?, compression: Compression::Packed }
-            }
             ["blocks", start, end, codec] => Self::Blocks {
                 span: span(start, end)?,
                 compression: Compression::ALL.into_iter().find(|known| known.name() == codec)?,
