@@ -50,7 +50,7 @@ pub(crate) struct Packed {
 impl Packed {
     /// Indexes a sealed segment. Pure CPU. Only a signed one may come with `earlier`.
     pub fn new(view: &View, sealed: Sealed, earlier: Option<&holdings_index::FirstBlocks>) -> Self {
-        let Sealed { summary, records, events, outcomes, transfers } = sealed;
+        let Sealed { summary, records, events, outcomes, transfers, .. } = sealed;
         let index = holdings_index::index_segment(view, summary.span(), outcomes[0].version, &transfers, earlier);
         // The index is derived data, and a segment without one gets it later.
         let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();

@@ -5,6 +5,7 @@ use crate::events::{ADDRESS, CONTRACT, Index, Needs, Shapes, Unpacked, Unpacker}
 use crate::pages::{Content, File, Scope};
 use crate::transfers::Collector;
 use crate::{Damage, Decoder, Outcome, Outcomes, Record, Row, SealError, Transfers, antijoin, outcomes, records};
+use crate::{PageKeys, keys};
 use bytes::Bytes;
 use corvid::body::Event;
 use corvid::{B256, Header, Height, Span};
@@ -41,6 +42,7 @@ pub struct Audit {
     pub outcomes: Vec<Outcomes>,
     /// By the first decoder.
     pub transfers: Transfers,
+    pub keys: Vec<PageKeys>,
 }
 
 /// Hashes every block of an events file, and anti-joins it with each outcomes file.
@@ -55,7 +57,15 @@ pub fn audit(claimed: Scope, events: &Bytes, outcomes: &[(&Decoder, &Bytes)]) ->
         .map(|&(decoder, bytes)| Join::new(decoder, bytes, claimed, &file))
         .collect::<Result<Vec<_>, _>>()?;
     let (mut measured, mut collector) = (Vec::new(), Collector::new(events.len() / 64));
+    let mut keys: Vec<_> =
+        file.directory.cuts().map(|cut| PageKeys { span: cut.span, fingerprints: Vec::new() }).collect();
     each_block(&file, |read| {
+        let page = &mut keys[read.index.page];
+        read.events.iter().for_each(|event| keys::of_event(event, &mut page.fingerprints));
+        if read.block == page.span.last() {
+            let mut seen = foldhash::HashSet::default();
+            page.fingerprints.retain(|it| seen.insert(*it));
+        }
         measured.push((read.events.len() as u32, Header::hash_content(read.body)));
         joins.iter_mut().try_for_each(|join| join.check(read))?;
         if let Some(join) = joins.first() {
@@ -67,7 +77,7 @@ pub fn audit(claimed: Scope, events: &Bytes, outcomes: &[(&Decoder, &Bytes)]) ->
         Ok(())
     })?;
     let outcomes = joins.into_iter().map(|join| join.found).collect();
-    Ok(Audit { measured, outcomes, transfers: collector.finish(&file)? })
+    Ok(Audit { measured, outcomes, transfers: collector.finish(&file)?, keys })
 }
 
 /// The anti-join with one outcomes file, block by block.

@@ -9,6 +9,7 @@ mod batch;
 mod decode;
 mod error;
 mod events;
+mod keys;
 mod outcomes;
 mod pages;
 mod read;
@@ -19,9 +20,10 @@ mod transfers;
 
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
+pub use keys::{Key, PageKeys};
 pub use read::{AnyOf, Reader, Scan, Wallets, WholeTransfer, scan};
 pub use records::Record;
-pub use seal::{Outcomes, Sealed, Sealer, checkpoints, redecode, seal, unseal, verify};
+pub use seal::{Outcomes, Sealed, Sealer, Verified, checkpoints, redecode, seal, unseal, verify};
 pub use table::{Column, Kind, Table};
 pub use transfers::{Irregular, Transfer, Transfers, Undecoded};
 

@@ -6,7 +6,7 @@ use crate::events::EventsWriter;
 use crate::outcomes::OutcomesWriter;
 use crate::pages::{Content, File, Scope};
 use crate::records::Claim;
-use crate::{Decode, Decoder, Record, SealError, Transfers, records};
+use crate::{Decode, Decoder, PageKeys, Record, SealError, Transfers, records};
 use bytes::Bytes;
 use corvid::{Block, Checkpoint, Span, VerifiedBlock, body::Event};
 use ledger::{DecoderVersion, Decoding, FileId, Segment, Summary};
@@ -25,6 +25,15 @@ pub struct Sealed {
     /// One for each decoder, in the order given.
     pub outcomes: Vec<Outcomes>,
     pub transfers: Transfers,
+    /// One for each page, in chain order.
+    pub keys: Vec<PageKeys>,
+}
+
+/// What the indexes are made from, as a stored segment gives it.
+#[derive(Clone, Debug)]
+pub struct Verified {
+    pub transfers: Transfers,
+    pub keys: Vec<PageKeys>,
 }
 
 /// An outcomes file that has passed the anti-join, with the counts read back from it.
@@ -97,7 +106,7 @@ impl<D: Decode + ?Sized> Sealer<D> {
         let stored_events: Vec<_> = found.measured.iter().map(|&(events, _)| events).collect();
         let records = records::write(&self.blocks, &stored_events, checkpoints);
         let (summary, _) = summarise(claimed, &records, &found.measured)?;
-        Ok(Sealed { summary, records, events, outcomes: found.outcomes, transfers: found.transfers })
+        Ok(Sealed { summary, records, events, outcomes: found.outcomes, transfers: found.transfers, keys: found.keys })
     }
 }
 
@@ -150,7 +159,7 @@ pub fn redecode(summary: &Summary, events: &Bytes, decoder: &(impl Decode + ?Siz
     Ok(found.outcomes.remove(0))
 }
 
-/// Recomputes a stored segment's summary and anti-joins, compares them with the ledger's, and gives its transfers.
+/// Recomputes a stored segment's summary and anti-joins, compares them with the ledger's, and gives its transfers and keys.
 ///
 /// `outcomes` has the file of each decoder version to check. The transfers are the first one's.
 pub fn verify(
@@ -158,7 +167,7 @@ pub fn verify(
     records: &Bytes,
     events: &Bytes,
     outcomes: &[(Arc<Decoder>, Bytes)],
-) -> Result<Transfers, SealError> {
+) -> Result<Verified, SealError> {
     let joined: Vec<_> = outcomes.iter().map(|(decoder, file)| (&**decoder, file)).collect();
     let scope = Scope::from(&segment.summary);
     let found = audit(scope, events, &joined)?;
@@ -170,7 +179,7 @@ pub fn verify(
     if !found.outcomes.iter().all(is_listed) {
         return Err(bad("outcome counts").into());
     }
-    Ok(found.transfers)
+    Ok(Verified { transfers: found.transfers, keys: found.keys })
 }
 
 /// What a stored segment was sealed from.

@@ -191,7 +191,7 @@ impl Ingest {
             .filter(|it| it.loss(&view.nodes) != Some(Loss::Destroyed));
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
         let checking = move || {
-            let transfers = segment::verify(&segment, &records, &events, &outcomes)?;
+            let transfers = segment::verify(&segment, &records, &events, &outcomes)?.transfers;
             Ok(index
                 .map_or(Ok(()), |index| holdings_index::audit_segment(&view, &segment, &index, decoder, &transfers))?)
         };

@@ -102,6 +102,14 @@ impl<'a> Reader<'a> {
         Ok(blocking(move || unseal(&summary, &records, &events)).await.map_err(|error| Damage(error.to_string()))?)
     }
 
+    /// The keys of all its pages, in chain order. It reads the whole events file.
+    pub async fn keys(self) -> Result<Vec<crate::PageKeys>, ReadError> {
+        let (events, scope) =
+            (self.store.read_all(self.listed(self.segment.events)?).await?, (&self.segment.summary).into());
+        let found = blocking(move || crate::audit::audit(scope, &events, &[])).await;
+        Ok(found.map_err(|error| Damage(error.to_string()))?.keys)
+    }
+
     /// The events in `span` that bear on balances: all of them, or those that name one of `wallets`.
     pub async fn transfers(
         self,
