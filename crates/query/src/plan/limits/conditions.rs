@@ -96,6 +96,9 @@ impl Walk<'_> {
             Expr::InSubquery(test) => {
                 let operand = self.value(&test.expr, scope)?;
                 let items = picked(self.columns(&test.subquery.subquery, &scope.inputs)?.concat());
+                // `NOT IN` leaves out none of the subquery's rows: it looks the operand up among them, as `IN` does.
+                let sought = operand.iter().filter(|origin| origin.scan().is_none()).cloned().collect();
+                self.compare(&sought, Operator::Eq, &items, Place::VALUE).map(|limits| self.note(limits, 0..0))?;
                 self.compare(&operand, Operator::Eq, &items, place.negated_if(test.negated))?
             }
             Expr::Like(like) => self.like(like, place.negated_if(like.negated), scope)?,

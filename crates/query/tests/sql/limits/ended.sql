@@ -36,6 +36,8 @@ select d, count(block) from generate_series(date '2025-12-20', date '2025-12-28'
 select d, count(block) from generate_series(date '2025-01-01', date '2025-11-01', interval '1 month') t(d) left join blocks on time >= d and time < d + interval '1 month' group by 1 order by 1
 select n, count(block) from generate_series(0, 8) t(n) left join blocks on time::date = date '2025-12-20' + n::int group by 1 order by 1
 select n from generate_series(0, 511) t(n) except select block from blocks
+select n from generate_series(0, 511) t(n) where n not in (select block from events) order by 1
+select d from generate_series(date '2025-12-01', date '2025-12-28', interval '1 day') t(d) where d::date not in (select time::date from blocks) order by 1
 select count(*) from blocks where time::date in (select unnest(array[date '2025-12-23', date '2025-12-24']))
 select count(*) from transfers where block <= (select max(block) from blocks where time < '2025-12-25')
 select count(*) from transfers join funds on wallet = recipient and block >= from_block and block < coalesce(to_block, 9223372036854775807) where block <= 400

@@ -29,6 +29,10 @@ with recursive m(d, n) as (select min(time)::date, 0 from blocks union all selec
 with recursive m(d) as (select min(time)::date from blocks union all select d + 1 from m where d < '2026-01-20') select d from m
 with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2026-01-20'), t as (select time::date as d, count(*) as n from blocks group by 1) select d, coalesce(n, 0) from m left join t using (d)
 with recursive n(i) as (select 500 union all select i + 1 from n where i < 600) select i from n where i not in (select block from blocks)
+select i from generate_series(500, 600) t(i) where i not in (select block from blocks)
+select i from (values (5), (512)) v(i) where i <> all (select block from blocks)
+select 1 where not 512 in (select block from events)
+select d from generate_series(date '2025-12-01', date '2025-12-31', interval '1 day') t(d) where d::date not in (select time::date from blocks)
 with recursive n(i) as (select 500 union all select i + 1 from n where i < 600) select i from n except select block from blocks
 with recursive n(i) as (select 500 union all select i + 1 from n where i < 600) select i, (select count(*) from events where block = i) from n
 select d, count(block) from generate_series(date '2025-12-01', date '2026-01-31', interval '1 day') t(d) left join blocks on time::date = d group by d
