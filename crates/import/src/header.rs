@@ -14,25 +14,31 @@ pub struct Column {
     headings: &'static [&'static str],
     is_required: bool,
     pub is_number: bool,
+    pub may_have_fraction: bool,
 }
 
 impl Column {
     pub const fn required(name: &'static str, headings: &'static [&'static str]) -> Self {
-        Self { name, headings, is_required: true, is_number: false }
+        Self { name, headings, is_required: true, is_number: false, may_have_fraction: false }
     }
 
     pub const fn optional(name: &'static str, headings: &'static [&'static str]) -> Self {
-        Self { name, headings, is_required: false, is_number: false }
+        Self { name, headings, is_required: false, is_number: false, may_have_fraction: false }
     }
 
     pub const fn of_numbers(self) -> Self {
         Self { is_number: true, ..self }
     }
+
+    pub const fn of_amounts(self) -> Self {
+        Self { may_have_fraction: true, ..self.of_numbers() }
+    }
 }
 
-/// `From Block`, `from-block` and `FromBlock` are all the same.
+/// `From Block`, `from-block` and `FromBlock` are all the same. A sign of a unit counts: `Amount ($)` is not `Amount`.
 pub fn same_words(a: &str, b: &str) -> bool {
-    let letters = |text| str::chars(text).filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase);
+    let is_unit = |c: &char| matches!(c, '%' | '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}');
+    let letters = |text| str::chars(text).filter(|c| c.is_alphanumeric() || is_unit(c)).flat_map(char::to_lowercase);
     letters(a).eq(letters(b))
 }
 

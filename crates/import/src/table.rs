@@ -106,17 +106,21 @@ fn check_unsplit<const N: usize>(
         let (first, second) = (row.text(place), row.text(place + 1));
         let start = first.trim_start_matches(['-', '\u{2212}', '+', '(', '\'']);
         let next = second.split(['.', ')']).next().unwrap_or("");
-        if !is_digits(start.rsplit(['.', ' ']).next().unwrap_or("")) || !is_digits(next) {
+        let last_group = start.rsplit(['.', ' ']).next().unwrap_or("");
+        if !is_digits(last_group) || !is_digits(next) {
             continue;
         }
         let is_thousands = start.len() <= 3 && !start.starts_with('0') && next.len() == 3;
+        let is_whole = last_group == start || last_group.len() == 3;
+        let is_fraction = column.may_have_fraction && is_whole && is_digits(second.trim_end_matches(')'));
         let is_suspect = match header.places.contains(&Some(place + 1)) {
-            true => is_thousands && is_too_wide,
-            false => is_thousands || is_too_wide || (next.len() > 1 && next.starts_with('0')),
+            true => is_thousands && (is_too_wide || next.starts_with('0')),
+            false => is_thousands || is_fraction || is_too_wide || (next.len() > 1 && next.starts_with('0')),
         };
         if is_suspect && rows.joins_by_comma(first, second) {
             return Err(format!(
-                "{} {first},{second} may be one number that is split at its comma: put the value in quotation marks",
+                "{} {first},{second} may be one number that is split at its comma: put the value in quotation marks, \
+                 or save the file as .xlsx",
                 column.name
             ));
         }

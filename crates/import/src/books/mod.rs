@@ -29,7 +29,7 @@ const COLUMNS: [Column; 7] = [
         "token",
         &["token address", "contract address", "contract", "token", "asset", "token symbol", "symbol", "ticker"],
     ),
-    Column::required("amount", &["amount", "balance", "closing balance", "quantity"]).of_numbers(),
+    Column::required("amount", &["amount", "balance", "closing balance", "quantity"]).of_amounts(),
     Column::optional("wallet", &["wallet", "wallet address"]),
     Column::optional("symbol", &["token symbol", "symbol", "ticker", "token", "asset"]),
     Column::optional("decimals", &["decimals", "token decimals"]).of_numbers(),

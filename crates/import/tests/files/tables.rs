@@ -1,7 +1,8 @@
 //! What all three kinds of file share, and the funds and tokens files.
 
 use crate::{
-    CASH, CHECKSUMMED, GOLD, WALLET, assert_refused, books, books_with, funds, funds_with, ignoring, token, token_list,
+    CASH, CHECKSUMMED, GOLD, WALLET, amounts, assert_refused, books, books_with, funds, funds_with, ignoring, token,
+    token_list,
 };
 use import::{ImportError, Options};
 use ledger::{Token, TokenRule};
@@ -167,11 +168,24 @@ fn a_number_that_spills_into_spare_columns_is_refused() {
     for row in ["50,000,000,000", "50,123", "-1,234.56,,", "(1,234),,", "50,00,000,", "17,25,,,", "1.234,56,,,"] {
         assert_refused(read(row), 2, "split at its comma");
     }
-    for row in ["\"50\",123,,", "50,note,123,", "5000,123,,", "50,2026-01-31,,", "50,1.5,,", "0,123,,"] {
+    for row in ["17,25", "17,25,,", "17,5,note,", "0,123,,", "5000,123,,", "1.234,56", "1 234,5", "(17,25)"] {
+        assert_refused(read(row), 2, "split at its comma");
+    }
+    for row in ["\"50\",123,,", "50,note,123,", "17.25,123456,,", "50,2026-01-31,,", "50,1.5,,"] {
         read(row).unwrap();
     }
     assert_refused(funds(format!("fund,wallet,from_block,to_block\nA,{WALLET},1,500,")), 2, "split at its comma");
+    assert_refused(funds(format!("fund,wallet,from_block,to_block\nA,{WALLET},41,050")), 2, "split at its comma");
     funds(format!("fund,wallet,from_block,to_block\nA,{WALLET},1,500")).unwrap();
+}
+
+#[test]
+fn a_column_of_money_or_of_shares_is_not_taken_for_the_amount() {
+    for heading in ["Amount ($)", "Balance %", "Amount \u{20ac}", "\u{a3} Balance"] {
+        assert_refused(books(format!("fund,token,{heading}\nYew,CASH,9")), 1, "no header row");
+        let both = format!("fund,token,{heading},amount\nYew,CASH,9,7");
+        assert_eq!(amounts(books_with(both, &ignoring(heading), None)), ["7"]);
+    }
 }
 
 #[test]

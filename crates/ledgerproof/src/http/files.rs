@@ -5,6 +5,7 @@ use super::request::Caller;
 use crate::node::Node;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{Uri, request::Parts};
+use holdings::HoldingsError;
 use import::{BooksFile, Lists, Unit};
 use query::{Ask, At, Bound};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -65,17 +66,18 @@ impl FileParams {
         std::iter::once(request.to_owned()).chain(said).collect()
     }
 
-    /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one.
+    /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one. Each fund
+    /// that remains is registered, and the caller may see it.
     pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: &[u8]) -> Result<BooksFile> {
         let view = &caller.view;
-        let registered = view.funds.names(ask.funds_version.unwrap_or(view.funds.version)).map(|(name, _)| name);
+        let version = ask.funds_version.unwrap_or(view.funds.version);
+        let registered = view.funds.names(version).map(|(name, _)| name);
         let funds: Vec<&str> = registered.filter(|name| caller.user.may_see(name)).collect();
         let tokens_version = ask.tokens_version.unwrap_or(view.tokens.version);
         let lists = Lists { funds: &funds, tokens: &view.tokens, tokens_version };
         let mut file = block_in_place(|| import::books(file, &self.options(), self.unit, lists))?;
         if let Some(fund) = fund {
             let balances = file.books.funds.remove(fund);
-            // A fund that is unknown or forbidden is refused as such, later.
             if balances.is_none() && funds.contains(&fund) {
                 let some: Vec<_> = file.books.funds.keys().take(FUNDS_IN_A_HINT).collect();
                 return Err(ApiError::invalid(format!(
@@ -84,6 +86,11 @@ impl FileParams {
                 )));
             }
             file.books.funds = [(fund.to_owned(), balances.unwrap_or_default())].into();
+        }
+        // A misspelt fund would match nothing, and a total under a label such as `Total` would be counted twice.
+        file.books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?;
+        if let Some(name) = file.books.funds.keys().find(|name| view.funds.since(name, version).is_none()) {
+            return Err(HoldingsError::UnknownFund { name: name.clone(), version }.into());
         }
         Ok(file)
     }

@@ -92,9 +92,8 @@ impl Question {
         params.books(caller, self.ask(None), self.fund.as_deref(), file)
     }
 
-    /// Compares books with the chain, if the caller may see every fund in them. The result names no other's.
+    /// Compares books with the chain. The result names no fund that the caller may not see.
     pub async fn reconcile(&self, node: &Node, caller: &Caller, file: BooksFile) -> Result<(Bound, Reconciliation)> {
-        file.books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?;
         let ask = dated(node, caller, self.ask(self.at.as_deref().map(str::parse).transpose()?), &file).await?;
         let bound = Bound::resolve(caller.view.clone(), &*node.store, ask).await?;
         let unit = file.assumed_unit.map(|unit| block_in_place(|| UnitCheck::new(unit, &file.books)));

@@ -77,6 +77,8 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
         (&dated("2026-12-31"), &[], "with its zone"),
         (&dated("99999999"), &[], "[past_watermark]"),
         (&of_cash("2500.00"), &[], "--unit tokens"),
+        (&of_cash("2500000000\nTotal,CASH,2500000000"), &[], "no fund named \"Total\""),
+        (&of_cash("2500000000\nOak 1,CASH,5"), &[], "no fund named \"Oak 1\""),
         (&noted, &["--unit", "tokens"], "--ignore-columns \"Note\""),
     ] {
         on_every_path(&world, books, options).await?.into_iter().for_each(|answer| assert_refused(answer, cause));
