@@ -4,9 +4,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use std::io;
 use store::lower_priority;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
 
 /// Whose work it is. When cores are short, an earlier class wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,43 +46,35 @@ impl dyn Cpu {
     }
 }
 
-/// A runtime for each [`Class`], on threads of falling priority.
-pub struct Threads(Vec<Runtime>);
+/// For each [`Class`], threads that drive jobs and threads that compute, of falling priority.
+pub struct Threads(Vec<(net::Threads, Runtime)>);
 
 impl Threads {
     /// Each class computes on at most `workers` threads.
     pub fn new(workers: usize) -> io::Result<Self> {
-        let workers = workers.max(1);
         let classes = [("tip", 0, 1), ("backfill", 10, workers), ("upkeep", 15, 1)];
-        let runtimes = classes.into_iter().map(|(name, niceness, drivers)| {
-            let mut builder = Builder::new_multi_thread();
-            builder.thread_name(name).worker_threads(drivers).max_blocking_threads(workers);
-            builder.on_thread_start(move || lower_priority(niceness)).enable_all().build()
+        let threads = classes.into_iter().map(|(name, niceness, drivers)| {
+            let on_start = move || lower_priority(niceness);
+            let mut pool = Builder::new_current_thread();
+            pool.thread_name(name).max_blocking_threads(workers.max(1)).on_thread_start(on_start);
+            Ok((net::Threads::new(name, drivers, on_start)?, pool.build()?))
         });
-        runtimes.collect::<io::Result<_>>().map(Self)
-    }
-
-    fn handle(&self, class: Class) -> &Handle {
-        self.0[class as usize].handle()
+        threads.collect::<io::Result<_>>().map(Self)
     }
 }
 
 impl Cpu for Threads {
     fn drive(&self, class: Class, job: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
-        finished(self.handle(class).spawn(job))
+        self.0[class as usize].0.run(job).boxed()
     }
 
     fn compute(&self, class: Class, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
-        finished(self.handle(class).spawn_blocking(job))
+        self.0[class as usize].1.spawn_blocking(job).map(|result| result.expect("ingest's jobs do not panic")).boxed()
     }
 }
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        self.0.drain(..).for_each(Runtime::shutdown_background);
+        self.0.drain(..).for_each(|(_, pool)| pool.shutdown_background());
     }
-}
-
-fn finished(job: JoinHandle<()>) -> BoxFuture<'static, ()> {
-    job.map(|result| result.expect("ingest's jobs do not panic")).boxed()
 }

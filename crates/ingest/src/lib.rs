@@ -92,11 +92,11 @@ pub struct Parts {
 impl Parts {
     /// The parts of a real node.
     pub fn new(config: Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> io::Result<Self> {
-        let endpoint = |url| Ok(Arc::new(HttpEndpoint::new(url, config.compress).map_err(io::Error::other)?) as _);
+        let endpoint = |url| Arc::new(HttpEndpoint::new(url, config.compress)) as _;
         Ok(Self {
             ledger,
             store,
-            endpoints: config.sources.iter().map(endpoint).collect::<io::Result<_>>()?,
+            endpoints: config.sources.iter().map(endpoint).collect(),
             cpu: Arc::new(Threads::new(config.workers)?),
             decoders: Arc::new(|decoders, version| Ok(Decoder::of(decoders, version)?)),
             sizes: Sizes::default(),

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use store::Store;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Handle;
 
 /// How long a process that was just killed may still hold the data folder.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
@@ -59,7 +60,12 @@ impl Run {
         let share = crate::cores().div_ceil(config.nodes_on_host());
         let workers = if roles.worker { config.workers.unwrap_or(share) } else { 0 };
         let threads = if roles.store || roles.query { share } else { workers / 2 };
-        crate::block_on(threads.max(2), serve(config, workers))
+        // Heartbeats and Raft have threads of their own, so that a node that is only busy is never taken for down.
+        let mut control = tokio::runtime::Builder::new_multi_thread();
+        let control = control.thread_name("control").worker_threads(2).enable_all().build()?;
+        let result = crate::block_on(threads.max(2), serve(config, workers, control.handle()));
+        control.shutdown_background();
+        result
     }
 }
 
@@ -80,17 +86,18 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
     socket.bind(address).and_then(|()| socket.listen(BACKLOG)).with_context(|| format!("cannot listen on {address}"))
 }
 
-async fn serve(config: Config, workers: usize) -> Result<()> {
+async fn serve(config: Config, workers: usize, control: &Handle) -> Result<()> {
     let credentials = Credentials::load(&config.keys)?;
-    let peer_listener = listen((config.bind, config.peer_port()).into())?;
+    let peer_listener = within(control, || listen((config.bind, config.peer_port()).into()))?;
     let http_listener = listen((config.bind, config.port).into())?;
     let postgres_listener = crate::postgres::bind(&config)?;
     let client_credentials = Credentials::load(config.client_keys.as_ref().unwrap_or(&config.keys))?;
     let tls = config.uses_tls().then(|| client_credentials.server_config()).transpose()?;
 
     let mut routes = Routes::default();
-    let node = Arc::new(start(&config, workers, Peers::new(&credentials)?, &mut routes)?);
-    routes.serve(peer_listener, &credentials)?;
+    let ledger = within(control, || start_ledger(&config, Peers::new(&credentials)?, &mut routes))?;
+    let node = Arc::new(start(&config, workers, ledger, Peers::new(&credentials)?, &mut routes)?);
+    within(control, || routes.serve(peer_listener, &credentials))?;
     tracing::info!(node = config.name, http = config.http_url(), workers, "started");
 
     let router = crate::http::router(node.clone(), config.info().roles.query);
@@ -103,13 +110,19 @@ async fn serve(config: Config, workers: usize) -> Result<()> {
     Ok(())
 }
 
-fn start(config: &Config, workers: usize, peers: Peers, routes: &mut Routes) -> Result<Node> {
-    let node = config.info();
-    let roles = node.roles;
-    let founders = config.ledger.iter().map(|(name, address)| (name.as_str().into(), address.clone())).collect();
-    let ledger =
-        consensus::start(consensus::Config { dir: config.ledger_dir(), node, founders }, peers.clone(), routes)?;
+/// What `start` spawns, listens on or adds to routes belongs to `runtime`.
+fn within<T>(runtime: &Handle, start: impl FnOnce() -> T) -> T {
+    let _entered = runtime.enter();
+    start()
+}
 
+fn start_ledger(config: &Config, peers: Peers, routes: &mut Routes) -> Result<Arc<Consensus>> {
+    let founders = config.ledger.iter().map(|(name, address)| (name.as_str().into(), address.clone())).collect();
+    Ok(consensus::start(consensus::Config { dir: config.ledger_dir(), node: config.info(), founders }, peers, routes)?)
+}
+
+fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, routes: &mut Routes) -> Result<Node> {
+    let roles = config.info().roles;
     let store_config = store::Config { dir: config.store_dir(), keeps_files: roles.store };
     let store = store::start(store_config, ledger.clone(), peers.clone(), routes)?;
 

@@ -1,6 +1,7 @@
 //! Calling other nodes.
 
 use crate::credentials::PEER_NAME;
+use crate::pool::Pool;
 use crate::wire::{self, Frame, Kind, Socket};
 use crate::{Call, Credentials, CredentialsError};
 use bytes::Bytes;
@@ -8,20 +9,16 @@ use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
-use std::collections::HashMap;
 use std::{io, sync::Arc, time::Duration};
 use tokio::io::AsyncWriteExt;
 use tokio::{net::TcpStream, time::Instant};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-/// Idle connections kept for each peer: enough for the reads of a few queries at once.
-const IDLE_PER_PEER: usize = 32;
-
 /// The longest wait for a peer's machine to accept. The kernel's own retries back off too far to notice a return.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// What rustls encrypts ahead of the socket. More means fewer system calls for an upload.
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+const WRITE_BUFFER_BYTES: usize = 512 << 10;
 
 type Connection = TlsStream<Socket>;
 
@@ -56,11 +53,9 @@ impl Pulse {
 
 /// This node's connections to the others. Clones share them.
 #[derive(Clone)]
-pub struct Peers(Arc<Pool>);
-
-struct Pool {
+pub struct Peers {
     connector: TlsConnector,
-    idle: Mutex<HashMap<String, Vec<Connection>>>,
+    idle: Arc<Pool<Connection>>,
 }
 
 impl Peers {
@@ -69,7 +64,7 @@ impl Peers {
         config.alpn_protocols = vec![wire::CALLS.to_vec()];
         // All peers go by one name, so a ticket would mostly be shown to a node that did not issue it.
         config.resumption = rustls::client::Resumption::disabled();
-        Ok(Self(Arc::new(Pool { connector: TlsConnector::from(Arc::new(config)), idle: Mutex::default() })))
+        Ok(Self { connector: TlsConnector::from(Arc::new(config)), idle: Pool::new() })
     }
 
     /// Calls a route made with [`crate::Routes::handle`]. `address` is `host:port`.
@@ -90,7 +85,7 @@ impl Peers {
         let (connection, frame) = self.within(address, timeout, self.begin(address, &request, body, pulse)).await?;
         match frame {
             (Kind::Reply, reply) => {
-                self.keep(address, connection);
+                self.idle.keep(address, connection);
                 decode(&reply)
             }
             other => Err(refusal(other)),
@@ -120,7 +115,7 @@ impl Peers {
                     Ok(Some((decode(&item)?, (peers, address, request, Some(connection)))))
                 }
                 (connection, (Kind::Reply, end)) if end.is_empty() => {
-                    peers.keep(&address, connection);
+                    peers.idle.keep(&address, connection);
                     Ok(None)
                 }
                 (_, other) => Err(refusal(other)),
@@ -137,15 +132,14 @@ impl Peers {
         body: &[Bytes],
         pulse: &Pulse,
     ) -> io::Result<(Connection, (Kind, Vec<u8>))> {
-        let idle = self.0.idle.lock().get_mut(address).and_then(Vec::pop);
-        if let Some(mut connection) = idle {
+        if let Some(mut connection) = self.idle.take(address) {
             match exchange(&mut connection, request, body, pulse).await {
                 Ok(frame) => return Ok((connection, frame)),
                 // The peer has probably restarted since, and is well.
-                Err(_) => self.forget(address),
+                Err(_) => self.idle.forget(address),
             }
         }
-        let mut connection = Box::pin(connect(&self.0.connector, address)).await?;
+        let mut connection = Box::pin(connect(&self.connector, address)).await?;
         let frame = exchange(&mut connection, request, body, pulse).await?;
         Ok((connection, frame))
     }
@@ -162,23 +156,10 @@ impl Peers {
             }
             Err(_) => {
                 // If the peer lost power, each of its connections would cost one more timeout.
-                self.forget(address);
+                self.idle.forget(address);
                 Err(CallError::Timeout { address: address.into() })
             }
         }
-    }
-
-    fn keep(&self, address: &str, connection: Connection) {
-        let mut idle = self.0.idle.lock();
-        let idle = idle.entry(address.to_owned()).or_default();
-        if idle.len() < IDLE_PER_PEER {
-            idle.push(connection);
-        }
-    }
-
-    fn forget(&self, address: &str) {
-        let closed = self.0.idle.lock().remove(address);
-        drop(closed);
     }
 }
 
@@ -206,7 +187,7 @@ async fn exchange(
     let send = async {
         request.send(&mut writer).await?;
         for part in body {
-            wire::write(&mut writer, part).await?;
+            wire::write(&mut writer, part, WRITE_BUFFER_BYTES).await?;
         }
         writer.flush().await
     };
@@ -238,7 +219,7 @@ mod tests {
     #[tokio::test]
     async fn a_handshake_takes_one_round_trip_and_the_fast_algorithms() {
         let (peers, address) = testing::pair(Routes::default()).await;
-        let connection = connect(&peers.0.connector, &address).await.unwrap();
+        let connection = connect(&peers.connector, &address).await.unwrap();
         let (_, tls) = connection.get_ref();
         assert_eq!(tls.handshake_kind(), Some(HandshakeKind::Full));
         assert_eq!(tls.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);

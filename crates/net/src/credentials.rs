@@ -158,11 +158,10 @@ fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
     CertificateDer::pem_slice_iter(pem.as_bytes()).collect()
 }
 
-#[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
 fn provider() -> Arc<CryptoProvider> {
-    let mut provider = rustls::crypto::ring::default_provider();
-    // ring has no fast code for P-384, and a server that has it asks for it, whatever the order here.
-    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    // P-384 takes many times the CPU, and a server that has it asks for it, whatever the order here.
+    provider.kx_groups.retain(|group| [NamedGroup::X25519, NamedGroup::secp256r1].contains(&group.name()));
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)

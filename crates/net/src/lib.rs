@@ -6,14 +6,17 @@
 mod client;
 mod credentials;
 pub mod durable;
+mod pool;
 mod server;
 pub mod testing;
+mod threads;
 mod upload;
 mod wire;
 
 pub use client::{CallError, Peers, Pulse};
 pub use credentials::{Authority, Credentials, CredentialsError};
 pub use server::{Routes, Server};
+pub use threads::Threads;
 pub use upload::Upload;
 pub use wire::{MAX_MESSAGE_BYTES, PULSE_INTERVAL};
 

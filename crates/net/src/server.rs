@@ -1,15 +1,20 @@
 //! Answering other nodes.
+//!
+//! A route is answered on the runtime that added it, and a connection moves there with the call. So threads that are busy
+//! with one kind of call delay no other kind.
 
 use crate::upload::{Upload, upload};
 use crate::wire::{self, Frame, Kind, PULSE_INTERVAL, Socket};
-use crate::{Call, Credentials, CredentialsError};
+use crate::{Call, Credentials, CredentialsError, Threads};
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
+use parking_lot::Mutex;
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::{runtime::Handle, task::JoinSet};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 /// How long a stranger may hold a connection before it has shown a certificate.
@@ -18,6 +23,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after a failure to accept, which is usually for want of file descriptors.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
+type Task = futures::future::BoxFuture<'static, io::Result<()>>;
 type Replies = BoxStream<'static, Frame>;
 type Handler = Box<dyn Fn(&[u8], Upload) -> postcard::Result<Replies> + Send + Sync>;
 
@@ -25,14 +31,35 @@ type Handler = Box<dyn Fn(&[u8], Upload) -> postcard::Result<Replies> + Send + S
 #[derive(Default)]
 pub struct Routes {
     routes: HashMap<&'static str, Route>,
+    /// Where the routes that are being added will run, if not on the current runtime.
+    runtimes: Option<Vec<Handle>>,
 }
 
 struct Route {
     handler: Handler,
     pulses: bool,
+    /// Any of these answers it. They get new connections in turn.
+    runtimes: Vec<Handle>,
+    turn: AtomicUsize,
+}
+
+impl Route {
+    /// The runtime that a connection must move to for this route, unless it is on one of them.
+    fn elsewhere(&self) -> Option<&Handle> {
+        let here = Handle::current().id();
+        let is_elsewhere = self.runtimes.iter().all(|runtime| runtime.id() != here);
+        is_elsewhere.then(|| &self.runtimes[self.turn.fetch_add(1, Relaxed) % self.runtimes.len()])
+    }
 }
 
 impl Routes {
+    /// The routes that `add` adds are answered on `threads`.
+    pub fn on(&mut self, threads: &Threads, add: impl FnOnce(&mut Self)) {
+        self.runtimes = Some(threads.handles());
+        add(self);
+        self.runtimes = None;
+    }
+
     /// The handler runs to its end even if the caller gives up.
     pub fn handle<C: Call, F>(&mut self, handler: impl Fn(C) -> F + Send + Sync + 'static)
     where
@@ -65,22 +92,31 @@ impl Routes {
         let mut config = credentials.accepting_config()?;
         config.alpn_protocols = vec![wire::CALLS.to_vec()];
         config.send_tls13_tickets = 0;
-        Ok(Server(tokio::spawn(Arc::new(self).accept(listener, TlsAcceptor::from(Arc::new(config))))))
+        let tasks = Server(Arc::new(Mutex::new(Some(JoinSet::new()))));
+        let serving = Arc::new(Serving { routes: self.routes, tasks: Server(tasks.0.clone()) });
+        tasks.spawn(&Handle::current(), serving.accept(listener, TlsAcceptor::from(Arc::new(config))).boxed());
+        Ok(tasks)
     }
 
     fn add<C: Call>(&mut self, pulses: bool, handler: impl Fn(C, Upload) -> Replies + Send + Sync + 'static) {
         let handler: Handler = Box::new(move |bytes, upload| Ok(handler(postcard::from_bytes(bytes)?, upload)));
-        assert!(self.routes.insert(C::NAME, Route { handler, pulses }).is_none(), "two routes are named {}", C::NAME);
+        let runtimes = self.runtimes.clone().unwrap_or_else(|| vec![Handle::current()]);
+        let route = Route { handler, pulses, runtimes, turn: AtomicUsize::new(0) };
+        assert!(self.routes.insert(C::NAME, route).is_none(), "two routes are named {}", C::NAME);
     }
+}
 
-    async fn accept(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) {
-        let mut connections = JoinSet::new();
+struct Serving {
+    routes: HashMap<&'static str, Route>,
+    tasks: Server,
+}
+
+impl Serving {
+    async fn accept(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) -> io::Result<()> {
         loop {
             match listener.accept().await {
-                Ok((stream, from)) => {
-                    let served = self.clone().serve_connection(stream, acceptor.clone());
-                    connections.spawn(served.map(move |end| tracing::trace!(%from, ?end, "a connection ended")));
-                    while connections.try_join_next().is_some() {}
+                Ok((stream, _)) => {
+                    self.tasks.spawn(&Handle::current(), self.clone().greet(stream, acceptor.clone()).boxed())
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer's connection");
@@ -90,19 +126,30 @@ impl Routes {
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<()> {
+    async fn greet(self: Arc<Self>, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<()> {
         let mut connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(wire::socket(stream)?)).await??;
-        loop {
-            self.answer(&mut connection).await?;
-        }
+        let request = next_request(&mut connection).await?;
+        self.serve(connection, request).await
     }
 
-    async fn answer(&self, connection: &mut TlsStream<Socket>) -> io::Result<()> {
-        let (kind, request) = wire::receive(connection).await?;
-        let (Kind::Call, Ok(((name, upload_bytes), call))) = (kind, postcard::take_from_bytes::<(&str, u64)>(&request))
-        else {
-            return Err(io::ErrorKind::InvalidData.into());
-        };
+    /// Answers `request` and those that follow it, until one is for another runtime.
+    fn serve(self: Arc<Self>, mut connection: TlsStream<Socket>, mut request: Vec<u8>) -> Task {
+        Box::pin(async move {
+            loop {
+                let (name, ..) = parse(&request)?;
+                if let Some(runtime) = self.routes.get(name).and_then(Route::elsewhere) {
+                    wire::move_to(connection.get_mut().0, runtime)?;
+                    self.tasks.spawn(runtime, self.clone().serve(connection, request));
+                    return Ok(());
+                }
+                self.answer(&mut connection, request).await?;
+                request = next_request(&mut connection).await?;
+            }
+        })
+    }
+
+    async fn answer(&self, connection: &mut TlsStream<Socket>, request: Vec<u8>) -> io::Result<()> {
+        let (name, upload_bytes, call) = parse(&request)?;
         let (feed, upload) = upload(upload_bytes);
         let route = self.routes.get(name);
         let replies = match route {
@@ -142,6 +189,19 @@ impl Routes {
         };
         last.1.send(last.0).await
     }
+}
+
+async fn next_request(connection: &mut TlsStream<Socket>) -> io::Result<Vec<u8>> {
+    match wire::receive(connection).await? {
+        (Kind::Call, request) => Ok(request),
+        _ => Err(io::ErrorKind::InvalidData.into()),
+    }
+}
+
+/// A request's name, the length of its upload, and the call.
+fn parse(request: &[u8]) -> io::Result<(&str, u64, &[u8])> {
+    let ((name, upload_bytes), call) = postcard::take_from_bytes(request).or(Err(io::ErrorKind::InvalidData))?;
+    Ok((name, upload_bytes, call))
 }
 
 /// Sends all frames but the last, which must wait until the whole upload has been read.
@@ -190,12 +250,19 @@ impl Drop for RunToEnd {
 }
 
 /// Routes that are being served. Dropping this leaves them running.
-pub struct Server(JoinHandle<()>);
+pub struct Server(Arc<Mutex<Option<JoinSet<()>>>>);
 
 impl Server {
     /// Closes the port and every connection.
     pub async fn stop(self) {
-        self.0.abort();
-        self.0.await.ok();
+        let tasks = self.0.lock().take();
+        tasks.unwrap_or_default().shutdown().await;
+    }
+
+    fn spawn(&self, runtime: &Handle, task: Task) {
+        if let Some(tasks) = &mut *self.0.lock() {
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn_on(task.map(|end| tracing::trace!(?end, "a connection ended or moved")), runtime);
+        }
     }
 }

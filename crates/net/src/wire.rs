@@ -6,9 +6,10 @@
 use serde::Serialize;
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::{net::TcpStream, task::yield_now};
+use tokio::{net::TcpStream, runtime::Handle, task::yield_now};
 
 /// The most that one encoded call, reply or streamed item may take. It leaves room for a snapshot of the ledger.
 pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
@@ -36,6 +37,13 @@ pub(crate) fn socket(stream: TcpStream) -> io::Result<Socket> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+}
+
+/// Has `runtime` watch the socket from now on.
+pub(crate) fn move_to(socket: &mut Socket, runtime: &Handle) -> io::Result<()> {
+    let _entered = runtime.enter();
+    *socket.get_mut() = TcpStream::from_std(socket.get_ref().as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +86,7 @@ impl Frame {
     }
 
     pub async fn send(&self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        write(to, &self.0).await?;
+        write(to, &self.0, SLICE_BYTES).await?;
         to.flush().await
     }
 }
@@ -118,9 +126,9 @@ pub(crate) async fn read_onto(
     Ok(())
 }
 
-/// Unlike `write_all`, it lets other tasks run although the socket keeps up.
-pub(crate) async fn write(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
-    for (nth, slice) in bytes.chunks(SLICE_BYTES).enumerate() {
+/// Unlike `write_all`, it lets other tasks run after each slice, although the socket keeps up.
+pub(crate) async fn write(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8], slice_bytes: usize) -> io::Result<()> {
+    for (nth, slice) in bytes.chunks(slice_bytes).enumerate() {
         if nth > 0 {
             yield_now().await;
         }

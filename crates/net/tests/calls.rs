@@ -194,6 +194,30 @@ async fn a_stream_ends_whole_or_with_an_error_and_is_dropped_with_its_caller() {
 }
 
 #[tokio::test]
+async fn a_call_is_answered_while_the_threads_of_another_route_are_held() {
+    let (mut routes, threads) = (doubler(), net::Threads::new("held", 1, || {}).unwrap());
+    let (barrier, (began, mut seen)) = (Arc::new(std::sync::Barrier::new(2)), mpsc::unbounded_channel());
+    let held = barrier.clone();
+    routes.on(&threads, |routes| {
+        routes.handle(move |Other| {
+            began.send(std::thread::current().name().map(String::from)).unwrap();
+            held.wait();
+            std::future::ready(7)
+        });
+    });
+    let (peers, address) = testing::pair(routes).await;
+    for _ in 0..3 {
+        let meanwhile = async {
+            assert_eq!(seen.recv().await, Some(Some("held".into())));
+            assert_eq!(peers.call(&address, &Double(3), PATIENCE).await, Ok(6));
+            barrier.wait();
+        };
+        assert_eq!(tokio::join!(peers.call(&address, &Other, PATIENCE), meanwhile).0, Ok(7));
+        assert_eq!(peers.call(&address, &Double(4), PATIENCE).await, Ok(8));
+    }
+}
+
+#[tokio::test]
 async fn a_silent_peer_times_out() {
     let (_listener, address) = testing::listener().await;
     let reply = Peers::new(&testing::credentials()).unwrap().call(&address, &Other, Duration::from_millis(50)).await;

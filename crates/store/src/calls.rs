@@ -3,35 +3,26 @@
 use crate::disk::{Batch, Stored};
 use crate::load::Load;
 use crate::node::{ClusterStore, Local};
-use crate::{Priority, chunks::Sums, scrub};
+use crate::{Priority, scrub};
 use bytes::Bytes;
 use ledger::Incarnation;
 use net::{Call, Routes};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 use tokio::sync::Semaphore;
 
-/// Bulk uploads taken at once. Each holds 1 MiB, and the rest wait in their senders' memory.
-const BULK_UPLOADS: usize = 32;
+/// Bulk uploads taken at once. Each holds 4 MiB, and the rest wait in their senders' memory.
+const BULK_UPLOADS: usize = 16;
 
 /// The most that one [`Read`] may ask for.
 pub(crate) const READ_BYTES: u64 = 1 << 20;
 
 /// The copies' bytes follow, one after another. The reply is the receipt for all of them.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Write {
-    pub copies: Vec<Stored>,
-    pub priority: Priority,
-}
+pub(crate) struct Write<const IS_BULK: bool>(pub Vec<Stored>);
 
-impl Write {
-    pub fn bytes(&self) -> u64 {
-        self.copies.iter().map(|copy| copy.bytes).sum()
-    }
-}
-
-impl Call for Write {
-    const NAME: &'static str = "store.write";
+impl<const IS_BULK: bool> Call for Write<IS_BULK> {
+    const NAME: &'static str = if IS_BULK { "store.write" } else { "store.write_tip" };
     type Reply = Result<Incarnation, String>;
 }
 
@@ -65,15 +56,27 @@ impl Call for AskLoad {
 
 pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
     let (own, admission) = (store.clone(), Arc::new(Semaphore::new(BULK_UPLOADS)));
-    routes.handle_upload(move |write: Write, upload| {
-        let (node, admission) = (own.node.clone(), admission.clone());
-        async move {
-            let is_bulk = write.priority == Priority::Bulk;
-            let intake = is_bulk.then(|| node.meter.begin(write.bytes()));
-            let _place = if is_bulk { admission.acquire().await.ok() } else { None };
-            let copies = write.copies.into_iter().map(|copy| (copy, None)).collect();
-            node.write_here(copies, write.priority, |batch| batch.receive(upload, intake)).await
-        }
+    routes.on(store.threads(Priority::Bulk), |routes| {
+        routes.handle_upload(move |Write::<true>(copies), upload| {
+            let (node, admission) = (own.node.clone(), admission.clone());
+            async move {
+                let intake = node.meter.begin(upload.bytes_left());
+                let _place = admission.acquire().await;
+                node.write_here(copies, Priority::Bulk, |batch| batch.receive(upload, Some(intake))).await
+            }
+        });
+        let node = store.node.clone();
+        routes.handle(move |AskLoad| {
+            let node = node.clone();
+            async move { node.load().await }
+        });
+    });
+    routes.on(store.threads(Priority::Tip), |routes| {
+        let node = store.node.clone();
+        routes.handle_upload(move |Write::<false>(copies), upload| {
+            let node = node.clone();
+            async move { node.write_here(copies, Priority::Tip, |batch| batch.receive(upload, None)).await }
+        });
     });
     let node = store.node.clone();
     routes.handle(move |Read { copy, range }| {
@@ -97,14 +100,6 @@ pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
         }
     });
     let node = store.node.clone();
-    routes.handle(move |AskLoad| {
-        let node = node.clone();
-        async move {
-            let health = &node.disk().await?.health;
-            Ok(node.meter.load(health.held_bytes(), health.capacity_bytes()))
-        }
-    });
-    let node = store.node.clone();
     routes.handle_stream(move |call| scrub::check_here(node.clone(), call));
 }
 
@@ -112,7 +107,7 @@ impl Local {
     /// Stores copies with the bytes that `write` gives them, and returns the receipt.
     pub async fn write_here<F: Future<Output = io::Result<()>>>(
         &self,
-        copies: VecDeque<(Stored, Option<Sums>)>,
+        copies: Vec<Stored>,
         priority: Priority,
         write: impl FnOnce(Batch) -> F,
     ) -> Result<Incarnation, String> {
@@ -122,6 +117,11 @@ impl Local {
         let batch = self.disk().await?.batch(copies, priority);
         let incarnation = self.ledger.vitals().incarnation();
         write(batch).await.map(|()| incarnation).map_err(|error| error.to_string())
+    }
+
+    pub async fn load(&self) -> Result<Load, String> {
+        let health = &self.disk().await?.health;
+        Ok(self.meter.load(health.held_bytes(), health.capacity_bytes()))
     }
 
     pub async fn read_here(&self, copy: Stored, range: Range<u64>) -> Result<Bytes, String> {

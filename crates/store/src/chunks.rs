@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use corvid::B256;
-use std::ops::Range;
+use std::{collections::VecDeque, ops::Range};
 
 /// The unit of checking. A smaller one would make short reads cheaper, and the lists longer.
 pub const CHUNK_BYTES: usize = 64 << 10;
@@ -65,6 +65,31 @@ impl Summer {
     fn end_chunk(&mut self) {
         self.list.extend(self.chunk.finalize().as_bytes());
         self.chunk.reset();
+    }
+}
+
+/// Makes the [`Sums`] of files whose bytes come one after another.
+#[derive(Default)]
+pub(crate) struct Summers {
+    /// The bytes that each unfinished file lacks.
+    pub lacking: VecDeque<u64>,
+    current: Summer,
+    pub finished: VecDeque<Sums>,
+}
+
+impl Summers {
+    pub fn update(&mut self, mut bytes: &[u8]) {
+        while let Some(lacking) = self.lacking.front_mut() {
+            let (now, later) = bytes.split_at(bytes.len().min(*lacking as usize));
+            self.current.update(now);
+            *lacking -= now.len() as u64;
+            if *lacking > 0 {
+                return;
+            }
+            self.lacking.pop_front();
+            self.finished.push_back(std::mem::take(&mut self.current).finish());
+            bytes = later;
+        }
     }
 }
 

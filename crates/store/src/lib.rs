@@ -24,6 +24,7 @@ mod survey;
 mod threads;
 
 pub use chunks::{CHUNK_BYTES, file_hash};
+pub use disk::room_on_disk;
 pub use interface::{Priority, Store, StoreError};
 pub use memory::MemoryStore;
 pub use net::durable;

@@ -1,14 +1,14 @@
 //! A node's store: what its parts share, and how they start.
 
-use crate::blocking;
 use crate::disk::{Disk, blames_the_disk};
 use crate::load::Meter;
 use crate::survey::Capacities;
 use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
+use crate::{blocking, lower_priority};
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledger::{CopyName, File, Ledger, NodeName, Vitals};
-use net::{Peers, Routes};
+use net::{Peers, Routes, Threads};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io;
@@ -26,6 +26,10 @@ const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a node that let us down is tried last. By then the ledger lists it as down, if it is.
 const SUSPICION: Duration = Duration::from_secs(3);
 
+/// A thread moves about four times the bytes that one core seals. Bulk copies rank between questions and backfill.
+const CORES_PER_BULK_THREAD: usize = 3;
+const BULK_NICENESS: i32 = 5;
+
 pub struct Config {
     /// The store's own folder.
     pub dir: PathBuf,
@@ -38,22 +42,35 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
     Disk::prepare(&config.dir)?;
     let (meter, capacities, suspects) = Default::default();
     let node = Arc::new(Local { config, ledger, peers, meter, capacities, disk: SetOnce::new(), suspects });
+    let bulk_threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_BULK_THREAD);
+    let bulk_threads = Threads::new("bulk-copies", bulk_threads, || lower_priority(BULK_NICENESS))?;
+    let tip_thread = Threads::new("tip-copies", 1, || {})?;
     let mut background = JoinSet::new();
     background.spawn(node.clone().run());
-    let store = Arc::new(ClusterStore { node, _background: background });
+    let store = Arc::new(ClusterStore { node, tip_thread, bulk_threads, _background: background });
     calls::add_routes(&store, routes);
     Ok(store)
 }
 
 pub(crate) struct ClusterStore {
     pub node: Arc<Local>,
+    tip_thread: Threads,
+    bulk_threads: Threads,
     _background: JoinSet<()>,
+}
+
+impl ClusterStore {
+    /// Where copies are sent and received. Neither kind waits for the other, or for questions.
+    pub fn threads(&self, priority: Priority) -> &Threads {
+        if priority == Priority::Tip { &self.tip_thread } else { &self.bulk_threads }
+    }
 }
 
 #[async_trait]
 impl Store for ClusterStore {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
-        self.node.put(files, priority).await
+        let node = self.node.clone();
+        self.threads(priority).run(async move { node.put(files, priority).await }).await
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {

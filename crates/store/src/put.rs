@@ -1,9 +1,8 @@
 //! Writing new files to enough stores. One that stalls is not waited for: another is tried beside it.
 
-use crate::blocking;
 use crate::calls::Write;
 use crate::chunks::Sums;
-use crate::disk::Stored;
+use crate::disk::{Batch, Stored};
 use crate::node::Local;
 use crate::placement::{Ring, zone_mates};
 use crate::{Priority, StoreError};
@@ -13,9 +12,6 @@ use ledger::{CopyName, File, Incarnation, Node, Nodes, Replica};
 use net::Pulse;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
-
-/// How often stalls and changes in the ledger are looked for.
-const TICK: Duration = Duration::from_millis(25);
 
 /// Writes that one put may have under way. When every store is slow, more would only make it worse.
 const MOST_RUNNING: usize = 6;
@@ -31,27 +27,32 @@ const LARGE_BYTES: u64 = 1 << 20;
 
 /// Files and their bytes, on the way to stores.
 pub(crate) struct Parcel {
-    pub write: Write,
+    pub copies: Vec<Stored>,
+    pub priority: Priority,
     pub bytes: Vec<Bytes>,
 }
 
 impl Parcel {
     pub fn size(&self) -> u64 {
-        self.write.bytes()
+        self.copies.iter().map(|copy| copy.bytes).sum()
     }
 
     /// The silence after which a store counts as stalled.
     fn patience(&self) -> Duration {
-        match self.write.priority {
+        match self.priority {
             Priority::Tip => net::PULSE_INTERVAL * 4,
             Priority::Bulk => Duration::from_millis(1500),
         }
     }
 
+    /// How often stalls and changes in the ledger are looked for.
+    fn tick(&self) -> Duration {
+        self.patience() / 8
+    }
+
     /// The time after which a store counts as stalled although it is alive. It allows 10 MB/s.
     fn allowance(&self) -> Duration {
-        let base =
-            if self.write.priority == Priority::Tip { Duration::from_millis(350) } else { Duration::from_secs(5) };
+        let base = if self.priority == Priority::Tip { Duration::from_millis(350) } else { Duration::from_secs(5) };
         base + Duration::from_micros(self.size() / 10)
     }
 
@@ -96,9 +97,9 @@ impl Local {
         if files.is_empty() {
             return Ok(Vec::new());
         }
-        let (parcel, sums) = blocking(move || pack(files, priority)).await;
+        let (parcel, sums) = pack(files, priority);
         let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
-        let lease = parcel.write.copies[0].name.epoch;
+        let lease = parcel.copies[0].name.epoch;
         let ring = if is_large { self.choose_ring(lease, parcel.size()).await } else { Ring::FIRST };
         let receipts = self.replicate(&parcel, &sums, ring).await?;
         let file = |&Stored { name, hash, bytes, .. }| {
@@ -109,7 +110,7 @@ impl Local {
             };
             File { id: name, hash, bytes, copies: receipts.iter().map(replica).collect() }
         };
-        Ok(parcel.write.copies.iter().map(file).collect())
+        Ok(parcel.copies.iter().map(file).collect())
     }
 
     /// Sends to one store, and gives up if that falls silent.
@@ -128,7 +129,11 @@ impl Local {
     }
 
     async fn send(&self, address: &str, parcel: &Parcel, pulse: &Pulse) -> Result<Incarnation, String> {
-        let reply = self.peers.upload(address, &parcel.write, &parcel.bytes, pulse, parcel.limit()).await;
+        let (copies, bytes, limit) = (parcel.copies.clone(), &parcel.bytes, parcel.limit());
+        let reply = match parcel.priority {
+            Priority::Tip => self.peers.upload(address, &Write::<false>(copies), bytes, pulse, limit).await,
+            Priority::Bulk => self.peers.upload(address, &Write::<true>(copies), bytes, pulse, limit).await,
+        };
         reply.map_err(|error| error.to_string())?
     }
 
@@ -164,8 +169,8 @@ impl Local {
                 return Err(shortfall(&attempts, receipts.len(), nodes.copies_required()));
             }
             if running.is_empty() {
-                tokio::time::sleep(TICK).await;
-            } else if let Ok(Some((nth, outcome))) = timeout(TICK, running.next()).await {
+                tokio::time::sleep(parcel.tick()).await;
+            } else if let Ok(Some((nth, outcome))) = timeout(parcel.tick(), running.next()).await {
                 let store = &attempts[nth].store.info.name;
                 if outcome.is_err() {
                     self.suspect(store);
@@ -202,8 +207,8 @@ impl Local {
         if let Some(pulse) = pulse {
             return self.send(&address, parcel, &pulse).await;
         }
-        let copies = parcel.write.copies.iter().copied().zip(sums.iter().cloned().map(Some)).collect();
-        self.write_here(copies, parcel.write.priority, |batch| batch.store(parcel.bytes.clone())).await
+        let store = |batch: Batch| batch.store(parcel.bytes.clone(), sums.to_vec());
+        self.write_here(parcel.copies.clone(), parcel.priority, store).await
     }
 }
 
@@ -215,8 +220,8 @@ fn pack(files: Vec<(CopyName, Bytes)>, priority: Priority) -> (Parcel, Vec<Sums>
         hash: sums.file_hash(),
         bytes: bytes.len() as u64,
     };
-    let write = Write { copies: files.iter().zip(&sums).map(copy).collect(), priority };
-    (Parcel { write, bytes: files.into_iter().map(|(_, bytes)| bytes).collect() }, sums)
+    let copies = files.iter().zip(&sums).map(copy).collect();
+    (Parcel { copies, priority, bytes: files.into_iter().map(|(_, bytes)| bytes).collect() }, sums)
 }
 
 fn shortfall(attempts: &[Attempt], receipts: usize, required: usize) -> StoreError {

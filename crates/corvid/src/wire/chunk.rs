@@ -1,7 +1,7 @@
 //! From frames to chunks and back.
 
 use super::packed::{self, Unpacker};
-use super::{Compression, Frame, MAX_CHUNK_BYTES, WireError};
+use super::{Compression, FRAME_HEAD_BYTES, Frame, MAX_CHUNK_BYTES, WireError};
 use bytes::{Buf, BufMut, Bytes};
 
 const HEAD_BYTES: usize = 9;
@@ -65,72 +65,82 @@ fn plain_parts(frames: &[Frame]) -> Vec<Bytes> {
     parts
 }
 
-/// Turns a reply into frames as its bytes arrive. It holds one chunk at a time.
+/// Turns a reply into frames as its bytes arrive. It holds one packed chunk or one plain frame at a time.
+///
+/// What arrives in one piece of [`Bytes`] is not copied.
 #[derive(Default)]
 pub struct Decoder {
-    /// That of the chunk which is arriving.
-    head: Option<Head>,
-    /// What has come of the head, or else of the bytes that it promised.
+    stage: Stage,
+    /// What has come of the bytes that the stage awaits.
     input: Vec<u8>,
-    opened: Opened,
 }
 
-/// The frames that are left of a whole chunk.
-enum Opened {
-    Plain(Bytes),
-    Packed(Box<Unpacker>),
-}
-
-impl Default for Opened {
-    fn default() -> Self {
-        Self::Plain(Bytes::new())
-    }
-}
-
-impl Opened {
-    fn new(head: Head, stored: Vec<u8>) -> Result<Self, WireError> {
-        match head.compression {
-            Compression::None if stored.len() == head.plain_len => Ok(Self::Plain(stored.into())),
-            Compression::None => Err(WireError::Chunk),
-            Compression::Packed => Ok(Self::Packed(Unpacker::new(stored.into(), head.plain_len).into())),
-        }
-    }
-
-    fn frame(&mut self) -> Result<Option<Frame>, WireError> {
-        match self {
-            Self::Plain(plain) if plain.is_empty() => Ok(None),
-            Self::Plain(plain) => Frame::take(plain).map(Some).ok_or(WireError::Frame),
-            Self::Packed(unpacker) if unpacker.is_done() => Ok(None),
-            Self::Packed(unpacker) => unpacker.frame().map(Some).ok_or(WireError::Chunk),
-        }
-    }
+#[derive(Default)]
+enum Stage {
+    #[default]
+    ChunkHead,
+    /// With the bytes that are left of a plain chunk.
+    FrameHead(usize),
+    Payload {
+        kind: u8,
+        len: usize,
+        left_after: usize,
+    },
+    Packed(Head),
+    Unpacking(Box<Unpacker>),
 }
 
 impl Decoder {
     /// The next frame, for which it takes as much of `bytes` as it needs. `None` asks for more of the reply.
     pub fn read(&mut self, bytes: &mut impl Buf) -> Result<Option<Frame>, WireError> {
+        let plain = |left| if left == 0 { Stage::ChunkHead } else { Stage::FrameHead(left) };
         loop {
-            if let Some(frame) = self.opened.frame()? {
-                return Ok(Some(frame));
-            }
-            self.opened = Opened::default();
-            let missing = self.head.map_or(HEAD_BYTES, |head| head.stored_len) - self.input.len();
-            let is_whole = bytes.remaining() >= missing;
-            self.input.put(bytes.take(missing));
-            if !is_whole {
-                return Ok(None);
-            }
-            let input = std::mem::take(&mut self.input);
-            match self.head.take() {
-                Some(head) => self.opened = Opened::new(head, input)?,
-                None => self.input.reserve_exact(self.head.insert(Head::parse(&input)?).stored_len),
-            }
+            self.stage = match self.stage {
+                Stage::ChunkHead => {
+                    let Some(head) = self.take(HEAD_BYTES, bytes) else { return Ok(None) };
+                    match Head::parse(&head)? {
+                        head if head.compression == Compression::Packed => Stage::Packed(head),
+                        head if head.stored_len == head.plain_len => plain(head.plain_len),
+                        _ => return Err(WireError::Chunk),
+                    }
+                }
+                Stage::FrameHead(left) => {
+                    let left = left.checked_sub(FRAME_HEAD_BYTES).ok_or(WireError::Frame)?;
+                    let Some(mut head) = self.take(FRAME_HEAD_BYTES, bytes) else { return Ok(None) };
+                    let (kind, len) = (head.get_u8(), head.get_u32_le() as usize);
+                    Stage::Payload { kind, len, left_after: left.checked_sub(len).ok_or(WireError::Frame)? }
+                }
+                Stage::Payload { kind, len, left_after } => {
+                    let Some(payload) = self.take(len, bytes) else { return Ok(None) };
+                    self.stage = plain(left_after);
+                    return Frame::parse(kind, payload).map(Some).ok_or(WireError::Frame);
+                }
+                Stage::Packed(head) => {
+                    let Some(stored) = self.take(head.stored_len, bytes) else { return Ok(None) };
+                    Stage::Unpacking(Unpacker::new(stored, head.plain_len).into())
+                }
+                Stage::Unpacking(ref unpacker) if unpacker.is_done() => Stage::ChunkHead,
+                Stage::Unpacking(ref mut unpacker) => return unpacker.frame().map(Some).ok_or(WireError::Chunk),
+            };
         }
+    }
+
+    /// The next `len` bytes of the reply, once they have all come.
+    fn take(&mut self, len: usize, bytes: &mut impl Buf) -> Option<Bytes> {
+        if self.input.is_empty() && bytes.remaining() >= len {
+            return Some(bytes.copy_to_bytes(len));
+        }
+        if bytes.has_remaining() {
+            let missing = len - self.input.len();
+            self.input.reserve_exact(missing);
+            self.input.put(bytes.take(missing));
+        }
+        (self.input.len() == len).then(|| std::mem::take(&mut self.input).into())
     }
 
     /// Checks that the reply ended between chunks.
     pub fn finish(self) -> Result<(), WireError> {
-        if self.head.is_none() && self.input.is_empty() { Ok(()) } else { Err(WireError::CutShort) }
+        if matches!(self.stage, Stage::ChunkHead) && self.input.is_empty() { Ok(()) } else { Err(WireError::CutShort) }
     }
 }
 

@@ -218,7 +218,11 @@ impl Frame {
     fn take(input: &mut Bytes) -> Option<Self> {
         let kind = input.try_get_u8().ok()?;
         let len = input.try_get_u32_le().ok()?;
-        let payload = &mut take_bytes(input, len as usize)?;
+        Self::parse(kind, take_bytes(input, len as usize)?)
+    }
+
+    fn parse(kind: u8, mut payload: Bytes) -> Option<Self> {
+        let payload = &mut payload;
         let frame = match kind {
             1 => Self::ChainId(payload.try_get_u64_le().ok()?),
             BLOCK_KIND => {

@@ -30,9 +30,12 @@ pub(super) async fn fetch_and_seal(ingest: &Arc<Ingest>, span: Span) -> Option<S
         bytes: 0,
         signed_bytes: 0,
     };
-    let intake = ingest.cpu.driven(Class::Backfill, intake.run()).await?;
-    tracing::debug!(from = span.start, bytes = intake.bytes, "fetched");
-    ingest.cpu.computed(Class::Backfill, move || intake.seal()).await
+    let job = async move {
+        let intake = intake.run().await?;
+        tracing::debug!(from = span.start, bytes = intake.bytes, "fetched");
+        intake.seal()
+    };
+    ingest.cpu.driven(Class::Backfill, job).await
 }
 
 struct Intake {

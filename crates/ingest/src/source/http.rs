@@ -7,12 +7,14 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
-use reqwest::{Client, Response, StatusCode, Url, redirect};
+use reqwest::{Client, RequestBuilder, Response, StatusCode, Url, redirect};
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use store::Priority;
+use tokio::runtime;
 use tokio::time::{Instant, timeout_at};
 
 /// How long a reply may be silent. A long poll is silent for one second.
@@ -32,9 +34,8 @@ pub struct HttpEndpoint {
     name: String,
     is_local: bool,
     compression: Compression,
-    /// Each has its own connections, so that the tip never waits for a low-priority thread to read its socket.
-    tip: Client,
-    bulk: Client,
+    /// One for each runtime that asks, so that a reply is read by the thread that uses it.
+    clients: Mutex<HashMap<runtime::Id, Client>>,
     latency: Arc<Mutex<Latency>>,
 }
 
@@ -48,21 +49,27 @@ struct Latency {
 
 impl HttpEndpoint {
     /// Unless `compress` says otherwise, blocks are compressed when they come from another machine.
-    pub fn new(url: &Url, compress: Option<bool>) -> reqwest::Result<Self> {
+    pub fn new(url: &Url, compress: Option<bool>) -> Self {
         let host = url.host_str().unwrap_or_default();
         let is_local =
             host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        let client = || Client::builder().no_proxy().redirect(redirect::Policy::none()).build();
-        Ok(Self {
+        Self {
             base: url.as_str().trim_end_matches('/').to_owned(),
             // The rest of a URL may hold a secret.
             name: url.origin().ascii_serialization(),
             is_local,
             compression: if compress.unwrap_or(!is_local) { Compression::Packed } else { Compression::None },
-            tip: client()?,
-            bulk: client()?,
+            clients: Mutex::default(),
             latency: Arc::default(),
-        })
+        }
+    }
+
+    fn get(&self, request: Request) -> RequestBuilder {
+        let mut clients = self.clients.lock();
+        let client = clients.entry(runtime::Handle::current().id()).or_insert_with(|| {
+            Client::builder().no_proxy().redirect(redirect::Policy::none()).build().expect("the settings are fixed")
+        });
+        client.get(format!("{}{}", self.base, request.path()))
     }
 }
 
@@ -80,7 +87,7 @@ impl Endpoint for HttpEndpoint {
             if !std::mem::take(&mut self.latency.lock().has_timed_out) {
                 return;
             }
-            let (asked, probe) = (Instant::now(), self.tip.get(format!("{}{}", self.base, Request::ChainId.path())));
+            let (asked, probe) = (Instant::now(), self.get(Request::ChainId));
             if probe.timeout(MOST_LATENCY).send().await.is_ok() {
                 self.latency.lock().allowance = 2 * asked.elapsed();
             }
@@ -91,12 +98,11 @@ impl Endpoint for HttpEndpoint {
         self.latency.lock().allowance > SILENCE
     }
 
-    fn request(&self, mut request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
+    fn request(&self, mut request: Request, _: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
         if let Request::Blocks { compression, .. } = &mut request {
             *compression = self.compression;
         }
-        let client = if priority == Priority::Tip { &self.tip } else { &self.bulk };
-        let sending = client.get(format!("{}{}", self.base, request.path())).send();
+        let sending = self.get(request).send();
         let latency = self.latency.clone();
         let opening = async move {
             let (asked, allowance) = (Instant::now(), latency.lock().allowance);

@@ -70,8 +70,7 @@ async fn two_members_of_three_go_on_when_their_disks_are_trusted_and_for_one_sta
 fn postgres_handshake(port: u16, ca: &Path) -> Result<()> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(ca)?)?;
-    #[expect(deprecated, reason = "the product uses ring, which has no post-quantum key exchange")]
-    let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
+    let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
     let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
     let (mut socket, mut reply) = (TcpStream::connect(("127.0.0.1", port))?, [0]);
     socket.set_read_timeout(Some(PATIENCE))?;

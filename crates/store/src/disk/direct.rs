@@ -9,8 +9,14 @@ use std::os::unix::fs::FileExt;
 /// What devices ask of the address, the offset and the length of a direct write.
 const ALIGNMENT: usize = 4096;
 
-/// The size of each write, and so the least that is worth writing this way.
-pub(super) const BLOCK_BYTES: usize = 1 << 20;
+/// The least that is worth writing this way.
+pub(super) const LEAST_FILE_BYTES: u64 = 1 << 20;
+
+/// The size of each write. It is a whole number of blocks.
+pub(super) const WRITE_BYTES: usize = 4 << 20;
+const BLOCK_BYTES: usize = 128 << 10;
+
+const SCAN_BYTES: usize = 1 << 20;
 
 /// A buffer to whose end `bytes` can be added at an aligned address, and its length.
 pub(super) fn block_buffer(bytes: usize) -> (Vec<u8>, usize) {
@@ -24,14 +30,14 @@ pub(super) fn block_buffer(bytes: usize) -> (Vec<u8>, usize) {
 ///
 /// Less than a block ends the file, and is written the ordinary way. That leaves a Parquet file's footer in the cache.
 pub(super) fn append(mut file: &File, bytes: &[u8]) -> io::Result<()> {
-    let (blocks, rest) = bytes.as_chunks::<BLOCK_BYTES>();
+    let (blocks, rest) = bytes.split_at(bytes.len() / BLOCK_BYTES * BLOCK_BYTES);
     if bytes.as_ptr().align_offset(ALIGNMENT) == 0 {
-        blocks.iter().try_for_each(|block| file.write_all(block))?;
+        blocks.chunks(WRITE_BYTES).try_for_each(|piece| file.write_all(piece))?;
     } else {
-        let (mut buffer, start) = block_buffer(BLOCK_BYTES);
-        for block in blocks {
+        let (mut buffer, start) = block_buffer(WRITE_BYTES.min(blocks.len()));
+        for piece in blocks.chunks(WRITE_BYTES) {
             buffer.truncate(start);
-            buffer.extend_from_slice(block);
+            buffer.extend_from_slice(piece);
             file.write_all(&buffer[start..])?;
         }
     }
@@ -44,7 +50,7 @@ pub(super) fn append(mut file: &File, bytes: &[u8]) -> io::Result<()> {
 
 /// Passes the first `bytes` of a file, or all that it has, to `visit`, in a way that suits direct reads too.
 pub(super) fn scan(file: &File, bytes: u64, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
-    let block = BLOCK_BYTES.min((bytes as usize).next_multiple_of(ALIGNMENT));
+    let block = SCAN_BYTES.min((bytes as usize).next_multiple_of(ALIGNMENT));
     let (mut buffer, start) = block_buffer(block);
     buffer.resize(start + block, 0);
     let (buffer, mut offset) = (&mut buffer[start..], 0);

@@ -5,7 +5,7 @@ use crate::blocking;
 use ledger::Vitals;
 use parking_lot::Mutex;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, sync::Arc};
@@ -119,11 +119,8 @@ impl Health {
         *worst = worst.take().max(Some(fault));
     }
 
-    /// The bytes that may be written before the reserve is reached.
     pub(super) fn room(&self) -> io::Result<u64> {
-        let disk = rustix::fs::statvfs(&self.home)?;
-        let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
-        let room = (disk.f_bavail * disk.f_frsize).saturating_sub(reserve);
+        let room = room_on_disk(&self.home)?;
         self.capacity_bytes.store(self.held_bytes() + room, Relaxed);
         Ok(room)
     }
@@ -157,6 +154,13 @@ impl Health {
         }
         self.fault.lock().clone()
     }
+}
+
+/// The bytes that may be written to the disk of `folder` before the ledger's reserve is reached.
+pub fn room_on_disk(folder: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
+    Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserve))
 }
 
 impl Disk {

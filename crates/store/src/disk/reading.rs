@@ -11,8 +11,8 @@ use std::{fs, io, ops::Range, sync::Arc};
 /// The chunk hashes of a copy up to this size are not saved: hashing it again costs less than one more file.
 const SMALL_BYTES: u64 = 512 << 10;
 
-/// The most that is read and hashed on the caller's thread. It takes under 0.1 ms.
-const SHORT_READ_BYTES: u64 = 2 * chunks::CHUNK_BYTES as u64;
+/// The most that is read and hashed on the caller's thread. It covers a page of events, and takes about 0.2 ms.
+const SHORT_READ_BYTES: u64 = 8 * chunks::CHUNK_BYTES as u64;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ReadError {

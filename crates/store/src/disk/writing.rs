@@ -1,21 +1,25 @@
 //! Writing a batch of copies, from bytes that may arrive in pieces.
 
-use super::direct::{self, BLOCK_BYTES};
+use super::direct::{self, LEAST_FILE_BYTES, WRITE_BYTES};
 use super::{Disk, Stored, admitted};
 use crate::Priority;
 use crate::blocking;
-use crate::chunks::{Summer, Sums};
+use crate::chunks::{Summers, Sums};
 use crate::load::Intake;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use net::Upload;
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::{fs, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
-/// Syncs issued at once. The file system then covers them with one commit of its journal.
-const CONCURRENT_SYNCS: usize = 8;
+/// The threads that sync the tip's files at once. The file system then covers them with one commit of its journal.
+/// Bulk files are synced by one thread, which takes longer and costs less.
+const TIP_SYNCS: usize = 8;
+
+/// What is received and then hashed while it is still in the core's cache.
+const SLICE_BYTES: usize = 128 << 10;
 
 /// The silence after which an upload gives its place to another.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
@@ -25,8 +29,8 @@ pub(crate) struct Batch {
     disk: Arc<Disk>,
     priority: Priority,
     bytes: u64,
-    /// Each with its chunk hashes, if this process has just made them from the same bytes.
-    waiting: VecDeque<(Stored, Option<Sums>)>,
+    waiting: VecDeque<Stored>,
+    sums: Summers,
     current: Option<Unfinished>,
     written: Vec<fs::File>,
 }
@@ -36,33 +40,37 @@ struct Unfinished {
     file: fs::File,
     is_direct: bool,
     bytes_left: u64,
-    known_sums: Option<Sums>,
-    summer: Summer,
 }
 
 impl Disk {
-    pub fn batch(self: &Arc<Self>, copies: VecDeque<(Stored, Option<Sums>)>, priority: Priority) -> Batch {
-        let bytes = copies.iter().map(|(copy, _)| copy.bytes).sum();
-        Batch { disk: self.clone(), priority, bytes, waiting: copies, current: None, written: Vec::new() }
+    pub fn batch(self: &Arc<Self>, copies: Vec<Stored>, priority: Priority) -> Batch {
+        let (bytes, sums) = (copies.iter().map(|copy| copy.bytes).sum(), Summers::default());
+        Batch { disk: self.clone(), priority, bytes, waiting: copies.into(), sums, current: None, written: Vec::new() }
     }
 }
 
 impl Batch {
-    /// Writes and syncs the copies from `parts`, one for each.
-    pub async fn store(self, parts: Vec<Bytes>) -> io::Result<()> {
+    /// Writes and syncs the copies from `parts`, one for each. This process has just made `sums` from the same bytes.
+    pub async fn store(mut self, parts: Vec<Bytes>, sums: Vec<Sums>) -> io::Result<()> {
+        self.sums.finished = sums.into();
         let (batch, ()) = self.step(move |batch| parts.iter().try_for_each(|part| batch.write(part))).await?;
         batch.sync().await
     }
 
     /// Writes and syncs the copies from `upload`, all through one buffer.
     pub async fn receive(mut self, mut upload: Upload, mut intake: Option<Intake<'_>>) -> io::Result<()> {
-        let (mut buffer, start) = direct::block_buffer(self.bytes.min(BLOCK_BYTES as u64) as usize);
+        self.sums.lacking = self.waiting.iter().map(|copy| copy.bytes).collect();
+        self.sums.update(&[]);
+        let (mut buffer, start) = direct::block_buffer(self.bytes.min(WRITE_BYTES as u64) as usize);
         while !self.is_complete() {
-            let bytes = self.next_piece_bytes();
+            let end = start + self.next_piece_bytes();
             buffer.truncate(start);
-            let piece = timeout(UPLOAD_PATIENCE, upload.fill(buffer, bytes)).await??;
-            (self, buffer) = self.step(move |batch| batch.write(&piece[start..]).map(|()| piece)).await?;
-            intake.iter_mut().for_each(|intake| intake.took(bytes as u64));
+            for from in (start..end).step_by(SLICE_BYTES) {
+                buffer = timeout(UPLOAD_PATIENCE, upload.fill(buffer, SLICE_BYTES.min(end - from))).await??;
+                self.sums.update(&buffer[from..]);
+            }
+            (self, buffer) = self.step(move |batch| batch.write(&buffer[start..]).map(|()| buffer)).await?;
+            intake.iter_mut().for_each(|intake| intake.took((end - start) as u64));
         }
         self.sync().await
     }
@@ -70,9 +78,9 @@ impl Batch {
     /// Small files share a piece. A large one starts its own, so that its blocks lie aligned in the buffer.
     fn next_piece_bytes(&self) -> usize {
         let current = self.current.as_ref().map(|current| current.bytes_left);
-        let mut sizes = current.into_iter().chain(self.waiting.iter().map(|(copy, _)| copy.bytes));
-        let mut piece = sizes.next().unwrap_or(0).min(BLOCK_BYTES as u64);
-        while let Some(bytes) = sizes.next().filter(|bytes| piece + bytes < BLOCK_BYTES as u64) {
+        let mut sizes = current.into_iter().chain(self.waiting.iter().map(|copy| copy.bytes));
+        let mut piece = sizes.next().unwrap_or(0).min(WRITE_BYTES as u64);
+        while let Some(bytes) = sizes.next().filter(|&it| it < LEAST_FILE_BYTES && piece + it < WRITE_BYTES as u64) {
             piece += bytes;
         }
         piece as usize
@@ -102,23 +110,24 @@ impl Batch {
             return Err(io::Error::other("the bytes are fewer than their files'"));
         }
         let files = self.written.into_iter().map(Some).chain([None]);
-        let syncs = stream::iter(files).map(|file| {
+        let mut shares: Vec<Vec<_>> = Vec::new();
+        shares.resize_with(if self.priority == Priority::Tip { TIP_SYNCS } else { 1 }, Vec::new);
+        (0..shares.len()).cycle().zip(files).for_each(|(nth, file)| shares[nth].push(file));
+        let syncs = shares.into_iter().filter(|share| !share.is_empty()).map(|share| {
             let (disk, bytes) = (self.disk.clone(), self.bytes);
-            blocking(move || {
+            let sync = move |file: Option<fs::File>| {
                 let file_or_folder = file.map_or_else(|| disk.health.writing(0, || fs::File::open(&disk.files)), Ok)?;
                 disk.health.sync(bytes, &file_or_folder)
-            })
+            };
+            blocking(move || share.into_iter().try_for_each(sync))
         });
-        syncs.buffer_unordered(CONCURRENT_SYNCS).try_collect().await
+        try_join_all(syncs).await.map(drop)
     }
 
     /// Unless `bytes` end a file, they must end one of its blocks.
     fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while let Some(mut current) = self.next_unfinished()? {
             let (now, later) = bytes.split_at(bytes.len().min(current.bytes_left as usize));
-            if current.known_sums.is_none() {
-                current.summer.update(now);
-            }
             self.disk.health.writing(now.len() as u64, || {
                 if current.is_direct { direct::append(&current.file, now) } else { current.file.write_all(now) }
             })?;
@@ -138,16 +147,16 @@ impl Batch {
         if self.current.is_some() {
             return Ok(self.current.take());
         }
-        let Some((copy, known_sums)) = self.waiting.pop_front() else { return Ok(None) };
+        let Some(copy) = self.waiting.pop_front() else { return Ok(None) };
         let file = self.disk.health.writing(0, || fs::File::create_new(self.disk.path(copy.name)))?;
         self.disk.created.lock().push(copy.name);
-        let is_large = self.priority == Priority::Bulk && copy.bytes >= BLOCK_BYTES as u64;
+        let is_large = self.priority == Priority::Bulk && copy.bytes >= LEAST_FILE_BYTES;
         let is_direct = is_large && direct::set_direct(&file, true).is_ok();
-        Ok(Some(Unfinished { copy, file, is_direct, bytes_left: copy.bytes, known_sums, summer: Summer::default() }))
+        Ok(Some(Unfinished { copy, file, is_direct, bytes_left: copy.bytes }))
     }
 
-    fn finish(&mut self, Unfinished { copy, file, known_sums, summer, .. }: Unfinished) -> io::Result<()> {
-        let sums = known_sums.unwrap_or_else(|| summer.finish());
+    fn finish(&mut self, Unfinished { copy, file, .. }: Unfinished) -> io::Result<()> {
+        let sums = self.sums.finished.pop_front().expect("bytes are hashed before they are written");
         if sums.file_hash() != copy.hash {
             return Err(io::Error::other(format!("{} arrived with another hash", copy.name)));
         }

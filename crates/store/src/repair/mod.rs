@@ -11,7 +11,7 @@ pub(crate) use plan::GRACE;
 
 use crate::Priority;
 use crate::blocking;
-use crate::calls::{Confirm, Write};
+use crate::calls::Confirm;
 use crate::disk::{Disk, Stored};
 use crate::node::Local;
 use crate::put::Parcel;
@@ -111,7 +111,7 @@ async fn add_copies(
         let parcel = pack(node, disk, grant, &files).await;
         match node.send_while_heard(&store.info.address, &parcel).await {
             Ok(incarnation) => added.lock().extend(
-                (parcel.write.copies.iter())
+                (parcel.copies.iter())
                     .map(|copy| (copy.file, Replica { node: target.clone(), incarnation, name: copy.name })),
             ),
             Err(error) => {
@@ -147,12 +147,12 @@ fn parcels(steps: &[Step]) -> Vec<(NodeName, Vec<File>)> {
 
 /// A file that cannot be read is left out: its loss is reported, and another holder takes over.
 async fn pack(node: &Local, disk: &Arc<Disk>, grant: &Grant, files: &[File]) -> Parcel {
-    let mut parcel = Parcel { write: Write { copies: Vec::new(), priority: Priority::Bulk }, bytes: Vec::new() };
+    let mut parcel = Parcel { copies: Vec::new(), priority: Priority::Bulk, bytes: Vec::new() };
     for file in files {
         if let Some(own) = Stored::on(node.name(), file)
             && let Ok(bytes) = disk.read(own, 0..own.bytes).await
         {
-            parcel.write.copies.push(Stored::named(grant.next_name(), file));
+            parcel.copies.push(Stored::named(grant.next_name(), file));
             parcel.bytes.push(bytes);
         }
     }

@@ -5,8 +5,23 @@ use ledger::Grant;
 use store::{CHUNK_BYTES, MemoryStore, Priority, Store, StoreError};
 
 /// Sizes around a chunk, a piece of an upload, and a piece of a remote read.
-const SIZES: [usize; 12] =
-    [0, 1, CHUNK_BYTES - 1, CHUNK_BYTES, 0, CHUNK_BYTES + 1, (3 << 20) + 7, 1 << 20, 2 << 20, 0, (1 << 20) - 1, 0];
+const SIZES: [usize; 15] = [
+    0,
+    1,
+    CHUNK_BYTES - 1,
+    CHUNK_BYTES,
+    0,
+    CHUNK_BYTES + 1,
+    (3 << 20) + 7,
+    1 << 20,
+    2 << 20,
+    0,
+    (1 << 20) - 1,
+    0,
+    4 << 20,
+    0,
+    (9 << 20) + 5,
+];
 
 async fn keeps_the_contract(grant: Grant, writer: &dyn Store, reader: &dyn Store) {
     assert_eq!(writer.put(Vec::new(), Priority::Tip).await, Ok(Vec::new()));
