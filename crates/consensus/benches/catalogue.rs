@@ -1,6 +1,7 @@
 //! Drives five members with nothing but a catalogue, and times commits, reads, snapshots, fail-over and restarts.
 //!
-//! `cargo bench -p consensus -- [SEGMENTS] [WORKERS] [MIRRORS]`. The default is ten times the full chain's catalogue.
+//! `cargo bench -p consensus -- [SEGMENTS] [WORKERS] [MIRRORS]`. The default is the catalogue of 110 billion events, nine
+//! tenths of them grown through the tip.
 
 #[allow(dead_code)]
 #[path = "../tests/cluster/rig.rs"]
@@ -22,9 +23,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const MEMBERS: usize = 5;
 const CHAIN_ID: u64 = 1;
 
-/// 200,000 segments of these make 448 million blocks and 110 billion events.
-const SEGMENT_BLOCKS: u64 = 35 * 64;
-const SEGMENT_EVENTS: u64 = 550_000;
+/// Eight checkpoints of 4,000 events a block, as the tip's segments end up.
+const SEGMENT_BLOCKS: u64 = 8 * 64;
+const SEGMENT_EVENTS: u64 = 2_048_000;
 
 static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_bytes(&[1; 32]));
 
@@ -111,7 +112,7 @@ fn fill(cluster: &Cluster, worker: usize, segments: u64, workers: usize) {
 fn time_quiet_calls(cluster: &Cluster, mirror: usize) {
     let leader = cluster.leader();
     for (place, n) in [("leader", leader), ("follower", (leader + 1) % MEMBERS), ("mirror", mirror)] {
-        let writes = (0..500).map(|_| time(|| _ = cluster.write(n))).collect();
+        let writes = (0..200).map(|_| time(|| _ = cluster.write(n))).collect();
         let reads = (0..500).map(|_| time(|| _ = cluster.read(n))).collect();
         println!("on the {place}: request {}; confirmed read {}", spread(writes), spread(reads));
     }
@@ -130,20 +131,50 @@ fn time_large_request(cluster: &Cluster, mirror: usize) {
     println!("a 20 MB request: {took:.1?}, on every node in {everywhere:.1?}; the leader stayed: {stayed}");
 }
 
+/// Starts `nodes` at once, and waits until each has confirmed a view.
+fn time_start(cluster: &mut Cluster, nodes: &[usize]) -> Duration {
+    time(|| {
+        nodes.iter().for_each(|&n| cluster.start(n));
+        let cluster = &*cluster;
+        std::thread::scope(|scope| nodes.iter().for_each(|&n| drop(scope.spawn(move || drop(cluster.read(n))))));
+    })
+}
+
+fn time_total_restart(cluster: &mut Cluster) {
+    let (before, all) = (cluster.read(0).log.watermark.clone(), cluster.up());
+    all.iter().for_each(|&n| cluster.kill(n));
+    // A crashed process would not take the time to free its memory and close its log.
+    std::thread::sleep(Duration::from_secs(3));
+    println!("all {} nodes serving after a total restart: {:.1?}", all.len(), time_start(cluster, &all));
+    all.iter().for_each(|&n| assert_eq!(cluster.read(n).log.watermark, before));
+}
+
+fn resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next());
+    kibibytes.unwrap().parse::<u64>().unwrap() << 10
+}
+
+fn time_snapshot(cluster: &Cluster) {
+    let (view, mut bytes) = (cluster.read(0), Vec::new());
+    let encoding = time(|| bytes = postcard::to_stdvec(&*view).unwrap());
+    let saving = time(|| net::durable::write(&cluster.dir(0).with_extension("snapshot"), &bytes).unwrap());
+    println!("a snapshot: {} MB, encoded in {encoding:.1?}, synced in {saving:.1?}", bytes.len() / 1_000_000);
+    // The first copies reuse memory that was freed.
+    let mut copies: Vec<ledger::State> = (0..2).map(|_| postcard::from_bytes(&bytes).unwrap()).collect();
+    let before = resident_bytes();
+    let decoding = time(|| copies.push(postcard::from_bytes(&bytes).unwrap()));
+    println!("a state: {} MiB, decoded in {decoding:.1?}", resident_bytes().saturating_sub(before) >> 20);
+}
+
 fn time_faults(cluster: &mut Cluster, mirror: usize) {
     let pause = |_| cluster.while_paused(cluster.leader(), || time(|| _ = cluster.write(mirror)));
     let pauses = (0..5).map(pause).inspect(|_| std::thread::sleep(Duration::from_secs(1))).collect();
     println!("a commit with the leader paused: {}", spread(pauses));
 
-    let before = cluster.read(mirror).log.watermark.clone();
-    (0..MEMBERS).for_each(|n| cluster.kill(n));
-    // A crashed process would not take the time to free its memory and close its log.
-    std::thread::sleep(Duration::from_secs(3));
-    let restart = time(|| {
-        (0..MEMBERS).for_each(|n| cluster.start(n));
-        (0..MEMBERS).for_each(|n| assert_eq!(cluster.read(n).log.watermark, before));
-    });
-    println!("every member serving after a total restart: {restart:.1?}");
+    let pause = |_| cluster.while_paused(cluster.leader(), || time(|| _ = cluster.read(mirror)));
+    let pauses = (0..5).map(pause).inspect(|_| std::thread::sleep(Duration::from_secs(1))).collect();
+    println!("a confirmed read with the leader paused: {}", spread(pauses));
 
     cluster.wipe(0);
     let rejoin = time(|| {
@@ -152,26 +183,26 @@ fn time_faults(cluster: &mut Cluster, mirror: usize) {
     });
     println!("a wiped member voting again: {rejoin:.1?}");
     cluster.kill(mirror);
+    std::fs::remove_dir_all(cluster.dir(mirror)).ok();
     cluster.start(mirror);
     println!("a new mirror serving: {:.1?}", time(|| _ = cluster.read(mirror)));
 }
 
 fn main() {
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
-    let (segments, workers) = (numbers.next().unwrap_or(200_000), numbers.next().unwrap_or(32));
+    let (segments, workers) = (numbers.next().unwrap_or(70_000), numbers.next().unwrap_or(32));
     let mut cluster = Cluster::running(MEMBERS);
     let mirrors: Vec<usize> = (0..numbers.next().unwrap_or(1).max(1)).map(|_| cluster.add(false)).collect();
-    mirrors.iter().for_each(|&mirror| cluster.start(mirror));
-    cluster.await_registered();
     let mirror = mirrors[0];
+    cluster.start(mirror);
+    cluster.await_registered();
 
     fill(&cluster, mirror, segments, workers as usize);
+    time_snapshot(&cluster);
+    println!("{} new mirrors serving: {:.1?}", mirrors.len() - 1, time_start(&mut cluster, &mirrors[1..]));
+    cluster.await_registered();
     time_quiet_calls(&cluster, mirror);
-    let (view, mut bytes) = (cluster.read(0), Vec::new());
-    let encoding = time(|| bytes = postcard::to_stdvec(&*view).unwrap());
-    let saving = time(|| net::durable::write(&cluster.dir(0).with_extension("snapshot"), &bytes).unwrap());
-    println!("a snapshot: {} MB, encoded in {encoding:.1?}, synced in {saving:.1?}", bytes.len() / 1_000_000);
-    drop(view);
+    time_total_restart(&mut cluster);
     time_large_request(&cluster, mirror);
     time_faults(&mut cluster, mirror);
 }
