@@ -104,12 +104,21 @@ impl Ingest {
         checkpoints: &[Checkpoint],
         older_decoders: &[DecoderVersion],
     ) -> Result<Packed, SealError> {
+        self.pack_with(older_decoders, |decoders| segment::seal(blocks, checkpoints, decoders))
+    }
+
+    /// The same for blocks that are not all at hand. `seal` may be called again with fewer decoders.
+    pub(crate) fn pack_with(
+        &self,
+        older_decoders: &[DecoderVersion],
+        seal: impl Fn(&[Arc<dyn Decode>]) -> Result<Sealed, SealError>,
+    ) -> Result<Packed, SealError> {
         let view = self.ledger.view();
         let mut versions = view.decoders.wanted();
         versions.extend(older_decoders.iter().filter(|version| !view.decoders.wanted().contains(version)));
         let mut decoders: Vec<_> = versions.into_iter().map(|version| self.decoder(&view, version)).collect();
         let sealed = loop {
-            match segment::seal(blocks, checkpoints, &decoders) {
+            match seal(&decoders) {
                 // A version that W does not vouch for holds up nothing but its own takeover.
                 Err(SealError::AntiJoin { version, .. }) if version != view.decoders.active => {
                     decoders.retain(|decoder| decoder.rules().version() != version);

@@ -1,5 +1,6 @@
 //! The catalogue of files and where their copies are. A copy that is not listed here is not read.
 
+use crate::inventory::LastInventory;
 use crate::{CopyName, FileId, Incarnation, NodeName, Nodes, Refusal, Revision};
 use corvid::B256;
 use imbl::OrdMap;
@@ -44,6 +45,8 @@ pub struct Files {
     pub last_unlisted: Revision,
     /// No running reader holds a view older than this, so what this revision does not list may go.
     pub reader_floor: Revision,
+    #[serde(skip)]
+    pub(crate) last_inventory: LastInventory,
 }
 
 impl Files {

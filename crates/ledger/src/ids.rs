@@ -1,7 +1,10 @@
 //! The names and counters that the ledger hands out.
 
-use serde::{Deserialize, Serialize};
-use std::{fmt, sync::Arc};
+use serde::{Deserialize, Deserializer, Serialize, de::Visitor};
+use std::{cell::RefCell, collections::BTreeSet, fmt, sync::Arc};
+
+/// The most names of nodes that one thread remembers.
+const MAX_SHARED_NAMES: usize = 4096;
 
 macro_rules! counter {
     ($(#[$doc:meta])* $name:ident) => {
@@ -52,8 +55,38 @@ counter!(
     IndexEdition
 );
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct NodeName(Arc<str>);
+
+/// The catalogue names a node once for each copy, so equal names that are read share their text.
+impl<'de> Deserialize<'de> for NodeName {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_str(SharedName)
+    }
+}
+
+struct SharedName;
+
+impl Visitor<'_> for SharedName {
+    type Value = NodeName;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a node's name")
+    }
+
+    fn visit_str<E>(self, name: &str) -> Result<NodeName, E> {
+        thread_local!(static NAMES: RefCell<BTreeSet<Arc<str>>> = const { RefCell::new(BTreeSet::new()) });
+        Ok(NodeName(NAMES.with_borrow_mut(|names| {
+            names.get(name).cloned().unwrap_or_else(|| {
+                let name = Arc::<str>::from(name);
+                if names.len() < MAX_SHARED_NAMES {
+                    names.insert(name.clone());
+                }
+                name
+            })
+        })))
+    }
+}
 
 impl NodeName {
     pub fn as_str(&self) -> &str {

@@ -15,6 +15,7 @@ mod funds;
 mod gap;
 mod ids;
 pub mod index;
+mod inventory;
 mod lease;
 mod local;
 mod log;
@@ -41,6 +42,7 @@ pub use gap::{EventRun, Gap, GapKind, GapReason};
 pub use ids::{
     CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, IndexEdition, NodeName, Revision, TokensVersion,
 };
+pub use inventory::{Inventory, Usage};
 pub use lease::{Lease, Leases, Task};
 pub use local::LocalLedger;
 pub use log::{Conflict, IngestLog, Pending, Watermark};

@@ -50,6 +50,8 @@ pub struct IngestLog {
     pub gaps: OrdMap<Height, Vec<Gap>>,
     /// The first block that is the tip owner's to store.
     pub frontier: Height,
+    /// The end of the blocks that the chain already had when this cluster began, and that backfill was first given.
+    pub history_end: Height,
     pub watermark: Option<Watermark>,
     pub conflict: Option<Conflict>,
     /// Events in all segments, certified or not.
@@ -195,6 +197,9 @@ impl IngestLog {
     /// contradict it. The others cannot be told from orphans, so they go, and are returned.
     pub(crate) fn hand_to_backfill(&mut self, newest: Checkpoint, cuts: &[Height]) -> Vec<Arc<Segment>> {
         let (start, end) = (self.frontier, newest.end());
+        if start == 0 {
+            self.history_end = end;
+        }
         let known = || self.checkpoints.range(start..).map(|(_, checkpoint)| checkpoint);
         let signed: Vec<Span> = known().filter_map(|checkpoint| self.run_signed_by(checkpoint)).collect();
         // A range ends on each checkpoint known, so that its blocks are held against it.

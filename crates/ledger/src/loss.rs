@@ -15,8 +15,11 @@ pub enum Loss {
 impl File {
     /// `None` while a node that is up has a copy.
     pub fn loss(&self, nodes: &Nodes) -> Option<Loss> {
-        let loss = if self.copies.is_empty() { Loss::Destroyed } else { Loss::Unreachable };
-        (!self.copies.iter().any(|copy| nodes.is_up(&copy.node))).then_some(loss)
+        self.loss_with(self.copies_up(nodes))
+    }
+
+    pub(crate) fn loss_with(&self, copies_up: usize) -> Option<Loss> {
+        (copies_up == 0).then_some(if self.copies.is_empty() { Loss::Destroyed } else { Loss::Unreachable })
     }
 }
 
@@ -28,13 +31,21 @@ impl State {
     /// The worst loss among the files that answers need: the records, the events and the active decoder's outcomes.
     /// The holdings index is not among them, since the events can stand in for it.
     pub fn segment_loss(&self, segment: &Segment) -> Option<Loss> {
-        let outcomes = segment.decodings.get(&self.decoders.active).map(|decoding| decoding.outcomes);
-        [segment.records, segment.events].into_iter().chain(outcomes).filter_map(|id| self.file_loss(id)).max()
+        self.needed_files(segment).filter_map(|id| self.file_loss(id)).max()
     }
 
-    /// The blocks of each lost segment that overlaps `span`, in order.
+    /// The blocks of each lost segment that overlaps `span`, in order. It looks at none while no file is lost.
     pub fn losses_in(&self, span: Span) -> impl Iterator<Item = (Span, Loss)> {
-        self.log.segments_in(span).filter_map(|segment| Some((segment.span(), self.segment_loss(segment)?)))
+        let lost = self.inventory().lost;
+        let suspects = (!lost.is_empty()).then(|| self.log.segments_in(span)).into_iter().flatten();
+        suspects.filter_map(move |segment| {
+            Some((segment.span(), *self.needed_files(segment).filter_map(|id| lost.get(&id)).max()?))
+        })
+    }
+
+    fn needed_files(&self, segment: &Segment) -> impl Iterator<Item = FileId> + use<> {
+        let outcomes = segment.decodings.get(&self.decoders.active).map(|decoding| decoding.outcomes);
+        [segment.records, segment.events].into_iter().chain(outcomes)
     }
 }
 

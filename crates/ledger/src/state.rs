@@ -11,6 +11,7 @@ use crate::{
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use std::sync::Arc;
 
 /// Results kept for retries. A retry that comes later still is applied afresh, and a commit is then refused.
@@ -23,6 +24,8 @@ const TIP_PATIENCE: u64 = 2;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct State {
     pub revision: Revision,
+    /// A digest of the IDs of the requests applied, in order. It tells apart the states of two logs at one revision.
+    pub lineage: B256,
     /// `None` until the ledger is founded.
     pub chain: Option<Chain>,
     /// The ID of the request that founded it. A restored cluster reuses epochs, so stores tell their folders by this.
@@ -51,6 +54,8 @@ impl State {
     /// Applies a request once, however often it arrives. A refused command changes nothing.
     pub fn apply(&mut self, request: Request) -> Result<Outcome, Refusal> {
         self.revision = self.revision.next();
+        self.lineage =
+            B256::new(Sha256::new_with_prefix(self.lineage).chain_update(request.id.to_le_bytes()).finalize().into());
         if let Some(result) = self.results.get(&request.id) {
             return result.clone();
         }

@@ -10,18 +10,18 @@ use crate::fetch::weight;
 use crate::pack::{Files, Packed, Run, Unpublished};
 use crate::{Class, Ingest};
 use bytes::Bytes;
-use corvid::Span;
+use corvid::{Checkpoint, Span};
 use futures::{StreamExt, stream};
 use ledger::{DecoderVersion, FileId, Grant, Loss, Segment, State, View, Work};
-use plan::{Chore, Planner};
-use segment::SealError;
+use plan::{Chore, Planner, Progress, most_ranges};
+use segment::{Decode, SealError, Sealed, Sealer};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use store::{Priority, StoreError};
 use tokio::time::{Instant, timeout};
 
-/// The pause between plans for each [`SEGMENTS_PER_PAUSE`] segments, which keeps their cost flat as history grows.
+/// The pause between plans for each [`SEGMENTS_PER_PAUSE`] segments that one looks at, which bounds their cost.
 const PAUSE: Duration = Duration::from_secs(1);
 const SEGMENTS_PER_PAUSE: usize = 4096;
 
@@ -57,6 +57,14 @@ enum Undone {
     Unpublished(#[from] Unpublished),
 }
 
+/// A segment that has been read to be packed again.
+struct Stored {
+    segment: Arc<Segment>,
+    records: Bytes,
+    events: Bytes,
+    checkpoint: Option<Checkpoint>,
+}
+
 /// A chore's failures in a row.
 struct Failure {
     count: u32,
@@ -79,7 +87,7 @@ impl Failure {
 }
 
 pub(crate) async fn run(ingest: Arc<Ingest>) {
-    let mut stranded = BTreeMap::new();
+    let (mut stranded, mut progress) = (BTreeMap::new(), Progress::default());
     let mut failed = BTreeMap::<Chore, Failure>::new();
     let mut last_busy = Instant::now();
     loop {
@@ -90,13 +98,20 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         } else if last_busy.elapsed() > QUIET {
             ingest.emitters.clear();
         }
-        let lost = lost_files(&view, &mut stranded);
-        let planner = Planner { view: &view, sizes: &ingest.sizes, lost: &lost, is_quiet: last_busy.elapsed() > QUIET };
-        let mut chores = planner.chores_of(ingest.name());
+        let (this, planned_view, now) = (ingest.clone(), view.clone(), Instant::now());
+        let planning = move || {
+            let (view, is_quiet) = (&*planned_view, now - last_busy > QUIET);
+            let lost = lost_files(view, &mut stranded, now);
+            let chores =
+                Planner { view, sizes: &this.sizes, lost: &lost, is_quiet }.chores_of(this.name(), &mut progress);
+            (chores, stranded, progress)
+        };
+        let mut chores;
+        (chores, stranded, progress) = ingest.cpu.computed(Class::Upkeep, planning).await;
         failed.retain(|chore, _| chores.binary_search(chore).is_ok());
         chores.retain(|chore| failed.get(chore).is_none_or(|failure| failure.retry <= Instant::now()));
-        let pause = PAUSE * (1 + view.log.segments.len() / SEGMENTS_PER_PAUSE) as u32;
-        // Backfill moves the frontier with most commits, and a plan is a pass over the whole catalogue.
+        let pause = PAUSE * (1 + progress.examined / SEGMENTS_PER_PAUSE) as u32;
+        // Backfill moves the frontier with most commits, and a plan then looks at all that is above W.
         let frontier = |view: &State| (!is_backfilling).then_some(view.log.frontier);
         let news = |view: &State| (frontier(view), view.decoders.active, view.decoders.newest());
         let (seen, planned) = (news(&view), Instant::now());
@@ -122,16 +137,33 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
 }
 
 /// The lost files that are not expected back. `stranded` has the time since which each lost file has been so.
-fn lost_files(view: &State, stranded: &mut BTreeMap<FileId, Instant>) -> BTreeSet<FileId> {
-    let losses = view.files.all().values().filter_map(|file| Some((file.id, file.loss(&view.nodes)?)));
+fn lost_files(view: &State, stranded: &mut BTreeMap<FileId, Instant>, now: Instant) -> BTreeSet<FileId> {
     let mut lost = BTreeSet::new();
-    let since = losses.map(|(id, loss)| {
-        let since = stranded.get(&id).copied().unwrap_or_else(Instant::now);
-        lost.extend((loss == Loss::Destroyed || since.elapsed() >= STRANDED).then_some(id));
+    let since = view.inventory().lost.into_iter().map(|(id, loss)| {
+        let since = stranded.get(&id).copied().unwrap_or(now);
+        lost.extend((loss == Loss::Destroyed || now - since >= STRANDED).then_some(id));
         (id, since)
     });
     *stranded = since.collect();
     lost
+}
+
+/// Seals the first `parts`, until they have `most_bytes` of raw blocks. Only one of them is unsealed at a time.
+fn seal_stored(parts: &[Stored], most_bytes: usize, decoders: &[Arc<dyn Decode>]) -> Result<Sealed, SealError> {
+    let events = parts.iter().map(|part| part.segment.summary.stored_events as usize).sum();
+    let (mut sealer, mut checkpoints, mut bytes) = (Sealer::new(decoders, events), Vec::new(), 0);
+    for part in parts {
+        let (blocks, within) = segment::unseal(&part.segment.summary, &part.records, &part.events)?;
+        checkpoints.extend(within.into_iter().chain(part.checkpoint));
+        for block in blocks {
+            bytes += weight(&block);
+            sealer.push(&block)?;
+        }
+        if bytes >= most_bytes {
+            break;
+        }
+    }
+    sealer.finish(&checkpoints)
 }
 
 impl Ingest {
@@ -185,22 +217,25 @@ impl Ingest {
         span: Span,
         versions: &Arc<[DecoderVersion]>,
     ) -> Result<Vec<Packed>, Undone> {
-        let (mut packed, mut run, mut bytes) = (Vec::new(), Run::default(), 0);
+        let mut parts = Vec::new();
         for segment in view.log.segments_in(span).cloned().collect::<Vec<Arc<Segment>>>() {
             let (records, events) = (self.read(view, segment.records).await?, self.read(view, segment.events).await?);
-            let part = segment.span();
-            let unsealing = move || segment::unseal(&segment.summary, &records, &events);
-            let (blocks, checkpoints) = self.cpu.computed(Class::Upkeep, unsealing).await?;
-            bytes += blocks.iter().map(|block| weight(block)).sum::<usize>();
-            run.blocks.extend(blocks);
             // The tip's blocks were sealed before their checkpoint was published.
-            run.checkpoints.extend(checkpoints.iter().chain(view.log.checkpoints.get(&part.last())));
-            if bytes >= self.sizes.segment_bytes || part.end == span.end {
-                packed.push(self.pack_again(std::mem::take(&mut run), versions).await?);
-                bytes = 0;
-            }
+            let checkpoint = view.log.checkpoints.get(&segment.span().last()).copied();
+            parts.push(Stored { segment, records, events, checkpoint });
         }
-        Ok(packed)
+        let (ingest, versions) = (self.clone(), versions.clone());
+        let most_bytes = most_ranges(view, span.start) as usize * self.sizes.segment_bytes;
+        let packing = move || {
+            let (mut packed, mut rest) = (Vec::new(), &parts[..]);
+            while !rest.is_empty() {
+                let merged = ingest.pack_with(&versions, |decoders| seal_stored(rest, most_bytes, decoders))?;
+                rest = &rest[rest.partition_point(|part| part.segment.span().start < merged.summary.span().end)..];
+                packed.push(merged);
+            }
+            Ok(packed)
+        };
+        self.cpu.computed(Class::Upkeep, packing).await
     }
 
     async fn refetch(

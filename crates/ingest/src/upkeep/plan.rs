@@ -2,12 +2,18 @@
 
 use crate::fetch::window_of;
 use crate::{Sizes, turns};
-use corvid::{Span, ends_on_checkpoint};
+use corvid::{Height, Span, ends_on_checkpoint};
+use imbl::{OrdMap, ordmap::DiffItem};
 use ledger::{DecoderVersion, FileId, NodeName, Segment, State, Task};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// Whole windows, or merged runs of them, that are merged at once.
 const FAN_IN: usize = 8;
+
+/// The ranges' worth of events that a segment may have once it is merged, above the history that backfill began with.
+/// Eight checkpoints of today's chain fit. The catalogue grows with the inverse of this, and a merge's memory with it.
+const MERGED_RANGES: u64 = 5;
 
 /// Segments that one commit gives new outcomes: a window's worth of the tip's.
 const DECODED_AT_ONCE: usize = 64;
@@ -35,6 +41,18 @@ impl Chore {
     }
 }
 
+/// What one plan leaves for the next, so that each looks only at the end of the catalogue.
+#[derive(Default)]
+pub(super) struct Progress {
+    segments: OrdMap<Height, Arc<Segment>>,
+    /// What else the plan went by: the lost files, the active and newest decoders, and whether it was quiet.
+    terms: (BTreeSet<FileId>, [DecoderVersion; 2], bool),
+    /// No chore of any node began below this, and neither W nor the frontier was below it.
+    idle_end: Height,
+    /// How many segments the plan looked at.
+    pub examined: usize,
+}
+
 pub(super) struct Planner<'a> {
     pub view: &'a State,
     pub sizes: &'a Sizes,
@@ -46,27 +64,50 @@ pub(super) struct Planner<'a> {
 
 impl Planner<'_> {
     /// The chores that fall to `node`. No two overlap.
-    pub fn chores_of(&self, node: &NodeName) -> Vec<Chore> {
-        let log = &self.view.log;
-        let settled: Vec<&Segment> = log.segments.range(..log.frontier).map(|(_, segment)| &**segment).collect();
+    pub fn chores_of(&self, node: &NodeName, progress: &mut Progress) -> Vec<Chore> {
+        let is_own = |(_, first): &(Chore, &Segment)| keeper(self.view, first, None) == Some(node);
+        let mut chores: Vec<Chore> = self.chores(progress).into_iter().filter(is_own).map(|(chore, _)| chore).collect();
+        chores.sort_unstable();
+        chores
+    }
+
+    /// Every node's chores, each with its first segment.
+    fn chores(&self, progress: &mut Progress) -> Vec<(Chore, &Segment)> {
+        let (log, decoders) = (&self.view.log, &self.view.decoders);
+        let terms = (self.lost.clone(), [decoders.active, decoders.newest()], self.is_quiet);
+        let from = if terms == progress.terms { self.first_in_doubt(progress) } else { 0 };
+        let settled: Vec<&Segment> = log.segments.range(from..log.frontier).map(|(_, segment)| &**segment).collect();
+        let (segments, idle_end) = (log.segments.clone(), log.watermark_end());
+        *progress = Progress { segments, terms, idle_end, examined: settled.len() };
         let (mut rest, mut chores) = (&settled[..], Vec::new());
         while let Some(first) = rest.first() {
             let span = |count: usize| Span::new(first.span().start, rest[count - 1].span().end);
             let (count, chore) = if self.needs_source(first) {
                 (1, Some(Chore::Restore(first.span())))
             } else if let Some(version) = self.lacking(first) {
-                let count = self.run(rest, DECODED_AT_ONCE).len();
+                let count = self.run(rest, DECODED_AT_ONCE, 1).len();
                 (count, Some(Chore::Decode(version, span(count))))
             } else if let Some(count) = self.mergeable(rest) {
                 (count, Some(Chore::Compact(span(count))))
             } else {
                 (1, None)
             };
-            chores.extend(chore.filter(|_| keeper(self.view, first, None) == Some(node)));
+            chore.inspect(|_| progress.idle_end = progress.idle_end.min(first.span().start));
+            chores.extend(chore.map(|chore| (chore, *first)));
             rest = &rest[count..];
         }
-        chores.sort_unstable();
         chores
+    }
+
+    /// The first block at which a chore may begin, given that none began below the last plan's `idle_end`.
+    fn first_in_doubt(&self, progress: &Progress) -> Height {
+        let segments = &self.view.log.segments;
+        let changed = progress.segments.diff(segments).next().map_or(Height::MAX, |item| match item {
+            DiffItem::Add(&start, _) | DiffItem::Remove(&start, _) | DiffItem::Update { new: (&start, _), .. } => start,
+        });
+        // Whether a chore begins at a segment depends on no more than a window's worth of those after it.
+        let before = segments.range(..changed.min(progress.idle_end)).nth_back(DECODED_AT_ONCE);
+        before.map_or(0, |(&start, _)| start)
     }
 
     /// Whether it has lost a file that only the source can give again.
@@ -82,13 +123,13 @@ impl Planner<'_> {
         absent(decoders.active).or(lost.map(|(&version, _)| version)).or(absent(decoders.newest()))
     }
 
-    /// The first segment, and as many like it as fit in one range with no hole and W not between them.
-    fn run<'s>(&self, segments: &'s [&'s Segment], most: usize) -> &'s [&'s Segment] {
+    /// The first segment, and as many like it as fit in so many `ranges` with no hole and W not between them.
+    fn run<'s>(&self, segments: &'s [&'s Segment], most: usize, ranges: u64) -> &'s [&'s Segment] {
         let (start, mut events) = (segments[0].span().start, segments[0].summary.stored_events);
         let mut joins = |[below, above]: &[&Segment; 2]| {
             events += above.summary.stored_events;
             let (border, end) = (above.span().start, above.span().end);
-            let fits = events <= self.sizes.range_events && end - start <= self.sizes.range_blocks;
+            let fits = events <= ranges * self.sizes.range_events && end - start <= self.sizes.range_blocks;
             // A merge may never succeed, so it must not stand in for the decoding that W waits for.
             let is_alike = !self.needs_source(above) && self.lacking(above) == self.lacking(below);
             fits && is_alike && below.span().end == border && border != self.view.log.watermark_end()
@@ -99,20 +140,29 @@ impl Planner<'_> {
     /// How many of the first segments are worth merging.
     fn mergeable(&self, segments: &[&Segment]) -> Option<usize> {
         let first = segments[0].span();
+        let ranges = most_ranges(self.view, first.start);
         if !ends_on_checkpoint(first.end) {
             let window = window_of(first.last());
-            let run = self.run(segments, window.len() as usize);
+            let run = self.run(segments, window.len() as usize, ranges);
             return Some(run.iter().take_while(|it| it.span().end <= window.end).count()).filter(|&count| count > 1);
         }
-        let run = self.run(segments, if self.is_quiet { FAN_IN } else { 1 });
+        let run = self.run(segments, if self.is_quiet { FAN_IN } else { 1 }, ranges);
         let events_per_block = self.sizes.range_events / self.sizes.range_blocks;
         let weights = run.iter().map(|it| it.summary.stored_events + it.span().len() * events_per_block.max(1));
         // Every merge at least doubles the segment that an event is in, so no event is rewritten often.
         let doubles = 2 * weights.clone().max()? <= weights.sum();
         // A checkpoint that comes late can be kept only while a segment ends on it.
         let is_signed = |it: &&Segment| self.view.log.checkpoints.contains_key(&it.span().last());
-        (run.len() == FAN_IN && doubles && run.iter().all(is_signed)).then_some(FAN_IN)
+        let with_next = segments.iter().take(run.len() + 1).map(|it| it.summary.stored_events);
+        let is_full = run.len() == FAN_IN || (ranges > 1 && with_next.sum::<u64>() > ranges * self.sizes.range_events);
+        (is_full && doubles && run.iter().all(is_signed)).then_some(run.len())
     }
+}
+
+/// The ranges' worth that a segment which begins at `start` may hold.
+pub(super) fn most_ranges(view: &State, start: Height) -> u64 {
+    // Backfill cut its ranges to a good size, and writing all history twice would cost more than it saves.
+    if start < view.log.history_end { 1 } else { MERGED_RANGES }
 }
 
 /// The worker that looks after a segment: one that has a copy if there is one, and `but` only if it is alone.
@@ -123,3 +173,6 @@ pub(super) fn keeper<'a>(view: &'a State, segment: &Segment, but: Option<&'a Nod
     let anyone = || turns::line(view, segment.span().start).into_iter().find(|&node| Some(node) != but);
     holder.or_else(anyone).or(but.filter(is_worker))
 }
+
+#[cfg(test)]
+mod tests;

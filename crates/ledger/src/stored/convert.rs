@@ -43,7 +43,12 @@ fn values<K: Ord + Clone, A: Clone, B: Clone>(map: OrdMap<K, A>, convert: impl F
 
 fn log(old: old::IngestLog) -> IngestLog {
     let watermark = |old::Watermark { checkpoint, time, events, tree }| Watermark { checkpoint, time, events, tree };
+    // That version left one segment for each of the tip's checkpoints, and those are worth merging.
+    let is_from_backfill = |segment: &&Arc<old::Segment>| segment.span().len() > corvid::CHECKPOINT_INTERVAL;
+    let backfilled_end = old.segments.values().rev().find(is_from_backfill).map_or(0, |segment| segment.span().end);
+    let pending_end = old.pending.get_max().map_or(0, |(_, pending)| pending.span.end);
     IngestLog {
+        history_end: backfilled_end.max(pending_end),
         segments: values(old.segments, |old| Arc::new(segment(Arc::unwrap_or_clone(old)))),
         checkpoints: old.checkpoints,
         pending: values(old.pending, |old::Pending { span, faulty }| Pending { span, faulty }),
@@ -112,7 +117,7 @@ fn files(old::Files { by_id, bytes, last_unlisted, reader_floor }: old::Files) -
         bytes,
         copies: copies.into_iter().map(replica).collect(),
     });
-    Files { by_id, bytes, last_unlisted, reader_floor }
+    Files { by_id, bytes, last_unlisted, reader_floor, ..Files::default() }
 }
 
 fn nodes(old::Nodes { by_name, removed, last_incarnation }: old::Nodes) -> Nodes {

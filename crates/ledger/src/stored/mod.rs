@@ -34,6 +34,11 @@ impl Request {
     }
 }
 
+/// Whether an encoded request is of this version's format.
+pub fn is_current(request: &[u8]) -> bool {
+    matches!(current_part(request), Ok(Some(_)))
+}
+
 /// What follows the format's number, or `None` if `bytes` are from before there was one.
 fn current_part(bytes: &[u8]) -> Result<Option<&[u8]>, FormatError> {
     match bytes.strip_prefix(&MARK) {

@@ -72,6 +72,36 @@ fn check(ledger: &Fixture) {
     assert_eq!(log.stored_events, log.segments.values().map(|segment| segment.summary.stored_events).sum::<u64>());
 }
 
+/// The totals that follow differences must be those of a pass over everything.
+fn check_inventory(state: &State) {
+    let (inventory, files) = (state.inventory(), || state.files.all().values());
+    assert_eq!(inventory.under_replicated, files().filter(|file| file.copies_up(&state.nodes) < 3).count());
+    assert!(inventory.lost.into_iter().eq(files().filter_map(|file| Some((file.id, file.loss(&state.nodes)?)))));
+    for name in state.nodes.iter().map(|node| &node.info.name) {
+        let held = || files().filter(|file| file.copy_on(name).is_some());
+        let usage = ledger::Usage { files: held().count() as u64, bytes: held().map(|file| file.bytes).sum() };
+        assert_eq!(inventory.usage.get(name).copied().unwrap_or_default(), usage);
+    }
+    let lost = state.log.segments.values().filter_map(|it| Some((it.span(), state.segment_loss(it)?)));
+    assert!(state.losses_in(span(0, u64::MAX)).eq(lost));
+}
+
+/// A copy of `state` in which the nodes that `choice` picks are down, or have lost their copies.
+fn with_failures(state: &State, choice: u64) -> State {
+    let mut failing = state.clone();
+    for (nth, node) in state.nodes.iter().enumerate() {
+        let (node, incarnation) = (node.info.name.clone(), node.incarnation);
+        let copies = state.files.all().values().filter_map(|file| Some((file.id, file.copy_on(&node)?.name))).collect();
+        let command = match choice >> (2 * nth) & 3 {
+            0 => ledger::Command::SetHealth { node, incarnation, health: ledger::Health::DOWN },
+            1 | 2 => ledger::Command::Lose { node, incarnation, copies },
+            _ => continue,
+        };
+        failing.apply(ledger::Request { id: u128::MAX - nth as u128, command }).unwrap();
+    }
+    failing
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -81,6 +111,10 @@ proptest! {
         for step in steps {
             act(&mut ledger, &mut holders, step);
             check(&ledger);
+            check_inventory(&ledger.state);
+            if step.1 % 7 == 0 {
+                check_inventory(&with_failures(&ledger.state, step.1));
+            }
         }
         if let Some(watermark) = &ledger.state.log.watermark {
             let end = watermark.checkpoint.end();

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use corvid::{B256, Height, Span};
-use ledger::{COPIES, Ledger, Loss, SourceState, Task};
+use ledger::{Ledger, Loss, SourceState, Task};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -209,7 +209,7 @@ impl Status {
     }
 }
 
-/// What a pass over the catalogue shows.
+/// What the catalogue shows.
 struct Survey {
     /// Each with what it holds.
     nodes: Vec<NodeStatus>,
@@ -219,11 +219,12 @@ struct Survey {
 }
 
 fn survey(this: &Node, view: &ledger::State) -> Survey {
-    let members = this.ledger.members();
+    let (members, inventory) = (this.ledger.members(), view.inventory());
     let describe = |node: &ledger::Node| {
         let (info, roles) = (&node.info, node.info.roles);
         let roles =
             [("ledger", roles.ledger), ("worker", roles.worker), ("store", roles.store), ("query", roles.query)];
+        let usage = inventory.usage.get(&info.name).copied().unwrap_or_default();
         NodeStatus {
             name: info.name.to_string(),
             address: info.address.clone(),
@@ -234,27 +235,14 @@ fn survey(this: &Node, view: &ledger::State) -> Survey {
             draining: node.draining,
             voter: (!members.is_empty() || !info.roles.ledger)
                 .then(|| members.iter().any(|member| member.voter && member.name == info.name)),
-            files: 0,
-            bytes: 0,
+            files: usage.files,
+            bytes: usage.bytes,
             problems: node.health.problems.clone(),
         }
     };
-    let mut nodes: Vec<NodeStatus> = view.nodes.iter().map(describe).collect();
-    let mut under_replicated = 0;
-    for file in view.files.all().values() {
-        let mut copies_up = 0;
-        for copy in &file.copies {
-            if let Ok(nth) = nodes.binary_search_by(|node| node.name.as_str().cmp(copy.node.as_str())) {
-                nodes[nth].files += 1;
-                nodes[nth].bytes += file.bytes;
-                copies_up += usize::from(nodes[nth].up);
-            }
-        }
-        under_replicated += usize::from(copies_up < COPIES && !view.is_beyond_repair(file));
-    }
-    // A lost file is short of copies, so a healthy cluster is spared the pass over its segments.
-    let losses = if under_replicated > 0 { view.losses_in(Span::new(0, Height::MAX)).collect() } else { Vec::new() };
-    Survey { nodes, under_replicated, losses }
+    let (nodes, losses) =
+        (view.nodes.iter().map(describe).collect(), view.losses_in(Span::new(0, Height::MAX)).collect());
+    Survey { nodes, under_replicated: inventory.under_replicated, losses }
 }
 
 /// The nodes that report new checkpoints.
@@ -347,5 +335,6 @@ struct GapParams {
 ))]
 async fn gaps(caller: Caller, Params(params): Params<GapParams>) -> Result<Json<query::GapPage>> {
     let after = params.after.map(|after| after.parse()).transpose()?;
-    Ok(Json(query::gaps(&caller.view, after, params.limit.unwrap_or(DEFAULT_GAP_ROWS).clamp(1, MAX_GAP_ROWS))))
+    let limit = params.limit.unwrap_or(DEFAULT_GAP_ROWS).clamp(1, MAX_GAP_ROWS);
+    Ok(Json(tokio::task::block_in_place(|| query::gaps(&caller.view, after, limit))))
 }
