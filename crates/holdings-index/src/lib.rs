@@ -11,7 +11,7 @@ pub mod cache;
 mod claims;
 pub mod definition;
 mod error;
-mod file;
+pub mod file;
 pub mod first_blocks;
 pub mod folder;
 pub mod gather;
