@@ -3,58 +3,98 @@
 use crate::definition::{Definition, end_of};
 use crate::section::rank;
 use corvid::{Address, Span};
+use foldhash::fast::RandomState;
 use itertools::Itertools;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 /// The blocks over which one of a roster's definitions owns a wallet.
 #[derive(Clone, Copy)]
 pub struct Claim {
+    wallet: Address,
     pub definition: u32,
     pub blocks: Span,
 }
 
-/// Everything is in address order, as a segment's accounts are, so looking all of those up reads memory in sequence.
+/// Few of the addresses looked up are claimed, and a filter that fits the processor's cache turns the others away.
 pub struct Claims {
+    hasher: RandomState,
+    /// A Bloom filter of about 16 bits a claim. A wallet's three are in one word.
+    filter: Vec<u64>,
+    /// By the hash of the wallet.
     claims: Vec<Claim>,
-    /// The wallet of each claim.
-    wallets: Vec<Address>,
-    /// For each value of an address's leading bits, the first claim at or above it.
+    /// For each equal part of the hashes' range, the first claim at or above it.
     buckets: Vec<u32>,
-    shift: u32,
 }
 
 impl Claims {
     pub fn of(definitions: &[Arc<Definition>]) -> Self {
-        let mut all = Vec::new();
+        let (hasher, mut all) = (RandomState::default(), Vec::new());
         for (definition, owner) in (0..).zip(definitions) {
-            let blocks = |stake: &ledger::Ownership| Span::new(stake.from_block, end_of(stake));
-            all.extend(owner.stakes.iter().map(|stake| (stake.wallet, Claim { definition, blocks: blocks(stake) })));
+            all.extend(owner.stakes.iter().map(|stake| {
+                let (wallet, blocks) = (stake.wallet, Span::new(stake.from_block, end_of(stake)));
+                (hasher.hash_one(rank(&wallet)), Claim { wallet, definition, blocks })
+            }));
         }
-        all.sort_by_key(|(wallet, _)| rank(wallet));
-        // With four buckets to a claim, most addresses that nobody owns find an empty one.
-        let count = (all.len() * 4).next_power_of_two().max(2);
-        let shift = u64::BITS - count.ilog2();
-        let mut buckets = vec![0; count + 1];
-        all.iter().for_each(|(wallet, _)| buckets[(rank(wallet).0 >> shift) as usize + 1] += 1);
+        all.sort_unstable_by_key(|&(hash, claim)| (hash, rank(&claim.wallet), claim.definition, claim.blocks));
+        let (words, count) = (all.len() / 4 + 1, all.len() + 1);
+        let (mut filter, mut buckets) = (vec![0; words], vec![0; count + 1]);
+        for &(hash, _) in &all {
+            filter[part(hash, words)] |= bits(hash);
+            buckets[part(hash, count) + 1] += 1;
+        }
         (0..count).for_each(|nth| buckets[nth + 1] += buckets[nth]);
-        let (wallets, claims) = all.into_iter().unzip();
-        Self { claims, wallets, buckets, shift }
+        Self { hasher, filter, claims: all.into_iter().map(|(_, claim)| claim).collect(), buckets }
+    }
+
+    /// The claims on each of `wallets` that has any, under its place among them.
+    ///
+    /// It goes in passes with no branch on what they load, so that the processor waits for many cache misses at once.
+    pub fn on_each<'a>(&self, wallets: impl ExactSizeIterator<Item = &'a Address>) -> Vec<(usize, &[Claim])> {
+        let mut found = Vec::new();
+        let mut wallets = wallets.enumerate();
+        let mut passed = [(0, 0, &Address::ZERO); 256];
+        while wallets.len() > 0 && !self.claims.is_empty() {
+            let mut count = 0;
+            for (nth, wallet) in wallets.by_ref().take(passed.len()) {
+                let hash = self.hasher.hash_one(rank(wallet));
+                passed[count] = (nth, hash, wallet);
+                count += usize::from(self.filter[part(hash, self.filter.len())] & bits(hash) == bits(hash));
+            }
+            let passed = &passed[..count];
+            let firsts = passed.iter().filter_map(|&(_, hash, _)| self.claims.get(self.bucket(hash).start));
+            std::hint::black_box(firsts.fold(0, |all, claim| all ^ claim.definition));
+            let claimed = passed.iter().map(|&(nth, hash, wallet)| (nth, self.find(hash, wallet)));
+            found.extend(claimed.filter(|(_, claims)| !claims.is_empty()));
+        }
+        found
     }
 
     #[inline]
-    pub fn on(&self, wallet: &Address) -> &[Claim] {
-        let wanted = rank(wallet);
-        let bucket = (wanted.0 >> self.shift) as usize;
-        let (start, end) = (self.buckets[bucket] as usize, self.buckets[bucket + 1] as usize);
-        if start == end {
-            return &[];
-        }
-        let first = start + self.wallets[start..end].partition_point(|other| rank(other) < wanted);
-        &self.claims[first..][..self.wallets[first..end].iter().take_while(|other| rank(other) == wanted).count()]
+    fn bucket(&self, hash: u64) -> std::ops::Range<usize> {
+        let nth = part(hash, self.buckets.len() - 1);
+        self.buckets[nth] as usize..self.buckets[nth + 1] as usize
+    }
+
+    #[inline]
+    fn find(&self, hash: u64, wallet: &Address) -> &[Claim] {
+        let mut by_wallet = self.claims[self.bucket(hash)].chunk_by(|a, b| a.wallet == b.wallet);
+        by_wallet.find(|same| same[0].wallet == *wallet).unwrap_or_default()
     }
 
     /// Sorted and distinct.
     pub fn wallets(&self) -> Vec<Address> {
-        self.wallets.iter().copied().dedup().collect()
+        self.claims.iter().map(|claim| claim.wallet).dedup().sorted_unstable().collect()
     }
+}
+
+/// Which of `count` equal parts of its range a hash is in.
+#[inline]
+pub fn part(hash: u64, count: usize) -> usize {
+    ((u128::from(hash) * count as u128) >> 64) as usize
+}
+
+#[inline]
+fn bits(hash: u64) -> u64 {
+    1 << (hash & 63) | 1 << (hash >> 6 & 63) | 1 << (hash >> 12 & 63)
 }

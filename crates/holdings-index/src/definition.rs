@@ -27,8 +27,10 @@ pub enum Name {
         since: FundsVersion,
     },
     Wallet(Address),
-    /// Not a holder: its section says when each contract first emitted each kind of event that marks an answer.
+    /// Not a holder: its section says when each contract first showed itself a token, or emitted an irregular event.
     Emitters,
+    /// The same for undecoded events. Unlike the other list, it depends on the decoder.
+    UndecodedEmitters,
 }
 
 impl Name {
@@ -45,10 +47,14 @@ impl Name {
         }
     }
 
-    /// The members of a cohort. [`Name::Emitters`] counts as dating from version 0.
+    /// The members of a cohort. The lists of emitters count as dating from version 0.
     pub fn members<'a>(cohort: &'a Cohort, funds: &'a Funds) -> impl Iterator<Item = Name> + 'a {
         let current = funds.names(cohort.at).map(|(name, since)| Name::Fund { name: name.to_owned(), since });
-        current.chain([Name::Emitters]).filter(|name| name.is_in(cohort, funds))
+        current.chain([Name::Emitters, Name::UndecodedEmitters]).filter(|name| name.is_in(cohort, funds))
+    }
+
+    pub fn lists_emitters(&self) -> bool {
+        matches!(self, Name::Emitters | Name::UndecodedEmitters)
     }
 
     /// Whether a registry is new enough to have it.
@@ -65,7 +71,7 @@ impl Name {
         match self {
             Name::Fund { name, since } => cohort.since.contains(since) && funds.since(name, cohort.at) == Some(*since),
             Name::Wallet(_) => false,
-            Name::Emitters => cohort.since.contains(&FundsVersion(0)),
+            Name::Emitters | Name::UndecodedEmitters => cohort.since.contains(&FundsVersion(0)),
         }
     }
 }
@@ -75,7 +81,7 @@ impl fmt::Display for Name {
         match self {
             Name::Fund { name, .. } => write!(f, "fund {name}"),
             Name::Wallet(wallet) => write!(f, "wallet {wallet:#x}"),
-            Name::Emitters => f.write_str("the list of tokens' marks"),
+            Name::Emitters | Name::UndecodedEmitters => f.write_str("the list of tokens' marks"),
         }
     }
 }
@@ -99,12 +105,13 @@ impl Definition {
         let stakes = match &name {
             Name::Fund { name, since } => united(&funds.get(name, *since).filter(|(then, _)| then == since)?.1),
             Name::Wallet(wallet) => vec![Ownership { wallet: *wallet, from_block: 0, to_block: None }],
-            Name::Emitters => Vec::new(),
+            Name::Emitters | Name::UndecodedEmitters => Vec::new(),
         };
         let (kind, title) = match &name {
             Name::Fund { name, .. } => (0, name.as_str()),
             Name::Wallet(_) => (1, ""),
             Name::Emitters => (2, ""),
+            Name::UndecodedEmitters => (3, ""),
         };
         let mut text = vec![kind];
         text.extend((title.len() as u64).to_le_bytes());

@@ -1,62 +1,195 @@
 //! The first block at which each contract emitted each kind of event. There are millions, so each takes 16 bytes.
+//!
+//! The table is probed for every third event of a backfill, and is far larger than the processor's cache. A general map
+//! waits for one miss at a time, and for one on each of a contract's facts. Here those lie side by side, and come in batches.
 
-use crate::posting::{Kind, Posting};
+use crate::claims::part;
+use crate::posting::Kind;
 use corvid::{Address, Height, token::Form};
-use dashmap::DashMap;
+use ledger::DecoderVersion;
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-const BLOCK_BYTES: usize = 5;
+const BLOCK_BITS: u32 = 40;
+const CONTRACT_SHIFT: u32 = BLOCK_BITS + 8;
+const SHARDS: usize = 32;
 
-/// That a contract has emitted a kind of event, as 88 bits of a hash.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Fact([u8; 16 - BLOCK_BYTES]);
+/// Facts whose places are loaded together.
+const BATCH: usize = 64;
 
-impl Fact {
+/// 80 bits of a hash of a contract's address, at the top.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Emitter(u128);
+
+impl Emitter {
     #[inline]
-    pub fn new(contract: &Address, kind: Kind, form: Form) -> Self {
-        let hash = xxhash_rust::xxh3::xxh3_128_with_seed(contract.as_slice(), (kind as u64) << 8 | form as u64);
-        Self(*hash.to_le_bytes().first_chunk().expect("11 of 16 bytes"))
+    pub fn new(contract: &Address) -> Self {
+        Self::seeded(contract, 0)
     }
 
-    /// What a posting in the list of emitters says.
-    pub fn of(contract: &Address, posting: &Posting) -> Self {
-        Self::new(contract, posting.kind, posting.form)
+    /// What is undecoded depends on the version, so under each the contract counts as another.
+    #[inline]
+    pub fn under(decoder: DecoderVersion, contract: &Address) -> Self {
+        Self::seeded(contract, decoder.next().0)
+    }
+
+    #[inline]
+    fn seeded(contract: &Address, seed: u64) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_128_with_seed(contract.as_slice(), seed) << CONTRACT_SHIFT)
+    }
+
+    #[inline]
+    fn shard(self) -> usize {
+        (self.0 >> CONTRACT_SHIFT) as usize % SHARDS
+    }
+
+    #[inline]
+    fn home(self, slots: usize) -> usize {
+        part((self.0 >> 64) as u64, slots)
     }
 }
 
-/// It takes only signed blocks, which never change. So it only grows, in any order and while it is read.
-#[derive(Default)]
-pub struct FirstBlocks(DashMap<Fact, [u8; BLOCK_BYTES], foldhash::fast::RandomState>);
+/// That a contract emitted a kind of event in a block. It is never zero.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fact(u128);
 
-impl FirstBlocks {
-    /// Gives the first block that is known now.
-    pub fn note(&self, fact: Fact, block: Height) -> Height {
-        assert!(block >> (8 * BLOCK_BYTES) == 0, "no ledger holds 2^40 blocks");
-        let short = *block.to_le_bytes().first_chunk().expect("5 of 8 bytes");
-        let mut first = self.0.entry(fact).or_insert(short);
-        if block < widen(*first) {
-            *first = short;
-        }
-        widen(*first)
+const NONE: Fact = Fact(0);
+
+impl Fact {
+    /// `kind` is one that only counts events.
+    #[inline]
+    pub fn new(decoder: DecoderVersion, contract: &Address, kind: Kind, form: Form, block: Height) -> Self {
+        assert!(block >> BLOCK_BITS == 0, "no ledger holds 2^40 blocks");
+        let emitter = if kind == Kind::Undecoded { Emitter::under(decoder, contract) } else { Emitter::new(contract) };
+        Self(emitter.0 | u128::from((kind as u8) << 4 | form as u8) << BLOCK_BITS | u128::from(block))
     }
 
     #[inline]
-    pub fn get(&self, fact: Fact) -> Option<Height> {
-        self.0.get(&fact).map(|first| widen(*first))
+    pub fn block(self) -> Height {
+        self.0 as Height & ((1 << BLOCK_BITS) - 1)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Fact, Height)> {
-        self.0.iter().map(|entry| (*entry.key(), widen(*entry.value())))
+    #[inline]
+    pub fn kind(self) -> (Kind, Form) {
+        let byte = usize::from((self.0 >> BLOCK_BITS) as u8);
+        (Kind::ALL[(byte >> 4) % Kind::ALL.len()], Form::ALL[byte % Form::ALL.len()])
+    }
+
+    #[inline]
+    fn emitter(self) -> Emitter {
+        Emitter(self.0 >> CONTRACT_SHIFT << CONTRACT_SHIFT)
+    }
+}
+
+/// It only grows, in any order and while it is read. So one that is kept takes only signed blocks, which never change.
+#[derive(Default)]
+pub struct FirstBlocks([RwLock<Table>; SHARDS]);
+
+impl FirstBlocks {
+    /// Gives, in no order, the places in `facts` of those that no earlier block was known for when their turn came.
+    pub fn note(&self, facts: &[Fact]) -> Vec<usize> {
+        let mut shares: [Vec<(Fact, usize)>; SHARDS] =
+            std::array::from_fn(|_| Vec::with_capacity(facts.len() / (SHARDS - 2)));
+        facts.iter().enumerate().for_each(|(nth, &fact)| shares[fact.emitter().shard()].push((fact, nth)));
+        let mut firsts = Vec::new();
+        for (shard, share) in self.0.iter().zip(&shares) {
+            for batch in share.chunks(BATCH) {
+                let mut table = shard.write();
+                table.reserve(batch.len());
+                let homes = batch.iter().map(|(fact, _)| table.slots[fact.emitter().home(table.slots.len())].0);
+                std::hint::black_box(homes.fold(0, |all, one| all ^ one));
+                firsts.extend(batch.iter().filter(|&&(fact, _)| table.note(fact)).map(|&(_, nth)| nth));
+            }
+        }
+        firsts
+    }
+
+    /// Calls `each` with the first of each kind.
+    #[inline]
+    pub fn of(&self, emitter: Emitter, each: impl FnMut(Fact)) {
+        let table = self.0[emitter.shard()].read();
+        let (before, after) = table.slots.split_at(emitter.home(table.slots.len()));
+        let run = after.iter().chain(before).copied().take_while(|&fact| fact != NONE);
+        run.filter(|fact| fact.emitter() == emitter).for_each(each);
+    }
+
+    pub fn all(&self, is_wanted: impl Fn(Fact) -> bool) -> Vec<Fact> {
+        let mut all = Vec::new();
+        for shard in &self.0 {
+            all.extend(shard.read().slots.iter().filter(|&&fact| fact != NONE && is_wanted(fact)));
+        }
+        all
     }
 
     /// Forgets everything, and frees the memory.
     pub fn clear(&self) {
-        self.0.clear();
-        self.0.shrink_to_fit();
+        self.0.iter().for_each(|shard| *shard.write() = Table::default());
     }
 }
 
-#[inline]
-fn widen([a, b, c, d, e]: [u8; BLOCK_BYTES]) -> Height {
-    Height::from_le_bytes([a, b, c, d, e, 0, 0, 0])
+/// Open addressing with linear probing. It is at most two thirds full.
+#[derive(Default)]
+struct Table {
+    slots: Vec<Fact>,
+    len: usize,
+}
+
+impl Table {
+    fn reserve(&mut self, more: usize) {
+        let len = self.len + more;
+        if len * 3 > self.slots.len() * 2 {
+            let old = std::mem::replace(self, Self { slots: vec![NONE; len * 9 / 4 + 1], len: 0 });
+            old.slots.into_iter().filter(|&fact| fact != NONE).for_each(|fact| _ = self.note(fact));
+        }
+    }
+
+    /// Whether no earlier block is known.
+    #[inline]
+    fn note(&mut self, fact: Fact) -> bool {
+        let mut at = fact.emitter().home(self.slots.len());
+        while self.slots[at] != NONE && (self.slots[at].0 ^ fact.0) >> BLOCK_BITS != 0 {
+            at = if at + 1 == self.slots.len() { 0 } else { at + 1 };
+        }
+        let is_new = self.slots[at] == NONE;
+        let is_first = is_new || fact <= self.slots[at];
+        if is_first {
+            (self.slots[at], self.len) = (fact, self.len + usize::from(is_new));
+        }
+        is_first
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{collection::vec, prelude::*};
+    use std::collections::BTreeMap;
+
+    proptest! {
+        #[test]
+        fn it_keeps_the_first_block_of_each_kind(batches in vec(vec((0..400u64, 0..4usize, 0..50u64), 0..300), 1..8)) {
+            let contract = |nth: u64| Address::left_padding_from(&nth.to_be_bytes());
+            let fact = |&(nth, form, block): &(u64, usize, Height)| {
+                Fact::new(DecoderVersion(0), &contract(nth), Kind::Irregular, Form::ALL[form], block)
+            };
+            let (table, mut model) = (FirstBlocks::default(), BTreeMap::new());
+            for batch in batches {
+                let mut firsts = table.note(&batch.iter().map(fact).collect::<Vec<_>>());
+                firsts.sort_unstable();
+                let expected = (0..batch.len()).filter(|&nth| {
+                    let (contract, form, block) = batch[nth];
+                    let first = model.entry((contract, Form::ALL[form])).or_insert(block);
+                    *first = block.min(*first);
+                    *first == block
+                });
+                prop_assert_eq!(firsts, expected.collect::<Vec<_>>());
+            }
+            let mut found = BTreeMap::new();
+            for nth in 0..400 {
+                table.of(Emitter::new(&contract(nth)), |it| assert!(found.insert((nth, it.kind().1), it.block()).is_none()));
+            }
+            prop_assert_eq!(table.all(|_| true).len(), model.len());
+            prop_assert_eq!(found, model);
+        }
+    }
 }

@@ -47,6 +47,7 @@ pub fn index_segment(
     let roster = roster_of(&view.funds, view.funds.version);
     let touches = roster.touches(transfers);
     let keys = roster.definitions.iter().map(|definition| definition.key);
+    let earlier = earlier.map(|earlier| (earlier, decoder));
     let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches, earlier)).collect::<Vec<_>>());
     check(&roster, span, &bytes, |sections| roster.agrees(sections, &touches))?;
     Ok(Indexed { bytes, funds: view.funds.version, decoder })

@@ -1,60 +1,83 @@
-//! The postings behind an answer's marks: counts of the events that name a definition, and the list of emitters.
+//! The postings behind an answer's marks: counts of the events that name a definition, and the lists of emitters.
 
 use crate::claims::Claims;
 use crate::first_blocks::{Fact, FirstBlocks};
 use crate::posting::{Kind, Posting};
+use crate::section::rank;
 use corvid::{Address, Height, token::Form};
-use foldhash::HashSet;
+use itertools::Itertools;
+use ledger::DecoderVersion;
 use segment::Transfers;
 
 /// A posting, under the number of its definition and its token.
 pub type Mark = (Address, u32, Posting);
 
+/// The facts of the signed blocks that a worker has indexed, and the version that the next transfers come from.
+pub type Earlier<'a> = (&'a FirstBlocks, DecoderVersion);
+
 /// Counts an event once for each definition that owns one of the addresses that it names, then or later.
 ///
 /// Answers give only a holder's total of undecoded events, so those stand under the zero address.
 pub fn of_wallets(claims: &Claims, transfers: &Transfers) -> Vec<Mark> {
+    let Transfers { irregular, names, undecoded, .. } = transfers;
+    let parties =
+        undecoded.iter().enumerate().flat_map(|(nth, it)| it.parties.iter().flatten().map(move |it| (nth, it)));
+    let (events, parties): (Vec<usize>, Vec<&Address>) = parties.unzip();
+    let undecoded = claims.on_each(parties.into_iter()).into_iter().map(|(nth, claims)| {
+        let block = undecoded[events[nth]].position.block;
+        ((events[nth], Address::ZERO, Kind::Undecoded, Form::Other, block), claims)
+    });
+    let mut event = 0;
+    let irregular = claims.on_each(names.iter()).into_iter().filter_map(|(nth, claims)| {
+        event += irregular[event..].iter().take_while(|it| it.names.end <= nth).count();
+        let it = irregular.get(event).filter(|it| it.names.contains(&nth))?;
+        Some(((event, it.contract, Kind::Irregular, it.form, it.position.block), claims))
+    });
     let (mut marks, mut owners) = (Vec::new(), Vec::new());
-    let mut count = |token, kind, form, source: Height, names: &mut dyn Iterator<Item = &Address>| {
-        let claims = names.flat_map(|name| claims.on(name)).filter(|claim| source < claim.blocks.end);
+    for ((_, token, kind, form, source), named) in &undecoded.chain(irregular).chunk_by(|(event, _)| *event) {
+        let claims = named.flat_map(|(_, claims)| claims).filter(|claim| source < claim.blocks.end);
         owners.extend(claims.map(|claim| (claim.definition, source.max(claim.blocks.start))));
         owners.sort_unstable();
         owners.dedup_by_key(|&mut (definition, _)| definition);
         marks
             .extend(owners.drain(..).map(|(owner, from)| (token, owner, Posting::one_event(kind, form, source, from))));
-    };
-    for event in &transfers.undecoded {
-        count(Address::ZERO, Kind::Undecoded, Form::Other, event.position.block, &mut event.parties.iter().flatten());
-    }
-    for event in &transfers.irregular {
-        let names = &mut transfers.names[event.names.clone()].iter();
-        count(event.contract, Kind::Irregular, event.form, event.position.block, names);
     }
     marks
 }
 
-/// Each contract's first event of each kind, for the definition with the number `emitters`.
-///
-/// Only the first in all of history matters, so those that `earlier` has from a lower block are left out: nine in ten on
-/// a long chain. Undecoded events stay, since `earlier` knows no decoder version.
-pub fn of_emitters(emitters: u32, transfers: &Transfers, earlier: Option<&FirstBlocks>) -> Vec<Mark> {
-    let mut transferred = vec![false; transfers.contracts.len()];
-    let rows = transfers.rows.iter().filter(|row| !std::mem::replace(&mut transferred[row.token as usize], true));
-    let rows = rows.map(|row| (row.position.block, transfers.contracts[row.token as usize]));
-    let others = transfers.irregular.iter().filter(|it| it.is_of_token).map(|it| (it.position.block, it.contract));
-    let tokens = itertools::merge(rows, others).map(|(block, contract)| (contract, Kind::Token, Form::Other, block));
-    let irregular = transfers.irregular.iter().map(|it| (it.contract, Kind::Irregular, it.form, it.position.block));
-    let undecoded = transfers.undecoded.iter().map(|it| (it.contract, Kind::Undecoded, Form::Other, it.position.block));
-    let mut seen = HashSet::default();
-    let is_first = |&(contract, kind, form, block): &_| {
-        let fact = Fact::new(&contract, kind, form);
-        seen.insert(fact) && earlier.is_none_or(|earlier| !may_be_left_out(kind) || earlier.note(fact, block) == block)
-    };
-    let firsts = tokens.chain(irregular).chain(undecoded).filter(is_first);
-    firsts.map(|(contract, kind, form, at)| (contract, emitters, Posting::one_event(kind, form, at, at))).collect()
+/// Each contract's first sign of being a token, and its first irregular event of each form.
+pub fn of_emitters(definition: u32, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<Mark> {
+    let mut first_rows = vec![Height::MAX; transfers.contracts.len()];
+    transfers.rows.iter().rev().for_each(|row| first_rows[row.token as usize] = row.position.block);
+    let tokens = transfers.contracts.iter().zip(first_rows).filter(|&(_, block)| block != Height::MAX);
+    let mut events: Vec<Emission<'_>> = Vec::with_capacity(transfers.contracts.len() + 2 * transfers.irregular.len());
+    events.extend(tokens.map(|(contract, block)| (contract, Kind::Token, Form::Other, block)));
+    for it in &transfers.irregular {
+        events.extend(it.is_of_token.then_some((&it.contract, Kind::Token, Form::Other, it.position.block)));
+        events.push((&it.contract, Kind::Irregular, it.form, it.position.block));
+    }
+    firsts(definition, &events, earlier)
 }
 
-/// Whether the list of emitters may lack a posting of this kind, because an earlier block's says the same.
-pub fn may_be_left_out(kind: Kind) -> bool {
-    kind != Kind::Undecoded
+/// Each contract's first undecoded event.
+pub fn of_undecoded_emitters(definition: u32, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<Mark> {
+    let events = transfers.undecoded.iter().map(|it| (&it.contract, Kind::Undecoded, Form::Other, it.position.block));
+    firsts(definition, &events.collect_vec(), earlier)
+}
+
+type Emission<'a> = (&'a Address, Kind, Form, Height);
+
+/// Only the first in all of history matters, so those that `earlier` has from a lower block are left out: nine in ten on
+/// a long chain.
+fn firsts(definition: u32, events: &[Emission<'_>], earlier: Option<Earlier<'_>>) -> Vec<Mark> {
+    let none = FirstBlocks::default();
+    let (known, decoder) = earlier.unwrap_or((&none, DecoderVersion(0)));
+    let facts = events.iter().map(|&(contract, kind, form, block)| Fact::new(decoder, contract, kind, form, block));
+    let places = known.note(&facts.collect_vec()).into_iter().sorted_unstable();
+    let mut firsts =
+        places.map(|nth| events[nth]).map(|(it, kind, form, block)| (*it, kind, form, block)).collect_vec();
+    firsts.sort_unstable_by_key(|&(contract, kind, form, block)| (rank(&contract), kind, form, block));
+    firsts.dedup_by_key(|&mut (contract, kind, form, _)| (contract, kind, form));
+    let mark = |(contract, kind, form, at)| (contract, definition, Posting::one_event(kind, form, at, at));
+    firsts.into_iter().map(mark).collect()
 }

@@ -1,7 +1,7 @@
 //! Chooses the fewest files that hold a definition's postings over a span, each block exactly once.
 
 use crate::HoldingsError;
-use crate::definition::{Definition, whole_registry};
+use crate::definition::{Definition, Name, whole_registry};
 use crate::section::{self, Malformed, Piece};
 use bytes::Bytes;
 use corvid::{Height, Span};
@@ -65,6 +65,13 @@ pub fn plan<'a>(
         let hole = || HoldingsError::Unavailable(format!("block {start} is not stored"));
         Some(step.map(|(_, source)| (Span::new(start, rest.start), source)).ok_or_else(hole))
     })
+}
+
+/// The block up to which files have all of a list of emitters, from the start of `span`.
+pub fn indexed_end(view: &State, list: Name, decoder: DecoderVersion, span: Span) -> Height {
+    let definition = Definition::new(list, &view.funds).expect("every registry has the lists");
+    let steps = plan(view, &definition, decoder, span, Detail::SUMS).map_while(Result::ok);
+    steps.take_while(|(_, source)| matches!(source, Source::File(_))).last().map_or(span.start, |(span, _)| span.end)
 }
 
 /// Whether some copy of the file is listed, though perhaps on a node that is down.

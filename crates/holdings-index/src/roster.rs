@@ -3,8 +3,7 @@
 use crate::Amount;
 use crate::claims::{Claim, Claims};
 use crate::definition::{Definition, Name};
-use crate::first_blocks::FirstBlocks;
-use crate::marks::{self, Mark};
+use crate::marks::{self, Earlier, Mark};
 use crate::posting::{Kind, Posting};
 use crate::section::{self, Malformed, Piece, SectionWriter, rank};
 use bytes::Bytes;
@@ -22,6 +21,7 @@ pub struct Roster {
 }
 
 /// A transfer that touches a claimed wallet, with the claims on its two sides.
+#[derive(Clone, Copy)]
 pub struct Touch<'a> {
     token: Address,
     form: Form,
@@ -41,45 +41,39 @@ impl Roster {
 
     /// The wallets whose events it needs, or `None` if it needs every event.
     pub fn wallets(&self) -> Option<Vec<Address>> {
-        self.emitters().is_none().then(|| self.claims.wallets())
+        self.definitions.iter().all(|definition| !definition.name.lists_emitters()).then(|| self.claims.wallets())
     }
 
-    fn emitters(&self) -> Option<u32> {
-        self.definitions.iter().position(|definition| definition.name == Name::Emitters).map(|nth| nth as u32)
+    fn number_of(&self, name: &Name) -> Option<u32> {
+        self.definitions.iter().position(|definition| definition.name == *name).map(|nth| nth as u32)
     }
 
     /// By token.
     pub fn touches(&self, transfers: &Transfers) -> Vec<Touch<'_>> {
         // Few accounts are claimed, and small numbers for them fit the processor's cache where slices would not.
-        let mut claimed: Vec<&[Claim]> = vec![&[]];
-        let number = |account| match self.claims.on(account) {
-            [] => 0,
-            claims => {
-                claimed.push(claims);
-                claimed.len() as u32 - 1
-            }
-        };
-        let numbers: Vec<u32> = transfers.accounts.iter().map(number).collect();
-        let mut order: Vec<u64> = ((0..).zip(&transfers.rows))
-            .filter(|(_, row)| numbers[row.sender as usize] | numbers[row.recipient as usize] != 0)
-            .map(|(nth, row)| u64::from(row.token) << 32 | nth)
-            .collect();
-        order.sort_unstable();
-        let touch = |place: u64| {
-            let row = &transfers.rows[place as u32 as usize];
+        let (mut numbers, mut claimed) = (vec![0u32; transfers.accounts.len()], vec![&[][..]]);
+        for (account, claims) in self.claims.on_each(transfers.accounts.iter()) {
+            numbers[account] = claimed.len() as u32;
+            claimed.push(claims);
+        }
+        let mut touches = Vec::with_capacity(claimed.len() * 2);
+        for row in transfers.rows.iter().filter(|it| numbers[it.sender as usize] | numbers[it.recipient as usize] != 0)
+        {
             let [sender, recipient] = [row.sender, row.recipient].map(|id| claimed[numbers[id as usize] as usize]);
             let (token, block) = (transfers.contracts[row.token as usize], row.position.block);
-            Touch { token, form: Form::Transfer, block, amount: row.amount.into(), sender, recipient }
-        };
-        let irregular = transfers.irregular.iter().filter_map(|event| {
-            let &(sender, recipient, value) = event.movement.as_deref()?;
+            touches.push(Touch { token, form: Form::Transfer, block, amount: row.amount.into(), sender, recipient });
+        }
+
+        let movements = transfers.irregular.iter().filter_map(|it| Some((it, it.movement.as_deref()?))).collect_vec();
+        let parties = movements.iter().flat_map(|(_, (sender, recipient, _))| [sender, recipient]).collect_vec();
+        for sides in self.claims.on_each(parties.into_iter()).chunk_by(|a, b| a.0 / 2 == b.0 / 2) {
+            let (event, &(.., value)) = movements[sides[0].0 / 2];
+            let [sender, recipient] =
+                [0, 1].map(|side| sides.iter().find(|it| it.0 % 2 == side).map_or(&[][..], |it| it.1));
             let (token, form, block) = (event.contract, event.form, event.position.block);
-            let [sender, recipient] = [sender, recipient].map(|party| self.claims.on(&party));
-            let touch = || Touch { token, form, block, amount: value.into(), sender, recipient };
-            (sender.len() + recipient.len() > 0).then(touch)
-        });
-        let irregular = irregular.sorted_by_key(|touch| rank(&touch.token));
-        order.into_iter().map(touch).merge_by(irregular, |a, b| rank(&a.token) <= rank(&b.token)).collect()
+            touches.push(Touch { token, form, block, amount: value.into(), sender, recipient });
+        }
+        by_token(&touches, |touch| &touch.token)
     }
 
     /// A section for each definition, with a posting for every leg. `span` holds all of `transfers`.
@@ -88,10 +82,9 @@ impl Roster {
         span: Span,
         transfers: &Transfers,
         touches: &[Touch<'_>],
-        earlier: Option<&FirstBlocks>,
+        earlier: Option<Earlier<'_>>,
     ) -> Vec<Bytes> {
-        let mut marks = self.marks(transfers, earlier);
-        marks.sort_by_cached_key(|(contract, ..)| rank(contract));
+        let marks = by_token(&self.marks(transfers, earlier), |(contract, ..)| contract);
         let marks = marks.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, same));
         let touches = touches.chunk_by(|a, b| a.token == b.token).map(|same| (same[0].token, same));
         let mut writers: Vec<_> = self.definitions.iter().map(|_| SectionWriter::new(span.start)).collect();
@@ -113,9 +106,14 @@ impl Roster {
         writers.into_iter().map(SectionWriter::finish).collect()
     }
 
-    fn marks(&self, transfers: &Transfers, earlier: Option<&FirstBlocks>) -> Vec<Mark> {
+    fn marks(&self, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<Mark> {
         let mut marks = marks::of_wallets(&self.claims, transfers);
-        marks.extend(self.emitters().into_iter().flat_map(|emitters| marks::of_emitters(emitters, transfers, earlier)));
+        if let Some(list) = self.number_of(&Name::Emitters) {
+            marks.extend(marks::of_emitters(list, transfers, earlier));
+        }
+        if let Some(list) = self.number_of(&Name::UndecodedEmitters) {
+            marks.extend(marks::of_undecoded_emitters(list, transfers, earlier));
+        }
         marks
     }
 
@@ -134,7 +132,7 @@ impl Roster {
             let (block, amount) = (touch.block, digest((touch.amount, 1)));
             let token = hasher.hash_one((touch.token, touch.form));
             for (claims, amount) in [(touch.recipient, amount), (touch.sender, amount.wrapping_neg())] {
-                for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
+                for &Claim { definition, blocks, .. } in claims.iter().filter(|claim| block < claim.blocks.end) {
                     difference =
                         difference.wrapping_add(hash(definition, token, block, block.max(blocks.start), amount));
                     if blocks.end != Height::MAX {
@@ -170,14 +168,28 @@ impl Roster {
             })?;
         }
         written.sort_unstable();
-        let emitters = self.emitters();
         let is_due = |mark: &Mark| {
             let (_, definition, Posting { kind, .. }) = *mark;
-            let is_optional = Some(definition) == emitters && marks::may_be_left_out(kind);
+            // An earlier block's may say the same.
+            let is_optional = self.definitions[definition as usize].name.lists_emitters();
             is_checked(kind) && (!is_optional || written.binary_search(mark).is_ok())
         };
         Ok(self.marks(transfers, None).into_iter().filter(is_due).sorted_unstable().eq(written.iter().copied()))
     }
+}
+
+/// A stable sort that moves each item once.
+fn by_token<T: Copy>(items: &[T], token: impl Fn(&T) -> &Address) -> Vec<T> {
+    // Tokens seldom share their first 32 bits, and whole words sort several times faster than addresses.
+    let mut order = (0..).zip(items).map(|(nth, item)| rank(token(item)).0 >> 32 << 32 | nth).collect_vec();
+    order.sort_unstable();
+    let mut sorted = order.into_iter().map(|place| items[place as u32 as usize]).collect_vec();
+    for close in sorted.chunk_by_mut(|a, b| token(a)[..4] == token(b)[..4]) {
+        if close.iter().any(|item| token(item) != token(&close[0])) {
+            close.sort_by_key(|item| rank(token(item)));
+        }
+    }
+    sorted
 }
 
 impl Touch<'_> {
@@ -185,7 +197,7 @@ impl Touch<'_> {
     fn draft(&self, drafts: &mut Vec<Draft>) {
         let Touch { form, block, amount, sender, recipient, .. } = *self;
         for (is_sender, claims, opposite) in [(true, sender, recipient), (false, recipient, sender)] {
-            for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
+            for &Claim { definition, blocks, .. } in claims.iter().filter(|claim| block < claim.blocks.end) {
                 let mut draft = |kind, effective, is_negated: bool| {
                     let (amount, count) = if is_negated { (-amount, -1) } else { (amount, 1) };
                     drafts.push((definition, Posting { kind, form, source: block, effective, amount, count }))

@@ -5,241 +5,363 @@
 
 use crate::{AsOf, HoldingsError, keepers};
 use corvid::{Address, Height, Span, token::Form};
-use foldhash::HashMap;
-use futures::future::{self, BoxFuture, FutureExt, Shared, TryFutureExt};
+use futures::future::{self, BoxFuture, FutureExt, Shared};
+use futures::{StreamExt, TryStreamExt, stream};
 use holdings_index::definition::Name;
-use holdings_index::first_blocks::{Fact, FirstBlocks};
+use holdings_index::first_blocks::{Emitter, Fact, FirstBlocks};
 use holdings_index::gather::{Gatherer, PATIENCE};
-use holdings_index::plan::Detail;
+use holdings_index::plan::{self, Detail};
 use holdings_index::posting::Kind;
 use holdings_index::section;
-use ledger::{DecoderVersion, IndexEdition, View};
+use itertools::Itertools;
+use ledger::{DecoderVersion, IndexEdition, Node, State, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
-use store::Patience;
-use store::blocking;
+use std::{collections::VecDeque, sync::Arc};
+use store::{Patience, blocking};
 use tokio::task::JoinError;
 
-/// Decoder versions kept in memory: the active one, and a few older ones that questions name.
-const VERSIONS_KEPT: u64 = 4;
+/// Lists kept in memory: that of tokens, and those of the active decoder, the next, and a few that questions name.
+const LISTS_KEPT: u64 = 6;
 
-/// Some facts, each with its first block in some span.
-type Firsts = Vec<(Fact, Height)>;
+/// A list is read a fold of this level at a time, or a higher one, so that memory does not follow the length of history.
+const LEVEL_READ: usize = 2;
+const READS_AT_ONCE: usize = 3;
 
-/// The reply has the facts whose first block is in `span`, which is certified.
+/// Facts that are taken from a file before they are added to the list.
+const FACTS_AT_ONCE: usize = 1 << 16;
+
+/// The most news that is kept at hand for other nodes. Older news costs a pass over the list.
+const RECENT_FACTS: usize = 1 << 18;
+const RECENT_READS: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum List {
+    /// Tokens and irregular events, which no ABI changes.
+    Tokens,
+    Undecoded(DecoderVersion),
+}
+
+impl List {
+    fn name(self) -> Name {
+        if self == List::Tokens { Name::Emitters } else { Name::UndecodedEmitters }
+    }
+
+    fn decoder(self, view: &State) -> DecoderVersion {
+        if let List::Undecoded(decoder) = self { decoder } else { view.decoders.active }
+    }
+}
+
+/// The reply has at least the facts whose first block is in `span`, which is certified.
 #[derive(Serialize, Deserialize)]
 pub struct News {
-    decoder: DecoderVersion,
+    list: List,
     span: Span,
     edition: IndexEdition,
 }
 
 impl net::Call for News {
     const NAME: &'static str = "holdings.emitters";
-    type Reply = Result<Firsts, HoldingsError>;
+    type Reply = Result<Vec<Fact>, HoldingsError>;
 }
 
 pub struct Emitters {
     gatherer: Arc<Gatherer>,
-    versions: Cache<(DecoderVersion, IndexEdition), Arc<Mutex<Version>>>,
+    lists: Cache<(List, IndexEdition), Arc<Known>>,
 }
 
-/// One decoder version's first blocks below some certified block. They never change within an edition of the index, so
-/// the map only grows.
+/// One list's first blocks below some certified block. They never change within an edition of the index.
 #[derive(Default)]
-struct Version {
-    firsts: Arc<FirstBlocks>,
-    /// Every fact from below this block is among them.
+struct Known {
+    firsts: FirstBlocks,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// Every fact from below this block is known.
     end: Height,
     /// The last extension that is under way, and the block that it goes up to. Each ends after the one before.
     extending: Option<(Height, Extension)>,
+    /// What the last reads added. Every known fact from `recent_from` on is among it.
+    recent: VecDeque<Vec<Fact>>,
+    recent_from: Height,
 }
 
 type Extension = Shared<BoxFuture<'static, Result<(), HoldingsError>>>;
 
-/// For whom the list is wanted.
+/// Whether the keeper may be asked. A call from another node is not passed on, since nodes may disagree on who that is.
 #[derive(Clone, Copy, PartialEq)]
-enum Asker {
-    Question,
-    /// It is not passed on, since nodes may disagree for a moment on who the keeper is.
-    OtherNode,
+enum Route {
+    Keeper,
+    Files,
 }
 
 /// What contracts had emitted by one block.
 #[derive(Clone)]
 pub struct Emitted {
-    /// It may reach further than `certified_end`, and there be of another branch than the question's.
-    certified: Arc<FirstBlocks>,
+    decoder: DecoderVersion,
+    /// They may reach further than `certified_end`, and there be of another branch than the question's.
+    tokens: Arc<Known>,
+    undecoded: Arc<Known>,
     certified_end: Height,
-    above_watermark: Arc<HashMap<Fact, Height>>,
+    above_watermark: Option<Arc<Known>>,
 }
 
 impl Emitted {
-    pub fn first(&self, contract: &Address, kind: Kind, form: Form) -> Option<Height> {
-        let fact = Fact::new(contract, kind, form);
-        let certified = self.certified.get(fact).filter(|&first| first < self.certified_end);
-        certified.or_else(|| self.above_watermark.get(&fact).copied())
+    /// Gives the first block of each kind but undecoded, and perhaps a later one too.
+    #[inline]
+    pub fn each(&self, contract: &Address, mut each: impl FnMut(Kind, Form, Height)) {
+        self.facts(&self.tokens, Emitter::new(contract), |fact| each(fact.kind().0, fact.kind().1, fact.block()));
+    }
+
+    #[inline]
+    pub fn has_undecoded(&self, contract: &Address) -> bool {
+        let mut has_any = false;
+        self.facts(&self.undecoded, Emitter::under(self.decoder, contract), |_| has_any = true);
+        has_any
+    }
+
+    #[inline]
+    fn facts(&self, certified: &Known, emitter: Emitter, mut each: impl FnMut(Fact)) {
+        certified.firsts.of(emitter, |fact| {
+            if fact.block() < self.certified_end {
+                each(fact);
+            }
+        });
+        if let Some(provisional) = &self.above_watermark {
+            provisional.firsts.of(emitter, each);
+        }
     }
 }
 
 impl Emitters {
     pub fn new(gatherer: Arc<Gatherer>) -> Self {
-        let versions = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(VERSIONS_KEPT).build();
-        Self { gatherer, versions }
+        let lists = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(LISTS_KEPT).build();
+        Self { gatherer, lists }
     }
 
     pub async fn at(&self, as_of: &AsOf) -> Result<Emitted, HoldingsError> {
-        let certified_end = as_of.view.log.watermark_end().min(as_of.block + 1);
-        let (certified, above_watermark) = futures::try_join!(
-            self.known_through(as_of.decoder, as_of.view.index_edition, certified_end, Asker::Question),
-            read(&self.gatherer, &as_of.view, as_of.decoder, Span::new(certified_end, as_of.block + 1)),
-        )?;
-        Ok(Emitted { certified, certified_end, above_watermark: Arc::new(above_watermark.into_iter().collect()) })
+        let AsOf { view, decoder, block, .. } = as_of;
+        let certified_end = view.log.watermark_end().min(block + 1);
+        let provisional = Span::new(certified_end, block + 1);
+        let above_watermark = (!provisional.is_empty()).then(Arc::<Known>::default);
+        let list = async |list| {
+            let certified = self.known_through(list, view.index_edition, certified_end, Route::Keeper);
+            let above = above_watermark.as_ref().map(|known| self.reader(view, list, known).read(provisional).boxed());
+            Ok::<_, HoldingsError>(future::try_join(certified, future::try_join_all(above)).await?.0)
+        };
+        let (tokens, undecoded) = futures::try_join!(list(List::Tokens), list(List::Undecoded(*decoder)))?;
+        Ok(Emitted { decoder: *decoder, tokens, undecoded, certified_end, above_watermark })
     }
 
-    pub async fn serve(&self, News { decoder, span, edition }: News) -> Result<Firsts, HoldingsError> {
-        let firsts = self.known_through(decoder, edition, span.end, Asker::OtherNode).await?;
-        let news = move || firsts.iter().filter(|(_, first)| span.contains(*first)).collect();
-        Ok(blocking(news).await)
+    pub async fn serve(&self, News { list, span, edition }: News) -> Result<Vec<Fact>, HoldingsError> {
+        let view = self.view_for(list, edition, span.end).await?;
+        // A new keeper does not make the caller wait while it reads all of history.
+        let known = if self.known(&view, list).progress.lock().end < span.start {
+            let part = Arc::default();
+            self.reader(&view, list, &part).read(span).await?;
+            part
+        } else {
+            self.known_through(list, edition, span.end, Route::Files).await?
+        };
+        Ok(blocking(move || known.first_in(span)).await)
     }
 
-    /// Reads all of history's once after a restart, so that the first questions do not have to.
+    /// Reads what the index lists as soon as it does, so that no question has to: after a restart, as W moves, and
+    /// before a new decoder takes over.
     pub async fn warm_up(&self) {
         let ledger = &self.gatherer.remote.ledger;
         let mut view = ledger.view();
         while view.chain.is_none() || ledger.vitals().incarnation().0 == 0 {
             view = ledger.view_after(view.revision).await;
         }
-        if view.nodes.get(ledger.vitals().node()).is_some_and(|node| node.info.roles.query)
-            && let Err(error) = self
-                .known_through(view.decoders.active, view.index_edition, view.log.watermark_end(), Asker::Question)
-                .await
-        {
-            tracing::debug!(%error, "the list of emitters is left to the first question");
+        self.catch_up(view).await;
+    }
+
+    async fn catch_up(&self, view: View) {
+        let here = self.gatherer.remote.here();
+        let is_keeper = keeper(&view).is_some_and(|node| node.info.name == *here);
+        if !is_keeper && !view.nodes.get(here).is_some_and(|node| node.info.roles.query) {
+            return;
         }
+        for list in [List::Tokens].into_iter().chain(view.decoders.wanted().into_iter().map(List::Undecoded)) {
+            let (known, decoder) = (self.known(&view, list), list.decoder(&view));
+            let rest = Span::new(known.progress.lock().end, view.log.watermark_end());
+            let route = if decoder == view.decoders.active { Route::Keeper } else { Route::Files };
+            let end = plan::indexed_end(&view, list.name(), decoder, rest);
+            if let Err(error) = self.reader(&view, list, &known).reach(end, end, route).await {
+                tracing::debug!(%error, "the list of emitters is left to the next question");
+            }
+        }
+    }
+
+    fn known(&self, view: &State, list: List) -> Arc<Known> {
+        self.lists.get_with((list, view.index_edition), Arc::default)
+    }
+
+    fn reader(&self, view: &View, list: List, known: &Arc<Known>) -> Reader {
+        Reader { gatherer: self.gatherer.clone(), view: view.clone(), list, known: known.clone() }
+    }
+
+    async fn view_for(&self, list: List, edition: IndexEdition, end: Height) -> Result<View, HoldingsError> {
+        let decoder = if let List::Undecoded(decoder) = list { decoder } else { DecoderVersion(0) };
+        keepers::view_for(&self.gatherer.remote, end, decoder, edition).await
     }
 
     async fn known_through(
         &self,
-        decoder: DecoderVersion,
+        list: List,
         edition: IndexEdition,
         end: Height,
-        asker: Asker,
-    ) -> Result<Arc<FirstBlocks>, HoldingsError> {
-        let view = keepers::view_for(&self.gatherer.remote, end, decoder, edition).await?;
-        let version = self.versions.get_with((decoder, view.index_edition), Arc::default);
-        let not_ready = |_| HoldingsError::NotReady(Name::Emitters.to_string());
+        route: Route,
+    ) -> Result<Arc<Known>, HoldingsError> {
+        let view = self.view_for(list, edition, end).await?;
+        let known = self.known(&view, list);
+        if end <= known.progress.lock().end {
+            return Ok(known);
+        }
+        // Going on to W spares the questions that follow. An older version is scanned, so it goes no further than asked.
+        let furthest = if list.decoder(&view) == view.decoders.active { view.log.watermark_end() } else { end };
+        let reader = self.reader(&view, list, &known);
         let reached = async {
-            match self.reach(&version, view.clone(), decoder, end, asker).await {
+            match reader.clone().reach(end, furthest, route).await {
                 // What could not be read may lie above `end`.
-                Err(HoldingsError::Unavailable(_)) => self.reach_alone(&version, &view, decoder, end).await,
+                Err(HoldingsError::Unavailable(_)) => reader.reach_alone(end).await,
                 result => result,
             }
         };
-        tokio::time::timeout(PATIENCE, reached).await.map_err(not_ready)??;
-        Ok(version.lock().firsts.clone())
+        tokio::time::timeout(PATIENCE, reached)
+            .await
+            .map_err(|_| HoldingsError::NotReady(list.name().to_string()))??;
+        Ok(known)
+    }
+}
+
+fn keeper(view: &State) -> Option<&Node> {
+    keepers::choose(keepers::of_index(view), 0, 0)
+}
+
+impl Known {
+    /// Pure CPU.
+    fn add(&self, facts: &[Fact]) {
+        let news: Vec<Fact> = self.firsts.note(facts).into_iter().map(|nth| facts[nth]).collect();
+        let mut progress = self.progress.lock();
+        progress.recent.extend((!news.is_empty()).then_some(news));
+        while progress.recent.len() > RECENT_READS || progress.recent.iter().map(Vec::len).sum::<usize>() > RECENT_FACTS
+        {
+            let forgotten = progress.recent.pop_front().into_iter().flatten();
+            progress.recent_from = forgotten.fold(progress.recent_from, |from, fact| from.max(fact.block() + 1));
+        }
     }
 
+    /// At least the known facts whose first block is in `span`. Pure CPU.
+    fn first_in(&self, span: Span) -> Vec<Fact> {
+        let (progress, is_wanted) = (self.progress.lock(), |fact: Fact| span.contains(fact.block()));
+        if progress.recent_from <= span.start {
+            return progress.recent.iter().flatten().copied().filter(|&fact| is_wanted(fact)).collect();
+        }
+        drop(progress);
+        self.firsts.all(is_wanted)
+    }
+
+    /// A failure ends the extensions behind it too, so the next question starts again from what is known.
+    fn finish(&self, end: Height, is_done: bool) {
+        let progress = &mut *self.progress.lock();
+        if is_done {
+            progress.end = progress.end.max(end);
+        }
+        progress.extending.take_if(|(last_end, _)| !is_done || *last_end <= progress.end);
+    }
+}
+
+/// Adds to what is known of one list.
+#[derive(Clone)]
+struct Reader {
+    gatherer: Arc<Gatherer>,
+    view: View,
+    list: List,
+    known: Arc<Known>,
+}
+
+impl Reader {
     /// Reads the blocks below `end` that are not known, and no others, whoever else is reading them.
-    async fn reach_alone(
-        &self,
-        version: &Mutex<Version>,
-        view: &View,
-        decoder: DecoderVersion,
-        end: Height,
-    ) -> Result<(), HoldingsError> {
-        let (start, firsts) = {
-            let version = version.lock();
-            (version.end.min(end), version.firsts.clone())
-        };
-        add(firsts, read(&self.gatherer, view, decoder, Span::new(start, end)).await?).await;
-        version.lock().finish(end, true);
+    async fn reach_alone(self, end: Height) -> Result<(), HoldingsError> {
+        let known = self.known.clone();
+        let start = known.progress.lock().end.min(end);
+        self.read(Span::new(start, end)).await?;
+        known.finish(end, true);
         Ok(())
     }
 
-    /// Starts to read the blocks below `end` that nobody is reading yet. It does not wait for earlier reads to end,
-    /// because during backfill nearly every question at W finds one under way.
-    fn reach(
-        &self,
-        shared: &Arc<Mutex<Version>>,
-        view: View,
-        decoder: DecoderVersion,
-        end: Height,
-        asker: Asker,
-    ) -> BoxFuture<'static, Result<(), HoldingsError>> {
-        let mut version = shared.lock();
-        let (start, before) = match &version.extending {
-            Some((start, extension)) if version.end < end => (*start, extension.clone().boxed()),
-            _ => (version.end, future::ok(()).boxed()),
+    /// If nobody is reading some of the blocks below `end`, starts to read on to `furthest`. It does not wait for earlier
+    /// reads to end, because during backfill nearly every question at W finds one under way.
+    fn reach(self, end: Height, furthest: Height, route: Route) -> BoxFuture<'static, Result<(), HoldingsError>> {
+        let known = self.known.clone();
+        let mut progress = known.progress.lock();
+        let (start, before) = match &progress.extending {
+            Some((start, extension)) if progress.end < end => (*start, extension.clone().boxed()),
+            _ => (progress.end, future::ok(()).boxed()),
         };
         if end <= start {
             return before;
         }
-        // Going on to W spares the questions that follow. An older version is scanned, so it goes no further than asked.
-        let span = Span::new(start, if decoder == view.decoders.active { view.log.watermark_end() } else { end });
-        let (news, shared) = (news(self.gatherer.clone(), view, decoder, span, asker), shared.clone());
-        let firsts = version.firsts.clone();
         // In a task, since it must go on if this question is given up.
         let task = tokio::spawn(async move {
-            let result = futures::try_join!(before, news.and_then(|news| add(firsts, news).map(Ok))).map(drop);
-            shared.lock().finish(span.end, result.is_ok());
+            let result = futures::try_join!(before, self.learn(Span::new(start, furthest), route)).map(drop);
+            self.known.finish(furthest, result.is_ok());
             result
         });
         let ended = |task: Result<_, JoinError>| task.map_err(|error| HoldingsError::Unavailable(error.to_string()))?;
-        version.extending.insert((span.end, task.map(ended).boxed().shared())).1.clone().boxed()
+        progress.extending.insert((furthest, task.map(ended).boxed().shared())).1.clone().boxed()
     }
-}
 
-impl Version {
-    /// A failure ends the extensions behind it too, so the next question starts again from what is known.
-    fn finish(&mut self, end: Height, is_done: bool) {
-        if is_done {
-            self.end = self.end.max(end);
+    /// A long history is too much for one reply, so a node that starts reads the files itself.
+    async fn learn(&self, span: Span, route: Route) -> Result<(), HoldingsError> {
+        let Self { gatherer, view, list, .. } = self;
+        let is_long = view.index.levels[LEVEL_READ].range(span.heights()).next().is_some();
+        let keeper = keeper(view).filter(|_| route == Route::Keeper && !is_long);
+        let patience = if list.decoder(view) == view.decoders.active { Patience::LookUp } else { Patience::Scan };
+        let here = async { self.clone().read(span).await.map(|()| Vec::new()) }.boxed();
+        let call = || News { list: *list, span, edition: view.index_edition };
+        let (news, known) = (gatherer.remote.call_or(keeper, call, patience, here).await?, self.known.clone());
+        if !news.is_empty() {
+            blocking(move || known.add(&news)).await;
         }
-        self.extending.take_if(|(last_end, _)| !is_done || *last_end <= self.end);
+        Ok(())
     }
-}
 
-async fn add(firsts: Arc<FirstBlocks>, news: Firsts) {
-    blocking(move || news.into_iter().for_each(|(fact, block)| _ = firsts.note(fact, block))).await
-}
-
-/// At least the facts whose first block is in `span`.
-async fn news(
-    gatherer: Arc<Gatherer>,
-    view: View,
-    decoder: DecoderVersion,
-    span: Span,
-    asker: Asker,
-) -> Result<Firsts, HoldingsError> {
-    let keeper = keepers::choose(keepers::of_index(&view), 0, 0).filter(|_| asker == Asker::Question);
-    let patience = if decoder == view.decoders.active { Patience::LookUp } else { Patience::Scan };
-    let here = read(&gatherer, &view, decoder, span).boxed();
-    gatherer.remote.call_or(keeper, || News { decoder, span, edition: view.index_edition }, patience, here).await
-}
-
-/// The facts that the index lists for `span`, each with its first block there.
-async fn read(
-    gatherer: &Arc<Gatherer>,
-    view: &View,
-    decoder: DecoderVersion,
-    span: Span,
-) -> Result<Firsts, HoldingsError> {
-    if span.is_empty() {
-        return Ok(Firsts::default());
+    /// Adds the facts that the index lists for `span`.
+    async fn read(self, span: Span) -> Result<(), HoldingsError> {
+        let levels = &self.view.index.levels;
+        let end_of_widest = |&block: &Height| {
+            let folds = levels[LEVEL_READ..].iter().rev().filter_map(|folds| folds.get_next(&block));
+            let first = folds.filter(|(_, fold)| fold.span.end <= span.end).min_by_key(|&(&start, _)| start);
+            (block < span.end).then(|| first.map_or(span.end, |(_, fold)| fold.span.end))
+        };
+        let parts = std::iter::successors(Some(span.start), end_of_widest).tuple_windows();
+        let reads: Vec<_> = parts.map(|(start, end)| self.read_part(Span::new(start, end)).boxed()).collect();
+        stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await
     }
-    let definition = gatherer.define(view, vec![Name::Emitters]).await?.remove(0);
-    let pieces = gatherer.pieces(view, &definition, decoder, span, Detail::SUMS).await?;
-    blocking(move || {
-        let mut firsts = Firsts::default();
-        section::merge(&pieces, |contract, postings| {
-            postings.sort_unstable();
-            postings.dedup_by_key(|posting| (posting.kind, posting.form));
-            firsts.extend(postings.iter().map(|posting| (Fact::of(&contract, posting), posting.source)));
-        })?;
-        Ok(firsts)
-    })
-    .await
+
+    async fn read_part(&self, span: Span) -> Result<(), HoldingsError> {
+        let (Self { gatherer, view, list, .. }, known) = (self, self.known.clone());
+        let (definition, decoder) = (gatherer.define(view, vec![list.name()]).await?.remove(0), list.decoder(view));
+        let pieces = gatherer.pieces(view, &definition, decoder, span, Detail::SUMS).await?;
+        blocking(move || {
+            let mut facts = Vec::new();
+            section::merge(&pieces, |contract, postings| {
+                postings.sort_unstable();
+                postings.dedup_by_key(|posting| (posting.kind, posting.form));
+                facts.extend(postings.iter().map(|it| Fact::new(decoder, &contract, it.kind, it.form, it.source)));
+                if facts.len() >= FACTS_AT_ONCE {
+                    known.add(&std::mem::take(&mut facts));
+                }
+            })?;
+            known.add(&facts);
+            Ok(())
+        })
+        .await
+    }
 }

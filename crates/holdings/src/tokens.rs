@@ -2,7 +2,7 @@
 
 use crate::emitters::Emitted;
 use crate::{AsOf, Label, Marks};
-use corvid::{Address, Height, token::Form};
+use corvid::{Address, Height};
 use foldhash::HashMap;
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::{self, Malformed, Piece};
@@ -40,17 +40,18 @@ impl Tokens {
     }
 
     pub fn marks(&self, token: &Address) -> Marks {
-        Marks {
-            undecoded: self.emitted.first(token, Kind::Undecoded, Form::Other).is_some(),
-            unexplained: self.first_unexplained(token).is_some(),
-        }
+        Marks { undecoded: self.emitted.has_undecoded(token), unexplained: self.first_unexplained(token).is_some() }
     }
 
     /// The block of the token's first event that is neither harmless nor in its balances.
     pub fn first_unexplained(&self, token: &Address) -> Option<Height> {
-        let rule = self.rule(token);
-        let forms = Form::ALL.into_iter().filter(|&form| !rule.counts(form));
-        forms.filter_map(|form| self.emitted.first(token, Kind::Irregular, form)).min()
+        let (rule, mut first) = (self.rule(token), None);
+        self.emitted.each(token, |kind, form, block| {
+            if kind == Kind::Irregular && !rule.counts(form) && first.is_none_or(|first| block < first) {
+                first = Some(block);
+            }
+        });
+        first
     }
 
     /// Like [`section::merge`], with each token's rule, and without the postings that it makes idle: legs that enter no
@@ -74,7 +75,8 @@ impl Tokens {
     }
 
     fn is_token(&self, contract: &Address) -> bool {
-        self.emitted.first(contract, Kind::Token, Form::Other).is_some()
-            || self.list.get(contract, self.version).is_some()
+        let mut is_token = false;
+        self.emitted.each(contract, |kind, _, _| is_token |= kind == Kind::Token);
+        is_token || self.list.get(contract, self.version).is_some()
     }
 }
