@@ -3,6 +3,8 @@
 use crate::HoldingsError;
 use crate::definition::Key;
 use crate::file::Head;
+use crate::section::{self, SectionHead};
+use crate::shard::Shard;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use ledger::{File, FileId};
@@ -56,17 +58,50 @@ impl Sections {
         Ok(())
     }
 
-    /// The section of each key. One key is a look-up, and is kept. Many are a sweep, which would only evict those.
-    pub async fn read(&self, file: &File, keys: &[Key]) -> Result<Vec<Bytes>, HoldingsError> {
-        let head = match self.written.get(&file.id) {
-            Some(whole) => whole,
-            None => self.heads.try_get_with(file.id, self.read_head(file)).await.map_err(Arc::unwrap_or_clone)?,
-        };
+    /// A shard of each key's section. One key is a look-up, and is kept. Many are a sweep, which would only evict those.
+    pub async fn read(&self, file: &File, keys: &[Key], shard: Shard) -> Result<Vec<Bytes>, HoldingsError> {
+        let head = self.head(file).await?;
         let ranges = keys.iter().map(|&key| head.find(key)).collect::<Result<Vec<_>, _>>()?;
-        match &ranges[..] {
-            [range] => Ok(vec![self.look_up(file, &head, range).await?]),
-            _ => self.sweep(file, &head, &ranges).await,
+        if let [range] = &ranges[..] {
+            return Ok(vec![self.look_up_shard(file, &head, range, shard).await?]);
         }
+        let sections = self.sweep(file, &head, &ranges).await?;
+        Ok(sections.into_iter().map(|section| section::cut(section, shard)).collect::<Result<_, _>>()?)
+    }
+
+    /// The size of a key's section.
+    pub async fn size(&self, file: &File, key: Key) -> Result<usize, HoldingsError> {
+        Ok(self.head(file).await?.find(key)?.len())
+    }
+
+    async fn head(&self, file: &File) -> Result<Head, HoldingsError> {
+        match self.written.get(&file.id) {
+            Some(whole) => Ok(whole),
+            None => self.heads.try_get_with(file.id, self.read_head(file)).await.map_err(Arc::unwrap_or_clone),
+        }
+    }
+
+    /// Of a large section, only the table is kept: the shards of one giant would fill the memory.
+    async fn look_up_shard(
+        &self,
+        file: &File,
+        head: &Head,
+        range: &Range<usize>,
+        shard: Shard,
+    ) -> Result<Bytes, HoldingsError> {
+        if shard != Shard::ALL && range.len() >= section::TABLED_BYTES {
+            let start = self.look_up(file, head, &(range.start..range.start + section::HEAD_BYTES)).await?;
+            let start = SectionHead::read(&start)?;
+            if let Some(tokens) = start.find(shard, range.len())? {
+                let tokens = range.start + tokens.start..range.start + tokens.end;
+                let tokens = match head.slice(&tokens) {
+                    None if !tokens.is_empty() => self.read_range(file, &tokens).await?,
+                    at_hand => at_hand.unwrap_or_default(),
+                };
+                return Ok(section::of_tokens(start.origin, &tokens));
+            }
+        }
+        Ok(section::cut(self.look_up(file, head, range).await?, shard)?)
     }
 
     async fn look_up(&self, file: &File, head: &Head, range: &Range<usize>) -> Result<Bytes, HoldingsError> {

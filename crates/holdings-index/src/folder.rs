@@ -6,6 +6,7 @@ use crate::gather::{Gatherer, Order};
 use crate::plan::Detail;
 use crate::schedule::{self, Job, versions};
 use crate::section;
+use crate::shard::Shard;
 use crate::{HoldingsError, file, index_segment, scan};
 use bytes::Bytes;
 use corvid::{Height, Span};
@@ -198,7 +199,10 @@ impl Folder {
         detail: Detail,
     ) -> Result<Vec<(Key, Bytes)>, HoldingsError> {
         let (definitions, decoder) = (batch.to_vec(), view.decoders.active);
-        let pieces = self.gatherer.for_fold(Order { view: view.clone(), definitions, decoder, span, detail }).await?;
+        let pieces = self
+            .gatherer
+            .for_fold(Order { view: view.clone(), definitions, decoder, span, detail, shard: Shard::ALL })
+            .await?;
         let sections = section::combine_each(pieces, move |pieces| detail.combine(pieces, span));
         Ok(batch.iter().map(|definition| definition.key).zip(sections.await?).collect())
     }

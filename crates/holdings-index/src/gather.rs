@@ -3,27 +3,29 @@
 use crate::HoldingsError;
 use crate::cache::{Sections, weight};
 use crate::definition::{Definition, Key, Name};
-use crate::holders::{Holders, Read, Slot};
-use crate::plan::{Detail, Source, plan};
-use crate::scan::{Scanner, Target};
+use crate::holders::{Extent, Holders, Read};
+use crate::plan::{Detail, Source};
+use crate::scan::{Lane, Scanner, Scanning};
 use crate::section::{self, Piece};
+use crate::shard::Shard;
+use crate::steps::{Steps, plan_of};
 use bytes::Bytes;
 use corvid::Span;
-use foldhash::HashMap;
 use futures::TryStreamExt;
 use imbl::ordmap::DiffItem;
-use itertools::Itertools;
 use ledger::{DecoderVersion, FileId, IndexEdition, Segment, State, Task, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use store::Remote;
 use store::{Store, blocking};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-/// A scan of more segments than this is long. It is left to the patches if they are coming. Otherwise it waits its
-/// turn, and outlives the request that started it.
-const SHORT_SCAN_SEGMENTS: usize = 16;
+/// A scan of no more pages than this is a look-up.
+const LOOK_UP_PAGES: u64 = 1024;
+
+/// A definition is not cut into shards while more segments than this are to be scanned, since each shard plans that.
+const MOST_SEGMENTS_SCANNED_IN_SHARDS: usize = 256;
 
 /// Long scans that one node runs at once. Each keeps the whole cluster busy.
 const LONG_SCANS_AT_ONCE: usize = 2;
@@ -44,13 +46,32 @@ pub struct Gatherer {
     pub remote: Remote,
     pub holders: Holders,
     pub scanner: Scanner,
+    limits: Limits,
     definitions: Cache<Name, Arc<Definition>>,
-    /// What scans found, for single segments and for whole questions. The latter include what the index gave.
-    scanned: Cache<(Key, Target, IndexEdition), Bytes>,
+    /// The sums of whole questions that needed a long scan, with what the index gave.
+    scanned: Cache<(Key, Whole), Bytes>,
     long_scans: Arc<Semaphore>,
     /// What a scan collects before it sums what it has. Without that, a busy wallet's history would fill a node.
     unsummed_bytes: usize,
 }
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// A scan of more pages than this for each store is long. It is left to the patches if they are coming. Otherwise it
+    /// waits its turn, and outlives the request that started it.
+    pub long_scan_pages: u64,
+    /// A definition is summed in shards that have about this much of its widest fold.
+    pub shard_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { long_scan_pages: 1024, shard_bytes: 1 << 20 }
+    }
+}
+
+/// Names the sum of everything ordered. The last segment's events tell one branch of the tip from another.
+type Whole = (Span, Shard, FileId, DecoderVersion, IndexEdition);
 
 /// The postings of some definitions from the blocks of a span.
 #[derive(Clone)]
@@ -60,13 +81,17 @@ pub struct Order {
     pub decoder: DecoderVersion,
     pub span: Span,
     pub detail: Detail,
+    pub shard: Shard,
 }
 
 impl Order {
-    /// Names the sum of everything ordered. The last segment tells one branch of the tip from another.
-    fn whole(&self) -> Option<Target> {
+    fn whole(&self) -> Option<Whole> {
         let last = self.view.log.segments_in(self.span).next_back().filter(|_| self.detail != Detail::Legs)?;
-        Some(Target { span: self.span, events: last.events, decoder: self.decoder, summed: true })
+        Some((self.span, self.shard, last.events, self.decoder, self.view.index_edition))
+    }
+
+    fn extent(&self) -> Extent {
+        Extent { span: self.span, detail: self.detail, shard: self.shard }
     }
 
     /// Moves to a newer view, if that has the same blocks. The last one's hash vouches only for those that link to it.
@@ -82,39 +107,16 @@ impl Order {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    /// It needs little of each file, so the holders sum that. Scans are remembered.
-    Question,
-    /// It needs all of each file, and only once.
-    Fold,
-}
-
-/// How an order is to be filled.
-struct Steps {
-    /// What is in hand, for each definition.
-    pieces: Vec<Vec<Piece>>,
-    reads: BTreeMap<FileId, Vec<Slot>>,
-    scans: HashMap<Target, Vec<Slot>>,
-}
-
-impl Steps {
-    fn fill(&mut self, (nth, sources): Slot, section: Bytes) {
-        if !section.is_empty() {
-            self.pieces[nth].push(Piece { section, sources });
-        }
-    }
-}
-
 impl Gatherer {
-    pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
+    pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64, limits: Limits) -> Self {
         let size = |_: &Name, each: &Arc<Definition>| (256 + size_of_val(&*each.stakes)).try_into().unwrap_or(u32::MAX);
         // The default policy may refuse a new entry, and then the question that was told to come back would scan again.
-        let scanned = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes / 10 * 3);
+        let scanned = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes / 20 * 3);
         Self {
             holders: Holders { remote: remote.clone(), sections: Sections::new(store.clone(), cache_bytes / 10 * 6) },
-            scanner: Scanner::new(remote.clone(), store),
+            scanner: Scanner::new(remote.clone(), store, cache_bytes / 20 * 3),
             remote,
+            limits,
             definitions: Cache::builder().max_capacity(cache_bytes / 10).weigher(size).build(),
             scanned: scanned.weigher(|_, bytes| weight(bytes)).build(),
             long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
@@ -128,7 +130,11 @@ impl Gatherer {
         if !names.iter().all(|name| name.is_known(&view.funds)) {
             return Err(unlisted());
         }
-        if let Some(known) = names.iter().map(|name| self.definitions.get(name)).collect() {
+        let at_hand = |name: &Name| match name {
+            Name::Wallet(_) => Definition::new(name.clone(), &view.funds).map(Arc::new),
+            _ => self.definitions.get(name),
+        };
+        if let Some(known) = names.iter().map(at_hand).collect() {
             return Ok(known);
         }
         let (cache, funds) = (self.definitions.clone(), view.funds.clone());
@@ -147,14 +153,39 @@ impl Gatherer {
         span: Span,
         detail: Detail,
     ) -> Result<Vec<Piece>, HoldingsError> {
-        let order = Order { view: view.clone(), definitions: vec![definition.clone()], decoder, span, detail };
+        let order = Order {
+            view: view.clone(),
+            definitions: vec![definition.clone()],
+            decoder,
+            span,
+            detail,
+            shard: Shard::ALL,
+        };
         Ok(self.for_question(order).await?.remove(0))
+    }
+
+    /// The shards in which the order's one definition is best summed, going by its size in the first file.
+    pub async fn shards(&self, order: &Order) -> Vec<Shard> {
+        let definition = &order.definitions[0];
+        let first = plan_of(order, definition, order.span).next();
+        let Some(Ok((_, Source::File(file)))) = first else { return vec![Shard::ALL] };
+        let file = order.view.files.get(file).expect("it was planned");
+        let count =
+            self.holders.sections.size(file, definition.key).await.unwrap_or(0).div_ceil(self.limits.shard_bytes);
+        let is_indexed = || {
+            let mut steps = Steps::new(1);
+            steps.sketch(order, 0).is_ok() && {
+                let mut scanned = steps.open.iter().flat_map(|&(_, span)| order.view.log.segments_in(span));
+                scanned.nth(MOST_SEGMENTS_SCANNED_IN_SHARDS).is_none()
+            }
+        };
+        Shard::split(if count > 1 && is_indexed() { count } else { 1 })
     }
 
     /// Each definition's pieces, however long it takes. Every file is read, and every segment scanned, once for all.
     pub async fn for_fold(&self, order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
-        let steps = self.steps(&order, false)?.expect("it was not allowed to wait");
-        self.fetch(&order, steps, Purpose::Fold).await
+        let steps = self.steps(&order, false).await?.expect("it was not allowed to wait");
+        self.fetch(&order, steps, Lane::Background).await
     }
 
     /// The same in a bounded time, or else [`HoldingsError::NotReady`]. Scans are remembered.
@@ -168,8 +199,9 @@ impl Gatherer {
             _ => HoldingsError::NotReady("one of the funds".into()),
         };
         let steps = timeout(PATIENCE, self.steps_once_patched(&mut order)).await.map_err(not_ready)??;
-        if steps.scans.len() <= SHORT_SCAN_SEGMENTS {
-            return self.fetch(&order, steps, Purpose::Question).await;
+        if steps.pages == 0 || steps.pages <= self.long_pages(&order.view) {
+            let lane = if steps.pages <= LOOK_UP_PAGES { Lane::LookUp } else { Lane::Medium };
+            return self.fetch(&order, steps, lane).await;
         }
         let long = async {
             let (turn, this) = (self.long_scans.clone().acquire_owned().await, self.clone());
@@ -183,7 +215,7 @@ impl Gatherer {
         let [mut last_job, mut last_progress] = [Instant::now(); 2];
         loop {
             let may_wait = last_job.elapsed() < FOLDING_IDLE && last_progress.elapsed() < FOLDING_STUCK;
-            if let Some(steps) = self.steps(order, may_wait)? {
+            if let Some(steps) = self.steps(order, may_wait).await? {
                 return Ok(steps);
             }
             let before = self.remote.ledger.view();
@@ -198,41 +230,24 @@ impl Gatherer {
         }
     }
 
+    fn long_pages(&self, view: &State) -> u64 {
+        self.limits.long_scan_pages * view.nodes.iter().filter(|node| node.info.roles.store).count() as u64
+    }
+
     /// `None` if it `may_wait`, and there is much to scan that the background work is about to index.
-    fn steps(&self, order: &Order, may_wait: bool) -> Result<Option<Steps>, HoldingsError> {
-        let Order { view, definitions, decoder, span, detail } = order;
-        let pieces = vec![Vec::new(); definitions.len()];
-        let mut steps = Steps { pieces, reads: BTreeMap::new(), scans: HashMap::default() };
-        let (whole, mut awaited) = (order.whole(), 0);
-        for (nth, definition) in definitions.iter().enumerate() {
-            let recall = |target| self.scanned.get(&(definition.key, target, view.index_edition));
-            if let Some(section) = whole.and_then(recall) {
-                steps.fill((nth, *span), section);
-                continue;
-            }
-            let will_be_patched =
-                may_wait && *decoder == view.decoders.active && definition.name.is_current(&view.funds);
-            for step in plan(view, definition, *decoder, *span, *detail) {
-                match step? {
-                    (sources, Source::File(file)) => steps.reads.entry(file).or_default().push((nth, sources)),
-                    (sources, Source::Events(segment)) => {
-                        let summed = *detail != Detail::Legs && sources == segment.span();
-                        let target = Target { span: segment.span(), events: segment.events, decoder: *decoder, summed };
-                        match recall(target) {
-                            Some(section) => steps.fill((nth, sources), section),
-                            None => {
-                                steps.scans.entry(target).or_default().push((nth, sources));
-                                awaited += usize::from(will_be_patched && sources.end <= view.log.watermark_end());
-                            }
-                        }
-                    }
-                }
-                if awaited > SHORT_SCAN_SEGMENTS {
-                    return Ok(None);
-                }
+    async fn steps(&self, order: &Order, may_wait: bool) -> Result<Option<Steps>, HoldingsError> {
+        let (mut steps, whole) = (Steps::new(order.definitions.len()), order.whole());
+        for (nth, definition) in order.definitions.iter().enumerate() {
+            match whole.and_then(|whole| self.scanned.get(&(definition.key, whole))) {
+                Some(section) => steps.fill((nth, order.span), section),
+                None => steps.sketch(order, nth)?,
             }
         }
-        Ok(Some(steps))
+        let hull = |a: Span, b: Span| Span::new(a.start.min(b.start), a.end.max(b.end));
+        let Some(open) = steps.open.iter().map(|&(_, span)| span).reduce(hull) else { return Ok(Some(steps)) };
+        let located = [open];
+        let (order, most_awaited) = (order.clone(), if may_wait { self.long_pages(&order.view) } else { u64::MAX });
+        blocking(move || steps.finish(&order, &located, most_awaited)).await
     }
 
     async fn scan_and_remember(&self, mut order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
@@ -241,54 +256,49 @@ impl Gatherer {
             order.detail = Detail::SUMS;
         }
         // The scan that this one waited for may have been the same.
-        let steps = self.steps(&order, false)?.expect("it was not allowed to wait");
-        let lacking = lacking(&steps);
-        let pieces = self.fetch(&order, steps, Purpose::Question).await?;
+        let steps = self.steps(&order, false).await?.expect("it was not allowed to wait");
+        let lacking = steps.lacking();
+        let pieces = self.fetch(&order, steps, Lane::Long).await?;
         if let Some(whole) = order.whole() {
             for nth in lacking {
                 let all = pieces[nth].clone();
-                let sum = blocking(move || section::sum(&all, whole.span)).await?;
-                self.scanned.insert((order.definitions[nth].key, whole, order.view.index_edition), sum);
+                let sum = blocking(move || section::sum(&all, order.span)).await?;
+                self.scanned.insert((order.definitions[nth].key, whole), sum);
             }
         }
         Ok(pieces)
     }
 
-    async fn fetch(&self, order: &Order, mut steps: Steps, purpose: Purpose) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+    /// A question needs little of each file, so the holders sum that. Background work needs all of it, and only once.
+    async fn fetch(&self, order: &Order, mut steps: Steps, lane: Lane) -> Result<Vec<Vec<Piece>>, HoldingsError> {
         let listed = |(file, slots)| (order.view.files.get(file).expect("it was planned").clone(), slots);
         let read = Read {
             keys: order.definitions.iter().map(|definition| definition.key).collect(),
             files: std::mem::take(&mut steps.reads).into_iter().map(listed).collect(),
-            span: order.span,
-            detail: order.detail,
+            extent: order.extent(),
         };
         let reads = async {
-            match purpose {
-                Purpose::Question => self.holders.read(&order.view, read).await,
-                Purpose::Fold => self.holders.read_here(&read).await,
+            match lane {
+                Lane::Background => self.holders.read_here(&read).await,
+                _ => self.holders.read(&order.view, read).await,
             }
         };
-        let (sections, ()) = futures::try_join!(reads, self.scan(order, &mut steps, purpose == Purpose::Question))?;
+        let (sections, ()) = futures::try_join!(reads, self.scan(order, &mut steps, lane))?;
         sections.into_iter().for_each(|(slot, section)| steps.fill(slot, section));
         Ok(steps.pieces)
     }
 
-    async fn scan(&self, order: &Order, steps: &mut Steps, mut remembers: bool) -> Result<(), HoldingsError> {
-        let (lacking, scans) = (lacking(steps), std::mem::take(&mut steps.scans));
-        let definitions: Vec<_> = lacking.iter().map(|&nth| order.definitions[nth].clone()).collect();
-        let mut replies = self.scanner.scan(&order.view, &definitions, scans.keys().copied().collect());
+    async fn scan(&self, order: &Order, steps: &mut Steps, lane: Lane) -> Result<(), HoldingsError> {
+        let lacking = steps.lacking();
+        let definitions = lacking.iter().map(|&nth| order.definitions[nth].clone()).collect();
+        let scanning =
+            Scanning { scanner: &self.scanner, view: &order.view, definitions, extent: order.extent(), lane };
+        let mut replies = scanning.run(steps.take_scans(&lacking));
         let (mut unsummed, mut summed) = (0, 0);
         while let Some(reply) = replies.try_next().await? {
-            for (target, sections) in reply {
-                for &slot in &scans[&target] {
-                    let section = &sections[lacking.partition_point(|&nth| nth < slot.0)];
-                    if remembers {
-                        let key = (order.definitions[slot.0].key, target, order.view.index_edition);
-                        self.scanned.insert(key, Bytes::copy_from_slice(section));
-                    }
-                    unsummed += section.len();
-                    steps.fill(slot, section.clone());
-                }
+            for ((place, sources), section) in reply {
+                unsummed += section.len();
+                steps.fill((lacking[place], sources), section);
             }
             // Waiting for as much again as the sums hold keeps the work linear.
             if unsummed > self.unsummed_bytes.max(summed) && order.detail != Detail::Legs {
@@ -298,7 +308,7 @@ impl Gatherer {
                 steps.pieces =
                     blocking(move || pieces.into_iter().map(sum).collect::<Result<_, HoldingsError>>()).await?;
                 summed = steps.pieces.iter().map(|sum| sum[0].section.len()).sum();
-                (unsummed, remembers) = (0, false);
+                unsummed = 0;
             }
         }
         Ok(())
@@ -309,9 +319,4 @@ impl Gatherer {
 fn has_progressed(before: &State, after: &State) -> bool {
     let is_reindexed = |change: DiffItem<_, Arc<Segment>>| matches!(change, DiffItem::Update { old, new } if old.1.events == new.1.events && old.1.index != new.1.index);
     before.index != after.index || before.log.segments.diff(&after.log.segments).any(is_reindexed)
-}
-
-/// The numbers of the definitions that need a scan, in order.
-fn lacking(steps: &Steps) -> Vec<usize> {
-    steps.scans.values().flatten().map(|&(nth, _)| nth).sorted_unstable().dedup().collect()
 }

@@ -24,6 +24,8 @@ mod roster;
 pub mod scan;
 mod schedule;
 pub mod section;
+pub mod shard;
+mod steps;
 
 pub use amount::{Amount, NotAnAmount};
 pub use definition::Subject;

@@ -1,60 +1,98 @@
 //! Makes sections from the stored events, for what the index lacks. The work goes to the nodes that hold the segments.
+//!
+//! A segment always goes to the same holder, which remembers what it found. So however many ask, it is read once.
 
 use crate::HoldingsError;
+use crate::cache::weight;
 use crate::definition::{Definition, Key, Name};
+use crate::holders::{self, Errand, Extent, Filled, Found, Slot};
+use crate::plan::Detail;
 use crate::roster::Roster;
 use crate::section::{self, Piece};
 use bytes::Bytes;
-use corvid::Span;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
-use ledger::{DecoderVersion, FileId, NodeName, Revision, Segment, State, View};
+use corvid::{Height, Span};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::BoxStream};
+use ledger::{DecoderVersion, File, FileId, Revision, Segment, State, View};
 use moka::{future::Cache, policy::EvictionPolicy};
 use segment::{Decoder, Reader, Transfers, Wallets};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::{num::NonZero, sync::Arc, time::Duration};
 use store::{Patience, Remote};
 use store::{Store, blocking};
 use tokio::sync::Semaphore;
 
-/// The most segments in one call. It bounds a reply's size, and the work lost with a node.
-const SEGMENTS_PER_CALL: usize = 32;
-
-/// The most calls that one scan has under way. It bounds the replies that wait in memory.
-const CALLS_AT_ONCE: usize = 128;
+/// The events in a page, roughly. Scans are weighed in pages.
+const PAGE_EVENTS: u64 = 8192;
 
 /// How long a holder waits to learn of a new fund or segment. A large import takes a while to reach every node, and the
 /// caller would otherwise fetch whole segments.
-const CATCH_UP: Duration = Duration::from_secs(3);
+pub const CATCH_UP: Duration = Duration::from_secs(3);
 
 /// Rosters kept from one call to the next. After an import, every call wants the same one.
-const ROSTERS_KEPT: u64 = 2;
+const ROSTERS_KEPT: u64 = 4;
 const ROSTER_IDLE: Duration = Duration::from_secs(10);
 
-/// One segment to scan.
+/// A roster of fewer wallets is made anew for each call, which costs less than to keep it.
+const SMALL_ROSTER: usize = 256;
+
+/// Single pages that a node reads at once in one lane. They wait mostly for the disk.
+const PAGES_AT_ONCE: usize = 16;
+
+/// Each kind of scan has slots of its own on every node, so none waits behind another kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    /// A question that reads few pages, as most wallets' do.
+    LookUp,
+    /// One that reads thousands, as a new fund's does.
+    Medium,
+    /// One that keeps the whole cluster busy.
+    Long,
+    /// Nobody asks again, so nothing is remembered.
+    Background,
+}
+
+/// Some blocks of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Target {
     pub span: Span,
-    /// Tells the segment from any other that has had its span.
+    /// Tells the segment from any other that has had those blocks.
     pub events: FileId,
     /// Decides which events are undecoded.
     pub decoder: DecoderVersion,
-    /// Whether sums over the whole segment will do.
+    /// Whether sums over the whole span will do.
     pub summed: bool,
+    pub pages: u64,
 }
 
 impl Target {
-    fn segment<'a>(&self, view: &'a State) -> Result<&'a Segment, HoldingsError> {
-        let segment = view.log.segments.get(&self.span.start).filter(|segment| segment.events == self.events);
-        segment.map(Arc::as_ref).ok_or_else(|| HoldingsError::Unavailable(format!("{} is not listed here", self.span)))
+    /// A page's legs are few, so they are kept apart, and serve a list of movements too.
+    pub fn new(segment: &Segment, span: Span, decoder: DecoderVersion, detail: Detail) -> Self {
+        let pages = (segment.summary.stored_events * span.len() / segment.span().len() / PAGE_EVENTS).max(1);
+        Self { span, events: segment.events, decoder, summed: detail != Detail::Legs && pages > 2, pages }
     }
 }
 
-/// The reply has, for each target, a section for each name.
+/// The segment that has `block`, unless its events are others.
+pub fn listed(view: &State, block: Height, events: FileId) -> Result<&Segment, HoldingsError> {
+    let segment = view.log.segment_at(block).filter(|segment| segment.events == events);
+    segment.map(Arc::as_ref).ok_or_else(|| HoldingsError::Unavailable(format!("block {block} is not listed here")))
+}
+
+/// A file of events, and the holder that every node asks for it first.
+pub fn usual_holder(view: &State, events: FileId) -> Option<(&File, usize)> {
+    Some((view.files.get(events)?, foldhash::quality::FixedState::default().hash_one(events) as u16 as usize))
+}
+
+/// A target, and the numbers of the definitions that need it.
+pub type Job = (Target, Vec<usize>);
+
 #[derive(Serialize, Deserialize)]
 pub struct Scan {
     pub names: Vec<Name>,
-    pub targets: Vec<Target>,
+    pub jobs: Vec<Job>,
+    pub extent: Extent,
+    pub lane: Lane,
     /// Of the caller's view.
     revision: Revision,
 }
@@ -63,8 +101,9 @@ impl Scan {
     /// A view that has the call's funds and segments, unless those have been replaced since.
     pub async fn view(&self, remote: &Remote) -> Result<View, HoldingsError> {
         let has_all = |view: &State| {
-            self.names.iter().all(|name| name.is_known(&view.funds))
-                && self.targets.iter().all(|it| it.segment(view).is_ok() && it.decoder <= view.decoders.newest())
+            let has =
+                |it: &Target| listed(view, it.span.start, it.events).is_ok() && it.decoder <= view.decoders.newest();
+            self.names.iter().all(|name| name.is_known(&view.funds)) && self.jobs.iter().all(|(target, _)| has(target))
         };
         Ok(remote.view_with(CATCH_UP, |view| view.revision >= self.revision || has_all(view)).await?)
     }
@@ -72,10 +111,8 @@ impl Scan {
 
 impl net::Call for Scan {
     const NAME: &'static str = "holdings.scan";
-    type Reply = Result<Vec<Vec<Bytes>>, HoldingsError>;
+    type Reply = Result<Filled, HoldingsError>;
 }
-
-type Scanned = Vec<(Target, Vec<Bytes>)>;
 
 /// A roster, and its wallets in the form that segments are searched by.
 struct Wanted {
@@ -83,76 +120,113 @@ struct Wanted {
     wallets: Option<Wallets>,
 }
 
+impl Wanted {
+    fn new(definitions: Vec<Arc<Definition>>) -> Arc<Self> {
+        let roster = Roster::new(definitions);
+        Arc::new(Self { wallets: roster.wallets().as_deref().map(Wallets::new), roster })
+    }
+}
+
 pub struct Scanner {
     remote: Remote,
     store: Arc<dyn Store>,
-    /// One for each segment being read. It bounds memory, yet lets some compute while others wait for the disk.
-    slots: Semaphore,
-    width: usize,
+    /// For each [`Lane`], how many targets are read at once. It bounds memory, yet lets some compute while others wait.
+    slots: [(usize, Semaphore); 4],
     rosters: Cache<Vec<Key>, Arc<Wanted>>,
+    /// Files never change, so nothing here is ever stale.
+    found: Cache<(Key, Target), Bytes>,
+}
+
+/// What the calls of one scan share.
+pub struct Scanning<'a> {
+    pub scanner: &'a Scanner,
+    pub view: &'a View,
+    pub definitions: Vec<Arc<Definition>>,
+    pub extent: Extent,
+    pub lane: Lane,
 }
 
 impl Scanner {
-    pub fn new(remote: Remote, store: Arc<dyn Store>) -> Self {
-        let width = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(6, 8);
+    pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
+        let segments = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
+        let slots = [PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments].map(|width| (width, Semaphore::new(width)));
         let rosters = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(ROSTERS_KEPT);
-        Self { remote, store, slots: Semaphore::new(width), width, rosters: rosters.time_to_idle(ROSTER_IDLE).build() }
+        let found = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes);
+        let found = found.weigher(|_, bytes| weight(bytes)).build();
+        Self { remote, store, slots, rosters: rosters.time_to_idle(ROSTER_IDLE).build(), found }
+    }
+}
+
+impl Scanning<'_> {
+    /// The definitions' sections, a call's worth at a time and in no order.
+    pub fn run(&self, jobs: Vec<Job>) -> BoxStream<'_, Found<(Slot, Bytes)>> {
+        holders::run(&self.scanner.remote, self.view, self, jobs)
     }
 
-    /// For each target, a section for each definition. They come a call's worth at a time, in no order.
-    pub fn scan<'a>(
-        &'a self,
-        view: &'a View,
-        definitions: &'a [Arc<Definition>],
-        targets: Vec<Target>,
-    ) -> BoxStream<'a, Result<Scanned, HoldingsError>> {
-        let mut shares = BTreeMap::<&NodeName, Vec<Target>>::new();
-        let here = self.remote.here();
-        for target in targets {
-            let copies = view.files.get(target.events).into_iter().flat_map(|file| &file.copies);
-            let holders = copies.map(|copy| &copy.node).filter(|node| view.nodes.is_up(node));
-            let least_busy = holders.min_by_key(|node| (shares.get(node).map_or(0, Vec::len), *node != here));
-            shares.entry(least_busy.unwrap_or(here)).or_default().push(target);
+    async fn wanted(&self) -> Arc<Wanted> {
+        let definitions = self.definitions.clone();
+        if definitions.iter().map(|definition| definition.stakes.len()).sum::<usize>() < SMALL_ROSTER {
+            return Wanted::new(definitions);
         }
-        let mut calls = Vec::new();
-        for (&holder, targets) in &shares {
-            let holder = view.nodes.get(holder);
-            for (round, targets) in targets.chunks(SEGMENTS_PER_CALL).map(<[Target]>::to_vec).enumerate() {
-                let call = async move {
-                    let names = || definitions.iter().map(|definition| definition.name.clone()).collect();
-                    let scan = || Scan { names: names(), targets: targets.clone(), revision: view.revision };
-                    let local = self.scan_here(view, definitions.to_vec(), &targets);
-                    let sections = self.remote.call_or(holder, scan, Patience::Scan, local).await?;
-                    Ok(targets.into_iter().zip(sections).collect())
-                };
-                calls.push((round, call.boxed()));
-            }
-        }
-        calls.sort_by_key(|&(round, _)| round);
-        let calls: Vec<_> = calls.into_iter().map(|(_, call)| call).collect();
-        stream::iter(calls).buffer_unordered(shares.len().clamp(1, CALLS_AT_ONCE)).boxed()
-    }
-
-    pub async fn scan_here(
-        &self,
-        view: &View,
-        definitions: Vec<Arc<Definition>>,
-        targets: &[Target],
-    ) -> Result<Vec<Vec<Bytes>>, HoldingsError> {
         let keys = definitions.iter().map(|definition| definition.key).collect();
-        let make = blocking(|| {
-            let roster = Roster::new(definitions);
-            Arc::new(Wanted { wallets: roster.wallets().as_deref().map(Wallets::new), roster })
-        });
-        let wanted = &self.rosters.get_with(keys, make).await;
-        let scan = |target: Target| async move {
-            let _slot = self.slots.acquire().await;
-            let (segment, wallets) = (target.segment(view)?, wanted.wallets.as_ref());
-            let transfers = transfers(&*self.store, view, segment, target.decoder, target.span, wallets).await?;
-            let wanted = wanted.clone();
-            blocking(move || sections(&wanted.roster, target, &transfers)).await
+        self.scanner.rosters.get_with(keys, blocking(|| Wanted::new(definitions))).await
+    }
+
+    /// A section for each definition.
+    async fn read(&self, wanted: &Arc<Wanted>, target: Target) -> Result<Vec<Bytes>, HoldingsError> {
+        let _slot = self.scanner.slots[self.lane as usize].1.acquire().await;
+        let (segment, wallets) = (listed(self.view, target.span.start, target.events)?, wanted.wallets.as_ref());
+        let transfers =
+            transfers(&*self.scanner.store, self.view, segment, target.decoder, target.span, wallets).await?;
+        let (wanted, is_small) = (wanted.clone(), transfers.rows.len() < 64 && self.definitions.len() == 1);
+        let make = move || sections(&wanted.roster, target, &transfers);
+        if is_small && target.pages == 1 { make() } else { blocking(make).await }
+    }
+
+    async fn recall_or_read(&self, wanted: &Arc<Wanted>, (target, needers): Job) -> Result<Filled, HoldingsError> {
+        let sections = match &self.definitions[..] {
+            [only] if self.lane != Lane::Background => {
+                // A copy has no spare capacity, so the cache's weights are true.
+                let read = async { Ok(Bytes::copy_from_slice(&self.read(wanted, target).await?[0])) };
+                let found = self.scanner.found.try_get_with((only.key, target), read.boxed()).await;
+                vec![found.map_err(Arc::<HoldingsError>::unwrap_or_clone)?]
+            }
+            _ => self.read(wanted, target).await?,
         };
-        stream::iter(targets.iter().copied()).map(scan).buffered(self.width).try_collect().boxed().await
+        let fill = |nth: usize| Ok(((nth, target.span), section::cut(sections[nth].clone(), self.extent.shard)?));
+        needers.into_iter().map(fill).collect()
+    }
+}
+
+impl Errand for Scanning<'_> {
+    type Item = Job;
+    type Result = (Slot, Bytes);
+    type Call = Scan;
+
+    fn file<'a>(&'a self, (target, _): &'a Job) -> Option<(&'a File, usize)> {
+        usual_holder(self.view, target.events)
+    }
+
+    fn pages(&self, (target, _): &Job) -> u64 {
+        target.pages
+    }
+
+    fn patience(&self) -> Patience {
+        if matches!(self.lane, Lane::LookUp | Lane::Medium) { Patience::LookUp } else { Patience::Scan }
+    }
+
+    fn call(&self, jobs: Vec<Job>) -> Scan {
+        let names = self.definitions.iter().map(|definition| definition.name.clone()).collect();
+        Scan { names, jobs, extent: self.extent, lane: self.lane, revision: self.view.revision }
+    }
+
+    fn here(&self, jobs: Vec<Job>) -> BoxFuture<'_, Found<Self::Result>> {
+        async move {
+            let (wanted, width) = (self.wanted().await, self.scanner.slots[self.lane as usize].0);
+            let reads = stream::iter(jobs).map(|job| self.recall_or_read(&wanted, job)).buffer_unordered(width);
+            self.extent.combine(reads.try_concat().boxed().await?).await
+        }
+        .boxed()
     }
 }
 

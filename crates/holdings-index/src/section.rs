@@ -1,17 +1,26 @@
 //! One definition's postings over some blocks, by token. Segments' files, folds and scans all use this form.
 
 use crate::posting::{Kind, Posting};
+use crate::shard::{FINEST, Shard, finest_of};
 use crate::{Amount, HoldingsError};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, token::Form, varint};
 use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
+use std::ops::Range;
 
 const KIND_BITS: u32 = 3;
 const FORM_BITS: u32 = 2;
 /// Flags in a posting's `size`.
 const NEGATIVE: u8 = 0x80;
 const HAS_COUNT: u8 = 0x40;
+
+/// A section with this much in its tokens starts with a table of where each of the finest shards ends.
+pub(crate) const TABLED_BYTES: usize = 64 << 10;
+const TABLE_BYTES: usize = 4 * FINEST;
+
+/// The most that comes before a section's first token.
+pub(crate) const HEAD_BYTES: usize = 10 + TABLE_BYTES;
 
 /// Pieces smaller than this together are summed on the async thread. It takes less time than changing threads.
 const INLINE_BYTES: usize = 32 << 10;
@@ -31,19 +40,21 @@ impl From<Malformed> for HoldingsError {
 pub struct SectionWriter {
     bytes: Vec<u8>,
     origin: Height,
+    /// Where each of the finest shards ends, or 0 if it has no token.
+    ends: [u32; FINEST],
 }
 
 impl SectionWriter {
     /// No posting may come from a block below `origin`.
     pub fn new(origin: Height) -> Self {
-        Self { bytes: Vec::new(), origin }
+        Self { bytes: Vec::new(), origin, ends: [0; FINEST] }
     }
 
     /// Tokens must come in rising order.
     pub fn push(&mut self, token: Address, postings: impl ExactSizeIterator<Item = Posting>) {
         let bytes = &mut self.bytes;
         if bytes.is_empty() {
-            varint::put(self.origin, bytes);
+            varint::put(self.origin << 1, bytes);
         }
         bytes.extend_from_slice(token.as_slice());
         varint::put(postings.len() as u64, bytes);
@@ -65,11 +76,78 @@ impl SectionWriter {
             bytes.extend_from_slice(&magnitude);
             bytes.truncate(bytes.len() - magnitude.len() + length);
         }
+        self.ends[usize::from(finest_of(&token))] = u32::try_from(bytes.len()).expect("no section has 4 GiB");
     }
 
-    pub fn finish(self) -> Bytes {
+    pub fn finish(mut self) -> Bytes {
+        if self.bytes.len() >= TABLED_BYTES {
+            let start = untabled(self.origin, &[]).len();
+            let ends = self.ends.iter().scan(0, |last, &end| {
+                *last = end.saturating_sub(start as u32).max(*last);
+                Some(*last)
+            });
+            let table: Vec<u8> = ends.flat_map(u32::to_le_bytes).collect();
+            self.bytes.splice(start..start, table);
+            self.bytes[0] |= 1;
+        }
         self.bytes.into()
     }
+}
+
+/// What comes before a section's tokens.
+pub(crate) struct SectionHead<'a> {
+    pub origin: Height,
+    table: Option<&'a [u8; TABLE_BYTES]>,
+    len: usize,
+}
+
+impl<'a> SectionHead<'a> {
+    pub fn read(start: &'a [u8]) -> Result<Self, Malformed> {
+        let mut rest = start;
+        let first: u64 = varint::take(&mut rest).ok_or(Malformed)?;
+        let table = if first & 1 == 1 { Some(rest.first_chunk().ok_or(Malformed)?) } else { None };
+        Ok(Self { origin: first >> 1, table, len: start.len() - rest.len() + table.map_or(0, |table| table.len()) })
+    }
+
+    /// Where a shard's tokens are in a section of `len` bytes, if it has a table.
+    pub fn find(&self, shard: Shard, len: usize) -> Result<Option<Range<usize>>, Malformed> {
+        let Some(table) = self.table else { return Ok(None) };
+        let end_of = |nth: u8| table.as_chunks().0.get(usize::from(nth)).map(|&end| u32::from_le_bytes(end) as usize);
+        let (start, end) =
+            shard.first.checked_sub(1).map_or(Some(0), end_of).zip(end_of(shard.last)).ok_or(Malformed)?;
+        let is_sound = start <= end && self.len + end <= len && end_of(Shard::ALL.last) == Some(len - self.len);
+        if is_sound { Ok(Some(self.len + start..self.len + end)) } else { Err(Malformed) }
+    }
+}
+
+fn untabled(origin: Height, tokens: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(10 + tokens.len());
+    varint::put(origin << 1, &mut bytes);
+    bytes.extend_from_slice(tokens);
+    bytes
+}
+
+/// The section of some whole tokens that were taken from another.
+pub(crate) fn of_tokens(origin: Height, tokens: &[u8]) -> Bytes {
+    if tokens.is_empty() { Bytes::new() } else { untabled(origin, tokens).into() }
+}
+
+/// A section's tokens of one shard.
+pub fn cut(section: Bytes, shard: Shard) -> Result<Bytes, Malformed> {
+    if shard == Shard::ALL || section.is_empty() {
+        return Ok(section);
+    }
+    let head = SectionHead::read(&section)?;
+    if let Some(range) = head.find(shard, section.len())? {
+        return Ok(of_tokens(head.origin, &section[range]));
+    }
+    let mut writer = SectionWriter::new(head.origin);
+    merge(&[Piece { section, sources: Span::new(0, Height::MAX) }], |token, postings| {
+        if shard.has(&token) {
+            writer.push(token, postings.iter().copied());
+        }
+    })?;
+    Ok(writer.finish())
 }
 
 /// A section, of which only the postings from the blocks in `sources` are wanted.
@@ -147,8 +225,8 @@ impl SectionReader<'_> {
 pub fn merge(pieces: &[Piece], mut each: impl FnMut(Address, &mut Vec<Posting>)) -> Result<(), Malformed> {
     let (mut readers, mut heads) = (Vec::new(), BinaryHeap::new());
     for piece in pieces.iter().filter(|piece| !piece.section.is_empty()) {
-        let mut reader = SectionReader { rest: &piece.section, origin: 0, sources: piece.sources };
-        reader.origin = reader.varint()?;
+        let SectionHead { origin, len, .. } = SectionHead::read(&piece.section)?;
+        let mut reader = SectionReader { rest: &piece.section[len..], origin, sources: piece.sources };
         heads.push(Reverse((reader.token()?, readers.len() as u32)));
         readers.push(reader);
     }
@@ -241,4 +319,35 @@ fn sum_as(
         }
     })?;
     Ok(writer.finish())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn postings(section: Bytes) -> Vec<(Address, Posting)> {
+        let (piece, mut all) = (Piece { section, sources: Span::new(0, Height::MAX) }, Vec::new());
+        merge(&[piece], |token, postings| all.extend(postings.iter().map(|&posting| (token, posting)))).unwrap();
+        all
+    }
+
+    #[test]
+    fn the_shards_of_a_section_are_the_whole_of_it_with_a_table_or_without() {
+        for (count, first_bytes) in [(50, 0..=255), (5000, 0..=255), (5000, 90..=97), (5000, 255..=255)] {
+            let first_bytes = first_bytes.cycle().filter(|byte| byte % 16 > 4);
+            let token =
+                |(nth, byte): (u32, u8)| Address::right_padding_from(&[&[byte][..], &nth.to_be_bytes()].concat());
+            let mut writer = SectionWriter::new(1000);
+            for token in (0..count).zip(first_bytes).map(token).collect::<std::collections::BTreeSet<_>>() {
+                writer.push(token, [Posting::one_event(Kind::In, Form::Transfer, 1200, 1200)].into_iter());
+            }
+            let section = writer.finish();
+            assert_eq!(SectionHead::read(&section).unwrap().table.is_some(), count == 5000);
+            for shards in [1, 2, 8, 64].map(Shard::split) {
+                let parts = shards.iter().map(|&shard| (shard, postings(cut(section.clone(), shard).unwrap())));
+                assert!(parts.clone().all(|(shard, part)| part.iter().all(|(token, _)| shard.has(token))));
+                assert!(parts.flat_map(|(_, part)| part).eq(postings(section.clone())));
+            }
+        }
+    }
 }

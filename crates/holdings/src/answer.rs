@@ -37,6 +37,14 @@ pub struct Warnings {
 }
 
 impl Warnings {
+    /// Takes in those of other tokens, or of other wallets.
+    pub fn add(&mut self, other: &Warnings) {
+        self.undecoded.wallet_events += other.undecoded.wallet_events;
+        self.undecoded.tokens += other.undecoded.tokens;
+        self.unexplained.wallet_events += other.unexplained.wallet_events;
+        self.unexplained.tokens += other.unexplained.tokens;
+    }
+
     /// Each of an answer's tokens is counted once.
     pub(crate) fn count_token(&mut self, marks: Marks) {
         self.undecoded.tokens += u64::from(marks.undecoded);
@@ -93,6 +101,15 @@ pub struct Undecoded {
 pub struct Balances {
     /// By token, without zero balances.
     pub holdings: Vec<Holding>,
+    #[serde(flatten)]
+    pub warnings: Warnings,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BalancesPage {
+    pub holdings: Vec<Holding>,
+    /// The cursor of the next page, or `None` after the last.
+    pub next: Option<String>,
     #[serde(flatten)]
     pub warnings: Warnings,
 }

@@ -1,4 +1,4 @@
-//! A place in a list of movements, or of unexplained events. It holds the whole question, so any node can serve the next page.
+//! A place in a list of balances, movements or unexplained events. It holds the whole question, so any node can serve the next page.
 
 use crate::{AsOf, HoldingsError, Subject};
 use alloy_primitives::hex;
@@ -13,7 +13,7 @@ const FORMAT_VERSION: u8 = 2;
 pub const MAX_PAGE_ROWS: usize = 10_000;
 
 /// The most segments whose events one page reads. A page of a quiet fund is cut short there, to bound its time.
-pub const MAX_PAGE_SEGMENTS: usize = 256;
+pub const MAX_PAGE_SEGMENTS: usize = 1024;
 
 /// Bytes of a hash after the fields, so that a cursor that was cut or mistyped is refused.
 const CHECK_BYTES: usize = 4;
@@ -33,22 +33,35 @@ pub struct Cursor {
     pub from_block: Height,
     /// The rows of that block that earlier pages gave.
     pub(crate) skip: u64,
+    /// The token that a page of balances starts at. Other lists have none.
+    pub(crate) from_token: Option<Address>,
 }
 
 impl Cursor {
     /// The start of the rows from `from_block` through the bound, of one token or all.
     pub fn first(as_of: &AsOf, subject: Option<Subject>, from_block: Height, token: Option<Address>) -> Self {
         let AsOf { block, block_hash, funds, tokens, decoder, .. } = *as_of;
-        Self { subject, block, block_hash, funds, tokens, decoder, token, from_block, skip: 0 }
+        Self { subject, block, block_hash, funds, tokens, decoder, token, from_block, skip: 0, from_token: None }
+    }
+
+    /// The start of a subject's balances.
+    pub fn first_of_holdings(as_of: &AsOf, subject: Subject) -> Self {
+        Self { from_token: Some(Address::ZERO), ..Self::first(as_of, Some(subject), 0, None) }
+    }
+
+    /// Whose balances it lists, and from which token on.
+    pub(crate) fn place_in_holdings(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Address), HoldingsError> {
+        self.check(as_of, limit)?;
+        self.subject.as_ref().zip(self.from_token).ok_or_else(of_another_list)
     }
 
     /// How many rows from `from_block` on make a page of `limit`: those given before, its own, and one that shows
     /// whether there is another page.
     pub(crate) fn rows_wanted(&self, as_of: &AsOf, limit: usize) -> Result<usize, HoldingsError> {
-        if !(1..=MAX_PAGE_ROWS).contains(&limit) {
-            return Err(HoldingsError::Invalid(format!("a page has from 1 to {MAX_PAGE_ROWS} rows")));
+        self.check(as_of, limit)?;
+        if self.from_token.is_some() {
+            return Err(of_another_list());
         }
-        self.check(as_of)?;
         Ok((self.skip as usize).saturating_add(limit + 1))
     }
 
@@ -70,7 +83,10 @@ impl Cursor {
     }
 
     /// Refuses a bound other than the one that the earlier pages had.
-    fn check(&self, as_of: &AsOf) -> Result<(), HoldingsError> {
+    fn check(&self, as_of: &AsOf, limit: usize) -> Result<(), HoldingsError> {
+        if !(1..=MAX_PAGE_ROWS).contains(&limit) {
+            return Err(HoldingsError::Invalid(format!("a page has from 1 to {MAX_PAGE_ROWS} rows")));
+        }
         if (self.block, self.block_hash, self.funds, self.tokens, self.decoder)
             != (as_of.block, as_of.block_hash, as_of.funds, as_of.tokens, as_of.decoder)
         {
@@ -83,6 +99,10 @@ impl Cursor {
         }
         as_of.check_start(self.from_block)
     }
+}
+
+fn of_another_list() -> HoldingsError {
+    HoldingsError::Invalid("the cursor belongs to another kind of list".into())
 }
 
 impl fmt::Display for Cursor {
@@ -122,6 +142,7 @@ mod tests {
             token: Some(Address::repeat_byte(4)),
             from_block: 500,
             skip: 6,
+            from_token: None,
         }
     }
 

@@ -6,7 +6,7 @@ use crate::HoldingsError;
 use corvid::Height;
 use holdings_index::definition::Key;
 use ledger::{DecoderVersion, IndexEdition, Node, State, View};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 use store::Remote;
 
@@ -17,25 +17,18 @@ const LEAST_KEEPERS: usize = 8;
 /// How long a keeper waits to learn of blocks that the caller has seen certified.
 const CATCH_UP: Duration = Duration::from_millis(250);
 
-/// The nodes that share the questions which the index can answer. There are none in a small cluster.
+/// The nodes that share the questions about registered funds. There are none in a small cluster.
 pub fn of_index(view: &State) -> Vec<&Node> {
-    let stores: Vec<&Node> = stores(view).filter(|node| !node.info.roles.ledger).collect();
-    if stores.len() < LEAST_KEEPERS { Vec::new() } else { stores }
-}
-
-/// The nodes that share the questions which need a scan. That is worth doing only once in a cluster of any size.
-pub fn of_scans(view: &State) -> Vec<&Node> {
-    Some(of_index(view)).filter(|keepers| !keepers.is_empty()).unwrap_or_else(|| stores(view).collect())
-}
-
-fn stores(view: &State) -> impl Iterator<Item = &Node> {
-    view.nodes.iter().filter(|node| node.info.roles.store && node.health.up)
+    let is_keeper = |node: &&Node| node.info.roles.store && !node.info.roles.ledger && node.health.up;
+    Some(view.nodes.iter().filter(is_keeper).collect::<Vec<_>>())
+        .filter(|it| it.len() >= LEAST_KEEPERS)
+        .unwrap_or_default()
 }
 
 /// Every node makes the same choice, and a keeper that comes or goes moves only its own share.
-pub fn choose(keepers: Vec<&Node>, key: Key, era: u64) -> Option<&Node> {
+pub fn choose(keepers: Vec<&Node>, key: Key, share: impl Hash + Copy) -> Option<&Node> {
     let hasher = foldhash::quality::FixedState::default();
-    keepers.into_iter().max_by_key(|node| hasher.hash_one((key, era, &node.info.name)))
+    keepers.into_iter().max_by_key(|node| hasher.hash_one((key, share, &node.info.name)))
 }
 
 /// A view in which the blocks below `end` are certified, `decoder` has taken over, and the index is of `edition` or later.

@@ -1,57 +1,68 @@
-//! Walks a definition's single postings in chain order, a window of segments at a time.
+//! Walks a subject's single postings in chain order, a window of blocks at a time.
 
+use crate::HoldingsError;
+use crate::parts::Asked;
 use crate::tokens::Tokens;
-use crate::{AsOf, Holdings, HoldingsError};
 use corvid::{Address, Height, Span};
-use holdings_index::definition::Definition;
 use holdings_index::plan::Detail;
 use holdings_index::posting::Posting;
 use holdings_index::section::Piece;
-use std::sync::Arc;
+use holdings_index::shard::Shard;
 use store::blocking;
 
-/// The most segments whose legs are fetched at once. The number starts at one and doubles, so a busy fund reads few.
-/// It starts again after a quiet stretch longer than this, since the next is likely to be as long.
-const MAX_WINDOW_SEGMENTS: usize = 32;
+/// About the most postings in a window, wanted or not.
+const WINDOW_POSTINGS: u64 = 1 << 17;
+
+/// How many blocks ahead the first look goes, for a subject that holds very many tokens. Each goes further.
+const FIRST_HORIZON: u64 = 1 << 10;
+const HORIZON_GROWTH: u64 = 8;
 
 pub struct Legs<'a> {
-    pub holdings: &'a Holdings,
-    pub as_of: &'a AsOf,
-    pub definition: &'a Arc<Definition>,
-    pub tokens: &'a Tokens,
+    asked: &'a Asked,
+    tokens: &'a Tokens,
+    shard: Shard,
+    horizon: u64,
     /// The end of the blocks walked so far.
     pub end: Height,
-    /// The segments in the next window.
-    pub width: usize,
 }
 
-impl Legs<'_> {
-    /// The pieces of the next window that has a wanted posting, or `None` once the bound is passed.
+impl<'a> Legs<'a> {
+    /// Given `only`, the windows may lack other tokens.
+    pub fn new(asked: &'a Asked, tokens: &'a Tokens, start: Height, only: Option<Address>) -> Self {
+        let shard = only.map_or(Shard::ALL, |token| asked.shard_of(&token));
+        let horizon = if shard == Shard::ALL && asked.shards.len() > 1 { FIRST_HORIZON } else { u64::MAX };
+        Self { asked, tokens, shard, horizon, end: start }
+    }
+
+    /// The pieces of the next window, which is cut to have about `count` wanted postings. `None` once the bound is passed.
     pub async fn next(
         &mut self,
+        count: usize,
         is_wanted: impl Fn(Address, &Posting) -> bool + Send + 'static,
     ) -> Result<Option<Vec<Piece>>, HoldingsError> {
-        let Self { holdings, as_of, definition, .. } = *self;
-        let (log, end) = (&as_of.view.log, as_of.block + 1);
-        if self.end >= end {
+        let rest = Span::new(self.end, self.end.saturating_add(self.horizon).min(self.asked.as_of.block + 1));
+        if rest.is_empty() {
             return Ok(None);
         }
-        // Sums keep their first block, so a quiet stretch of any length is crossed in one step.
-        let (ahead, tokens) =
-            (holdings.pieces(as_of, definition, Span::new(self.end, end)).await?, self.tokens.clone());
-        let next = blocking(move || {
-            let mut next = end;
+        self.horizon = self.horizon.saturating_mul(HORIZON_GROWTH);
+        // Sums keep their first block and their count. So a quiet stretch is crossed in one step, and the rate is known.
+        let (ahead, tokens) = (self.asked.gather(self.shard, rest, Detail::SUMS).await?, self.tokens.clone());
+        let survey = blocking(move || {
+            let (mut first, mut wanted, mut all) = (rest.end, 0u64, 0u64);
             let merged = tokens.merge(&ahead, |token, _, postings| {
-                next = postings.iter().filter(|it| is_wanted(token, it)).fold(next, |next, it| next.min(it.source));
+                for posting in postings.iter() {
+                    all += posting.count.unsigned_abs();
+                    if is_wanted(token, posting) {
+                        (first, wanted) = (first.min(posting.source), wanted + posting.count.unsigned_abs());
+                    }
+                }
             });
-            merged.map(|()| next)
+            merged.map(|()| (first, wanted, all))
         });
-        let mut window = Span::new(next.await?, end);
-        if log.segments_in(Span::new(self.end, window.start)).nth(MAX_WINDOW_SEGMENTS).is_some() {
-            self.width = 1;
-        }
-        window.end = log.segments_in(window).nth(self.width).map_or(end, |beyond| beyond.span().start);
-        (self.end, self.width) = (window.end, MAX_WINDOW_SEGMENTS.min(self.width * 2));
-        holdings.gatherer.pieces(&as_of.view, definition, as_of.decoder, window, Detail::Legs).await.map(Some)
+        let (first, wanted, all) = survey.await?;
+        let blocks_for = |count: u64, of: u64| (rest.end - first).saturating_mul(count).div_ceil(of.max(1));
+        let width = blocks_for(count as u64 / 4 * 5 + 4, wanted).min(blocks_for(WINDOW_POSTINGS, all));
+        self.end = first.saturating_add(width).min(rest.end);
+        self.asked.gather(self.shard, Span::new(first, self.end), Detail::Legs).await.map(Some)
     }
 }

@@ -9,6 +9,8 @@ mod keepers;
 mod legs;
 mod movements;
 mod openings;
+mod parts;
+mod pick;
 mod question;
 mod reconcile;
 mod service;
@@ -18,7 +20,9 @@ mod unexplained;
 
 pub use answer::*;
 pub use cursor::{Cursor, MAX_PAGE_ROWS};
+pub use holdings_index::gather::Limits;
 pub use holdings_index::{Amount, HoldingsError, NotAnAmount, Subject};
+pub use parts::Parts;
 pub use question::AsOf;
 pub use reconcile::Books;
 pub use service::{Config, Holdings};

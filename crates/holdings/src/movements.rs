@@ -2,22 +2,23 @@
 
 use crate::cursor::MAX_PAGE_SEGMENTS;
 use crate::legs::Legs;
+use crate::parts::Asked;
+use crate::pick::Picking;
 use crate::tokens::Tokens;
 use crate::totals::Totals;
-use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements};
+use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements, Warnings};
 use corvid::{Address, Height, Position, Span, U256};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use foldhash::HashMap;
+use futures::TryStreamExt;
 use holdings_index::definition::Definition;
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::{Malformed, Piece};
 use itertools::Itertools;
-use ledger::{Segment, TokenRule};
-use segment::{Reader, WholeTransfer};
-use std::collections::{BTreeMap, HashMap};
+use ledger::{State, TokenRule};
+use segment::WholeTransfer;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use store::blocking;
-
-const SEGMENTS_AT_ONCE: usize = 8;
 
 /// What the index says of the blocks that a page may reach.
 struct Outline {
@@ -54,17 +55,24 @@ impl Outline {
         Ok(self)
     }
 
-    /// Ends the outline with the block that gives it more than `limit` transfers beyond its first block's, if any does.
-    fn cut_after(&mut self, limit: usize) -> bool {
-        let mut sum = 0;
-        let is_enough = |(_, amounts): &(&Height, &Vec<U256>)| {
-            sum += amounts.len();
-            sum > limit
+    /// Ends the outline once it has more than `limit` transfers beyond its first block's, or as many segments as a page
+    /// may read. Until then, it says how many transfers are lacking.
+    fn cut_or_count_lacking(&mut self, view: &State, limit: usize) -> Option<usize> {
+        let (mut lacking, mut segments, mut segment_end) = (limit + 1, 0, 0);
+        let is_enough = |&(&block, amounts): &(&Height, &Vec<U256>)| {
+            if block >= segment_end {
+                segments += 1;
+                segment_end = view.log.segment_at(block).map_or(block, |segment| segment.span().end);
+            }
+            lacking = lacking.saturating_sub(amounts.len());
+            lacking == 0 || segments == MAX_PAGE_SEGMENTS
         };
-        let Some((&last, _)) = self.transfers.range(self.span.start + 1..).find(is_enough) else { return false };
+        let Some((&last, _)) = self.transfers.range(self.span.start + 1..).find(is_enough) else {
+            return Some(lacking);
+        };
         self.span.end = last + 1;
         self.transfers.split_off(&self.span.end);
-        true
+        None
     }
 }
 
@@ -74,59 +82,33 @@ fn is_wanted(only: Option<Address>, token: Address, posting: &Posting) -> bool {
 
 impl Holdings {
     /// Up to `limit` movements, from [`Cursor::first`] or from a page's `next`. A page may be short and not the last.
-    pub async fn movements(&self, as_of: &AsOf, cursor: &Cursor, limit: usize) -> Result<Movements, HoldingsError> {
+    pub async fn movements(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        cursor: &Cursor,
+        limit: usize,
+    ) -> Result<Movements, HoldingsError> {
         let wanted = cursor.rows_wanted(as_of, limit)?;
         let subject =
             cursor.subject.as_ref().ok_or_else(|| HoldingsError::Invalid("name a fund or a wallet".into()))?;
-        let (definition, tokens) = futures::try_join!(self.definition(as_of, subject), self.tokens(as_of))?;
-        let outline = self.outline(as_of, &definition, &tokens, cursor, limit).await?;
-        let end = outline.span.end;
-        let rows = self.rows(as_of, &definition, outline, wanted).await?;
-        let (mut movements, next) = cursor.page(rows, wanted, end, |row| row.block);
+        let (asked, tokens) = futures::try_join!(self.asked(as_of, subject), self.tokens(as_of))?;
+        let page = async {
+            let outline = outline(&asked, &tokens, cursor, limit).await?;
+            let end = outline.span.end;
+            Ok(cursor.page(self.rows(&asked, outline, wanted).await?, wanted, end, |row| row.block))
+        };
+        let ((mut movements, next), mut warnings) = futures::try_join!(page, wallets_warnings(asked.clone()))?;
         movements.iter_mut().for_each(|row| row.label = tokens.label(&row.token));
-
-        let (pieces, block) = (self.pieces_below(as_of, &definition, as_of.block + 1).await?, as_of.block);
-        let mut warnings = blocking(move || Totals::at(&tokens, &pieces, block)).await?.warnings;
         movements.iter().unique_by(|row| row.token).for_each(|row| warnings.count_token(row.label.marks));
         Ok(Movements { movements, next, warnings })
     }
 
-    async fn outline(
-        &self,
-        as_of: &AsOf,
-        definition: &Arc<Definition>,
-        tokens: &Tokens,
-        cursor: &Cursor,
-        limit: usize,
-    ) -> Result<Outline, HoldingsError> {
-        let (start, token, (balances, transfers, carried)) = (cursor.from_block, cursor.token, Default::default());
-        let outline =
-            Outline { tokens: tokens.clone(), span: Span::new(start, start), token, balances, transfers, carried };
-        let before = self.pieces_below(as_of, definition, start).await?;
-        let mut outline = blocking(move || outline.add(&before, start)).await?;
-        let mut legs = Legs { holdings: self, as_of, definition, tokens, end: start, width: 1 };
-        while !outline.cut_after(limit)
-            && active_segments(as_of, &outline).len() < MAX_PAGE_SEGMENTS
-            && let Some(pieces) = legs.next(move |of, posting| is_wanted(token, of, posting)).await?
-        {
-            let end = legs.end;
-            outline = blocking(move || outline.add(&pieces, end)).await?;
-        }
-        Ok(outline)
-    }
-
     /// The outline's first `count` rows, with running balances.
-    async fn rows(
-        &self,
-        as_of: &AsOf,
-        definition: &Arc<Definition>,
-        outline: Outline,
-        count: usize,
-    ) -> Result<Vec<Movement>, HoldingsError> {
-        let reads: Vec<_> = (active_segments(as_of, &outline).into_iter())
-            .map(|(segment, span)| self.transfers(as_of, definition, &outline, segment, span).boxed())
-            .collect();
-        let transfers: Vec<Movement> = stream::iter(reads).buffered(SEGMENTS_AT_ONCE).try_concat().boxed().await?;
+    async fn rows(&self, asked: &Asked, outline: Outline, count: usize) -> Result<Vec<Movement>, HoldingsError> {
+        let wanted = outline.transfers.iter().flat_map(|(&block, all)| all.iter().map(move |&amount| (block, amount)));
+        let picking = Picking { store: &*self.store, view: &asked.as_of.view };
+        let found = picking.run(&self.gatherer.remote, wanted.collect()).await?;
+        let transfers = found.into_iter().filter_map(|it| movement(&asked.definition, &outline, it)).collect_vec();
         if transfers.len() != outline.transfers.values().map(Vec::len).sum::<usize>() {
             let span = outline.span;
             return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
@@ -148,55 +130,55 @@ impl Holdings {
         }
         Ok(rows)
     }
-
-    async fn transfers(
-        &self,
-        as_of: &AsOf,
-        definition: &Definition,
-        outline: &Outline,
-        segment: &Segment,
-        span: Span,
-    ) -> Result<Vec<Movement>, HoldingsError> {
-        let blocks = outline.transfers.range(span.heights());
-        let wanted = blocks.flat_map(|(&block, amounts)| amounts.iter().map(move |&amount| (block, amount))).collect();
-        let found = Reader::new(&*self.store, &as_of.view, segment).transfers_of(wanted).await?;
-        let movement = |WholeTransfer { position, tx_hash, token, form, sender, recipient, amount }| {
-            let rule = Some(outline.tokens.rule(&token)).filter(|rule| rule.counts(form))?;
-            let token_id = (rule == TokenRule::NonFungible).then_some(amount.into());
-            let Position { block, tx_index, event_index } = position;
-            let kind = match (definition.owns(sender, block), definition.owns(recipient, block)) {
-                (true, true) => MovementKind::Internal,
-                (true, false) => MovementKind::Out,
-                (false, true) => MovementKind::In,
-                (false, false) => return None,
-            };
-            let (tx_index, event_index, tx_hash) = (Some(tx_index), Some(event_index), Some(tx_hash));
-            let (sender, recipient) = (Some(sender), Some(recipient));
-            Some(Movement {
-                tx_index,
-                event_index,
-                tx_hash,
-                sender,
-                recipient,
-                token_id,
-                ..row(block, kind, token, token_id.map_or(amount.into(), |_| Amount::ONE))
-            })
-        };
-        let found = found.into_iter().filter(|transfer| outline.token.is_none_or(|only| only == transfer.token));
-        Ok(found.filter_map(movement).collect())
-    }
 }
 
-/// The segments in which the outline has transfers, each with the blocks from the first of them through the last.
-fn active_segments<'a>(as_of: &'a AsOf, outline: &Outline) -> Vec<(&'a Segment, Span)> {
-    let mut active = Vec::<(&Segment, Span)>::new();
-    for &block in outline.transfers.keys() {
-        match active.last_mut() {
-            Some((segment, span)) if segment.span().contains(block) => span.end = block + 1,
-            _ => active.extend(as_of.view.log.segment_at(block).map(|segment| (&**segment, Span::single(block)))),
-        }
+async fn outline(asked: &Asked, tokens: &Tokens, cursor: &Cursor, limit: usize) -> Result<Outline, HoldingsError> {
+    let (start, token, (balances, transfers, carried)) = (cursor.from_block, cursor.token, Default::default());
+    let outline =
+        Outline { tokens: tokens.clone(), span: Span::new(start, start), token, balances, transfers, carried };
+    let shards = token.map_or_else(|| asked.shards.clone(), |token| vec![asked.shard_of(&token)]);
+    let before = Asked { shards, ..asked.clone() };
+    let before = before.by_shard(move |asked, shard| async move { asked.below(shard, start).await }).try_concat();
+    let (mut legs, is_wanted) = (Legs::new(asked, tokens, start, token), move |of, it: &_| is_wanted(token, of, it));
+    let (before, mut window) = futures::try_join!(before, legs.next(limit, is_wanted))?;
+    let mut outline = blocking(move || outline.add(&before, start)).await?;
+    while let Some(pieces) = window {
+        let end = legs.end;
+        outline = blocking(move || outline.add(&pieces, end)).await?;
+        let Some(lacking) = outline.cut_or_count_lacking(&asked.as_of.view, limit) else { break };
+        window = legs.next(lacking, is_wanted).await?;
     }
-    active
+    Ok(outline)
+}
+
+/// The events through the bound that name the wallets.
+async fn wallets_warnings(asked: Asked) -> Result<Warnings, HoldingsError> {
+    let block = asked.as_of.block;
+    let parts = asked.by_shard(move |asked, shard| async move {
+        asked.at_bound(shard, move |tokens, pieces| Ok(Totals::at(tokens, pieces, block)?.warnings)).await
+    });
+    let mut warnings = Warnings::default();
+    parts.try_collect::<Vec<_>>().await?.iter().for_each(|part| warnings.add(part));
+    Ok(warnings)
+}
+
+/// `None` for a transfer that only shares its block and amount with one of the outline's.
+fn movement(definition: &Definition, outline: &Outline, transfer: WholeTransfer) -> Option<Movement> {
+    let WholeTransfer { position, tx_hash, token, form, sender, recipient, amount } = transfer;
+    let rule = Some(outline.tokens.rule(&token));
+    let rule = rule.filter(|rule| rule.counts(form) && outline.token.is_none_or(|only| only == token))?;
+    let token_id = (rule == TokenRule::NonFungible).then_some(amount.into());
+    let Position { block, tx_index, event_index } = position;
+    let kind = match (definition.owns(sender, block), definition.owns(recipient, block)) {
+        (true, true) => MovementKind::Internal,
+        (true, false) => MovementKind::Out,
+        (false, true) => MovementKind::In,
+        (false, false) => return None,
+    };
+    let (tx_index, event_index, tx_hash) = (Some(tx_index), Some(event_index), Some(tx_hash));
+    let (sender, recipient) = (Some(sender), Some(recipient));
+    let row = row(block, kind, token, token_id.map_or(amount.into(), |_| Amount::ONE));
+    Some(Movement { tx_index, event_index, tx_hash, sender, recipient, token_id, ..row })
 }
 
 fn row(block: Height, kind: MovementKind, token: Address, amount: Amount) -> Movement {

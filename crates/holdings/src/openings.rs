@@ -9,15 +9,19 @@ use holdings_index::definition::{Definition, Key, Name};
 use holdings_index::gather::{Gatherer, Order};
 use holdings_index::plan::Detail;
 use holdings_index::section::{self, Piece};
+use holdings_index::shard::Shard;
 use itertools::Itertools;
 use ledger::{DecoderVersion, IndexEdition, State, View};
 use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 use store::Patience;
 
-/// Balances are remembered at the borders of this many levels of folds. A higher one has too few folds to matter.
-const LEVELS_KEPT: usize = 3;
+/// Balances are remembered at the borders of these levels of folds. A higher one has too few folds to matter.
+const LEVELS_KEPT: Range<usize> = 0..3;
+
+/// The same for what the index lacks. Each stage is a look-up in the locator, and few such subjects are asked for twice.
+const LEVELS_KEPT_OF_SCANS: Range<usize> = 1..2;
 
 /// How many borders of each level are tried, going back from a question's block, for remembered balances to start from.
 const BORDERS_TRIED: usize = 4;
@@ -31,6 +35,7 @@ struct Cut {
     decoder: DecoderVersion,
     end: Height,
     until: Height,
+    shard: Shard,
     /// No sum of an earlier one will do.
     edition: IndexEdition,
 }
@@ -38,6 +43,11 @@ struct Cut {
 impl Cut {
     fn piece(self, section: Bytes) -> Piece {
         Piece { section, sources: Span::new(0, self.end) }
+    }
+
+    /// Whether files are kept for it. What has none is read from the events, whose holders do the remembering.
+    fn is_indexed(self, view: &State, name: &Name) -> bool {
+        self.decoder == view.decoders.active && name.is_current(&view.funds)
     }
 
     /// One that later questions can start from.
@@ -82,6 +92,7 @@ impl Openings {
         &self,
         as_of: &AsOf,
         definitions: &[Arc<Definition>],
+        shard: Shard,
         end: Height,
     ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
         let AsOf { view, decoder, block, .. } = as_of;
@@ -89,9 +100,10 @@ impl Openings {
             decoder: *decoder,
             end: end.min(view.log.watermark_end()),
             until: *block,
+            shard,
             edition: view.index_edition,
         };
-        let provisional = self.gather(view, definitions, cut.decoder, Span::new(cut.end, end));
+        let provisional = self.gather(view, definitions, cut, Span::new(cut.end, end));
         let (certified, mut pieces) = futures::try_join!(self.ask_keeper(view, definitions, cut), provisional)?;
         pieces.iter_mut().zip(certified).for_each(|(pieces, section)| pieces.push(cut.piece(section)));
         Ok(pieces)
@@ -112,13 +124,14 @@ impl Openings {
         let ask = async {
             let names = || definitions.iter().map(|definition| &definition.name);
             let key = definitions.first().map_or(0, |definition| definition.key);
-            let is_indexed = cut.decoder == view.decoders.active && names().all(|name| name.is_current(&view.funds));
-            let (keeper, patience) = match is_indexed {
-                true => (keepers::choose(keepers::of_index(view), key, cut.end / ERA_BLOCKS), Patience::LookUp),
-                false => (keepers::choose(keepers::of_scans(view), key, 0), Patience::Scan),
-            };
+            let keepers =
+                if names().all(|name| cut.is_indexed(view, name)) { keepers::of_index(view) } else { Vec::new() };
+            let keeper = keepers::choose(keepers, key, (cut.end / ERA_BLOCKS, cut.shard));
             let call = || Net { names: names().cloned().collect(), cut };
-            self.gatherer.remote.call_or(keeper, call, patience, self.work_out(view, definitions, cut).boxed()).await
+            self.gatherer
+                .remote
+                .call_or(keeper, call, Patience::LookUp, self.work_out(view, definitions, cut).boxed())
+                .await
         };
         self.remembered(definitions, cut, ask).await
     }
@@ -147,14 +160,15 @@ impl Openings {
     ) -> Result<Vec<Bytes>, HoldingsError> {
         let pieces = match definitions {
             [only] => vec![self.by_stages(view, only, cut).await?],
-            _ => self.gather(view, definitions, cut.decoder, Span::new(0, cut.end)).await?,
+            _ => self.gather(view, definitions, cut, Span::new(0, cut.end)).await?,
         };
         cut.net(pieces).await
     }
 
     /// Starts from the nearest balances that are remembered, and leaves those at each level's last border for others.
     async fn by_stages(&self, view: &View, only: &Arc<Definition>, cut: Cut) -> Result<Vec<Piece>, HoldingsError> {
-        let levels = || (0..LEVELS_KEPT).map(|level| borders(view, level, cut.end));
+        let kept = if cut.is_indexed(view, &only.name) { LEVELS_KEPT } else { LEVELS_KEPT_OF_SCANS };
+        let levels = || kept.clone().map(|level| borders(view, level, cut.end));
         let recall = |end| Some(cut.at_border(end).piece(self.kept.get(&(only.key, cut.at_border(end)))?));
         let nearest = levels().flat_map(|borders| borders.take(BORDERS_TRIED)).sorted_unstable().rev().dedup();
         let mut pieces: Vec<Piece> = nearest.filter_map(recall).take(1).collect();
@@ -163,7 +177,7 @@ impl Openings {
         let last_borders = levels().filter_map(|mut borders| borders.next()).filter(|&border| border > start);
         let stops: Vec<Height> = last_borders.sorted_unstable().dedup().collect();
         let spans = [start].into_iter().chain(stops.iter().copied()).chain([cut.end]).tuple_windows();
-        let stage = |(start, end)| self.gather(view, std::slice::from_ref(only), cut.decoder, Span::new(start, end));
+        let stage = |(start, end)| self.gather(view, std::slice::from_ref(only), cut, Span::new(start, end));
         let stages: Vec<_> = spans.map(stage).collect();
         for (nth, stage) in try_join_all(stages).await?.into_iter().enumerate() {
             pieces.extend(stage.into_iter().flatten());
@@ -180,10 +194,11 @@ impl Openings {
         &self,
         view: &View,
         definitions: &[Arc<Definition>],
-        decoder: DecoderVersion,
+        Cut { decoder, shard, .. }: Cut,
         span: Span,
     ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
-        let order = Order { view: view.clone(), definitions: definitions.to_vec(), decoder, span, detail: Detail::Net };
+        let order =
+            Order { view: view.clone(), definitions: definitions.to_vec(), decoder, span, detail: Detail::Net, shard };
         self.gatherer.for_question(order).boxed().await
     }
 }

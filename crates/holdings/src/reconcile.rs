@@ -5,12 +5,14 @@ use crate::tokens::Tokens;
 use crate::totals::Totals;
 use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Marks, Reconciliation, Subject, Warnings};
 use corvid::Address;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use holdings_index::definition::Name;
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use holdings_index::definition::{Definition, Name};
 use holdings_index::section::rank;
+use holdings_index::shard::Shard;
 use itertools::{EitherOrBoth, Itertools};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use store::blocking;
 
 /// Funds whose pieces are read together. More would hold more in memory, and fewer would make more requests.
@@ -26,7 +28,13 @@ pub struct Books {
     pub funds: BTreeMap<String, Vec<(Address, Amount)>>,
 }
 
-/// One fund's comparison.
+/// A fund's name, and its balances in the books.
+type Booked = Arc<(String, Vec<(Address, Amount)>)>;
+
+/// Some small funds, or one shard of a large one.
+type Batch = (Shard, Vec<(Arc<Definition>, Booked)>);
+
+/// The comparison of one fund, or of a shard of it.
 #[derive(Default)]
 struct Compared {
     matched: u64,
@@ -38,7 +46,7 @@ struct Compared {
 
 impl Holdings {
     /// Compares every fund in the books with the chain.
-    pub async fn reconcile(&self, as_of: &AsOf, books: Books) -> Result<Reconciliation, HoldingsError> {
+    pub async fn reconcile(self: &Arc<Self>, as_of: &AsOf, books: Books) -> Result<Reconciliation, HoldingsError> {
         let registry = &as_of.view.funds;
         let unlisted = registry.iter(as_of.funds).filter(|(name, _)| !books.funds.contains_key(*name));
         let not_in_books = unlisted.map(|(name, _)| name.to_owned()).collect();
@@ -46,25 +54,40 @@ impl Holdings {
         let definitions = self.gatherer.define(&as_of.view, names.collect::<Result<_, _>>()?).await?;
         let tokens = self.tokens(as_of).await?;
 
-        // In the order of their keys, a batch's sections lie side by side in every file.
-        let funds = definitions.into_iter().zip(books.funds).sorted_unstable_by_key(|(definition, _)| definition.key);
-        let batches: Vec<(Vec<_>, Vec<_>)> = funds.chunks(FUNDS_PER_BATCH).into_iter().map(Iterator::unzip).collect();
-        let compare_batch = |(definitions, books): (Vec<_>, Vec<(String, Vec<_>)>)| {
+        let funds = books.funds.len() as u64;
+        let compare_batch = |(shard, batch): Batch| {
             let (block, tokens) = (as_of.block, tokens.clone());
+            let (definitions, books): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             async move {
-                let pieces = self.openings.pieces(as_of, &definitions, block + 1).await?;
-                let compare = move |(pieces, (fund, books)): (Vec<_>, (String, Vec<_>))| {
-                    let compared = compare(&tokens, &fund, &books, Totals::at(&tokens, &pieces, block)?);
-                    Ok::<_, HoldingsError>((fund, compared))
+                let pieces = self.openings.pieces(as_of, &definitions, shard, block + 1).await?;
+                let compare = move |(pieces, booked): (Vec<_>, Booked)| {
+                    let (fund, books) = &*booked;
+                    let books = &books[..books.partition_point(|it| !shard.is_below(&it.0))];
+                    let books = &books[books.partition_point(|it| !shard.has(&it.0))..];
+                    let compared = compare(&tokens, fund, books, Totals::at(&tokens, &pieces, block)?);
+                    Ok::<_, HoldingsError>(((fund.clone(), shard), compared))
                 };
                 blocking(|| pieces.into_iter().zip(books).map(compare).collect::<Result<Vec<_>, _>>()).await
             }
             .boxed()
         };
-        let batches: Vec<_> = batches.into_iter().map(compare_batch).collect();
+        let batches: Vec<_> = self.batches(as_of, definitions, books).await.into_iter().map(compare_batch).collect();
         let width = keepers::of_index(&as_of.view).len().clamp(*BATCHES_AT_ONCE.start(), *BATCHES_AT_ONCE.end());
         let compared = stream::iter(batches).buffer_unordered(width).try_concat().boxed().await?;
-        Ok(blocking(|| report(compared, not_in_books)).await)
+        Ok(blocking(move || report(funds, compared, not_in_books)).await)
+    }
+
+    async fn batches(self: &Arc<Self>, as_of: &AsOf, definitions: Vec<Arc<Definition>>, books: Books) -> Vec<Batch> {
+        let asked = future::join_all(definitions.into_iter().map(|definition| self.asked_of(as_of, definition))).await;
+        let funds = asked.into_iter().zip(books.funds.into_iter().map(Arc::new));
+        let (small, large): (Vec<_>, Vec<_>) = funds.partition(|(asked, _)| asked.shards.len() == 1);
+        let shards = large.iter().flat_map(|(asked, booked)| {
+            asked.shards.iter().map(|&shard| (shard, vec![(asked.definition.clone(), booked.clone())]))
+        });
+        // In the order of their keys, a batch's sections lie side by side in every file.
+        let small = small.into_iter().map(|(asked, booked)| (asked.definition, booked));
+        let small = small.sorted_unstable_by_key(|(definition, _)| definition.key).chunks(FUNDS_PER_BATCH);
+        small.into_iter().map(|batch| (Shard::ALL, batch.collect())).chain(shards).collect()
     }
 }
 
@@ -89,19 +112,18 @@ fn compare(tokens: &Tokens, fund: &str, books: &[(Address, Amount)], chain: Tota
     compared
 }
 
-fn report(mut funds: Vec<(String, Compared)>, not_in_books: Vec<String>) -> Reconciliation {
-    funds.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-    let all = || funds.iter().map(|(_, compared)| compared);
+fn report(funds: u64, mut parts: Vec<((String, Shard), Compared)>, not_in_books: Vec<String>) -> Reconciliation {
+    parts.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    let all = || parts.iter().map(|(_, compared)| compared);
     let mut warnings = Warnings::default();
     let marked: foldhash::HashMap<Address, Marks> = all().flat_map(|fund| fund.marked.iter().copied()).collect();
     marked.into_values().for_each(|marks| warnings.count_token(marks));
-    warnings.undecoded.wallet_events = all().map(|fund| fund.warnings.undecoded.wallet_events).sum();
-    warnings.unexplained.wallet_events = all().map(|fund| fund.warnings.unexplained.wallet_events).sum();
+    all().for_each(|part| warnings.add(&part.warnings));
     Reconciliation {
-        funds: funds.len() as u64,
+        funds,
         matched: all().map(|fund| fund.matched).sum(),
         warnings,
-        breaks: funds.into_iter().flat_map(|(_, compared)| compared.breaks).collect(),
+        breaks: parts.into_iter().flat_map(|(_, compared)| compared.breaks).collect(),
         not_in_books,
     }
 }

@@ -2,18 +2,15 @@
 
 use crate::emitters::{Emitters, News};
 use crate::openings::{Net, Openings};
+use crate::pick::Pick;
 use crate::tokens::Tokens;
-use crate::totals::{self, Totals};
-use crate::{AsOf, Balances, Holding, HoldingsError, Statement, Subject};
-use corvid::{Height, Span};
+use crate::{AsOf, HoldingsError, Subject};
 use holdings_index::agenda::Agenda;
 use holdings_index::definition::{Definition, Name};
 use holdings_index::folder::Folder;
-use holdings_index::gather::Gatherer;
-use holdings_index::holders::Read;
-use holdings_index::plan::Detail;
-use holdings_index::scan::Scan;
-use holdings_index::section::{self, Piece};
+use holdings_index::gather::{Gatherer, Limits};
+use holdings_index::holders::{Errand, Read};
+use holdings_index::scan::{Scan, Scanning};
 use ledger::Ledger;
 use std::{sync::Arc, time::Duration};
 use store::Remote;
@@ -30,6 +27,7 @@ pub struct Config {
     pub look_up_silence: Duration,
     /// The same for a scan, which costs far more when it is made away from the segments.
     pub scan_silence: Duration,
+    pub limits: Limits,
 }
 
 impl Default for Config {
@@ -39,6 +37,7 @@ impl Default for Config {
             cache_bytes: 512 << 20,
             look_up_silence: Duration::from_millis(120),
             scan_silence: Duration::from_millis(1500),
+            limits: Limits::default(),
         }
     }
 }
@@ -61,7 +60,7 @@ impl Holdings {
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let remote = Remote::new(ledger.clone(), peers, [config.look_up_silence, config.scan_silence]);
-        let gatherer = Arc::new(Gatherer::new(remote, store.clone(), config.cache_bytes / 8 * 5));
+        let gatherer = Arc::new(Gatherer::new(remote, store.clone(), config.cache_bytes / 8 * 5, config.limits));
         let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {
             let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(16));
@@ -81,9 +80,11 @@ impl Holdings {
         holdings.serve(routes, |this, news: News| async move { this.emitters.serve(news).await });
         holdings.serve(routes, |this, scan: Scan| async move {
             let view = scan.view(&this.gatherer.remote).await?;
-            let definitions = this.gatherer.define(&view, scan.names).await?;
-            this.gatherer.scanner.scan_here(&view, definitions, &scan.targets).await
+            let definitions = this.gatherer.define(&view, scan.names.clone()).await?;
+            let (scanner, Scan { extent, lane, jobs, .. }) = (&this.gatherer.scanner, scan);
+            Scanning { scanner, view: &view, definitions, extent, lane }.here(jobs).await
         });
+        holdings.serve(routes, |this, pick: Pick| async move { pick.serve(&this.gatherer.remote, &*this.store).await });
         let this = holdings.clone();
         tokio::spawn(async move { this.emitters.warm_up().await });
         holdings
@@ -104,40 +105,6 @@ impl Holdings {
         blocking(move || agenda.look().1.len() as u64).await
     }
 
-    pub async fn holdings(&self, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {
-        let (definition, block) = (self.definition(as_of, subject).await?, as_of.block);
-        let (pieces, tokens) =
-            futures::try_join!(self.pieces_below(as_of, &definition, block + 1), self.tokens(as_of))?;
-        let answer = move |pieces: &[Piece]| {
-            let Totals { balances, mut warnings } = Totals::at(&tokens, pieces, block)?;
-            let holding = |(token, amount)| Holding { token, amount, label: tokens.label(&token) };
-            let holdings: Vec<Holding> = balances.into_iter().map(holding).collect();
-            holdings.iter().for_each(|holding| warnings.count_token(holding.label.marks));
-            Ok(Balances { holdings, warnings })
-        };
-        Ok(section::combine_each(vec![pieces], answer).await?.remove(0))
-    }
-
-    /// The roll-forward from the start of `from_block` through the bound.
-    pub async fn statement(
-        &self,
-        as_of: &AsOf,
-        subject: &Subject,
-        from_block: Height,
-    ) -> Result<Statement, HoldingsError> {
-        as_of.check_start(from_block)?;
-        let definition = self.definition(as_of, subject).await?;
-        let (mut pieces, period, tokens) = futures::try_join!(
-            self.pieces_below(as_of, &definition, from_block),
-            self.pieces(as_of, &definition, Span::new(from_block, as_of.block + 1)),
-            self.tokens(as_of),
-        )?;
-        pieces.extend(period);
-        let block = as_of.block;
-        let (lines, warnings) = blocking(move || totals::roll_forward(&tokens, &pieces, from_block, block)).await?;
-        Ok(Statement { from_block, lines, warnings })
-    }
-
     pub(crate) async fn tokens(&self, as_of: &AsOf) -> Result<Tokens, HoldingsError> {
         Ok(Tokens::new(as_of, self.emitters.at(as_of).await?))
     }
@@ -145,25 +112,5 @@ impl Holdings {
     pub(crate) async fn definition(&self, as_of: &AsOf, subject: &Subject) -> Result<Arc<Definition>, HoldingsError> {
         let name = Name::of(subject, &as_of.view.funds, as_of.funds)?;
         Ok(self.gatherer.define(&as_of.view, vec![name]).await?.remove(0))
-    }
-
-    /// Pieces that give a definition's balances before block `end`, and what is yet to take effect by the bound.
-    pub(crate) async fn pieces_below(
-        &self,
-        as_of: &AsOf,
-        definition: &Arc<Definition>,
-        end: Height,
-    ) -> Result<Vec<Piece>, HoldingsError> {
-        Ok(self.openings.pieces(as_of, std::slice::from_ref(definition), end).await?.remove(0))
-    }
-
-    /// The fewest pieces that sum to a definition's postings from the blocks of `span`.
-    pub(crate) async fn pieces(
-        &self,
-        as_of: &AsOf,
-        definition: &Arc<Definition>,
-        span: Span,
-    ) -> Result<Vec<Piece>, HoldingsError> {
-        self.gatherer.pieces(&as_of.view, definition, as_of.decoder, span, Detail::SUMS).await
     }
 }

@@ -1,10 +1,10 @@
 //! Balances and statements from pieces.
 
 use crate::tokens::Tokens;
-use crate::{Amount, Label, StatementLine, Warnings};
+use crate::{Amount, Holding, Label, StatementLine, Warnings};
 use corvid::{Address, Height};
 use holdings_index::posting::{Kind, Posting};
-use holdings_index::section::{Malformed, Piece};
+use holdings_index::section::{Malformed, Piece, rank};
 use ledger::TokenRule;
 
 /// What a definition holds at a block.
@@ -21,10 +21,81 @@ impl Totals {
     pub fn at(tokens: &Tokens, pieces: &[Piece], block: Height) -> Result<Self, Malformed> {
         let mut balances = Vec::new();
         let warnings = through(tokens, pieces, block, |token, rule, postings| {
-            let balance = postings.iter().fold(Amount::ZERO, |sum, posting| sum + posting.change_under(rule));
+            let balance = balance(rule, postings);
             balances.extend((!balance.is_zero()).then_some((token, balance)));
         })?;
         Ok(Self { balances, warnings })
+    }
+}
+
+/// The balances of a range of tokens, and the warnings of the contracts in that range.
+#[derive(Default)]
+pub struct Page {
+    pub holdings: Vec<Holding>,
+    pub warnings: Warnings,
+    /// Where the range ends, if some balance lies beyond it.
+    pub next: Option<Address>,
+}
+
+impl Page {
+    /// Up to `limit` balances, starting at the token `from`. `pieces` must cover the blocks from 0 through `block`.
+    pub fn at(
+        tokens: &Tokens,
+        pieces: &[Piece],
+        block: Height,
+        from: Address,
+        limit: usize,
+    ) -> Result<Self, Malformed> {
+        let from = rank(&from);
+        Self::of(tokens, pieces, block, limit, |token| rank(token) >= from)
+    }
+
+    pub fn of_token(tokens: &Tokens, pieces: &[Piece], block: Height, only: Address) -> Result<Self, Malformed> {
+        Self::of(tokens, pieces, block, 1, |token| *token == only)
+    }
+
+    fn of(
+        tokens: &Tokens,
+        pieces: &[Piece],
+        block: Height,
+        limit: usize,
+        is_wanted: impl Fn(&Address) -> bool,
+    ) -> Result<Self, Malformed> {
+        let mut page = Self::default();
+        tokens.merge(pieces, |token, rule, postings| {
+            if page.next.is_some() || !is_wanted(&token) {
+                return;
+            }
+            postings.retain(|posting| posting.effective <= block);
+            let amount = balance(rule, postings);
+            if !amount.is_zero() {
+                if page.holdings.len() == limit {
+                    return page.next = Some(token);
+                }
+                page.holdings.push(Holding { token, amount, label: Label::default() });
+            }
+            count_events(&mut page.warnings, postings);
+        })?;
+        for holding in &mut page.holdings {
+            holding.label = tokens.label(&holding.token);
+            page.warnings.count_token(holding.label.marks);
+        }
+        Ok(page)
+    }
+}
+
+fn balance(rule: TokenRule, postings: &[Posting]) -> Amount {
+    postings.iter().fold(Amount::ZERO, |sum, posting| sum + posting.change_under(rule))
+}
+
+/// Adds up the events that name the wallets.
+fn count_events(warnings: &mut Warnings, postings: &[Posting]) {
+    for posting in postings {
+        match posting.kind {
+            Kind::Undecoded => warnings.undecoded.wallet_events += posting.count.unsigned_abs(),
+            Kind::Irregular => warnings.unexplained.wallet_events += posting.count.unsigned_abs(),
+            _ => {}
+        }
     }
 }
 
@@ -59,13 +130,7 @@ fn through(
     let mut warnings = Warnings::default();
     tokens.merge(pieces, |token, rule, postings| {
         postings.retain(|posting| posting.effective <= block);
-        for posting in postings.iter() {
-            match posting.kind {
-                Kind::Undecoded => warnings.undecoded.wallet_events += posting.count.unsigned_abs(),
-                Kind::Irregular => warnings.unexplained.wallet_events += posting.count.unsigned_abs(),
-                _ => {}
-            }
-        }
+        count_events(&mut warnings, postings);
         each(token, rule, postings);
     })?;
     Ok(warnings)

@@ -2,6 +2,7 @@
 
 use crate::cursor::MAX_PAGE_SEGMENTS;
 use crate::legs::Legs;
+use crate::parts::Asked;
 use crate::tokens::Tokens;
 use crate::{AsOf, Cursor, Holdings, HoldingsError, UnexplainedEvent, UnexplainedEvents};
 use corvid::{Address, Height, Position, Span, body::Event};
@@ -15,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use store::blocking;
 
-const SEGMENTS_AT_ONCE: usize = 8;
+const SEGMENTS_AT_ONCE: usize = 32;
 
 /// Where to look: blocks of one segment, and the tokens whose events are wanted there.
 type Place = (Span, Vec<Address>);
@@ -23,7 +24,7 @@ type Place = (Span, Vec<Address>);
 impl Holdings {
     /// Up to `limit` events that name the cursor's subject, or that its token emitted, or both. Pages are as movements'.
     pub async fn unexplained(
-        &self,
+        self: &Arc<Self>,
         as_of: &AsOf,
         cursor: &Cursor,
         limit: usize,
@@ -31,11 +32,11 @@ impl Holdings {
         let (wanted, tokens) = (cursor.rows_wanted(as_of, limit)?, self.tokens(as_of).await?);
         let (definition, (places, end)) = match (&cursor.subject, cursor.token) {
             (Some(subject), _) => {
-                let definition = self.definition(as_of, subject).await?;
-                let places = self.places_naming(as_of, &definition, &tokens, cursor, wanted).await?;
-                (Some(definition), places)
+                let asked = self.asked(as_of, subject).await?;
+                let places = self.places_naming(&asked, &tokens, cursor, wanted).await?;
+                (Some(asked.definition), places)
             }
-            (None, Some(token)) => (None, places_of(as_of, &tokens, token, cursor.from_block)),
+            (None, Some(token)) => (None, self.places_of(as_of, &tokens, token, cursor.from_block).await),
             (None, None) => return Err(HoldingsError::Invalid("name a fund, a wallet or a token".into())),
         };
         let (decoder, bound) = (scan::decoder(&as_of.view, as_of.decoder)?, as_of.block);
@@ -71,21 +72,20 @@ impl Holdings {
     /// The places that hold the next `wanted` events, or fewer, and the end of the blocks that they account for.
     async fn places_naming(
         &self,
-        as_of: &AsOf,
-        definition: &Arc<Definition>,
+        asked: &Asked,
         tokens: &Tokens,
         cursor: &Cursor,
         wanted: usize,
     ) -> Result<(Vec<Place>, Height), HoldingsError> {
-        let (only, bound) = (cursor.token, as_of.block);
+        let (as_of, only, bound) = (&asked.as_of, cursor.token, asked.as_of.block);
         let is_wanted = move |token, posting: &Posting| {
             posting.kind == Kind::Irregular && posting.effective <= bound && only.is_none_or(|only| only == token)
         };
-        let mut legs = Legs { holdings: self, as_of, definition, tokens, end: cursor.from_block, width: 1 };
+        let mut legs = Legs::new(asked, tokens, cursor.from_block, only);
         let (mut places, mut found) = (BTreeMap::<Height, (Span, BTreeSet<Address>)>::new(), 0);
         while found < wanted
             && places.len() < MAX_PAGE_SEGMENTS
-            && let Some(pieces) = legs.next(is_wanted).await?
+            && let Some(pieces) = legs.next(wanted - found, is_wanted).await?
         {
             let (tokens, mut events) = (tokens.clone(), Vec::new());
             let events = blocking(move || {
@@ -104,17 +104,25 @@ impl Holdings {
         }
         Ok((places.into_values().map(|(span, tokens)| (span, tokens.into_iter().collect())).collect(), legs.end))
     }
-}
 
-/// The index has only a token's first such event, so the segments from there on are searched.
-fn places_of(as_of: &AsOf, tokens: &Tokens, token: Address, from_block: Height) -> (Vec<Place>, Height) {
-    let end = as_of.block + 1;
-    let rest = Span::new(tokens.first_unexplained(&token).map_or(end, |first| first.max(from_block)), end);
-    let clip = |span: Span| Span::new(span.start.max(rest.start), span.end.min(rest.end));
-    let segments = as_of.view.log.segments_in(rest).take(MAX_PAGE_SEGMENTS);
-    let places = segments.map(|segment| (clip(segment.span()), vec![token])).collect_vec();
-    let end = places.last().map_or(end, |(span, _)| span.end);
-    (places, end)
+    /// The index has only a token's first such event, so its pages from there on are searched.
+    async fn places_of(
+        &self,
+        as_of: &AsOf,
+        tokens: &Tokens,
+        token: Address,
+        from_block: Height,
+    ) -> (Vec<Place>, Height) {
+        let (view, end) = (&as_of.view, as_of.block + 1);
+        let rest = Span::new(tokens.first_unexplained(&token).map_or(end, |first| first.max(from_block)), end);
+        let by_segment = |&found: &Span| {
+            let clip = move |span: Span| Span::new(span.start.max(found.start), span.end.min(found.end));
+            view.log.segments_in(found).map(move |segment| (clip(segment.span()), vec![token]))
+        };
+        let mut places = [rest].iter().flat_map(by_segment).take(MAX_PAGE_SEGMENTS + 1).collect_vec();
+        let beyond = places.split_off(places.len().min(MAX_PAGE_SEGMENTS));
+        (places, beyond.first().map_or(end, |(span, _)| span.start))
+    }
 }
 
 /// Whether it names a wallet that has joined by `bound`, and had not left by `block`.

@@ -9,13 +9,13 @@ mod world;
 
 use alloy_primitives::Address;
 use corvid::{Block, Height, Span};
-use holdings::{Amount, AsOf, Books, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded};
+use holdings::{Amount, AsOf, Balances, Books, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded};
 use ledger::{Abi, Command, DecoderVersion, FileId, FundsVersion, Ownership, View};
 use naive::{Naive, Row, Skipped, Transfer};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::atomic::Ordering;
+use std::sync::{Arc, atomic::Ordering};
 use world::{FURTHER_STORES, HISTORY, Layout, World};
 
 const FUNDS: [&str; 6] = ["alder", "birch", "cedar", "elm", "fir", "hazel"];
@@ -30,7 +30,7 @@ async fn ready<T>(mut ask: impl AsyncFnMut() -> Result<T, HoldingsError>) -> T {
     }
 }
 
-async fn holdings_of(node: &Holdings, as_of: &AsOf, subject: &Subject) -> BTreeMap<Address, Amount> {
+async fn holdings_of(node: &Arc<Holdings>, as_of: &AsOf, subject: &Subject) -> BTreeMap<Address, Amount> {
     let answer = ready(async || node.holdings(as_of, subject).await).await;
     assert!(answer.holdings.is_sorted_by(|a, b| a.token < b.token));
     answer.holdings.into_iter().map(|holding| (holding.token, holding.amount)).collect()
@@ -175,7 +175,7 @@ impl Trial {
 
     async fn check_period(
         &mut self,
-        node: &Holdings,
+        node: &Arc<Holdings>,
         as_of: &AsOf,
         subject: &Subject,
         naive: &Naive<'_>,
@@ -191,6 +191,7 @@ impl Trial {
             &skipped,
             naive,
         );
+        self.check_parts_of(&answer, as_of, subject).await;
 
         let (opening, mut rows) = (naive.opening(first), naive.movements(first, as_of.block));
         let statement = ready(async || node.statement(as_of, subject, first).await).await;
@@ -222,6 +223,27 @@ impl Trial {
         );
     }
 
+    /// Pages, each from another node, must add up to the `whole`, and one token's row must be the same.
+    async fn check_parts_of(&self, whole: &Balances, as_of: &AsOf, subject: &Subject) {
+        let (limit, mut nodes) =
+            (1 + whole.holdings.len() / (1 + as_of.block as usize % 4), self.world.nodes.iter().cycle());
+        let mut joined = Balances { holdings: Vec::new(), warnings: Default::default() };
+        let mut next = Some(Cursor::first_of_holdings(as_of, subject.clone()));
+        while let (Some(cursor), Some(node)) = (next, nodes.next()) {
+            let page = ready(async || node.holdings_page(as_of, &cursor, limit).await).await;
+            assert!(page.holdings.len() == limit || page.next.is_none());
+            joined.holdings.extend(page.holdings);
+            joined.warnings.add(&page.warnings);
+            next = page.next.map(|text| text.parse().unwrap());
+        }
+        assert_eq!(&joined, whole);
+        let row = whole.holdings.get(limit - 1);
+        let token = row.map_or(Address::repeat_byte(0xf1), |row| row.token);
+        let one = ready(async || self.world.nodes[0].holding(as_of, subject, token).await).await;
+        assert_eq!(one.holdings.first(), row);
+        assert_eq!(one.warnings.undecoded.wallet_events, whole.warnings.undecoded.wallet_events);
+    }
+
     /// Each page comes from another node.
     async fn pages(&self, as_of: &AsOf, first: Cursor, limit: usize, naive: &Naive<'_>) -> Vec<Row> {
         let skipped = self.skipped(as_of);
@@ -245,7 +267,7 @@ impl Trial {
     }
 
     async fn check_reconciliation(&self, as_of: &AsOf, transfers: &[Transfer]) {
-        let true_books = |(name, stakes): (&str, std::sync::Arc<[Ownership]>)| {
+        let true_books = |(name, stakes): (&str, Arc<[Ownership]>)| {
             (name.to_owned(), Naive::new(&stakes, transfers).holdings(as_of.block).into_iter().collect::<Vec<_>>())
         };
         let books = Books { funds: as_of.view.funds.iter(as_of.funds).map(true_books).collect() };

@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use corvid::{Block, Height, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
-use holdings::{AsOf, Config, Holdings};
+use holdings::{AsOf, Config, Holdings, Limits};
 use ledger::index::{IndexTask, IndexWork};
 use ledger::{
     Abi, COPIES, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger, Node,
@@ -71,7 +71,12 @@ pub enum Layout {
 
 impl Layout {
     fn config(self, node: &str, folds: bool) -> Config {
-        let usual = Config { folds, ..Config::default() };
+        // These chains are tiny, and should still have long scans and large funds. Nodes need not agree on either.
+        let limits = match node {
+            _ if node == "b" || self == Layout::Patient => Limits::default(),
+            _ => Limits { long_scan_pages: 4, shard_bytes: if node == "a" { 512 } else { 4096 } },
+        };
+        let usual = Config { folds, limits, ..Config::default() };
         // One node has next to no memory, so it forgets everything, sums its scans as they come and cuts its folds small.
         let usual = if node == "c" { Config { cache_bytes: 4096, ..usual } } else { usual };
         let silence = match (self, node) {

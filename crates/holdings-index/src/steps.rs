@@ -1,0 +1,147 @@
+//! Turns an order into reads of files and scans of pages. The work follows the pages found, not the length of history.
+
+use crate::HoldingsError;
+use crate::definition::Definition;
+use crate::gather::Order;
+use crate::holders::Slot;
+use crate::plan::{Detail, Source, plan};
+use crate::scan::{Job, Target};
+use crate::section::Piece;
+use bytes::Bytes;
+use corvid::Span;
+use foldhash::HashMap;
+use itertools::Itertools;
+use ledger::{FileId, State};
+use std::collections::BTreeMap;
+
+/// Single legs are sought in more files than this only where the locator finds the wallets.
+const MOST_FILES_UNLOCATED: usize = 64;
+
+/// If a segment has more located spans than this, one search of its dictionaries is cheaper than a read of each.
+const MOST_SPANS_IN_A_SEGMENT: usize = 8;
+
+/// How an order is to be filled.
+pub struct Steps {
+    /// What is in hand, for each definition.
+    pub pieces: Vec<Vec<Piece>>,
+    pub reads: BTreeMap<FileId, Vec<Slot>>,
+    /// With the numbers of the definitions that need each.
+    scans: HashMap<Target, Vec<usize>>,
+    /// The pages of events in `scans`, roughly.
+    pub pages: u64,
+    /// The blocks that are not planned yet, in order for each definition.
+    pub open: Vec<Slot>,
+}
+
+impl Steps {
+    pub fn new(definitions: usize) -> Self {
+        let (reads, scans, open) = Default::default();
+        Self { pieces: vec![Vec::new(); definitions], reads, scans, pages: 0, open }
+    }
+
+    pub fn fill(&mut self, (nth, sources): Slot, section: Bytes) {
+        if !section.is_empty() {
+            self.pieces[nth].push(Piece { section, sources });
+        }
+    }
+
+    /// Plans what files cover. A stretch that none does is left open, and crossed in steps that double.
+    pub fn sketch(&mut self, order: &Order, nth: usize) -> Result<(), HoldingsError> {
+        let (mut rest, mut files, mut open) = (order.span, Vec::new(), Vec::<Span>::new());
+        while let Some(step) = plan_of(order, &order.definitions[nth], rest).next() {
+            rest.start = match step? {
+                _ if order.detail == Detail::Legs && files.len() == MOST_FILES_UNLOCATED => {
+                    self.open.push((nth, order.span));
+                    return Ok(());
+                }
+                (sources, Source::File(file)) => {
+                    files.push((file, sources));
+                    sources.end
+                }
+                (sources, Source::Events(_)) => {
+                    let start = open.pop_if(|last| last.end == rest.start).map_or(rest.start, |last| last.start);
+                    let end = rest.end.min(sources.end + (rest.start - start));
+                    open.push(Span::new(start, end));
+                    end
+                }
+            };
+        }
+        files.into_iter().for_each(|(file, sources)| self.reads.entry(file).or_default().push((nth, sources)));
+        self.open.extend(open.into_iter().map(|span| (nth, span)));
+        Ok(())
+    }
+
+    /// Plans the `located` parts of what is open: the rest has no event of the definitions.
+    ///
+    /// It gives up, with `None`, once more than `most_awaited` certified pages of current funds are to be scanned.
+    pub fn finish(mut self, order: &Order, located: &[Span], most_awaited: u64) -> Result<Option<Self>, HoldingsError> {
+        let (view, mut awaited) = (&order.view, 0);
+        let located = coalesced(view, located);
+        for (nth, open) in std::mem::take(&mut self.open) {
+            let (definition, mut last_file) = (&order.definitions[nth], None);
+            let will_be_patched = order.decoder == view.decoders.active && definition.name.is_current(&view.funds);
+            let within = located[located.partition_point(|it| it.end <= open.start)..].iter();
+            let within = within.take_while(|it| it.start < open.end);
+            let within = within.map(|it| Span::new(it.start.max(open.start), it.end.min(open.end)));
+            for step in within.flat_map(|span| plan_of(order, definition, span)) {
+                match step? {
+                    (sources, Source::File(file)) => {
+                        let slots = self.reads.entry(file).or_default();
+                        match slots.last_mut().filter(|_| last_file == Some(file)) {
+                            Some((_, earlier)) => earlier.end = sources.end,
+                            None => slots.push((nth, sources)),
+                        }
+                        last_file = Some(file);
+                    }
+                    (sources, Source::Events(segment)) => {
+                        let target = Target::new(segment, sources, order.decoder, order.detail);
+                        let needers = self.scans.entry(target).or_default();
+                        needers.push(nth);
+                        let pages = if needers.len() == 1 { target.pages } else { 0 };
+                        self.pages += pages;
+                        awaited += if will_be_patched && sources.end <= view.log.watermark_end() { pages } else { 0 };
+                        last_file = None;
+                    }
+                }
+                if awaited > most_awaited {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(self))
+    }
+
+    /// The numbers of the definitions that need a scan, in order.
+    pub fn lacking(&self) -> Vec<usize> {
+        self.scans.values().flatten().copied().sorted_unstable().dedup().collect()
+    }
+
+    /// The scans in chain order, with each definition numbered by its place in `lacking`.
+    pub fn take_scans(&mut self, lacking: &[usize]) -> Vec<Job> {
+        let place = |nth: usize| lacking.partition_point(|&other| other < nth);
+        let jobs = self.scans.drain().map(|(target, needers)| (target, needers.into_iter().map(place).collect()));
+        jobs.sorted_unstable_by_key(|(target, _)| target.span).collect()
+    }
+}
+
+pub fn plan_of<'a>(
+    order: &'a Order,
+    definition: &'a Definition,
+    span: Span,
+) -> impl Iterator<Item = Result<(Span, Source<'a>), HoldingsError>> {
+    plan(&order.view, definition, order.decoder, span, order.detail)
+}
+
+/// Joins the spans of each segment that has many.
+fn coalesced(view: &State, mut rest: &[Span]) -> Vec<Span> {
+    let mut spans = Vec::with_capacity(rest.len());
+    while let Some(first) = rest.first() {
+        let end = view.log.segment_at(first.start).map_or(first.end, |segment| segment.span().end);
+        let within = rest.split_off(..rest.iter().take_while(|it| it.start < end).count().max(1)).unwrap_or_default();
+        match within {
+            [.., last] if within.len() > MOST_SPANS_IN_A_SEGMENT => spans.push(Span::new(first.start, last.end)),
+            _ => spans.extend(within),
+        }
+    }
+    spans
+}

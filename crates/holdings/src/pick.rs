@@ -1,0 +1,105 @@
+//! Fetches the transfers whose blocks and amounts the index gave, on the nodes that hold their segments.
+
+use crate::HoldingsError;
+use corvid::{Address, B256, Height, Position, U256, token::Form};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use holdings_index::holders::{self, Errand, Found};
+use holdings_index::scan::{CATCH_UP, listed, usual_holder};
+use itertools::Itertools;
+use ledger::{File, FileId, Revision, State};
+use segment::{Reader, WholeTransfer};
+use serde::{Deserialize, Serialize};
+use store::{Patience, Remote, Store};
+
+/// Segments that are read at once for one caller. Most have a single row.
+const SEGMENTS_AT_ONCE: usize = 16;
+
+/// A segment's events, and the block and amount of each transfer wanted there. It has at least one.
+type Item = (FileId, Vec<(Height, U256)>);
+
+/// A [`WholeTransfer`], as it is sent.
+type Row = (Position, B256, [Address; 3], u8, U256);
+
+#[derive(Serialize, Deserialize)]
+pub struct Pick {
+    items: Vec<Item>,
+    /// Of the caller's view.
+    revision: Revision,
+}
+
+impl net::Call for Pick {
+    const NAME: &'static str = "holdings.pick";
+    type Reply = Found<Row>;
+}
+
+impl Pick {
+    pub async fn serve(self, remote: &Remote, store: &dyn Store) -> Found<Row> {
+        let has_all = |view: &State| self.items.iter().all(|(events, it)| listed(view, it[0].0, *events).is_ok());
+        let view = remote.view_with(CATCH_UP, |view| view.revision >= self.revision || has_all(view)).await?;
+        Picking { store, view: &view }.here(self.items).await
+    }
+}
+
+pub struct Picking<'a> {
+    pub store: &'a dyn Store,
+    pub view: &'a State,
+}
+
+impl Picking<'_> {
+    /// Every transfer whose block and amount are among `wanted`. Both are in chain order.
+    pub async fn run(&self, remote: &Remote, wanted: Vec<(Height, U256)>) -> Found<WholeTransfer> {
+        let (mut items, mut rest) = (Vec::new(), &wanted[..]);
+        while let Some(&(block, _)) = rest.first() {
+            let absent = || HoldingsError::Unavailable(format!("block {block} is not stored"));
+            let segment = self.view.log.segment_at(block).ok_or_else(absent)?;
+            let (within, beyond) = rest.split_at(rest.partition_point(|it| it.0 < segment.span().end));
+            items.push((segment.events, within.to_vec()));
+            rest = beyond;
+        }
+        let rows = holders::run(remote, self.view, self, items).try_concat().await?;
+        let transfer = |(position, tx_hash, [token, sender, recipient], form, amount): Row| WholeTransfer {
+            position,
+            tx_hash,
+            token,
+            form: Form::ALL[usize::from(form)],
+            sender,
+            recipient,
+            amount,
+        };
+        Ok(rows.into_iter().sorted_unstable_by_key(|row| row.0).map(transfer).collect())
+    }
+
+    async fn read(&self, (events, wanted): Item) -> Found<Row> {
+        let reader = Reader::new(self.store, self.view, listed(self.view, wanted[0].0, events)?);
+        let row = |it: WholeTransfer| {
+            (it.position, it.tx_hash, [it.token, it.sender, it.recipient], it.form as u8, it.amount)
+        };
+        Ok(reader.transfers_of(wanted.into_iter().collect()).await?.into_iter().map(row).collect())
+    }
+}
+
+impl Errand for Picking<'_> {
+    type Item = Item;
+    type Result = Row;
+    type Call = Pick;
+
+    fn file<'a>(&'a self, (events, _): &'a Item) -> Option<(&'a File, usize)> {
+        usual_holder(self.view, *events)
+    }
+
+    fn pages(&self, _: &Item) -> u64 {
+        1
+    }
+
+    fn patience(&self) -> Patience {
+        Patience::LookUp
+    }
+
+    fn call(&self, items: Vec<Item>) -> Pick {
+        Pick { items, revision: self.view.revision }
+    }
+
+    fn here(&self, items: Vec<Item>) -> BoxFuture<'_, Found<Row>> {
+        stream::iter(items).map(|item| self.read(item)).buffer_unordered(SEGMENTS_AT_ONCE).try_concat().boxed()
+    }
+}
