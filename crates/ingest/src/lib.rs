@@ -22,6 +22,7 @@ pub use upkeep::audit::{AuditFinding, AuditReport, audit};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use ledger::{DecoderVersion, Decoders, Grant, Incarnation, Ledger, LedgerError, NodeName, Refusal, State, Task, View};
+use locator::Locator;
 use segment::{AbiError, Decode, Decoder};
 use source::Source;
 use std::io;
@@ -83,6 +84,8 @@ pub struct Parts {
     pub cpu: Arc<dyn Cpu>,
     pub decoders: DecoderFactory,
     pub sizes: Sizes,
+    /// It is given the keys of what is sealed, and audited with it.
+    pub locator: Option<Arc<Locator>>,
     /// As in [`Config`].
     pub workers: usize,
     /// As in [`Config`].
@@ -100,6 +103,7 @@ impl Parts {
             cpu: Arc::new(Threads::new(config.workers)?),
             decoders: Arc::new(|decoders, version| Ok(Decoder::of(decoders, version)?)),
             sizes: Sizes::default(),
+            locator: None,
             workers: config.workers,
             watch_checkpoints: config.watch_checkpoints,
         })
@@ -114,6 +118,7 @@ pub struct Ingest {
     cpu: Arc<dyn Cpu>,
     decoders: DecoderFactory,
     sizes: Sizes,
+    locator: Option<Arc<Locator>>,
     workers: usize,
     watch_checkpoints: bool,
     /// What this node's backfill has seen contracts emit.
@@ -121,8 +126,13 @@ pub struct Ingest {
 }
 
 /// Starts this node's share of ingest on the current runtime. Dropping the result stops nothing.
-pub fn start(config: Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> io::Result<Arc<Ingest>> {
-    let ingest = Ingest::new(Parts::new(config, ledger, store)?);
+pub fn start(
+    config: Config,
+    ledger: Arc<dyn Ledger>,
+    store: Arc<dyn Store>,
+    locator: Arc<Locator>,
+) -> io::Result<Arc<Ingest>> {
+    let ingest = Ingest::new(Parts { locator: Some(locator), ..Parts::new(config, ledger, store)? });
     let (mut tasks, ledger) = (JoinSet::from_iter(ingest.tasks()), ingest.ledger.clone());
     tokio::spawn(async move {
         while let Some(ended) = tasks.join_next().await {
@@ -135,7 +145,7 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> 
 
 impl Ingest {
     pub fn new(parts: Parts) -> Arc<Self> {
-        let Parts { ledger, store, endpoints, cpu, decoders, sizes, workers, watch_checkpoints } = parts;
+        let Parts { ledger, store, endpoints, cpu, decoders, sizes, locator, workers, watch_checkpoints } = parts;
         let source = Source::new(endpoints, ledger.clone());
         Arc::new(Self {
             ledger,
@@ -144,6 +154,7 @@ impl Ingest {
             cpu,
             decoders,
             sizes,
+            locator,
             workers,
             watch_checkpoints,
             emitters: Default::default(),

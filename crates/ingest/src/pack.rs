@@ -126,7 +126,13 @@ impl Ingest {
                 result => break result?,
             }
         };
+        self.offer_keys(&sealed);
         Ok(Packed::new(&view, sealed, None))
+    }
+
+    /// Pure CPU.
+    pub(crate) fn offer_keys(&self, sealed: &Sealed) {
+        self.locator.iter().for_each(|locator| locator.offer(&sealed.summary, &sealed.keys));
     }
 
     /// Packs each run as one segment. If that fails, it packs every `unit` blocks apart, and reports those that fail.

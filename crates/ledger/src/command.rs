@@ -1,6 +1,7 @@
 //! Everything that can be asked of the ledger, and everything that it can answer.
 
 use crate::index::IndexWork;
+use crate::locator::{LocatorChange, LocatorWork};
 use crate::{
     Abi, Access, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileId, Funds, FundsVersion, Gap, Health,
     Incarnation, Lease, NodeInfo, NodeName, Ownership, Replica, Revision, Segment, Task, Token, Tokens, TokensVersion,
@@ -80,6 +81,9 @@ pub enum Command {
     PutUser(User),
     RemoveUser(String),
     RotateSigningKey(B256),
+
+    /// A discard starts the next [`crate::IndexEdition`], since sums may have been made by way of the run.
+    Locator(LocatorChange),
 
     /// Divides pending ranges at those of these heights that are checkpoint borders inside one.
     Split(Vec<Height>),
@@ -165,6 +169,7 @@ pub enum Work {
         dropped: Vec<(FileId, NodeName)>,
     },
     QueryLog(Box<crate::query_log::Change>),
+    Locate(LocatorWork),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ impl Work {
             }
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Index(work) => work.files(),
+            Work::Locate(work) => work.files(),
             Work::Copy { .. } => Vec::new(),
             Work::QueryLog(change) => change.piece.iter().map(|(id, _)| *id).collect(),
         }
@@ -49,6 +50,7 @@ impl State {
                 self.commit_decodings(version, span, decodings)?
             }
             (Task::Index(task), Work::Index(work)) => self.index.commit(&task, work, &mut self.log)?,
+            (Task::Locate(task), Work::Locate(work)) => self.locator.commit(task, work, &self.log)?,
             (Task::Copy, Work::Copy { added, dropped }) => {
                 self.commit_copies(&lease, added, dropped)?;
                 Vec::new()

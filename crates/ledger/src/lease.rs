@@ -1,6 +1,6 @@
 //! Who may write what. Every grant has a new epoch, and only a live epoch can commit.
 
-use crate::{CopyName, DecoderVersion, Epoch, NodeName, Refusal, index::IndexTask};
+use crate::{CopyName, DecoderVersion, Epoch, NodeName, Refusal, index::IndexTask, locator::LocatorTask};
 use corvid::Span;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,7 @@ pub enum Task {
     Copy,
     /// Add to the query log. Any number of nodes may at once.
     Archive,
+    Locate(LocatorTask),
 }
 
 impl Task {
@@ -28,6 +29,7 @@ impl Task {
             (Task::Tip, Task::Tip) => true,
             (Task::Rewrite(a) | Task::Decode(_, a), Task::Rewrite(b) | Task::Decode(_, b)) => a.overlaps(*b),
             (Task::Index(a), Task::Index(b)) => a.excludes(b),
+            (Task::Locate(a @ LocatorTask::Shard(..)), Task::Locate(b)) => a == b,
             _ => false,
         }
     }

@@ -18,6 +18,7 @@ pub mod index;
 mod inventory;
 mod lease;
 mod local;
+pub mod locator;
 mod log;
 mod loss;
 pub mod merkle;

@@ -2,6 +2,7 @@
 
 use crate::command::{GenesisPart, require};
 use crate::index::Index;
+use crate::locator::{LocatorChange, Runs};
 use crate::query_log::QueryLog;
 use crate::segment::files_of;
 use crate::{
@@ -36,6 +37,7 @@ pub struct State {
     pub files: Files,
     pub nodes: Nodes,
     pub index: Index,
+    pub locator: Runs,
     pub funds: Funds,
     pub tokens: Tokens,
     pub decoders: Decoders,
@@ -148,6 +150,13 @@ impl State {
                 require!(!span.is_empty(), "{span} has no blocks");
                 self.discard_index(span, |own| Some(own) == file);
             }
+            Command::Locator(change) => {
+                if matches!(change, LocatorChange::Discard(_)) {
+                    self.index_edition = self.index_edition.next();
+                }
+                let dropped = self.locator.change(change, self.revision)?;
+                self.files.unlist(dropped, self.revision);
+            }
             Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),
             Command::ImportTokens(tokens) => return Ok(Outcome::Tokens(self.tokens.import(tokens))),
             Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
@@ -237,6 +246,7 @@ impl State {
             Task::Range(span) => self.log.pending.remove(&span.start).is_some_and(|pending| pending.span == *span),
             Task::Tip => self.log.settled_tip().is_some_and(|newest| !self.leaves_tip_behind(newest)),
             Task::Rewrite(span) | Task::Decode(_, span) => self.log.is_settled_run(*span),
+            Task::Locate(task) => self.locator.needs(*task),
             Task::Index(_) | Task::Copy | Task::Archive => true,
         };
         if is_needed { self.leases.grant(node, task) } else { Err(Refusal::Taken) }

@@ -126,9 +126,12 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
     let store_config = store::Config { dir: config.store_dir(), keeps_files: roles.store };
     let store = store::start(store_config, ledger.clone(), peers.clone(), routes)?;
 
+    let locator_config = locator::Config { builds: workers > 0, threads: 1 + workers / 8, ..Default::default() };
+    let locator = locator::Locator::start(locator_config, ledger.clone(), store.clone(), peers.clone(), routes);
+
     let sources = config.source_urls()?;
     let ingest_config = ingest::Config { sources, workers, watch_checkpoints: roles.ledger, ..Default::default() };
-    ingest::start(ingest_config, ledger.clone(), store.clone())?.serve_audits(routes);
+    ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone())?.serve_audits(routes);
 
     let holdings_config = holdings::Config { folds: roles.worker, ..Default::default() };
     let holdings = Holdings::start(holdings_config, ledger.clone(), store.clone(), peers.clone(), routes);
@@ -139,6 +142,7 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
         engine_config.threads = 1;
     }
     engine_config.holdings = Some(Arc::new(SqlHoldings(holdings.clone())));
+    engine_config.locator = Some(locator);
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
 
     let query_log = QueryLog::open(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;

@@ -54,6 +54,8 @@ pub struct Config {
     pub json_bytes: usize,
     /// Without it there is no `holdings('fund')`.
     pub holdings: Option<Arc<dyn HoldingsSource>>,
+    /// Without it a filter on addresses or hashes reads every page.
+    pub locator: Option<Arc<locator::Locator>>,
 }
 
 impl Config {
@@ -72,6 +74,7 @@ impl Config {
             quick_time: Duration::from_secs(1),
             json_bytes: 256 << 20,
             holdings: None,
+            locator: None,
         }
     }
 }
@@ -137,7 +140,7 @@ impl Engine {
 
     /// Confirms the ledger's state with a quorum, and fixes the bound that `ask` names in it.
     pub async fn pin(&self, ask: Ask) -> Result<Snapshot, QueryError> {
-        Snapshot::new(self.ledger.confirmed_view().await?, self.store.clone(), ask).await
+        Snapshot::new(self.ledger.confirmed_view().await?, self.store.clone(), self.config.locator.clone(), ask).await
     }
 
     pub fn session(self: &Arc<Self>, snapshot: Snapshot, user: &User) -> Session {
@@ -155,7 +158,8 @@ impl Engine {
         user: &User,
         extra: Vec<Extra>,
     ) -> Result<Answer, QueryError> {
-        let session = self.session(Snapshot::new(view, self.store.clone(), ask).await?, user);
+        let session =
+            self.session(Snapshot::new(view, self.store.clone(), self.config.locator.clone(), ask).await?, user);
         extra.into_iter().try_for_each(|table| session.add_table(table))?;
         session.run(text, Vec::new()).await
     }

@@ -3,6 +3,7 @@
 use crate::plan::limits::Horizon;
 use crate::{Ask, Bound, QueryError, Stamp, bound::time_of};
 use ledger::View;
+use locator::Locator;
 use segment::Decoder;
 use std::sync::Arc;
 use store::Store;
@@ -14,6 +15,7 @@ pub struct Snapshot {
     pub(crate) ask: Ask,
     pub(crate) view: View,
     pub(crate) store: Arc<dyn Store>,
+    pub(crate) locator: Option<Arc<Locator>>,
     pub(crate) decoder: Arc<Decoder>,
     /// Limits past this are refused. A provisional query has none.
     pub(crate) horizon: Option<Horizon>,
@@ -21,7 +23,12 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    pub(crate) async fn new(view: View, store: Arc<dyn Store>, ask: Ask) -> Result<Self, QueryError> {
+    pub(crate) async fn new(
+        view: View,
+        store: Arc<dyn Store>,
+        locator: Option<Arc<Locator>>,
+        ask: Ask,
+    ) -> Result<Self, QueryError> {
         let versions @ (.., decoder_version) = ask.versions(&view)?;
         let decoder = Decoder::of(&view.decoders, decoder_version)?;
         let bound = Bound::resolve(view.clone(), &*store, ask).await;
@@ -36,7 +43,7 @@ impl Snapshot {
             let block = view.log.certified_end() - 1;
             horizon = Some(Horizon { block, time: time_of(&view, &*store, block).await? });
         }
-        Ok(Self { stamp, ask, view, store, decoder, horizon, bound })
+        Ok(Self { stamp, ask, view, store, locator, decoder, horizon, bound })
     }
 
     /// Fails while no block can be answered for.

@@ -155,6 +155,7 @@ impl Intake {
     fn seal(mut self) -> Option<SealedBatch> {
         self.encode()?;
         let sealed = self.sealer?.finish(&self.signers).ok()?;
+        self.ingest.offer_keys(&sealed);
         let packed = vec![Packed::new(&self.ingest.ledger.view(), sealed, Some(&self.ingest.emitters))];
         Some(SealedBatch { through: self.next, packed, signers: self.signers, gaps: Vec::new() })
     }

@@ -8,9 +8,11 @@ use crate::{Class, Ingest, turns};
 use corvid::Span;
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryFutureExt, stream};
+use ledger::locator::LocatorChange;
 use ledger::{Command, Ledger, LedgerError, Loss, NodeName, Segment, State, View};
+use locator::AuditError;
 use net::{Call, Peers, Routes};
-use segment::Decoder;
+use segment::{Decoder, Verified};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -154,10 +156,17 @@ impl Ingest {
     async fn audit_segment(self: &Arc<Self>, view: View, segment: Arc<Segment>) -> AuditReport {
         let (span, events) = (segment.span(), segment.summary.stored_events);
         let file = segment.index.as_ref().map(|index| index.file);
+        let runs = view.locator.by_id.values().filter(|run| !run.cover_in(span).is_empty());
+        let ends = runs.flat_map(|run| run.cover.first().into_iter().chain(run.cover.last()));
+        let reach = ends.fold(span, |all, it| Span::new(all.start.min(it.start), all.end.max(it.end)));
         let Err(error) = self.check(view, segment).await else {
             return AuditReport { segments: 1, events, findings: Vec::new() };
         };
         let restore = || self.perform(Chore::Restore(span));
+        let discard_runs = async || {
+            self.ledger.submit(Command::Locator(LocatorChange::Discard(span))).await.map_err(Unpublished::from)?;
+            Ok(())
+        };
         let discard = async || {
             self.ledger.submit(Command::DiscardIndex { span, file }).await.map_err(Unpublished::from)?;
             Ok(())
@@ -166,11 +175,18 @@ impl Ingest {
             // Once the file is replaced, nothing shows that its folds are wrong. So they go first.
             Undone::Misindexed(_) => discard().and_then(|()| restore()).await,
             // Until the segment is sound, the index must not be made again from it.
-            Undone::Unsound(_) => restore().and_then(|()| discard()).await,
+            Undone::Unsound(_) => restore().and_then(|()| discard_runs()).and_then(|()| discard()).await,
+            Undone::Mislocated(AuditError::Missed(_)) => discard_runs().and_then(|()| self.discard_sums(reach)).await,
             _ => return AuditReport::of_failure(span, format!("not checked: {error}"), false),
         };
         tracing::error!(%span, %error, ?rewriting, "a segment failed its audit");
         AuditReport::of_failure(span, error.to_string(), rewriting.is_ok())
+    }
+
+    /// The holdings index reads only the located pages for a new fund, so a wrong run may have made it wrong.
+    async fn discard_sums(&self, span: Span) -> Result<(), Undone> {
+        self.ledger.submit(Command::DiscardIndex { span, file: None }).await.map_err(Unpublished::from)?;
+        Ok(())
     }
 
     async fn check(&self, view: View, segment: Arc<Segment>) -> Result<(), Undone> {
@@ -190,11 +206,14 @@ impl Ingest {
             .and_then(|index| view.files.get(index.file))
             .filter(|it| it.loss(&view.nodes) != Some(Loss::Destroyed));
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
+        let seen = view.clone();
         let checking = move || {
-            let transfers = segment::verify(&segment, &records, &events, &outcomes)?.transfers;
-            Ok(index
-                .map_or(Ok(()), |index| holdings_index::audit_segment(&view, &segment, &index, decoder, &transfers))?)
+            let Verified { transfers, keys } = segment::verify(&segment, &records, &events, &outcomes)?;
+            index
+                .map_or(Ok(()), |index| holdings_index::audit_segment(&seen, &segment, &index, decoder, &transfers))?;
+            Ok::<_, Undone>(keys)
         };
-        self.cpu.computed(Class::Upkeep, checking).await
+        let keys = self.cpu.computed(Class::Upkeep, checking).await?;
+        Ok(OptionFuture::from(self.locator.as_ref().map(|it| it.audit(&view, keys))).await.unwrap_or(Ok(()))?)
     }
 }

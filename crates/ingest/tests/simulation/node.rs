@@ -51,6 +51,7 @@ impl Node {
             tasks: Mutex::default(),
         });
         let ingest = Ingest::new(Parts {
+            locator: None,
             ledger: node.clone(),
             store: node.clone(),
             endpoints: replicas.iter().map(|replica| Arc::new(replica.clone()) as _).collect(),

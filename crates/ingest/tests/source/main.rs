@@ -3,6 +3,7 @@
 mod decoders;
 mod endpoints;
 mod events;
+mod locator;
 mod rig;
 mod tip;
 mod upkeep;

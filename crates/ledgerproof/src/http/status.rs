@@ -166,7 +166,7 @@ impl Status {
             return Err(ApiError::unavailable(conflict));
         }
         let Caller { view, .. } = Caller::identify(view, headers)?;
-        let index_backlog = node.holdings.backlog().await;
+        let index_backlog = node.holdings.backlog().await + locator::backlog(&view);
         let Survey { nodes, under_replicated, losses } = tokio::task::block_in_place(|| survey(node, &view));
         let (log, decoders) = (&view.log, &view.decoders);
         let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
@@ -297,6 +297,7 @@ impl LeaseStatus {
             Task::Rewrite(span) => ("rewrite", Some(span)),
             Task::Decode(_, span) => ("decode", Some(span)),
             Task::Index(_) => ("index", None),
+            Task::Locate(_) => ("locate", None),
             Task::Copy => ("copy", None),
             Task::Archive => ("archive", None),
         };

@@ -1,7 +1,7 @@
 //! A table whose rows come from segments, cut off at the bound.
 
 use super::scan::{Piece, Reading, ScanExec, Source, sql_schema};
-use super::selection::{self, Spans, overlap};
+use super::selection;
 use crate::{QueryError, Snapshot, bound::blocks_through};
 use async_trait::async_trait;
 use corvid::{Height, Span};
@@ -10,7 +10,8 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use segment::Table;
+use locator::{Spans, overlap};
+use segment::{AnyOf, Table};
 use std::{fmt, sync::Arc};
 
 pub(crate) struct ChainTable {
@@ -61,6 +62,19 @@ impl ChainTable {
         blocks_through(&self.snapshot.view, &*self.snapshot.store, end, last_milli).await
     }
 
+    /// The blocks of `spans` that may have a row which passes all of `filters`.
+    async fn located(&self, mut spans: Spans, filters: &[AnyOf]) -> Spans {
+        let Some(locator) = &self.snapshot.locator else { return spans };
+        let mut lists: Vec<_> = filters.iter().filter_map(|filter| filter.keys(&self.table)).collect();
+        lists.sort_by_key(Vec::len);
+        for keys in lists {
+            let Some((first, last)) = spans.0.first().zip(spans.0.last()) else { break };
+            let located = locator.locate(&self.snapshot.view, &keys, Span::new(first.start, last.end)).await;
+            spans = spans.intersect(&Spans(located.spans));
+        }
+        spans
+    }
+
     fn pieces(&self, spans: Spans) -> Result<Vec<Piece>, QueryError> {
         let mut pieces = Vec::new();
         for span in spans.0 {
@@ -107,16 +121,18 @@ impl TableProvider for ChainTable {
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let any_of = filters.iter().filter_map(|filter| selection::values(filter, &self.table));
+        let any_of: Vec<AnyOf> = any_of.map(|passing| passing.values).collect();
+        let spans = self.located(self.spans(filters).await?, &any_of).await;
         let reading = Reading {
             decoder: self.snapshot.decoder.version(),
             table: self.table.name.clone(),
             columns: projection.cloned().unwrap_or_else(|| (0..self.schema.fields().len()).collect()),
-            any_of: any_of.map(|passing| (passing.values.columns, passing.values.values)).collect(),
+            any_of: any_of.into_iter().map(|filter| (filter.columns, filter.values)).collect(),
             order: None,
             wanted: limit,
         };
         let source = Source { store: self.snapshot.store.clone(), view: self.snapshot.view.clone() };
-        let pieces = self.pieces(self.spans(filters).await?)?;
+        let pieces = self.pieces(spans)?;
         let scan = ScanExec::new(source, reading, pieces.into(), session.config().target_partitions())?;
         Ok(Arc::new(scan.counted().await?))
     }

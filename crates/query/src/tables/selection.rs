@@ -7,43 +7,11 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{Expr, Operator};
 use jiff::{Timestamp, tz::Offset};
+use locator::Spans;
 use segment::{AnyOf, Kind, Table};
 use std::collections::{BTreeMap, BTreeSet};
 
 const DAY_MILLIS: i128 = 86_400_000;
-
-/// Sorted spans that do not touch: of blocks, or of milliseconds.
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Spans(pub Vec<Span>);
-
-impl Spans {
-    pub fn all() -> Self {
-        Self(vec![Span::new(0, Height::MAX)])
-    }
-
-    pub fn union(mut spans: Vec<Span>) -> Self {
-        spans.retain(|span| !span.is_empty());
-        spans.sort_unstable();
-        spans.dedup_by(|next, kept| {
-            let touches = next.start <= kept.end;
-            kept.end = if touches { kept.end.max(next.end) } else { kept.end };
-            touches
-        });
-        Self(spans)
-    }
-
-    pub fn intersect(&self, other: &Self) -> Self {
-        let within = |a: &Span| {
-            let (a, first) = (*a, other.0.partition_point(|b| b.end <= a.start));
-            other.0[first..].iter().take_while(move |b| b.start < a.end).map(move |&b| overlap(a, b))
-        };
-        Self::union(self.0.iter().flat_map(within).collect())
-    }
-}
-
-pub(crate) fn overlap(a: Span, b: Span) -> Span {
-    Span::new(a.start.max(b.start), a.end.min(b.end))
-}
 
 /// The values of a column that can pass a filter.
 pub(crate) struct Passing<T> {

@@ -1,0 +1,173 @@
+//! The locator, held against a scan of the simulated chain.
+
+use crate::rig::{HISTORY, Rig, node};
+use corvid::{Height, Span};
+use ingest::Parts;
+use ledger::{Ledger, LocalLedger, State, View};
+use locator::{Config, Locator, Spans};
+use segment::Key;
+use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use store::Store;
+
+const NEVER: Duration = Duration::from_secs(3600);
+
+/// Small runs, which are merged at once into several shards.
+fn eager() -> Config {
+    Config { builds: true, run_entries: 6000, quiet: Duration::ZERO, ..Config::default() }
+}
+
+fn start(config: Config, ledger: Arc<LocalLedger>, store: Arc<dyn Store>) -> Arc<Locator> {
+    let peers = net::Peers::new(&net::testing::credentials()).unwrap();
+    Locator::start(config, ledger, store, peers, &mut net::Routes::default())
+}
+
+/// Runs ingest with a locator.
+fn run(rig: &Rig, config: Config) -> Arc<Locator> {
+    let locator = start(config, rig.ledger.clone(), rig.store.clone());
+    Rig::run(Parts { locator: Some(locator.clone()), ..rig.parts(rig.ledger.clone()) });
+    locator
+}
+
+/// The blocks of each transaction, emitter and party to a transfer.
+fn scan(rig: &Rig, span: Span) -> BTreeMap<Key, BTreeSet<Height>> {
+    let mut found = BTreeMap::<_, BTreeSet<_>>::new();
+    for block in rig.sim.blocks(span) {
+        for event in block.events().map(Result::unwrap) {
+            let parties = event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]);
+            let own = [Key::Transaction(event.tx_hash.into()), Key::Contract(event.contract.into())];
+            for key in parties.map(|party| Key::Address(party.into())).chain(own) {
+                found.entry(key).or_default().insert(block.header.height);
+            }
+        }
+    }
+    found
+}
+
+/// Looks up one key in `step`, and gives the share of the blocks that a look-up names.
+async fn misses_nothing(rig: &Rig, locator: &Arc<Locator>, view: &View, step: usize) -> f64 {
+    let span = Span::new(0, view.log.watermark_end());
+    let (mut named, mut asked) = (0, 0);
+    for (key, blocks) in scan(rig, span).into_iter().step_by(step) {
+        let spans = Spans(locator.locate(view, &[key], span).await.spans);
+        assert!(blocks.iter().all(|&block| spans.within(Span::single(block)).count() == 1), "{key:?}: {spans:?}");
+        (named, asked) = (named + spans.0.iter().map(|it| it.len()).sum::<u64>(), asked + span.len());
+    }
+    named as f64 / asked as f64
+}
+
+fn covers(view: &State, end: Height) -> bool {
+    view.log.watermark_end() >= end && view.locator.uncovered(Span::new(0, end)).next().is_none()
+}
+
+/// Sixteen segments.
+async fn history() -> Rig {
+    let mut rig = Rig::new(1, "block_time_ms = 3_600_000\nhistory_blocks = 1024").await;
+    (rig.sizes.range_events, rig.sizes.least_range_events) = (500, 500);
+    rig
+}
+
+#[tokio::test]
+async fn sealed_keys_become_runs_with_no_read_and_merging_keeps_every_one() {
+    let rig = history().await;
+    // This store has none of the events.
+    let apart = store::MemoryStore::new(rig.ledger.clone());
+    let locator = start(eager(), rig.ledger.clone(), apart);
+    Rig::run(Parts { locator: Some(locator.clone()), ..rig.parts(rig.ledger.clone()) });
+    let is_merged = |view: &State| view.locator.by_id.values().any(|run| run.shards.len() > 1);
+    let view = rig.until("merged", |view| covers(view, 1024) && is_merged(view)).await;
+    assert_eq!(locator::backlog(&view), 0);
+    assert!(misses_nothing(&rig, &locator, &view, 1).await < 0.2);
+
+    let (all, span) = (scan(&rig, Span::new(0, 1024)), Span::new(100, 900));
+    let absent = locator.locate(&view, &[Key::Transaction([7; 32].into())], span).await;
+    assert_eq!((absent.spans, absent.scanned_blocks), (Vec::new(), 0));
+    let everything = locator.locate(&view, &all.into_keys().collect::<Vec<_>>(), span).await;
+    assert_eq!((everything.spans, everything.scanned_blocks), (vec![span], span.len()));
+}
+
+#[tokio::test]
+async fn what_nobody_indexed_is_scanned_until_it_is_built_from_the_stored_events() {
+    let rig = history().await;
+    let reader = run(&rig, Config::default());
+    let view = rig.certifies(1024).await;
+    assert_eq!((misses_nothing(&rig, &reader, &view, 50).await, locator::backlog(&view)), (1.0, 1));
+    rig.control_all("down", json!({})).await;
+    start(eager(), rig.ledger.clone(), rig.store.clone());
+    let view = rig.until("indexed history", |view| covers(view, 1024)).await;
+    assert!(misses_nothing(&rig, &reader, &view, 3).await < 0.2);
+}
+
+#[tokio::test]
+async fn a_run_that_cannot_be_read_is_scanned_and_a_lost_one_is_built_again() {
+    let rig = history().await;
+    let locator = run(&rig, Config { quiet: NEVER, ..eager() });
+    let view = rig.until("indexed history", |view| covers(view, 1024)).await;
+    let victim = *view.locator.by_id.keys().next().unwrap();
+    rig.store.lose(victim);
+    assert!(misses_nothing(&rig, &locator, &view, 20).await > 0.06);
+    rig.lose(victim);
+    let after = rig.until("rebuilt it", |view| !view.locator.by_id.contains_key(&victim) && covers(view, 1024)).await;
+    assert!(after.files.get(victim).is_none());
+    assert!(misses_nothing(&rig, &locator, &after, 3).await < 0.2);
+}
+
+#[tokio::test]
+async fn a_forking_tip_is_covered_as_it_settles_and_its_runs_stay_few() {
+    let rig = Rig::new(1, "block_time_ms = 10\nfork_rate = 0.05").await;
+    let locator = run(&rig, Config { patience: Duration::from_secs(2), ..eager() });
+    for windows in 1..=9 {
+        let view = rig.certifies(HISTORY + 64 * windows).await;
+        misses_nothing(&rig, &locator, &view, 200).await;
+    }
+    let view = rig.until("merged", |view| covers(view, HISTORY + 64 * 9) && view.locator.by_id.len() <= 4).await;
+    misses_nothing(&rig, &locator, &view, 5).await;
+}
+
+fn sealed(rig: &Rig, span: Span) -> segment::Sealed {
+    let blocks: Vec<_> = rig.sim.blocks(span).map(Box::new).collect();
+    let decoder = segment::Decoder::of(&rig.ledger.view().decoders, Default::default()).unwrap();
+    segment::seal(&blocks, &[], &[decoder]).unwrap()
+}
+
+#[tokio::test]
+async fn the_keys_of_blocks_that_were_sealed_and_not_committed_cover_nothing() {
+    let rig = history().await;
+    rig.start();
+    let span = rig.certifies(1024).await.log.segments[&0].span();
+    let (mut summary, locator) = (sealed(&rig, span).summary, start(eager(), rig.ledger.clone(), rig.store.clone()));
+    summary.last_hash = [1; 32].into();
+    locator.offer(&summary, &[segment::PageKeys { span, fingerprints: vec![1] }]);
+    let view = rig.until("indexed history", |view| covers(view, 1024)).await;
+    misses_nothing(&rig, &locator, &view, 3).await;
+}
+
+#[tokio::test]
+async fn the_audit_finds_a_run_that_lacks_one_key_and_has_it_built_again() {
+    let rig = history().await;
+    rig.start();
+    let span = rig.certifies(1024).await.log.segments[&0].span();
+    let (mut wrong, locator) = (sealed(&rig, span), start(eager(), rig.ledger.clone(), rig.store.clone()));
+    let lacking = wrong.keys[0].fingerprints[0];
+    wrong.keys.iter_mut().for_each(|page| page.fingerprints.retain(|&it| it != lacking));
+    locator.offer(&wrong.summary, &wrong.keys);
+    let is_still = |view: &State| covers(view, 1024) && view.locator.by_id.values().any(|run| run.shards.len() > 1);
+    let before = rig.until("indexed history", is_still).await;
+
+    let (listener, address) = net::testing::listener().await;
+    let ledger = rig.ledger.join(node("z-auditor", &address, true));
+    let checker = Some(start(eager(), ledger.clone(), rig.store.clone()));
+    let (mut routes, credentials) = (net::Routes::default(), net::testing::credentials());
+    ingest::Ingest::new(Parts { locator: checker, ..rig.parts(ledger) }).serve_audits(&mut routes);
+    routes.serve(listener, &credentials).unwrap();
+    let peers = net::Peers::new(&credentials).unwrap();
+    let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
+    assert!(matches!(&report.findings[..], [it] if it.blocks == span && it.rewritten), "{report:?}");
+
+    let after = rig.until("indexed history again", |view| covers(view, 1024)).await;
+    assert!(after.index_edition > before.index_edition);
+    assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
+    misses_nothing(&rig, &locator, &after, 1).await;
+}

@@ -1,0 +1,86 @@
+//! Works out from a view what the locator still owes, and which node should do each piece.
+
+use crate::{format, overlap};
+use corvid::{CHECKPOINT_INTERVAL, Span, ends_on_checkpoint};
+use ledger::locator::{LocatorChange, NUMBER_BITS, Run, RunId};
+use ledger::{Node, NodeName, Segment, State, Task};
+use std::sync::Arc;
+
+/// A merge makes a run at least this many times as large as each input. So there are fewer than this many runs of each
+/// size, and an entry is written once for each such step.
+const GROWTH: u64 = 3;
+
+/// The most runs in one merge. Each of its shards reads from all of them.
+pub const MOST_INPUTS: usize = 1024;
+
+/// What a run counts as beside its entries, so that those with none are merged too.
+const EMPTY_WEIGHT: u64 = 1024;
+
+pub fn has_fresh_ranges(view: &State) -> bool {
+    view.log.fresh_ranges().next().is_some()
+}
+
+pub fn is_backfilling(view: &State) -> bool {
+    has_fresh_ranges(view) || view.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)))
+}
+
+/// Each settled segment with blocks that no run covers, and those blocks. It costs by them, and not by history.
+pub fn unindexed(view: &State) -> impl Iterator<Item = (&Arc<Segment>, Span)> {
+    let holes = view.locator.uncovered(Span::new(0, view.log.frontier));
+    holes.flat_map(|hole| view.log.segments_in(hole).map(move |segment| (segment, overlap(hole, segment.span()))))
+}
+
+/// Whether it is one of the tip's, which compaction is about to join and to seal again.
+pub fn awaits_compaction(view: &State, segment: &Segment) -> bool {
+    let span = segment.span();
+    let start = span.start - span.start % CHECKPOINT_INTERVAL;
+    let window = view.log.segments_in(Span::new(start, start + CHECKPOINT_INTERVAL));
+    !(ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end))
+        && window.map(|it| it.summary.stored_events).sum::<u64>() <= segment::SEGMENT_EVENTS
+}
+
+/// The stretches of settled, stored blocks that have no run yet. Merges are not counted, since nothing waits for them.
+pub fn backlog(view: &State) -> u64 {
+    let is_owed = |it: &Arc<Segment>| !awaits_compaction(view, it) && view.file_loss(it.events).is_none();
+    let holes = view.locator.uncovered(Span::new(0, view.log.frontier));
+    holes.filter(|&hole| view.log.segments_in(hole).any(is_owed)).count() as u64
+}
+
+fn works(node: &Node) -> bool {
+    node.info.roles.worker && node.health.up
+}
+
+pub fn workers(view: &State) -> Vec<&NodeName> {
+    view.nodes.iter().filter(|node| works(node)).map(|node| &node.info.name).collect()
+}
+
+/// The worker that sealed a segment, and so knows whether its keys are in memory. Failing that, a holder, or any one.
+pub fn owner<'a>(view: &'a State, workers: &[&'a NodeName], segment: &Segment) -> Option<&'a NodeName> {
+    let copies = view.files.get(segment.events).into_iter().flat_map(|file| &file.copies);
+    let holder = copies.map(|copy| &copy.node).find(|name| view.nodes.get(name).is_some_and(works));
+    holder.or(workers.get((segment.events.epoch.0 as usize).checked_rem(workers.len())?).copied())
+}
+
+/// The most of the smallest runs that are worth merging, if there are at least `least`.
+pub fn next_merge(view: &State, least: usize, shard_entries: u64) -> Option<LocatorChange> {
+    let merging = view.locator.merging();
+    let is_free = |id: &RunId| !merging.contains(id);
+    let mut runs: Vec<(&RunId, &Arc<Run>)> = view.locator.by_id.iter().filter(|(id, _)| is_free(id)).collect();
+    let weight = |run: &Run| run.checksum.entries.count + EMPTY_WEIGHT;
+    runs.sort_by_key(|(_, run)| weight(run));
+    let (mut total, mut pages, mut best) = (0, 0, None);
+    for (count, (_, run)) in (1..=MOST_INPUTS).zip(&runs) {
+        (total, pages) = (total + weight(run), pages + u64::from(run.shape.pages));
+        if count >= least && GROWTH * weight(run) <= total && pages <= 1 << NUMBER_BITS {
+            best = Some((&runs[..count], pages as u32));
+        }
+    }
+    let (inputs, pages) = best?;
+    let is_readable = |run: &Run| run.shards.iter().all(|&file| view.file_loss(file).is_none());
+    let entries: u64 = inputs.iter().map(|(_, run)| run.checksum.entries.count).sum();
+    let needed = entries.div_ceil(shard_entries).next_power_of_two().ilog2() as u8;
+    let shard_bits = inputs.iter().map(|(_, run)| run.shape.shard_bits).fold(needed, u8::max);
+    let shape = format::shape_for(pages, entries, shard_bits);
+    let merge = LocatorChange::Merge { inputs: inputs.iter().map(|&(&id, _)| id).collect(), shape };
+    inputs.iter().all(|(_, run)| is_readable(run)).then_some(merge)
+}
