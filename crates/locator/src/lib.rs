@@ -12,6 +12,8 @@ mod merge;
 mod read;
 mod schedule;
 mod spans;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 pub use audit::AuditError;

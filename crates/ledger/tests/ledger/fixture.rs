@@ -3,6 +3,7 @@
 use corvid::{B256, Chain, Checkpoint, Header, Height, Span};
 use ed25519_dalek::SigningKey;
 use ledger::index::IndexWork;
+use ledger::locator::LocatorWork;
 use ledger::merkle::{self, CompactRange};
 use ledger::{
     Command, CopyName, DecoderVersion, Decoding, Epoch, File, FileId, Gap, GapKind, Genesis, NodeInfo, Outcome,
@@ -205,6 +206,8 @@ impl Fixture {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Index(IndexWork::Segment(index)) => vec![index.file],
             Work::Index(IndexWork::Base(part)) => part.file_ids().collect(),
+            Work::Locate(LocatorWork::Run(run)) => run.shards.clone(),
+            Work::Locate(LocatorWork::Shard(file, _)) => vec![*file],
             Work::Copy { .. } => Vec::new(),
             other => segments_of(&mut other.clone()).iter().flat_map(Segment::files).collect(),
         };

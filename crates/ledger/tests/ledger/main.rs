@@ -7,6 +7,7 @@ mod files;
 mod fixture;
 mod index;
 mod leases;
+mod locator;
 mod merkle;
 mod overseer;
 mod random;
