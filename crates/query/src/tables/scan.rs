@@ -1,7 +1,7 @@
 //! Reads pieces of segments as one table. Piece `n` goes to partition `n` modulo their number.
 
 use crate::exact::{NUMERIC, convert::from_words, convert::strict_cast, time::instant_type};
-use crate::{QueryError, error::invalid};
+use crate::{QueryError, error::invalid, threads::run_on};
 use corvid::{B256, Millis, Span};
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use datafusion::arrow::compute::{SortOptions, take_record_batch};
@@ -15,13 +15,13 @@ use datafusion::physical_plan::limit::LimitStream;
 use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use ledger::{DecoderVersion, Segment, View};
 use segment::{AnyOf, Decoder, Kind, Reader, Table};
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
 use store::Store;
-use tokio::sync::OnceCell;
+use tokio::{runtime::Handle, sync::OnceCell};
 
 /// The last column of every table that has no time of its own. It is read from the records.
 pub(crate) const BLOCK_TIME: &str = "block_time";
@@ -29,6 +29,13 @@ pub(crate) const BLOCK_TIME: &str = "block_time";
 const PIECE_COST: u64 = 2000;
 /// A guess, for ordering joins, at how many rows there are for each that passes a filter on addresses.
 const ROWS_PER_MATCH: u64 = 1000;
+
+/// A piece of no more events is a page or a few, as the locator names them. Waiting for it takes longer than reading it.
+const SHORT_EVENTS: u64 = 16_384;
+/// The short pieces of a search that are read at once.
+const SHORT_AT_ONCE: usize = 16;
+/// How many times cheaper it is to rule a row out by its address than to build it.
+const SEARCH_SAVING: u64 = 8;
 
 /// A table's columns as SQL sees them.
 pub(crate) fn sql_schema(table: &Table) -> SchemaRef {
@@ -69,6 +76,10 @@ impl Piece {
     /// About how much it takes to read, in rows.
     pub fn work(&self) -> u64 {
         PIECE_COST + self.estimated_events()
+    }
+
+    fn is_short(&self) -> bool {
+        self.estimated_events() <= SHORT_EVENTS
     }
 
     fn estimated_events(&self) -> u64 {
@@ -174,8 +185,15 @@ impl ScanExec {
 
     /// About how much it takes to run, in rows read.
     fn work(&self) -> u64 {
-        let all = self.rows_read() + PIECE_COST * self.pieces.len() as u64;
-        self.reading.wanted.filter(|_| self.reading.any_of.is_empty()).map_or(all, |wanted| all.min(wanted as u64))
+        if self.reading.any_of.is_empty() {
+            let all = self.rows_read() + PIECE_COST * self.pieces.len() as u64;
+            return self.reading.wanted.map_or(all, |wanted| all.min(wanted as u64));
+        }
+        let (short, long): (Vec<&Piece>, _) = self.pieces.iter().partition(|piece| piece.is_short());
+        // Most located pages have a row that passes.
+        let short = short.into_iter().take(self.reading.wanted.unwrap_or(usize::MAX));
+        let searched = short.map(|piece| PIECE_COST + piece.estimated_events() / SEARCH_SAVING);
+        searched.chain(long.into_iter().map(Piece::work)).sum()
     }
 
     /// The pieces of one partition, in the order in which they are read.
@@ -183,15 +201,29 @@ impl ScanExec {
         let mine = self.pieces.iter().skip(partition).step_by(self.properties.partitioning.partition_count()).cloned();
         let is_reversed = self.reading.order == Some(Order::Reversed);
         let mut mine: Vec<Piece> = if is_reversed { mine.rev().collect() } else { mine.collect() };
-        if let Some(first) = mine.first().filter(|_| is_reversed && self.reading.wanted.is_some()).cloned() {
+        let is_split = |first: &&Piece| is_reversed && self.reading.wanted.is_some() && !self.is_read_ahead(first);
+        if let Some(first) = mine.first().filter(is_split).cloned() {
             mine.splice(..1, first.short_end_first());
         }
         mine
     }
 
+    fn is_read_ahead(&self, piece: &Piece) -> bool {
+        !self.reading.any_of.is_empty() && piece.is_short()
+    }
+
     fn read_all(&self, pieces: Vec<Piece>) -> BoxStream<'static, Result<RecordBatch, QueryError>> {
         let scan = Arc::new(self.clone());
-        stream::iter(pieces).then(move |piece| scan.clone().read(piece)).try_flatten().boxed()
+        let start = move |piece: Piece| {
+            let is_read_ahead = scan.is_read_ahead(&piece);
+            let batches = stream::once(scan.clone().read(piece)).try_flatten().boxed();
+            if !is_read_ahead {
+                return std::future::ready(Ok(batches)).boxed();
+            }
+            let whole = run_on(&Handle::current(), batches.try_collect::<Vec<_>>());
+            whole.map(|whole| Ok::<_, QueryError>(stream::iter(whole?).map(Ok).boxed())).boxed()
+        };
+        stream::iter(pieces).map(start).buffered(SHORT_AT_ONCE).try_flatten().boxed()
     }
 
     async fn read(

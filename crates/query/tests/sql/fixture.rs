@@ -8,9 +8,11 @@ use corvid_sim::{Profile, Simulator};
 use ledger::{
     Command, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Ownership, Role, Roles, Segment, Task, User, Work,
 };
+use locator::Locator;
 use query::{Answer, Ask, Config, Engine, QueryError};
 use segment::Decoder;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use store::{MemoryStore, Priority, Store};
 
@@ -110,6 +112,7 @@ pub struct Cluster {
     pub store: Arc<MemoryStore>,
     /// The first leads every query, and keeps no files.
     pub nodes: Vec<Node>,
+    ledgers: BTreeMap<ledger::NodeName, Arc<LocalLedger>>,
     _dir: tempfile::TempDir,
 }
 
@@ -126,6 +129,7 @@ impl Cluster {
     pub async fn empty(issued: Option<u64>, configure: impl Fn(&mut Config)) -> Self {
         let (dir, credentials) = (tempfile::tempdir().unwrap(), net::testing::credentials());
         let (mut first, mut nodes) = (None::<(Arc<LocalLedger>, Arc<MemoryStore>)>, Vec::new());
+        let mut ledgers = BTreeMap::new();
         for name in ["n1", "n2", "n3"] {
             let (listener, address) = net::testing::listener().await;
             let info = NodeInfo {
@@ -137,10 +141,13 @@ impl Cluster {
             let ledger =
                 first.as_ref().map_or_else(|| LocalLedger::new(info.clone()), |(ledger, _)| ledger.join(info.clone()));
             let files = first.get_or_insert_with(|| (ledger.clone(), MemoryStore::new(ledger.clone()))).1.clone();
+            ledgers.insert(info.name, ledger.clone());
             let disk = Arc::new(Disk { files, reads: 0.into(), stall: Default::default() });
             let mut config = Config { threads: 2, ..Config::new(dir.path().join(name)) };
             configure(&mut config);
             let (peers, mut routes) = (net::Peers::new(&credentials).unwrap(), net::Routes::default());
+            let idle = locator::Config::default();
+            config.locator = Some(Locator::start(idle, ledger.clone(), disk.clone(), peers.clone(), &mut routes));
             let engine = Engine::start(config, ledger, disk.clone(), peers, &mut routes).unwrap();
             nodes.push(Node { engine, disk, server: routes.serve(listener, &credentials).unwrap() });
         }
@@ -153,7 +160,7 @@ impl Cluster {
         let owns = |wallet: &str| vec![Ownership { wallet: wallet.parse().unwrap(), from_block: 0, to_block: None }];
         genesis.funds.import([("alpha".into(), owns(ALICE)), ("beta".into(), owns(BOB))].into());
         ledger.apply(Command::Found(Box::new(genesis))).unwrap();
-        Self { ledger, store, nodes, _dir: dir }
+        Self { ledger, store, nodes, ledgers, _dir: dir }
     }
 
     pub async fn filled(self) -> Self {
@@ -174,6 +181,21 @@ impl Cluster {
             reason: None,
         };
         tip.commit(files, Work::Tip { rollback_from: None, segments, gaps: vec![gap] }).await.unwrap();
+        self
+    }
+
+    /// Has the locator cover the settled blocks.
+    pub async fn located(self) -> Self {
+        let config = locator::Config { builds: true, patience: std::time::Duration::ZERO, ..Default::default() };
+        let peers = net::Peers::new(&net::testing::credentials()).unwrap();
+        for node in self.ledger.view().nodes.iter().filter(|node| node.info.roles.store) {
+            let (ledger, routes) = (self.ledgers[&node.info.name].clone(), &mut net::Routes::default());
+            Locator::start(config.clone(), ledger, self.store.clone(), peers.clone(), routes);
+        }
+        let mut view = self.ledger.view();
+        while view.locator.uncovered(Span::new(0, W + 1)).next().is_some() {
+            view = self.ledger.view_after(view.revision).await;
+        }
         self
     }
 

@@ -7,6 +7,7 @@ mod fixture;
 mod generated;
 mod hex;
 mod listed;
+mod located;
 mod numbers;
 mod postgres;
 mod refusals;

@@ -1,0 +1,65 @@
+//! Filters and joins on addresses and hashes give what a scan gives, from the located pages alone.
+
+use crate::fixture::{ALICE, BOB, Cluster, EDGE, blocks, provisional};
+use corvid::{Address, B256};
+use query::Ask;
+
+/// Each query, and whether it needs only a few of the 16 segments.
+fn queries() -> Vec<(String, bool)> {
+    let mut queries = vec![
+        (format!("select block, amount from transfers where sender = '{ALICE}' order by block desc limit 5"), true),
+        (format!("select count(*) from transfers where sender = '{BOB}' or recipient = '{BOB}'"), true),
+        (format!("select count(*) from transfers where token = '{EDGE}' and recipient = '{BOB}' and block > 20"), true),
+        (format!("select count(*) from events where contract in ('{EDGE}', '{ALICE}')"), true),
+        (
+            format!("select count(*) from events where topic1 = '{}'", ALICE.parse::<Address>().unwrap().into_word()),
+            true,
+        ),
+        (format!("select count(*), max(block) from events where tx_hash = '{}'", B256::repeat_byte(9)), true),
+        (format!("select count(*) from transfers where sender = '{ALICE}' or block = 400"), false),
+        (format!("select count(*) from transfers where sender <> '{ALICE}'"), false),
+        (format!("select count(*) from events where topic3 = '{}'", B256::with_last_byte(1)), false),
+    ];
+    for block in blocks()[..520].iter().step_by(37).chain(&blocks()[515..516]) {
+        let Some(event) = block.events().map(Result::unwrap).last() else { continue };
+        let (hash, contract) = (B256::from(event.tx_hash), Address::from(event.contract));
+        queries.push((
+            format!("select * from events where tx_hash = '{hash}' order by block, tx_index, event_index"),
+            true,
+        ));
+        queries.push((format!("select count(*), sum(amount) from transfers where token = '{contract}'"), false));
+        for (nth, topic) in event.topics.iter().enumerate() {
+            queries.push((format!("select count(*) from events where topic{nth} = '{}'", B256::from(topic)), false));
+        }
+    }
+    queries
+}
+
+async fn segments_read(cluster: &Cluster, sql: &str) -> usize {
+    let plan = cluster.rows(&format!("explain {sql}")).await.to_string();
+    let counts = plan.split("segments=").skip(1).map(|rest| rest.split(',').next().unwrap().parse::<usize>().unwrap());
+    counts.sum()
+}
+
+#[tokio::test]
+async fn a_filter_reads_only_the_located_pages_and_gives_what_a_scan_gives() {
+    let scanning = Cluster::new().await;
+    for cluster in [Cluster::new().await.located().await, Cluster::wide().await.located().await] {
+        for (sql, is_narrow) in queries() {
+            for ask in [Ask::default(), provisional()] {
+                let (found, expected) = (cluster.ask(&sql, ask).await, scanning.ask(&sql, ask).await);
+                assert_eq!(found.unwrap()["rows"], expected.unwrap()["rows"], "{sql}");
+            }
+            assert!(!is_narrow || segments_read(&cluster, &sql).await <= 2, "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_join_with_a_funds_wallets_reads_only_their_pages() {
+    let sql = "select count(*) from transfers t join funds f on t.sender = f.wallet where f.fund = 'alpha'";
+    let cluster = Cluster::wide().await;
+    let expected = (cluster.rows(sql).await, segments_read(&cluster, sql).await);
+    let cluster = cluster.located().await;
+    assert_eq!((cluster.rows(sql).await, segments_read(&cluster, sql).await, expected.1), (expected.0, 2, 16));
+}
