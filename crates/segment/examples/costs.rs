@@ -8,12 +8,16 @@
 mod stored;
 
 use anyhow::Result;
+use bytes::Bytes;
 use corvid::{Address, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
 use cpu_time::ProcessTime;
-use ledger::{Abi, DecoderVersion};
+use ledger::{Abi, CopyName, DecoderVersion, File};
 use segment::{AnyOf, Decoder, SEGMENT_EVENTS, Scan, Sealed, seal};
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use store::{Priority, Store, StoreError};
 use stored::{Stored, columns, whole};
 
 #[global_allocator]
@@ -24,6 +28,28 @@ const RUNS: usize = 21;
 /// The full chain's numbers of accounts and contracts, where a segment shares the fewest addresses.
 const FULL_POPULATION: &str = "accounts = 200_000_000\ncontracts = 1_000_000";
 
+/// The reads and bytes of the last run.
+static READS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+
+/// Copies and hashes the whole chunks that a read touches, as a disk's store does.
+struct Checking(Arc<dyn Store>);
+
+#[async_trait::async_trait]
+impl Store for Checking {
+    async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+        self.0.put(files, priority).await
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let chunk = store::CHUNK_BYTES as u64;
+        let (start, end) = (range.start / chunk * chunk, range.end.next_multiple_of(chunk).min(file.bytes));
+        let copy = Bytes::copy_from_slice(&self.0.read(file, start..end).await?);
+        copy.chunks(chunk as usize).for_each(|it| _ = std::hint::black_box(corvid::Header::hash_content(it)));
+        READS.iter().zip([1, end - start]).for_each(|(sum, more)| _ = sum.fetch_add(more, Relaxed));
+        Ok(copy.slice((range.start - start) as usize..(range.end - start) as usize))
+    }
+}
+
 async fn time<T>(name: &str, events: u64, mut work: impl AsyncFnMut() -> T) -> T {
     if std::env::var("ONLY").is_ok_and(|only| only != name) {
         return work().await;
@@ -33,14 +59,16 @@ async fn time<T>(name: &str, events: u64, mut work: impl AsyncFnMut() -> T) -> T
         let start = ProcessTime::now();
         let result = work().await;
         runs.push(start.elapsed().as_nanos() as f64);
+        let [reads, bytes] = READS.each_ref().map(|sum| sum.swap(0, Relaxed));
         if runs.len() == RUNS {
             runs.sort_by(f64::total_cmp);
             let (median, best, events) = (runs[RUNS / 2], runs[0], events as f64);
             println!(
-                "{name:<36}{:>9.1} ns/event{:>10.3} ms   best{:>7.1} ns/event",
+                "{name:<36}{:>9.1} ns/event{:>10.3} ms   best{:>7.1} ns/event{reads:>5} reads{:>7} KB",
                 median / events,
                 median / 1e6,
-                best / events
+                best / events,
+                bytes / 1000
             );
             return result;
         }
@@ -93,7 +121,8 @@ async fn write(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) -> Result<Seale
 
 async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
     let (events, span) = (sealed.summary.stored_events, sealed.summary.span());
-    let stored = Stored::new(sealed).await;
+    let mut stored = Stored::new(sealed).await;
+    stored.store = Arc::new(Checking(stored.store));
     let (reader, transfers) = (stored.reader(), &sealed.transfers);
     let all = whole(decoder, "transfers");
     let only = |names: &[&str]| Scan { projection: columns(&all, names), ..all.clone() };
@@ -104,13 +133,17 @@ async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
     let alike = reader.transfers_of([(row.position.block, row.amount)].into()).await?;
     let hashes = vec![alike[0].tx_hash];
     let of_tx = AnyOf { columns: columns(&all, &["tx_hash"]), values: hashes };
+    let page = sealed.keys.iter().map(|it| it.span).find(|it| it.contains(row.position.block)).unwrap_or(span);
     for (name, scan) in [
+        ("scan blocks", whole(decoder, "blocks")),
         ("scan events", whole(decoder, "events")),
         ("scan transfers", all.clone()),
         ("scan transfers: token, amount", only(&["token", "amount"])),
         ("scan transfers: count", only(&[])),
         ("scan transfers of one token", Scan { filters: vec![of_token], ..all.clone() }),
-        ("scan transfers of one transaction", Scan { filters: vec![of_tx], ..all.clone() }),
+        ("scan transfers of one transaction", Scan { filters: vec![of_tx.clone()], ..all.clone() }),
+        ("the same, in its page", Scan { filters: vec![of_tx], span: page, ..all.clone() }),
+        ("scan undecoded", whole(decoder, "undecoded")),
         ("scan events of one block", Scan { span: middle, ..whole(decoder, "events") }),
     ] {
         time(name, events, async || stored.count(scan.clone()).await).await?;
@@ -129,6 +162,13 @@ async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
         let wallets = wallets.map(segment::Wallets::new);
         time(name, events, async || reader.transfers(decoder, span, wallets.as_ref()).await).await?;
     }
+    let wallet = segment::Wallets::new(&[party(&row)]);
+    time("transfers of 1 wallet in its page", events, async || reader.transfers(decoder, page, Some(&wallet)).await)
+        .await?;
+    time("transfer by block and amount", events, async || {
+        reader.transfers_of([(row.position.block, row.amount)].into()).await
+    })
+    .await?;
     time("record of one block", events, async || reader.record(middle.start).await).await?;
     Ok(())
 }

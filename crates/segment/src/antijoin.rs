@@ -1,36 +1,62 @@
-//! The proof that decoding is complete: stored events and stored rows pair off exactly, and each row is right.
+//! The proof that decoding is complete: stored events and a decoder's rows pair off exactly, and each stored outcome is right.
 
-use crate::decode::{Right, first_fit};
+use crate::decode::{Code, Right, first_fit};
+use crate::error::bad;
+use crate::events::{Page, Unpacked};
 use crate::{Decoder, Discrepancy, Outcome, Row, SealError};
 use corvid::{Height, Position, body::Event};
-use std::cmp::Ordering;
+use std::ops::Range;
 
-/// Joins one block's events, as read back, with the rows stored for it, and names the first that has no partner.
-pub fn check(decoder: &Decoder, block: Height, events: &[Event<'_>], rows: &[Row]) -> Result<(), SealError> {
+/// Joins events of one block, as read back, with the rows made of them, and names the first that has no partner.
+pub fn pair(decoder: &Decoder, block: Height, events: &[Event<'_>], rows: &[Row]) -> Result<(), SealError> {
     let fail = |position, found| Err(SealError::AntiJoin { version: decoder.version(), position, found });
     let position = |event: &Event<'_>| Position { block, tx_index: event.tx_index, event_index: event.event_index };
-    let unmatched = |row: &Row| {
-        let has_event = events.binary_search_by_key(&row.position, position).is_ok();
-        fail(row.position, if has_event { Discrepancy::Repeated } else { Discrepancy::Invented })
-    };
-    for (nth, event) in events.iter().enumerate() {
-        let Some(row) = rows.get(nth) else { return fail(position(event), Discrepancy::Dropped) };
-        match (row.position.cmp(&position(event)), row.outcome) {
-            (Ordering::Less, _) => return unmatched(row),
-            (Ordering::Greater, _) if events.binary_search_by_key(&row.position, position).is_err() => {
-                return unmatched(row);
-            }
-            (Ordering::Greater, _) => return fail(position(event), Discrepancy::Dropped),
-            (Ordering::Equal, Outcome::Decoded(table)) if !belongs(decoder, event, table) => {
-                return fail(row.position, Discrepancy::WronglyDecoded);
-            }
-            (Ordering::Equal, Outcome::NoAbi | Outcome::Failed(_)) if row.outcome != search(decoder, event) => {
-                return fail(row.position, Discrepancy::WronglySkipped);
-            }
-            (Ordering::Equal, _) => {}
-        }
+    let paired = events.iter().zip(rows).take_while(|(event, row)| position(event) == row.position).count();
+    match (events.get(paired).map(position), rows.get(paired).map(|row| row.position)) {
+        (None, None) => Ok(()),
+        (_, Some(row)) if events.binary_search_by_key(&row, position).is_err() => fail(row, Discrepancy::Invented),
+        (event, Some(row)) if event.is_none_or(|event| row < event) => fail(row, Discrepancy::Repeated),
+        (event, _) => fail(event.expect("a row alone is invented or repeated"), Discrepancy::Dropped),
     }
-    rows.get(events.len()).map_or(Ok(()), unmatched)
+}
+
+/// Checks the stored outcomes of one page against the rules.
+pub struct Judge<'a> {
+    decoder: &'a Decoder,
+    page: &'a Page<'a>,
+    /// One for each event.
+    codes: &'a [Code],
+    /// For each shape that decides the outcome, the one that its first event was found to have.
+    proven: Vec<Option<Code>>,
+    is_decided: Vec<bool>,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(decoder: &'a Decoder, page: &'a Page<'a>, codes: &'a [Code]) -> Self {
+        let is_decided = page.layouts.iter().map(|layout| decoder.goes_by(&layout.shape)).collect();
+        Self { decoder, page, codes, proven: vec![None; page.layouts.len()], is_decided }
+    }
+
+    /// Checks the events that are in `room`.
+    pub fn check(&mut self, numbers: Range<u32>, room: &Unpacked) -> Result<(), SealError> {
+        let (decoder, page, own) = (self.decoder, self.page, numbers.start as usize..numbers.end as usize);
+        for (nth, (&shape, &code)) in page.shapes[own.clone()].iter().zip(&self.codes[own]).enumerate() {
+            if self.proven[shape as usize] == Some(code) {
+                continue;
+            }
+            let number = numbers.start + nth as u32;
+            let event = page.event(room, nth, number);
+            let found = match code.outcome().ok_or_else(|| bad("outcomes"))? {
+                Outcome::Decoded(table) => (!belongs(decoder, &event, table)).then_some(Discrepancy::WronglyDecoded),
+                skip => (skip != search(decoder, &event)).then_some(Discrepancy::WronglySkipped),
+            };
+            if let Some(found) = found {
+                return Err(SealError::AntiJoin { version: decoder.version(), position: page.position(number), found });
+            }
+            self.proven[shape as usize] = self.is_decided[shape as usize].then_some(code);
+        }
+        Ok(())
+    }
 }
 
 /// Whether `table`'s rule takes the event, and no earlier one does.

@@ -1,114 +1,80 @@
-//! Reads a segment's files back: the only source of stored counts, content hashes and outcome counts.
+//! Reads a segment's pages back: the only source of stored counts, content hashes, outcome counts and indexes.
 
+use crate::antijoin::Judge;
+use crate::decode::Code;
 use crate::error::bad;
-use crate::events::{ADDRESS, CONTRACT, Index, Needs, Shapes, Unpacked, Unpacker};
-use crate::pages::{Content, File, Scope};
-use crate::transfers::Collector;
-use crate::{Damage, Decoder, Outcome, Outcomes, Record, Row, SealError, Transfers, antijoin, outcomes, records};
-use crate::{PageKeys, keys};
+use crate::events::{Page, Unpacked};
+use crate::keys::Strays;
+use crate::pages::Scope;
+use crate::{Decoder, Outcome, PageKeys, Record, SealError, Transfers, records};
 use bytes::Bytes;
-use corvid::body::Event;
-use corvid::{B256, Header, Height, Span};
+use corvid::{B256, Header, Span, body::MAX_TOPICS, token::is_harmless};
 use ledger::Summary;
 
-/// One block, as its segment's events file gives it.
-pub struct ReadBack<'a> {
-    pub block: Height,
-    pub events: &'a [Event<'a>],
-    /// In the chain's form. The events lie in it.
-    pub body: &'a [u8],
-    index: &'a Index,
-}
-
-/// Gives `visit` each block of an events file that is all at hand, one at a time so that it is in the cache.
-pub fn each_block(file: &File, mut visit: impl FnMut(&ReadBack<'_>) -> Result<(), SealError>) -> Result<(), SealError> {
-    let (shapes, mut room) = (Shapes::read(file)?, Unpacked::default());
-    for (page, cut) in file.directory.cuts().enumerate() {
-        let index = Index::read(file, &shapes, page, Needs::ALL)?;
-        let unpacker = Unpacker::new(file, file, &shapes, &index)?;
-        for block in cut.span.heights() {
-            let numbers = index.events_in(Span::single(block));
-            unpacker.unpack(numbers.clone(), &mut room)?;
-            visit(&ReadBack { block, events: &unpacker.unpacked(numbers, &room), body: room.body(), index: &index })?;
-        }
-    }
-    Ok(())
-}
-
-/// What the events and outcomes files were found to hold.
+/// What the pages so far were found to hold.
 pub struct Audit {
     /// Each block's event count and content hash.
     pub measured: Vec<(u32, B256)>,
-    pub outcomes: Vec<Outcomes>,
+    /// For each decoder, the events that it decoded, had no ABI for, and failed on.
+    pub tallies: Vec<[u64; 3]>,
     /// By the first decoder.
     pub transfers: Transfers,
     pub keys: Vec<PageKeys>,
+    strays: Strays,
+    room: Unpacked,
 }
 
-/// Hashes every block of an events file, and anti-joins it with each outcomes file.
-///
-/// `claimed` is only what the files must agree with to be read at all: nothing in the result comes from it.
-pub fn audit(claimed: Scope, events: &Bytes, outcomes: &[(&Decoder, &Bytes)]) -> Result<Audit, SealError> {
-    let file = File::whole(events, Content::Events, claimed)?;
-    file.check_order::<20>(CONTRACT)?;
-    file.check_order::<20>(ADDRESS)?;
-    let mut joins = outcomes
-        .iter()
-        .map(|&(decoder, bytes)| Join::new(decoder, bytes, claimed, &file))
-        .collect::<Result<Vec<_>, _>>()?;
-    let (mut measured, mut collector) = (Vec::new(), Collector::new(events.len() / 64));
-    let mut keys: Vec<_> =
-        file.directory.cuts().map(|cut| PageKeys { span: cut.span, fingerprints: Vec::new() }).collect();
-    each_block(&file, |read| {
-        let page = &mut keys[read.index.page];
-        read.events.iter().for_each(|event| keys::of_event(event, &mut page.fingerprints));
-        if read.block == page.span.last() {
-            let mut seen = foldhash::HashSet::default();
-            page.fingerprints.retain(|it| seen.insert(*it));
-        }
-        measured.push((read.events.len() as u32, Header::hash_content(read.body)));
-        joins.iter_mut().try_for_each(|join| join.check(read))?;
-        if let Some(join) = joins.first() {
-            let numbers = read.index.events_in(Span::single(read.block));
-            for ((number, event), row) in numbers.zip(read.events).zip(&join.rows) {
-                collector.push(read.index, number, event, row.outcome)?;
-            }
-        }
-        Ok(())
-    })?;
-    let outcomes = joins.into_iter().map(|join| join.found).collect();
-    Ok(Audit { measured, outcomes, transfers: collector.finish(&file)?, keys })
-}
-
-/// The anti-join with one outcomes file, block by block.
-struct Join<'a> {
-    decoder: &'a Decoder,
-    file: File,
-    page: Option<outcomes::Page>,
-    /// The last block's.
-    rows: Vec<Row>,
-    found: Outcomes,
-}
-
-impl<'a> Join<'a> {
-    fn new(decoder: &'a Decoder, bytes: &Bytes, claimed: Scope, events: &File) -> Result<Self, Damage> {
-        let file = File::whole(bytes, Content::Outcomes, claimed)?;
-        outcomes::check_cuts(&file, events)?;
-        let found = Outcomes { version: decoder.version(), file: bytes.clone(), decoded: 0, no_abi: 0, failed: 0 };
-        Ok(Self { decoder, file, page: None, rows: Vec::new(), found })
+impl Audit {
+    /// Makes room for `events` typical events.
+    pub fn new(decoders: usize, events: usize) -> Self {
+        let (measured, keys, strays, room) = Default::default();
+        Self { measured, tallies: vec![[0; 3]; decoders], transfers: Transfers::with_room(events), keys, strays, room }
     }
 
-    fn check(&mut self, read: &ReadBack<'_>) -> Result<(), SealError> {
-        let page = match self.page.take() {
-            Some(page) if page.span.contains(read.block) => page,
-            _ => outcomes::Page::read(&self.file, read.index.page)?,
-        };
-        self.page.insert(page).rows(read.block, &mut self.rows)?;
-        antijoin::check(self.decoder, read.block, read.events, &self.rows)?;
-        for row in &self.rows {
-            self.found.decoded += u64::from(matches!(row.outcome, Outcome::Decoded(_)));
-            self.found.no_abi += u64::from(matches!(row.outcome, Outcome::NoAbi));
-            self.found.failed += u64::from(matches!(row.outcome, Outcome::Failed(_)));
+    /// Hashes each block of a page that was read whole, and checks each decoder's stored outcomes against its events.
+    pub fn page(&mut self, page: &Page<'_>, outcomes: &[(&Decoder, Vec<Code>)]) -> Result<(), SealError> {
+        let mut judges: Vec<_> = outcomes.iter().map(|(decoder, codes)| Judge::new(decoder, page, codes)).collect();
+        let is_skipped = |number: u32| outcomes.first().is_some_and(|(_, codes)| codes[number as usize].is_skip());
+        // Most events add nothing but a row or their dictionary entries, and their shapes tell.
+        let is_plain = page.layouts.iter().map(|layout| {
+            layout.is_transfer || (usize::from(layout.shape.topics) < MAX_TOPICS && is_harmless(&layout.shape.topic0))
+        });
+        let is_plain: Vec<_> = is_plain.collect();
+        let others = page
+            .pick(0..page.cut.events, |number| !is_plain[page.shapes[number as usize] as usize] | is_skipped(number));
+        let mut others = &others[..];
+        for block in page.cut.span.heights() {
+            let numbers = page.events_in(Span::single(block));
+            page.unpack(numbers.clone(), &mut self.room)?;
+            self.measured.push((numbers.len() as u32, Header::hash_content(self.room.body())));
+            judges.iter_mut().try_for_each(|judge| judge.check(numbers.clone(), &self.room))?;
+            while let [number, rest @ ..] = others
+                && *number < numbers.end
+            {
+                let event = page.event(&self.room, (number - numbers.start) as usize, *number);
+                self.strays.add_last_topic(&event);
+                if self.transfers.add_other(page.position(*number), &event, is_skipped(*number)) {
+                    let irregular = &self.transfers.irregular[self.transfers.irregular.len() - 1];
+                    self.strays.add_names(
+                        &page.layout(*number).shape,
+                        irregular,
+                        &self.transfers.names[irregular.names.clone()],
+                    );
+                }
+                others = rest;
+            }
+        }
+        let rows = self.transfers.rows.len();
+        self.transfers.add_rows(page, 0..page.cut.events);
+        self.strays.add_amounts(&self.transfers.rows[rows..]);
+        self.keys.push(self.strays.keys_of(page));
+        for ((_, codes), [decoded, no_abi, failed]) in outcomes.iter().zip(&mut self.tallies) {
+            let count = |is_counted: fn(Code) -> bool| {
+                codes.iter().fold(0u32, |sum, &code| sum.wrapping_add(is_counted(code).into()))
+            };
+            let (skipped, unknown) = (count(Code::is_skip), count(|code| code == Outcome::NoAbi.code()));
+            *decoded += codes.len() as u64 - u64::from(skipped);
+            (*no_abi, *failed) = (*no_abi + u64::from(unknown), *failed + u64::from(skipped - unknown));
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use crate::decode::text;
 use crate::decode::types::{Type, WORD, Word, size_at};
 use crate::error::bad;
 use crate::events::{Cells, Part, Unpacked};
-use crate::read::{Packed, Wanted};
+use crate::read::{Picked, Wanted};
 use crate::table::{Fact, Rows, Source};
 use crate::{Column, Damage, Kind, Record, Scan};
 use arrow::array::*;
@@ -16,7 +16,7 @@ use std::sync::Arc;
 type RecordRow<'a> = (&'a Record, usize);
 
 /// The scan's columns of those of `rows` that pass `filters`. All of them must belong to its table.
-pub fn of_events(scan: &Scan, filters: &[Wanted], rows: Packed<'_>) -> Result<RecordBatch, Damage> {
+pub fn of_events(scan: &Scan, filters: &[Wanted], rows: Picked<'_>) -> Result<RecordBatch, Damage> {
     let Some((filter, others)) = filters.split_first() else {
         return batch(scan, rows.numbers.len(), |column| event_column(column, rows));
     };
@@ -28,7 +28,7 @@ pub fn of_events(scan: &Scan, filters: &[Wanted], rows: Packed<'_>) -> Result<Re
         }
     }
     let numbers: Vec<u32> = rows.numbers.iter().zip(passes).filter_map(|(&number, it)| it.then_some(number)).collect();
-    of_events(scan, others, Packed { numbers: &numbers, ..rows })
+    of_events(scan, others, Picked { numbers: &numbers, ..rows })
 }
 
 pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result<RecordBatch, Damage> {
@@ -42,11 +42,6 @@ pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result
     batch(scan, rows.len(), |column| record_column(column, &rows))
 }
 
-/// A batch with no columns.
-pub fn of_count(scan: &Scan, rows: usize) -> Result<RecordBatch, Damage> {
-    batch(scan, rows, |_| None)
-}
-
 fn batch(scan: &Scan, rows: usize, build: impl Fn(&Column) -> Option<ArrayRef>) -> Result<RecordBatch, Damage> {
     let built = scan.projection.iter().map(|&nth| build(&scan.table.columns[nth])).collect::<Option<_>>();
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
@@ -57,7 +52,7 @@ fn batch(scan: &Scan, rows: usize, build: impl Fn(&Column) -> Option<ArrayRef>) 
 }
 
 /// A column of a type that has one size. All but the members of dynamic tuples are at one place in every event.
-fn cells<const N: usize>(source: &Source, rows: Packed<'_>) -> Option<Cells<N>> {
+fn cells<const N: usize>(source: &Source, rows: Picked<'_>) -> Option<Cells<N>> {
     let part = match source {
         Source::TxHash => Part::TxHash,
         Source::Contract => Part::Contract,
@@ -66,11 +61,11 @@ fn cells<const N: usize>(source: &Source, rows: Packed<'_>) -> Option<Cells<N>> 
         _ => {
             let cell = |event| encoding(source, event)?.get(..WORD)?.last_chunk().copied();
             let mut room = Unpacked::default();
-            let events = rows.unpacker.events(rows.numbers.iter().copied(), &mut room).ok()?;
+            let events = rows.page.events(rows.numbers, &mut room).ok()?;
             return Some(Cells { values: events.iter().map(cell).collect::<Option<_>>()?, absent: Vec::new() });
         }
     };
-    rows.unpacker.cells(part, rows.numbers).ok()
+    rows.page.cells(part, rows.numbers)
 }
 
 /// An event's data, from where a value's encoding starts.
@@ -79,9 +74,8 @@ fn encoding<'a>(source: &Source, event: &Event<'a>) -> Option<&'a [u8]> {
     hops.iter().try_fold(event.data, |data, &hop| data.get(size_at(data, hop).ok()?..))?.get(*at..)
 }
 
-fn event_column(column: &Column, rows: Packed<'_>) -> Option<ArrayRef> {
-    let index = rows.unpacker.index();
-    let positions = rows.numbers.iter().map(|&number| index.position(number));
+fn event_column(column: &Column, rows: Picked<'_>) -> Option<ArrayRef> {
+    let positions = rows.numbers.iter().map(|&number| rows.page.position(number));
     let of_position = |part: fn(Position) -> u64| integers(positions.map(|it| i64::try_from(part(it)).ok()));
     let words =
         || cells::<WORD>(&column.source, rows).filter(|cells| cells.absent.is_empty()).map(|cells| cells.values);
@@ -90,9 +84,12 @@ fn event_column(column: &Column, rows: Packed<'_>) -> Option<ArrayRef> {
         (Source::Block, _) => of_position(|position| position.block),
         (Source::TxIndex, _) => of_position(|position| position.tx_index.into()),
         (Source::EventIndex, _) => of_position(|position| position.event_index.into()),
-        (Source::Reason, _) => {
-            Some(Arc::new(rows.numbers.iter().map(|&number| rows.outcome(number).reason()).collect::<StringArray>()))
-        }
+        (Source::Reason, _) => Some(Arc::new(
+            rows.numbers
+                .iter()
+                .map(|&number| rows.outcomes[number as usize].outcome()?.reason())
+                .collect::<StringArray>(),
+        )),
         (_, Kind::Int64 | Kind::Time) => integers(words()?.iter().map(low_bytes)),
         (_, Kind::Bool) => {
             Some(Arc::new(words()?.iter().map(|word| low_bytes(word) == Some(1)).collect::<BooleanArray>()))
@@ -107,9 +104,9 @@ fn event_column(column: &Column, rows: Packed<'_>) -> Option<ArrayRef> {
 }
 
 /// A column whose values differ in size, for which the events are put together.
-fn dynamic_column(source: &Source, rows: Packed<'_>) -> Option<ArrayRef> {
+fn dynamic_column(source: &Source, rows: Picked<'_>) -> Option<ArrayRef> {
     let mut room = Unpacked::default();
-    let events = rows.unpacker.events(rows.numbers.iter().copied(), &mut room).ok()?;
+    let events = rows.page.events(rows.numbers, &mut room).ok()?;
     let values = events.iter().map(|event| encoding(source, event));
     match source {
         Source::Field { kind: Type::Bytes, .. } => binary(values.map(|data| text::content(data?))),

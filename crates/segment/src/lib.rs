@@ -14,12 +14,14 @@ mod outcomes;
 mod pages;
 mod read;
 mod records;
+mod released;
 mod seal;
 mod table;
 mod transfers;
 
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
+pub use events::Shape;
 pub use keys::{Key, PageKeys};
 pub use read::{AnyOf, Reader, Scan, Wallets, WholeTransfer, scan};
 pub use records::Record;
@@ -27,6 +29,6 @@ pub use seal::{Outcomes, Sealed, Sealer, Verified, checkpoints, redecode, seal, 
 pub use table::{Column, Kind, Table};
 pub use transfers::{Irregular, Transfer, Transfers, Undecoded};
 
-/// The events that a segment of history should hold. Larger ones share more addresses; smaller ones are quicker to
-/// look into.
+/// The events that a segment of history should hold. Larger ones make a shorter catalogue; smaller ones take less
+/// memory to seal.
 pub const SEGMENT_EVENTS: u64 = 500_000;

@@ -1,17 +1,37 @@
 //! The records file: a segment's page of the ingest log.
+//!
+//! What a reader can work out cheaply is not stored: a block's hash, and so the next one's parent, and the hash of a few
+//! counts. The hashes that it works out must lead to the last one, which is stored.
 
 use crate::Damage;
 use crate::error::bad;
-use crate::pages::{Column, Content, Cut, File, Scope, Values, Writer};
+use crate::pages::{Chunks, Content, Cut, Field, File, Scope, Values, Writer};
 use bytes::Bytes;
 use corvid::{B256, Checkpoint, Header, Millis, Span};
 use std::ops::Range;
 
-/// Blocks in one row group, which a look-up of one block reads: about 50 KiB.
-const GROUP_BLOCKS: usize = 192;
+/// Blocks in one page, which a look-up of one block reads: about 40 KiB.
+const PAGE_BLOCKS: usize = 256;
+/// The most counts whose hash is not stored. They take one round of BLAKE3.
+const FEW_COUNTS: usize = 16;
 
-pub const COLUMNS: [usize; 13] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12];
-pub const TIME: usize = 2;
+const HASH: &str = "fixed_len_byte_array(32)";
+pub const FIELDS: [Field; 12] = [
+    Field::One("chain_id", "int64"),
+    Field::One("parent_hash", HASH),
+    Field::One("last_hash", HASH),
+    Field::List("time", "millis"),
+    Field::List("content_hash", HASH),
+    Field::List("fingerprints_hash", HASH),
+    Field::List("counts_hash", HASH),
+    Field::List("stored_events", "int32"),
+    Field::List("tx_count", "int32"),
+    Field::List("tx_counts", "int32"),
+    Field::List("checkpoint_block", "int64"),
+    Field::List("checkpoint_signature", "fixed_len_byte_array(64)"),
+];
+pub const COLUMNS: [usize; FIELDS.len()] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
+pub const TIME: usize = 3;
 
 /// One block's entry in the ingest log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,107 +45,92 @@ pub struct Record {
     pub checkpoint: Option<Checkpoint>,
 }
 
-/// What a record takes from its block.
-pub struct Claim {
-    pub header: Header,
-    pub hash: B256,
-    pub counts: Vec<u32>,
+pub fn write(records: &[Record], scope: Scope) -> Result<Bytes, Damage> {
+    let counts: usize = records.iter().map(|record| record.counts.len()).sum();
+    let mut writer = Writer::new(Content::Records, records.len() * Header::BYTES + 2 * counts + 4096);
+    // A page has one chain ID, though no real chain changes it.
+    let chains = records.chunk_by(|a, b| a.header.chain_id == b.header.chain_id);
+    chains.flat_map(|same| same.chunks(PAGE_BLOCKS)).for_each(|page| write_page(&mut writer, page));
+    writer.finish(scope)
 }
 
-/// Writes at least one block's record, given the events that each was measured to have.
-pub fn write(blocks: &[Claim], stored_events: &[u32], checkpoints: &[Checkpoint]) -> Bytes {
-    let last_hash = blocks[blocks.len() - 1].hash;
-    let mut checkpoints = checkpoints.to_vec();
-    checkpoints.sort_by_key(|checkpoint| (checkpoint.height, checkpoint.hash));
-    let mut writer = Writer::new(Content::Records, last_hash, blocks.len() * 2 * Header::BYTES);
-    for (blocks, stored_events) in blocks.chunks(GROUP_BLOCKS).zip(stored_events.chunks(GROUP_BLOCKS)) {
-        write_group(&mut writer, blocks, stored_events, &checkpoints);
+fn write_page(writer: &mut Writer, records: &[Record]) {
+    fn fixed<const N: usize>(records: &[Record], value: impl Fn(&Record) -> Option<[u8; N]>) -> Vec<u8> {
+        records.iter().filter_map(value).collect::<Vec<_>>().into_flattened()
     }
-    writer.finish()
-}
-
-fn write_group(writer: &mut Writer, blocks: &[Claim], stored_events: &[u32], checkpoints: &[Checkpoint]) {
-    let headers = || blocks.iter().map(|block| &block.header);
-    let longs = |field: fn(&Header) -> u64| headers().map(field).collect::<Vec<_>>();
-    let numbers = |field: fn(&Header) -> u32| headers().map(field).collect::<Vec<_>>();
-    let hashes = |field: fn(&Header) -> B256| headers().map(|header| field(header).0).collect::<Vec<_>>();
-    let own_hashes: Vec<_> = blocks.iter().map(|block| block.hash.0).collect();
-    let (mut counts, mut count_borders, mut signatures, mut signature_borders) = (vec![], vec![0], vec![], vec![0]);
-    for block in blocks {
-        counts.extend_from_slice(&block.counts);
-        count_borders.push(counts.len());
-        let found = checkpoints.binary_search_by_key(&(block.header.height, block.hash), |it| (it.height, it.hash));
-        signatures.extend(found.map(|nth| checkpoints[nth].signature.0));
-        signature_borders.push(signatures.len());
-    }
-    let first = &blocks[0].header;
-    let span = Span::new(first.height, first.height + blocks.len() as u64);
-    let hash = |name, values| Column::single(name, Values::Fixed(32, <[[u8; 32]]>::as_flattened(values)));
-    writer.row_group(
-        &[Cut { span, events: stored_events.iter().sum(), time: first.time }],
+    let numbers = |number: fn(&Record) -> u32| records.iter().map(number).collect::<Vec<_>>();
+    let (first, last, stored) = (&records[0].header, &records[records.len() - 1], numbers(|it| it.stored_events));
+    let span = Span::new(first.height, first.height + records.len() as u64);
+    writer.page(
+        Cut { span, events: stored.iter().sum(), time: first.time },
         &[
-            Column::single("chain_id", Values::Int64(&longs(|header| header.chain_id))),
-            Column::single("block", Values::Int64(&longs(|header| header.height))),
-            Column::single("time", Values::Millis(&longs(|header| header.time))),
-            hash("hash", &own_hashes),
-            hash("parent_hash", &hashes(|header| header.parent)),
-            hash("counts_hash", &hashes(|header| header.counts_hash)),
-            hash("content_hash", &hashes(|header| header.content_hash)),
-            hash("fingerprints_hash", &hashes(|header| header.fingerprints_hash)),
-            Column::single("tx_count", Values::Small(&numbers(|header| header.tx_count))),
-            Column::single("committed_events", Values::Small(&numbers(|header| header.event_count))),
-            Column::single("stored_events", Values::Small(stored_events)),
-            Column::list("tx_counts", Values::Small(&counts), &count_borders),
-            Column::list("checkpoint_signature", Values::Fixed(64, signatures.as_flattened()), &signature_borders),
+            Values::Fixed(8, &first.chain_id.to_le_bytes()),
+            Values::Fixed(32, &first.parent.0),
+            Values::Fixed(32, &last.hash.0),
+            Values::Fixed(8, &fixed(records, |it| Some(it.header.time.to_le_bytes()))),
+            Values::Fixed(32, &fixed(records, |it| Some(it.header.content_hash.0))),
+            Values::Fixed(32, &fixed(records, |it| Some(it.header.fingerprints_hash.0))),
+            Values::Fixed(32, &fixed(records, |it| (it.counts.len() > FEW_COUNTS).then_some(it.header.counts_hash.0))),
+            Values::Small(&stored),
+            Values::Small(&numbers(|it| it.counts.len() as u32)),
+            Values::Small(&records.iter().map(|it| &it.counts[..]).collect::<Vec<_>>().concat()),
+            Values::Fixed(8, &fixed(records, |it| Some(it.checkpoint?.height.to_le_bytes()))),
+            Values::Fixed(64, &fixed(records, |it| Some(it.checkpoint?.signature.0))),
         ],
     );
 }
 
-/// The records of one page, each checked against its own hash.
-fn read_page(file: &File, page: usize) -> Result<Vec<Record>, Damage> {
-    let (longs, hashes) = (|column| file.fixed::<8>(page, column), |column| file.fixed::<32>(page, column));
-    let (chain_id, height, time) = (longs(0)?, longs(1)?, longs(TIME)?);
-    let (hash, parent, counts_hash, content_hash, fingerprints_hash) =
-        (hashes(3)?, hashes(4)?, hashes(5)?, hashes(6)?, hashes(7)?);
-    let (tx_count, committed, stored) = (file.numbers(page, 8)?, file.numbers(page, 9)?, file.numbers(page, 10)?);
-    let (counts, signatures) = (file.number_list(page, 11)?, file.fixed_list::<64>(page, 12)?);
-    let cut = file.directory.pages[page].cut;
-    let record = |(nth, block): (usize, u64)| {
-        let header = Header {
-            chain_id: u64::from_le_bytes(chain_id[nth]),
-            height: u64::from_le_bytes(height[nth]),
-            parent: parent[nth].into(),
-            time: u64::from_le_bytes(time[nth]),
-            tx_count: tx_count[nth],
-            event_count: committed[nth],
-            counts_hash: counts_hash[nth].into(),
-            content_hash: content_hash[nth].into(),
-            fingerprints_hash: fingerprints_hash[nth].into(),
-        };
-        let (hash, counts) = (B256::new(hash[nth]), counts.values[counts.row(nth)].to_vec());
-        let signature = signatures.values[signatures.row(nth)].first();
-        let checkpoint = signature.map(|signature| Checkpoint { height: block, hash, signature: signature.into() });
-        let is_sound = (header.height, header.hash(), header.tx_count as usize) == (block, hash, counts.len())
-            && (nth > 0 || header.time == cut.time);
-        is_sound.then_some(Record { header, hash, counts, stored_events: stored[nth], checkpoint })
+/// Appends the records of one page, if they lead to its last hash.
+fn read_page(page: &Chunks<'_>, records: &mut Vec<Record>) -> Result<(), Damage> {
+    let damage = || bad("records");
+    let (&[chain_id], &[parent], &[last_hash]) = (page.fixed(0)?, page.fixed(1)?, page.fixed::<32>(2)?) else {
+        return Err(damage());
     };
-    cut.span.heights().enumerate().map(record).collect::<Option<_>>().ok_or_else(|| bad("records"))
+    let (times, content_hashes, fingerprints_hashes) = (page.fixed(TIME)?, page.fixed(4)?, page.fixed(5)?);
+    let (mut counts_hashes, stored, tx_counts, counts) =
+        (page.fixed(6)?, page.numbers(7)?, page.numbers(8)?, page.numbers(9)?);
+    let mut signatures = page.fixed(10)?.iter().zip(page.fixed::<64>(11)?).peekable();
+    let (mut hash, mut rest, first) = (B256::new(parent), &counts[..], records.len());
+    for (nth, height) in page.cut.span.heights().enumerate() {
+        let mut record = || {
+            let counts = rest.split_off(..*tx_counts.get(nth)? as usize)?;
+            let header = Header {
+                chain_id: u64::from_le_bytes(chain_id),
+                height,
+                parent: hash,
+                time: u64::from_le_bytes(*times.get(nth)?),
+                tx_count: counts.len() as u32,
+                event_count: counts.iter().map(|&count| u64::from(count)).sum::<u64>().try_into().ok()?,
+                counts_hash: match counts.len() > FEW_COUNTS {
+                    true => B256::new(*counts_hashes.split_off_first()?),
+                    false => Header::hash_counts(counts),
+                },
+                content_hash: B256::new(*content_hashes.get(nth)?),
+                fingerprints_hash: B256::new(*fingerprints_hashes.get(nth)?),
+            };
+            hash = header.hash();
+            let signed = signatures.next_if(|(block, _)| u64::from_le_bytes(**block) == height);
+            let checkpoint = signed.map(|(_, signature)| Checkpoint { height, hash, signature: signature.into() });
+            Some(Record { header, hash, counts: counts.to_vec(), stored_events: *stored.get(nth)?, checkpoint })
+        };
+        records.push(record().ok_or_else(damage)?);
+    }
+    let is_sound = hash == last_hash && records[first].header.time == page.cut.time && signatures.next().is_none();
+    is_sound.then_some(()).ok_or_else(damage)
 }
 
 /// The records of some pages that are at hand.
 pub fn read(file: &File, pages: Range<usize>) -> Result<Vec<Record>, Damage> {
     let mut records = Vec::new();
-    for page in pages {
-        records.append(&mut read_page(file, page)?);
-    }
+    pages.into_iter().try_for_each(|page| read_page(&file.page(page), &mut records))?;
     Ok(records)
 }
 
 /// The times of the blocks of `span`, whose pages of that column are at hand.
 pub fn times(file: &File, span: Span) -> Result<Vec<Millis>, Damage> {
     let mut times = Vec::new();
-    for page in file.directory.pages_in(span) {
-        let blocks = file.directory.pages[page].cut.span.heights().zip(file.fixed(page, TIME)?);
+    for page in file.directory.pages_in(span).map(|page| file.page(page)) {
+        let blocks = page.cut.span.heights().zip(page.fixed(TIME)?);
         times.extend(blocks.filter(|&(block, _)| span.contains(block)).map(|(_, &time)| u64::from_le_bytes(time)));
     }
     (times.len() as u64 == span.len()).then_some(times).ok_or_else(|| bad("times"))
@@ -133,5 +138,5 @@ pub fn times(file: &File, span: Span) -> Result<Vec<Millis>, Damage> {
 
 pub fn read_all(bytes: &Bytes, scope: Scope) -> Result<Vec<Record>, Damage> {
     let file = File::whole(bytes, Content::Records, scope)?;
-    read(&file, 0..file.directory.pages.len())
+    read(&file, 0..file.directory.cuts.len())
 }

@@ -1,14 +1,13 @@
 //! From blocks to files that are proven complete, and back. Everything here is pure CPU, on the caller's thread.
 
-use crate::audit::{audit, each_block, summarise};
+use crate::audit::{Audit, summarise};
 use crate::error::bad;
-use crate::events::EventsWriter;
-use crate::outcomes::OutcomesWriter;
-use crate::pages::{Content, File, Scope};
-use crate::records::Claim;
-use crate::{Decode, Decoder, PageKeys, Record, SealError, Transfers, records};
+use crate::events::{EventsWriter, Needs, Page, Unpacked};
+use crate::outcomes::{self, OutcomesWriter};
+use crate::pages::{Chunks, Content, File, Scope, Tail};
+use crate::{Damage, Decode, Decoder, PageKeys, Record, SealError, Transfers, records};
 use bytes::Bytes;
-use corvid::{Block, Checkpoint, Span, VerifiedBlock, body::Event};
+use corvid::{Block, Checkpoint, Header, Span, VerifiedBlock};
 use ledger::{DecoderVersion, Decoding, FileId, Segment, Summary};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -53,60 +52,105 @@ impl Outcomes {
     }
 }
 
-/// Takes linked blocks one at a time, so that each is encoded while it is in the cache and need not be kept.
+/// Decodes pages as they stand in an events file, writes their outcomes, and audits both.
+struct ReadBack<D> {
+    decoders: Vec<D>,
+    writers: Vec<OutcomesWriter>,
+    audit: Audit,
+    room: Unpacked,
+}
+
+impl<D: Deref<Target: Decode>> ReadBack<D> {
+    fn new(decoders: Vec<D>, events: usize) -> Self {
+        let writers = decoders.iter().map(|_| OutcomesWriter::new(events)).collect();
+        Self { writers, audit: Audit::new(decoders.len(), events), decoders, room: Unpacked::default() }
+    }
+
+    fn page(&mut self, chunks: &Chunks<'_>) -> Result<(), SealError> {
+        let (page, mut stored) = (Page::read(chunks, Needs::ALL)?, Vec::new());
+        for (decoder, writer) in self.decoders.iter().zip(&mut self.writers) {
+            stored.push((decoder.rules(), outcomes::read(&writer.push(&**decoder, &page, &mut self.room)?)?));
+        }
+        self.audit.page(&page, &stored)
+    }
+
+    fn finish(self, scope: Scope) -> Result<(Vec<Outcomes>, Audit), Damage> {
+        let files = self.decoders.iter().zip(self.writers).zip(&self.audit.tallies);
+        let files = files.map(|((decoder, writer), &[decoded, no_abi, failed])| {
+            Ok(Outcomes { version: decoder.rules().version(), file: writer.finish(scope)?, decoded, no_abi, failed })
+        });
+        Ok((files.collect::<Result<_, _>>()?, self.audit))
+    }
+}
+
+/// Takes linked blocks one at a time. Each page is written and read back while it is in the cache, and no block is kept.
 pub struct Sealer<D: ?Sized> {
-    blocks: Vec<Claim>,
+    records: Vec<Record>,
     bytes: usize,
     events: EventsWriter,
-    outcomes: Vec<(Arc<D>, OutcomesWriter)>,
+    read_back: ReadBack<Arc<D>>,
 }
 
 impl<D: Decode + ?Sized> Sealer<D> {
     /// Makes room for `events` events, which is only a guess.
     pub fn new(decoders: &[Arc<D>], events: usize) -> Self {
-        let outcomes = decoders.iter().map(|decoder| (decoder.clone(), OutcomesWriter::new(events))).collect();
-        Self { blocks: Vec::new(), bytes: 0, events: EventsWriter::new(events), outcomes }
+        let read_back = ReadBack::new(decoders.to_vec(), events);
+        Self { records: Vec::new(), bytes: 0, events: EventsWriter::new(events), read_back }
     }
 
-    /// Encodes and decodes the next block. After an error the sealer is of no further use.
+    /// Encodes the next block. After an error the sealer is of no further use.
+    ///
+    /// If the block fills a page, it reads that back: it hashes each block's stored events, and anti-joins them with their
+    /// outcomes.
     pub fn push(&mut self, block: &Block) -> Result<(), SealError> {
-        let height = block.header.height;
-        let parent = (height.checked_sub(1), block.header.parent);
-        if self.blocks.last().is_some_and(|last| parent != (Some(last.header.height), last.hash)) {
+        let (header, height) = (block.header, block.header.height);
+        if self
+            .records
+            .last()
+            .is_some_and(|last| (height.checked_sub(1), header.parent) != (Some(last.header.height), last.hash))
+        {
             return Err(SealError::Unlinked);
         }
         self.bytes += block.body.len() + size_of_val(&block.counts[..]);
         if self.bytes > MAX_BYTES {
             return Err(SealError::TooLarge);
         }
-        let parsed = parse(block).ok_or(SealError::Malformed(height))?;
-        self.events.push(block, &parsed);
-        self.outcomes.iter_mut().try_for_each(|(decoder, writer)| writer.push(&**decoder, height, &parsed))?;
-        self.blocks.push(Claim { header: block.header, hash: block.header.hash(), counts: block.counts.clone() });
-        Ok(())
+        let sum: u64 = block.counts.iter().map(|&count| u64::from(count)).sum();
+        if (block.counts.len(), sum) != (header.tx_count as usize, header.event_count.into()) {
+            return Err(SealError::Malformed(height));
+        }
+        self.events.push(height, &block.counts, &block.body).ok_or(SealError::Malformed(height))?;
+        let counts = block.counts.clone();
+        self.records.push(Record { header, hash: header.hash(), counts, stored_events: 0, checkpoint: None });
+        self.events.close_page(false).map_or(Ok(()), |page| self.read_back.page(&page))
     }
 
-    /// Writes the files and reads them back: it hashes each block's stored events, and anti-joins them with the stored
-    /// outcomes.
+    /// Ends the files, and compares what was read back with the headers.
     ///
     /// It keeps those of `checkpoints` that name one of the blocks by height and hash.
-    pub fn finish(self, checkpoints: &[Checkpoint]) -> Result<Sealed, SealError> {
-        let (first, last) = self.blocks.first().zip(self.blocks.last()).ok_or(SealError::Unlinked)?;
+    pub fn finish(mut self, checkpoints: &[Checkpoint]) -> Result<Sealed, SealError> {
+        let (first, last) = self.records.first().zip(self.records.last()).ok_or(SealError::Unlinked)?;
         let claimed = Scope {
             span: Span::new(first.header.height, last.header.height + 1),
             last_hash: last.hash,
-            events: self.blocks.iter().map(|block| u64::from(block.header.event_count)).sum(),
+            events: self.records.iter().map(|record| u64::from(record.header.event_count)).sum(),
         };
-        let (events, cuts) = self.events.finish(claimed.last_hash);
-        let finish = |(decoder, writer): (_, OutcomesWriter)| (decoder, writer.finish(claimed.last_hash, &cuts));
-        let files: Vec<(Arc<D>, Bytes)> = self.outcomes.into_iter().map(finish).collect();
-
-        let joined: Vec<_> = files.iter().map(|(decoder, file)| (decoder.rules(), file)).collect();
-        let found = audit(claimed, &events, &joined)?;
-        let stored_events: Vec<_> = found.measured.iter().map(|&(events, _)| events).collect();
-        let records = records::write(&self.blocks, &stored_events, checkpoints);
-        let (summary, _) = summarise(claimed, &records, &found.measured)?;
-        Ok(Sealed { summary, records, events, outcomes: found.outcomes, transfers: found.transfers, keys: found.keys })
+        self.events.close_page(true).map_or(Ok(()), |page| self.read_back.page(&page))?;
+        let events = self.events.finish(claimed)?;
+        let (outcomes, Audit { measured, transfers, keys, .. }) = self.read_back.finish(claimed)?;
+        self.records.iter_mut().zip(&measured).for_each(|(record, &(events, _))| record.stored_events = events);
+        for checkpoint in checkpoints.iter().filter(|it| claimed.span.contains(it.height)) {
+            let record = &mut self.records[(checkpoint.height - claimed.span.start) as usize];
+            record.checkpoint = Some(*checkpoint).filter(|it| it.hash == record.hash).or(record.checkpoint);
+        }
+        let records = records::write(&self.records, claimed)?;
+        // The hash of a few counts is not stored, so a header that has a wrong one reads back as a broken link.
+        let blame = |error| {
+            let forged = self.records.iter().find(|it| it.header.counts_hash != Header::hash_counts(&it.counts));
+            forged.map_or(error, |it| SealError::ReadBack(it.header.height))
+        };
+        let (summary, _) = summarise(claimed, &records, &measured).map_err(blame)?;
+        Ok(Sealed { summary, records, events, outcomes, transfers, keys })
     }
 }
 
@@ -128,35 +172,11 @@ fn most_events(block: &Block) -> usize {
     (block.header.event_count as usize).min(block.body.len() / 29)
 }
 
-/// A block's events, if they stand exactly where its counts say.
-fn parse(block: &Block) -> Option<Vec<Event<'_>>> {
-    let sum: u64 = block.counts.iter().map(|&count| u64::from(count)).sum();
-    if (block.counts.len(), sum) != (block.header.tx_count as usize, block.header.event_count.into()) {
-        return None;
-    }
-    let mut parsed = Vec::with_capacity(most_events(block));
-    // Each event's place depends on the one before, so parsing from memory would wait for every cache line in turn.
-    std::hint::black_box(block.body.iter().step_by(64).fold(0, |all, byte| all ^ byte));
-    // Positions that rise strictly, stay within the counts and are as many, are exactly those of the counts.
-    let (mut last, mut is_placed) = (None, true);
-    for event in block.events() {
-        let event = event.ok()?;
-        let position = Some(u64::from(event.tx_index) << 32 | u64::from(event.event_index));
-        is_placed &= (last < position) & (event.event_index < *block.counts.get(event.tx_index as usize)?);
-        last = position;
-        parsed.push(event);
-    }
-    (is_placed && parsed.len() as u64 == sum).then_some(parsed)
-}
-
 /// Makes another decoder version's outcomes from a segment's events file.
 pub fn redecode(summary: &Summary, events: &Bytes, decoder: &(impl Decode + ?Sized)) -> Result<Outcomes, SealError> {
-    let file = File::whole(events, Content::Events, summary)?;
-    let mut writer = OutcomesWriter::new(0);
-    each_block(&file, |read| writer.push(decoder, read.block, read.events))?;
-    let outcomes = writer.finish(summary.last_hash, &file.directory.cuts().collect::<Vec<_>>());
-    let mut found = audit(summary.into(), events, &[(decoder.rules(), &outcomes)])?;
-    Ok(found.outcomes.remove(0))
+    let mut read_back = ReadBack::new(vec![decoder], summary.stored_events as usize);
+    File::whole(events, Content::Events, summary.into())?.pages().try_for_each(|page| read_back.page(&page))?;
+    Ok(read_back.finish(summary.into())?.0.remove(0))
 }
 
 /// Recomputes a stored segment's summary and anti-joins, compares them with the ledger's, and gives its transfers and keys.
@@ -168,18 +188,40 @@ pub fn verify(
     events: &Bytes,
     outcomes: &[(Arc<Decoder>, Bytes)],
 ) -> Result<Verified, SealError> {
-    let joined: Vec<_> = outcomes.iter().map(|(decoder, file)| (&**decoder, file)).collect();
     let scope = Scope::from(&segment.summary);
-    let found = audit(scope, events, &joined)?;
+    let found = audit(&File::whole(events, Content::Events, scope)?, scope, outcomes)?;
     if summarise(scope, records, &found.measured)?.0 != segment.summary {
         return Err(bad("summary").into());
     }
-    let is_listed =
-        |found: &Outcomes| segment.decodings.get(&found.version).is_some_and(|it| *it == found.decoding(it.outcomes));
-    if !found.outcomes.iter().all(is_listed) {
+    let listed =
+        |decoder: &Decoder| segment.decodings.get(&decoder.version()).map(|it| [it.decoded, it.no_abi, it.failed]);
+    if !outcomes.iter().zip(found.tallies).all(|((decoder, _), tally)| listed(decoder) == Some(tally)) {
         return Err(bad("outcome counts").into());
     }
     Ok(Verified { transfers: found.transfers, keys: found.keys })
+}
+
+/// Audits a whole events file with its outcomes files. Nothing reads one in the released format, so its events are decoded.
+pub(crate) fn audit(events: &File, scope: Scope, outcomes: &[(Arc<Decoder>, Bytes)]) -> Result<Audit, SealError> {
+    let open = |bytes: &Bytes| match Tail::read(bytes)? {
+        Tail::Released => Ok(None),
+        _ => File::whole(bytes, Content::Outcomes, scope)
+            .and_then(|file| outcomes::check_cuts(&file, events).map(|()| Some(file))),
+    };
+    let files = outcomes.iter().map(|(_, bytes)| open(bytes)).collect::<Result<Vec<_>, _>>()?;
+    let (mut audit, mut room) = (Audit::new(outcomes.len(), scope.events as usize), Unpacked::default());
+    for (nth, chunks) in events.pages().enumerate() {
+        let (page, mut stored) = (Page::read(&chunks, Needs::ALL)?, Vec::new());
+        for ((decoder, _), file) in outcomes.iter().zip(&files) {
+            let codes = match file {
+                Some(file) => outcomes::read(&file.page(nth))?,
+                None => outcomes::decode(&**decoder, &page, &Vec::from_iter(0..page.cut.events), &mut room)?,
+            };
+            stored.push((&**decoder, codes));
+        }
+        audit.page(&page, &stored)?;
+    }
+    Ok(audit)
 }
 
 /// What a stored segment was sealed from.
@@ -190,13 +232,15 @@ pub fn unseal(
 ) -> Result<(Vec<VerifiedBlock>, Vec<Checkpoint>), SealError> {
     let records = linked_records(summary, records)?;
     let checkpoints = records.iter().filter_map(|record| record.checkpoint).collect();
-    let (mut records, mut blocks) = (records.into_iter(), Vec::new());
-    each_block(&File::whole(events, Content::Events, summary)?, |read| {
-        let record = records.next().ok_or_else(|| bad("records"))?;
-        let block = Block { header: record.header, counts: record.counts, body: Bytes::copy_from_slice(read.body) };
-        blocks.push(block.verify().map_err(|_| SealError::ReadBack(read.block))?);
-        Ok(())
-    })?;
+    let (mut records, mut blocks, mut room) = (records.into_iter(), Vec::new(), Unpacked::default());
+    for chunks in File::whole(events, Content::Events, summary.into())?.pages() {
+        let page = Page::read(&chunks, Needs::ALL)?;
+        for (height, Record { header, counts, .. }) in page.cut.span.heights().zip(&mut records) {
+            page.unpack(page.events_in(Span::single(height)), &mut room)?;
+            let block = Block { header, counts, body: Bytes::copy_from_slice(room.body()) };
+            blocks.push(block.verify().map_err(|_| SealError::ReadBack(height))?);
+        }
+    }
     Ok((blocks, checkpoints))
 }
 

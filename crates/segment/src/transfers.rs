@@ -1,19 +1,16 @@
 //! The events of a segment that bear on balances, in the form that the holdings index wants.
 
-use crate::decode::types::{Word, address};
-use crate::error::bad;
-use crate::events::{ADDRESS, CONTRACT, Index};
-use crate::pages::{Entries, File};
-use crate::{Damage, Outcome};
+use crate::decode::types::address;
+use crate::events::Page;
 use corvid::{Address, Position, U256, body::Event, token::Form};
 use std::ops::Range;
 
-/// Transfers whose addresses are dense IDs, so that each distinct address is looked up once.
+/// Transfers whose addresses are dense IDs, so that an address is looked up about once for each page that has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transfers {
-    /// The rows' tokens, sorted and distinct.
+    /// The rows' tokens, in no order, and repeated for each page.
     pub contracts: Vec<Address>,
-    /// The rows' senders and recipients, sorted and distinct.
+    /// The rows' senders and recipients, likewise.
     pub accounts: Vec<Address>,
     /// The ERC-20 transfers, in chain order.
     pub rows: Vec<Transfer>,
@@ -59,84 +56,88 @@ pub struct Undecoded {
     pub parties: [Option<Address>; 3],
 }
 
-/// Gathers [`Transfers`] under the IDs of the segment's dictionaries, so no address is hashed again.
-pub(crate) struct Collector(Transfers);
-
-impl Collector {
-    pub fn new(rows: usize) -> Self {
-        Self(Transfers { rows: Vec::with_capacity(rows), ..Transfers::default() })
+impl Transfers {
+    /// Makes room for the share of `events` typical events.
+    pub(crate) fn with_room(events: usize) -> Self {
+        Self {
+            contracts: Vec::with_capacity(events / 3),
+            accounts: Vec::with_capacity(2 * events / 3),
+            rows: Vec::with_capacity(events / 2),
+            irregular: Vec::with_capacity(events / 5),
+            names: Vec::with_capacity(events / 3),
+            undecoded: Vec::with_capacity(events / 8),
+        }
     }
 
-    /// Takes the event with this number in its page.
+    /// Adds the ERC-20 transfers among these events of a page, which need not be unpacked. No address is hashed again.
+    pub(crate) fn add_rows(&mut self, page: &Page<'_>, numbers: impl ExactSizeIterator<Item = u32>) {
+        let numbers = page.pick(numbers, |number| page.layout(number).is_transfer);
+        let mut contracts = Renumbering::new(page.contracts.entries, &mut self.contracts, numbers.len());
+        let mut accounts = Renumbering::new(page.addresses.entries, &mut self.accounts, 2 * numbers.len());
+        self.rows.extend(numbers.iter().map(|&number| {
+            let (address, form) = page.start(number);
+            let parties: &[u32; 2] = page.addresses.ids[address..].first_chunk().expect("a transfer has two");
+            Transfer {
+                position: page.position(number),
+                token: contracts.id(page.contracts.ids[number as usize]),
+                sender: accounts.id(parties[0]),
+                recipient: accounts.id(parties[1]),
+                amount: U256::from_be_bytes(page.number(form)),
+            }
+        }));
+        contracts.finish();
+        accounts.finish();
+    }
+
+    /// Adds an event that is no ERC-20 transfer, and says whether it is irregular.
     #[inline]
-    pub fn push(&mut self, index: &Index, number: u32, event: &Event<'_>, outcome: Outcome) -> Result<(), Damage> {
-        if outcome == Outcome::TRANSFER {
-            let (&[sender, recipient, ..], Ok(amount)) = (index.addresses(number), Word::try_from(event.data)) else {
-                return Err(bad("transfers"));
-            };
-            let (position, token) = (index.position(number), index.contracts[number as usize]);
-            self.0.rows.push(Transfer { position, token, sender, recipient, amount: U256::from_be_bytes(amount) });
-            return Ok(());
-        }
-        if let Some(form) = event.form() {
-            let (start, names) = (self.0.names.len(), &mut self.0.names);
-            let movement =
-                event.movement().map(|it| (it.sender.into(), it.recipient.into(), U256::from_be_bytes(*it.value)));
-            names.extend(event.names().map(Address::from));
-            self.0.irregular.push(Irregular {
-                position: index.position(number),
-                contract: event.contract.into(),
-                form,
-                is_of_token: event.is_of_token(),
-                movement: movement.map(Box::new),
-                names: start..names.len(),
-            });
-        }
-        if !matches!(outcome, Outcome::Decoded(_)) {
+    pub(crate) fn add_other(&mut self, position: Position, event: &Event<'_>, is_skipped: bool) -> bool {
+        if is_skipped {
             let parties = [1, 2, 3].map(|nth| event.topics.get(nth).and_then(address).map(Address::from));
-            self.0.undecoded.push(Undecoded {
-                position: index.position(number),
-                contract: event.contract.into(),
-                parties,
-            });
+            self.undecoded.push(Undecoded { position, contract: event.contract.into(), parties });
         }
-        Ok(())
-    }
-
-    /// `dictionaries` must have every address that the rows use at hand.
-    pub fn finish(self, dictionaries: &File) -> Result<Transfers, Damage> {
-        let mut found = self.0;
-        let rows = &mut found.rows;
-        if rows.is_empty() {
-            return Ok(found);
-        }
-        let (contracts, tokens) = renumber(&dictionaries.entries(CONTRACT)?, rows.iter().map(|row| row.token))?;
-        let (accounts, parties) =
-            renumber(&dictionaries.entries(ADDRESS)?, rows.iter().flat_map(|row| [row.sender, row.recipient]))?;
-        for row in rows {
-            row.token = tokens[row.token as usize];
-            (row.sender, row.recipient) = (parties[row.sender as usize], parties[row.recipient as usize]);
-        }
-        Ok(Transfers { contracts, accounts, ..found })
+        let (Some(form), start) = (event.form(), self.names.len()) else { return false };
+        let movement =
+            event.movement().map(|it| (it.sender.into(), it.recipient.into(), U256::from_be_bytes(*it.value)));
+        event.names().for_each(|name| self.names.push(name.into()));
+        self.irregular.push(Irregular {
+            position,
+            contract: event.contract.into(),
+            form,
+            is_of_token: event.is_of_token(),
+            movement: movement.map(Box::new),
+            names: start..self.names.len(),
+        });
+        true
     }
 }
 
-/// The entries that are used, and for each old ID its place among them.
-fn renumber(
-    entries: &Entries<'_, 20>,
-    mut used: impl Iterator<Item = u32>,
-) -> Result<(Vec<Address>, Vec<u32>), Damage> {
-    let mut places = vec![0; entries.len];
-    used.try_for_each(|id| places.get_mut(id as usize).map(|place| *place = 1)).ok_or_else(|| bad("addresses"))?;
-    // Half of the entries are used, at random, so the loop that picks them has no branch.
-    let (mut ids, mut kept) = (vec![0; entries.len], 0);
-    for (id, place) in (0..).zip(&mut places) {
-        ids[kept as usize] = id;
-        kept += std::mem::replace(place, kept);
+/// Appends to a list the entries of a page's dictionary that are used. Half are new, at random, so it has no branch.
+struct Renumbering<'a> {
+    entries: &'a [[u8; 20]],
+    list: &'a mut Vec<Address>,
+    /// For each entry, its place in the list.
+    places: Vec<u32>,
+    /// The first `len` are the entries to append.
+    used: Vec<u32>,
+    len: u32,
+}
+
+impl<'a> Renumbering<'a> {
+    fn new(entries: &'a [[u8; 20]], list: &'a mut Vec<Address>, uses: usize) -> Self {
+        Self { entries, list, places: vec![u32::MAX; entries.len()], used: vec![0; uses], len: 0 }
     }
-    let mut addresses = Vec::with_capacity(kept as usize);
-    for &id in &ids[..kept as usize] {
-        addresses.push(entries.get(id).ok_or_else(|| bad("addresses"))?.into());
+
+    #[inline(always)]
+    fn id(&mut self, old: u32) -> u32 {
+        let (place, next) = (&mut self.places[old as usize], (self.list.len() as u32).wrapping_add(self.len));
+        self.used[self.len as usize] = old;
+        self.len = self.len.wrapping_add((*place == u32::MAX).into());
+        *place = next.min(*place);
+        *place
     }
-    Ok((addresses, places))
+
+    fn finish(self) {
+        self.list.extend(self.used[..self.len as usize].iter().map(|&id| Address::from(self.entries[id as usize])));
+    }
 }

@@ -15,7 +15,7 @@ pub(crate) use rule::{Field, Rule};
 pub(crate) use scope::Right;
 
 use crate::table::Rows;
-use crate::{AbiError, Table};
+use crate::{AbiError, Shape, Table};
 use corvid::{Height, Position, body::Event};
 use foldhash::HashMap;
 use ledger::{Abi, DecoderVersion, Decoders};
@@ -48,8 +48,13 @@ pub trait Decode: Send + Sync {
     /// The rules that the rows are checked against.
     fn rules(&self) -> &Decoder;
 
-    /// Appends a row for each of a block's events, in order.
+    /// Appends a row for each of some events of a block, in order.
     fn decode(&self, block: Height, events: &[Event<'_>], rows: &mut Vec<Row>);
+
+    /// Whether all events of a shape have one outcome, so that it need be given only a page's first.
+    fn is_decided_by(&self, _: &Shape) -> bool {
+        false
+    }
 }
 
 /// The rules of one decoder version.
@@ -198,6 +203,23 @@ impl Decoder {
         (table as usize) < BUILT_IN.len()
     }
 
+    /// Whether the nth event table takes just the shapes of which it [takes all](Self::takes_all). A boolean needs a look.
+    pub(crate) fn is_told_by_shape(table: u32) -> bool {
+        BUILT_IN.get(table as usize).is_some_and(|(name, _)| *name != "operator_approvals")
+    }
+
+    /// Whether every event of a shape fits the nth table's rule.
+    pub(crate) fn takes_all(&self, table: u32, shape: &Shape) -> bool {
+        self.rules[table as usize].fits_all(shape)
+    }
+
+    /// Whether all events of a shape have one outcome: no rule comes into question, or the first that does takes them all.
+    pub(crate) fn goes_by(&self, shape: &Shape) -> bool {
+        let mut rules = self.candidates(&shape.topic0).map(|(_, rule)| rule);
+        let first = rules.find(|rule| rule.topic_count() == usize::from(shape.topics) || !rule.scope.is_for_all());
+        first.is_none_or(|rule| rule.scope.is_for_all() && rule.fits_all(shape))
+    }
+
     /// Each event table's rule, in the order of their numbers.
     pub(crate) fn all_rules(&self) -> &[Rule] {
         &self.rules
@@ -242,6 +264,10 @@ pub(crate) fn first_fit<'a>(rules: impl Iterator<Item = (u32, &'a Rule)>, event:
 impl Decode for Decoder {
     fn rules(&self) -> &Decoder {
         self
+    }
+
+    fn is_decided_by(&self, shape: &Shape) -> bool {
+        self.goes_by(shape)
     }
 
     fn decode(&self, block: Height, events: &[Event<'_>], rows: &mut Vec<Row>) {

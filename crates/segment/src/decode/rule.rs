@@ -2,6 +2,7 @@
 
 use super::types::{Padding, Scalar, Type, Word, address, check_sequence};
 use super::{Failure, names::snake_case, scope::Scope};
+use crate::Shape;
 use crate::table::{Kind, Source};
 use alloy_primitives::keccak256;
 use corvid::body::{Event, MAX_TOPICS};
@@ -99,6 +100,19 @@ impl Rule {
 
     pub fn topic_count(&self) -> usize {
         self.topics.len() + 1
+    }
+
+    /// Whether every event of a shape passes [`Rule::check`]: its words need no look, or are stored as addresses.
+    pub fn fits_all(&self, shape: &Shape) -> bool {
+        let is_address = |slot: usize| shape.addresses.checked_shr(slot as u32).is_some_and(|mask| mask & 1 == 1);
+        let is_padded = |&(nth, _): &(usize, _)| {
+            self.data[nth] == Type::Scalar(Scalar::Address) && is_address(self.topics.len() + nth)
+        };
+        (shape.topic0, usize::from(shape.topics), shape.data_len as usize)
+            == (self.topic0, self.topic_count(), self.head_bytes)
+            && self.is_plain
+            && u32::from(self.address_topics >> 1) & !shape.addresses == 0
+            && self.padded.iter().all(is_padded)
     }
 
     /// Checks all of an event but its first topic.

@@ -60,6 +60,11 @@ impl Scope {
         Self { usual: if own.on_all { usual } else { Right::None }, exceptions: ceded.chain(bound).collect() }
     }
 
+    /// Whether the rule alone has the right to every contract.
+    pub fn is_for_all(&self) -> bool {
+        self.usual == Right::Sole && self.exceptions.is_empty()
+    }
+
     #[inline]
     pub fn right_to(&self, contract: &[u8; 20]) -> Right {
         if self.exceptions.is_empty() { self.usual } else { *self.exceptions.get(contract).unwrap_or(&self.usual) }

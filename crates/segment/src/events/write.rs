@@ -1,173 +1,158 @@
-//! Takes events apart into columns.
+//! Takes events apart into columns, a page at a time.
 
-use super::interner::{Addresses, Shapes};
+use super::dictionary::{Addresses, Shapes};
 use super::{Shape, is_address};
-use crate::decode::types::{WORD, Word};
-use crate::pages::{Column, Content, Cut, Values, Writer};
+use crate::Damage;
+use crate::decode::types::{WORD, Word, address};
+use crate::pages::{Chunks, Content, Cut, Scope, Values, Writer};
 use bytes::Bytes;
 use corvid::word::{self, padded};
-use corvid::{B256, Block, Height, Span, body::Event};
+use corvid::{Height, Span, body, body::Event, token::TRANSFER};
 
 /// A page ends at the first block that brings it to this many events. It is the least that a read decodes.
-const PAGE_EVENTS: u32 = 8192;
-/// Or to this many bytes in the chain's form, which bounds a reader's memory when events are huge.
-const PAGE_BYTES: usize = 4 << 20;
-
-/// Where each block's values start in the lists that have one for each transaction, event and so on.
-struct Borders {
-    transactions: Vec<usize>,
-    events: Vec<usize>,
-    addresses: Vec<usize>,
-    forms: Vec<usize>,
-    bytes: Vec<usize>,
-}
+const PAGE_EVENTS: usize = 4096;
+/// Or to this many bytes of bodies and counts, which bounds a reader's memory when events are huge.
+const PAGE_BYTES: usize = 2 << 20;
+/// A little over what a typical event takes in the file.
+const EVENT_BYTES: usize = 56;
 
 pub struct EventsWriter {
-    blocks: Vec<Height>,
-    tx_index: Vec<u32>,
-    tx_events: Vec<u32>,
+    file: Writer,
+    /// Of the open page, as is the rest.
+    span: Span,
+    chain_bytes: usize,
     tx_hashes: Vec<Word>,
+    tx_count: Vec<u32>,
+    tx_events: Vec<u32>,
     contracts: Addresses,
     shapes: Shapes,
     addresses: Addresses,
-    forms: Vec<u8>,
-    bytes: Vec<u8>,
-    /// Room for one block's part of `bytes`.
+    forms: Vec<u32>,
+    /// The first `trimmed_len` count.
     trimmed: Vec<u8>,
-    borders: Borders,
-    cuts: Vec<Cut>,
-    page_bytes: usize,
+    trimmed_len: usize,
 }
 
 impl EventsWriter {
     /// Makes room for `events` typical events.
     pub fn new(events: usize) -> Self {
         Self {
-            blocks: Vec::new(),
-            tx_index: Vec::with_capacity(events / 2),
-            tx_events: Vec::with_capacity(events / 2),
-            tx_hashes: Vec::with_capacity(events / 2),
-            contracts: Addresses::new(events),
-            shapes: Shapes::new(events),
-            addresses: Addresses::new(2 * events),
-            forms: Vec::with_capacity(3 * events),
-            bytes: Vec::with_capacity(24 * events),
+            file: Writer::new(Content::Events, events * EVENT_BYTES + (16 << 10)),
+            span: Span::new(0, 0),
+            chain_bytes: 0,
+            tx_hashes: Vec::new(),
+            tx_count: Vec::new(),
+            tx_events: Vec::new(),
+            contracts: Addresses::new(),
+            shapes: Shapes::new(),
+            addresses: Addresses::new(),
+            forms: Vec::new(),
             trimmed: Vec::new(),
-            borders: Borders {
-                transactions: vec![0],
-                events: vec![0],
-                addresses: vec![0],
-                forms: vec![0],
-                bytes: vec![0],
-            },
-            cuts: Vec::new(),
-            page_bytes: 0,
+            trimmed_len: 0,
         }
     }
 
-    /// Adds the next block, whose `events` must stand where its counts say.
-    pub fn push(&mut self, block: &Block, events: &[Event<'_>]) {
-        let (body_bytes, mut first) = (block.body.len(), 0);
-        for (tx_index, &count) in (0..).zip(&block.counts).filter(|&(_, &count)| count > 0) {
-            self.tx_index.push(tx_index);
-            self.tx_events.push(count);
-            self.tx_hashes.push(*events[first].tx_hash);
-            first += count as usize;
-        }
-        self.contracts.extend(events.iter().map(|event| *event.contract));
-        self.push_words(events, body_bytes / WORD + events.len());
-        self.end_block(block.header.height, events.len() as u32, body_bytes);
-    }
-
-    fn end_block(&mut self, block: Height, events: u32, body_bytes: usize) {
-        self.blocks.push(block);
-        self.borders.transactions.push(self.tx_index.len());
-        self.borders.events.push(self.shapes.len());
-        self.borders.addresses.push(self.addresses.len());
-        self.borders.forms.push(self.forms.len());
-        self.borders.bytes.push(self.bytes.len());
-        match self.cuts.last_mut() {
-            Some(cut) if cut.events < PAGE_EVENTS && self.page_bytes < PAGE_BYTES => {
-                (cut.span.end, cut.events) = (block + 1, cut.events + events);
-                self.page_bytes += body_bytes;
+    /// Adds the next block to the open page, if its events stand exactly where its counts say.
+    pub fn push(&mut self, height: Height, counts: &[u32], body: &[u8]) -> Option<()> {
+        self.span = Span::new(if self.span.is_empty() { height } else { self.span.start }, height.checked_add(1)?);
+        self.chain_bytes += body.len() + size_of_val(counts);
+        self.tx_count.push(counts.len() as u32);
+        self.tx_events.extend_from_slice(counts);
+        // No event's words are stored in more bytes than it has.
+        let room = self.trimmed_len + body.len() + WORD;
+        self.trimmed.resize(self.trimmed.len().max(room), 0);
+        // Each event's place depends on the one before, so parsing from memory would wait for every cache line in turn.
+        std::hint::black_box(body.iter().step_by(64).fold(0, |all, byte| all ^ byte));
+        // Positions that rise strictly, stay within the counts and are as many, are exactly those of the counts.
+        let (before, mut next, mut is_placed) = (self.shapes.len(), 0, true);
+        for event in body::events(body) {
+            let event = event.ok()?;
+            let position = u64::from(event.tx_index) << 32 | u64::from(event.event_index);
+            is_placed &= (next <= position) & (event.event_index < *counts.get(event.tx_index as usize)?);
+            next = position.wrapping_add(1);
+            if event.event_index == 0 {
+                self.tx_hashes.push(*event.tx_hash);
             }
-            _ => {
-                self.cuts.push(Cut { span: Span::single(block), events, time: 0 });
-                self.page_bytes = body_bytes;
-            }
+            self.push_event(&event);
         }
+        let sum: u64 = counts.iter().map(|&count| u64::from(count)).sum();
+        (is_placed && (self.shapes.len() - before) as u64 == sum).then_some(())
     }
 
-    /// Sorts the words into addresses and others with no branch, which would be mispredicted, and then stores each
-    /// kind in a loop of its own.
-    fn push_words(&mut self, events: &[Event<'_>], most_words: usize) {
-        let tails = events.iter().map(|event| event.data.as_chunks::<WORD>().1).filter(|tail| !tail.is_empty());
-        let tails: Vec<Word> = tails.map(padded).collect();
-        let (mut tails, mut room) = (tails.iter(), vec![&[0; WORD]; 2 * most_words]);
-        let (addresses, others) = room.split_at_mut(most_words);
-        let (mut address_count, mut other_count) = (0usize, 0usize);
-        for event in events {
-            let (mut mask, mut slot) = (0, 0usize);
-            let mut sort = |word| {
-                let is_address = is_address(event.topics.len(), slot, word);
-                (addresses[address_count], others[other_count]) = (word, word);
-                address_count = address_count.wrapping_add(is_address.into());
-                other_count = other_count.wrapping_add((!is_address).into());
-                mask |= u32::from(is_address).wrapping_shl(slot as u32);
-                slot = slot.wrapping_add(1);
-            };
-            let (topic0, topics) = event.topics.split_first().unwrap_or((&[0; WORD], &[]));
-            let (data, tail) = event.data.as_chunks();
-            topics.iter().for_each(&mut sort);
-            data.iter().for_each(&mut sort);
-            if !tail.is_empty() {
-                sort(tails.next().expect("each tail was padded"));
-            }
-            let (topics, data_len) = (event.topics.len() as u8, event.data.len() as u32);
-            self.shapes.push(Shape { topic0: *topic0, topics, data_len, addresses: mask });
+    #[inline(always)]
+    fn push_event(&mut self, event: &Event<'_>) {
+        self.contracts.push(event.contract);
+        if let ([topic0, sender, recipient], Ok(amount)) = (event.topics, event.data.try_into())
+            && *topic0 == TRANSFER
+            && let (Some(sender), Some(recipient)) = (address(sender), address(recipient))
+        {
+            self.addresses.push(sender);
+            self.addresses.push(recipient);
+            self.push_number(amount);
+            return self.shapes.push_transfer();
         }
-        self.addresses
-            .extend(addresses[..address_count].iter().map(|word| *word.last_chunk::<20>().expect("it fits a word")));
-        self.push_numbers(&others[..other_count]);
+        let (topic0, topics) = event.topics.split_first().unwrap_or((&[0; WORD], &[]));
+        let ((data, tail), count, mut addresses) = (event.data.as_chunks(), event.topics.len(), 0);
+        for (slot, word) in topics.iter().enumerate() {
+            addresses |= self.push_word(count, slot, word);
+        }
+        for (slot, word) in (topics.len()..).zip(data) {
+            addresses |= self.push_word(count, slot, word);
+        }
+        if !tail.is_empty() {
+            addresses |= self.push_word(count, topics.len() + data.len(), &padded(tail));
+        }
+        self.shapes.push(Shape { topic0: *topic0, topics: count as u8, data_len: event.data.len() as u32, addresses });
     }
 
-    fn push_numbers(&mut self, words: &[&Word]) {
-        let (room, mut len) = (&mut self.trimmed, 0usize);
-        room.resize(room.len().max(words.len() * WORD), 0);
-        let room = &mut room[..];
-        self.forms.extend(words.iter().map(|word| {
-            let form = word::trim(word, room[len..].first_chunk_mut().expect("there is room for every word"));
-            len = len.wrapping_add(word::length(form));
-            form
-        }));
-        self.bytes.extend_from_slice(&room[..len]);
+    /// Gives the word's bit in the mask of addresses.
+    #[inline(always)]
+    fn push_word(&mut self, topics: usize, slot: usize, word: &Word) -> u32 {
+        if is_address(topics, slot, word) {
+            self.addresses.push(word.last_chunk().expect("it fits a word"));
+            return 1u32.wrapping_shl(slot as u32);
+        }
+        self.push_number(word);
+        0
     }
 
-    /// The file of at least one block, and where its pages are cut.
-    pub fn finish(self, last_hash: B256) -> (Bytes, Vec<Cut>) {
-        let (contracts, shapes, addresses) = (self.contracts.finish(), self.shapes.finish(), self.addresses.finish());
-        let (tx_hashes, borders) = (self.tx_hashes.as_flattened(), &self.borders);
-        let plain: usize =
-            [&contracts.entries, &shapes.entries, &addresses.entries, tx_hashes, &self.forms, &self.bytes]
-                .map(<[u8]>::len)
-                .iter()
-                .sum();
-        let packed = 3 * (2 * self.tx_index.len() + 2 * shapes.ids.len() + addresses.ids.len());
-        let mut writer = Writer::new(Content::Events, last_hash, plain + packed + 100 * self.blocks.len() + 4096);
-        writer.row_group(
-            &self.cuts,
+    #[inline(always)]
+    fn push_number(&mut self, word: &Word) {
+        let form = word::trim(word, self.trimmed[self.trimmed_len..].first_chunk_mut().expect("there is room"));
+        self.trimmed_len = self.trimmed_len.wrapping_add(word::length(form));
+        self.forms.push(form.into());
+    }
+
+    /// Writes the open page if it is full, or with `is_last` if it has any block, and gives it as it stands in the file.
+    pub fn close_page(&mut self, is_last: bool) -> Option<Chunks<'_>> {
+        let is_full = self.shapes.len() >= PAGE_EVENTS || self.chain_bytes >= PAGE_BYTES;
+        if self.span.is_empty() || !(is_full || is_last) {
+            return None;
+        }
+        let page = self.file.page(
+            Cut { span: self.span, events: self.shapes.len() as u32, time: 0 },
             &[
-                Column::single("block", Values::Int64(&self.blocks)),
-                Column::list("tx_index", Values::Small(&self.tx_index), &borders.transactions),
-                Column::list("tx_events", Values::Small(&self.tx_events), &borders.transactions),
-                Column::list("tx_hash", Values::Fixed(WORD, tx_hashes), &borders.transactions),
-                Column::list("contract", Values::Ids(&contracts.ids, 20, &contracts.entries), &borders.events),
-                Column::list("shape", Values::Ids(&shapes.ids, Shape::BYTES, &shapes.entries), &borders.events),
-                Column::list("address", Values::Ids(&addresses.ids, 20, &addresses.entries), &borders.addresses),
-                Column::list("word_form", Values::Tiny(&self.forms), &borders.forms),
-                Column::list("word_bytes", Values::Blobs(&self.bytes), &borders.bytes),
+                Values::Fixed(WORD, self.tx_hashes.as_flattened()),
+                Values::Small(&self.tx_count),
+                Values::Small(&self.tx_events),
+                self.contracts.values(),
+                self.shapes.values(),
+                Values::Small(&self.forms),
+                Values::Blob(&self.trimmed[..self.trimmed_len]),
+                self.addresses.values(),
             ],
         );
-        (writer.finish(), self.cuts)
+        (self.span, self.chain_bytes, self.trimmed_len) = (Span::new(0, 0), 0, 0);
+        [&mut self.tx_count, &mut self.tx_events, &mut self.forms].into_iter().for_each(Vec::clear);
+        self.tx_hashes.clear();
+        self.contracts.clear();
+        self.shapes.clear();
+        self.addresses.clear();
+        Some(page)
+    }
+
+    /// The last page must have been closed.
+    pub fn finish(self, scope: Scope) -> Result<Bytes, Damage> {
+        self.file.finish(scope)
     }
 }

@@ -1,16 +1,18 @@
-//! The container of all of a segment's files: Parquet with one row for each block, cut into pages at the same blocks
-//! in every column.
+//! The container of all of a segment's files: Parquet with one row, in a row group of its own, for each page of blocks.
+//! So a page is one stretch of the file, with its own dictionaries.
 //!
-//! We encode the pages ourselves, because our values are already dictionary IDs and flat bytes, which the Parquet
-//! library would hash and copy again one by one. The library writes the page headers and the footer. Our reader needs
-//! neither: a [`Directory`] just before the footer says where each page is.
+//! We encode the column chunks ourselves, because our values are already dictionary IDs and flat bytes, which the Parquet
+//! library would hash and copy again one by one. The library writes the footer. Our reader does not need it: a
+//! [`Directory`] just before it says where each chunk is.
 
 mod bits;
+mod chunk;
 mod read;
 mod write;
 
-pub use read::{Entries, File, List, Tail};
-pub use write::{Column, Values, Writer};
+pub use chunk::{Ids, Values};
+pub use read::{Chunks, File, Tail};
+pub use write::Writer;
 
 use corvid::{B256, Height, Span};
 use ledger::Summary;
@@ -18,10 +20,9 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// The version of the stored formats.
-const VERSION: u8 = 1;
-
-/// Entries in one piece of a dictionary, which is the least that is read of it: 40 KiB of addresses.
-pub const PIECE_ENTRIES: usize = 2048;
+const VERSION: u8 = 2;
+/// The one that [`crate::released`] reads.
+const RELEASED_VERSION: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
@@ -30,10 +31,28 @@ pub enum Content {
     Outcomes,
 }
 
-/// What each of a segment's files must hold to be read at all.
+/// A column's name and Parquet type. Every file starts with `first_block`, which is not among its fields.
 #[derive(Clone, Copy)]
+pub enum Field {
+    One(&'static str, &'static str),
+    List(&'static str, &'static str),
+}
+
+impl Content {
+    fn fields(self) -> &'static [Field] {
+        match self {
+            Content::Records => &crate::records::FIELDS,
+            Content::Events => &crate::events::FIELDS,
+            Content::Outcomes => &crate::outcomes::FIELDS,
+        }
+    }
+}
+
+/// What each of a segment's files must hold to be read at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Scope {
     pub span: Span,
+    /// So that no other segment's file passes for this one's.
     pub last_hash: B256,
     pub events: u64,
 }
@@ -44,17 +63,17 @@ impl From<&Summary> for Scope {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     pub content: Content,
-    /// The hash of the segment's last block, so that no other segment's file passes for this one's.
-    pub last_hash: B256,
-    pub pages: Vec<Page>,
-    /// One for each column. It is empty unless the column has [`Values::Ids`].
-    pub dictionaries: Vec<Dictionary>,
+    last_hash: B256,
+    /// One for each page.
+    pub cuts: Vec<Cut>,
+    /// For each page, where each field's chunk starts in the file, and then where the last one ends.
+    borders: Vec<u32>,
 }
 
-/// The blocks that make one page in each column, and what they amount to.
+/// The blocks of a page, and what they amount to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     pub span: Span,
@@ -63,59 +82,11 @@ pub struct Cut {
     pub time: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Page {
-    pub cut: Cut,
-    /// One for each column.
-    pub extents: Vec<Extent>,
-}
-
-/// Where the body of a Parquet page is.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Extent {
-    at: u64,
-    len: u32,
-    /// Whether it holds bit-packed dictionary IDs.
-    is_packed: bool,
-}
-
-/// A sorted Parquet dictionary of entries of one width.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Dictionary {
-    at: u64,
-    pub len: u32,
-    width: u8,
-    /// The first entry of each piece but the first, end to end.
-    fences: Vec<u8>,
-}
-
-impl Extent {
-    pub fn range(self) -> Range<u64> {
-        self.at..self.at.saturating_add(self.len.into())
-    }
-}
-
-impl Dictionary {
-    pub fn pieces(&self) -> usize {
-        (self.len as usize).div_ceil(PIECE_ENTRIES)
-    }
-
-    pub fn piece_range(&self, piece: usize) -> Range<u64> {
-        let at = |entry: usize| self.at.saturating_add((entry.min(self.len as usize) * usize::from(self.width)) as u64);
-        at(piece * PIECE_ENTRIES)..at((piece + 1) * PIECE_ENTRIES)
-    }
-
-    /// The only piece that can hold `entry`.
-    pub fn piece_of<const N: usize>(&self, entry: &[u8; N]) -> usize {
-        self.fences.as_chunks().0.partition_point(|fence| fence <= entry)
-    }
-}
-
 impl Directory {
     /// The pages that hold any of `span`.
     pub fn pages_in(&self, span: Span) -> Range<usize> {
-        let first = self.pages.partition_point(|page| page.cut.span.end <= span.start);
-        let end = self.pages.partition_point(|page| page.cut.span.start < span.end);
+        let first = self.cuts.partition_point(|cut| cut.span.end <= span.start);
+        let end = self.cuts.partition_point(|cut| cut.span.start < span.end);
         first..if span.is_empty() { first } else { end }
     }
 
@@ -123,12 +94,9 @@ impl Directory {
         self.pages_in(Span::new(block, block.saturating_add(1))).next()
     }
 
-    pub fn cuts(&self) -> impl Iterator<Item = Cut> + '_ {
-        self.pages.iter().map(|page| page.cut)
-    }
-
-    /// The bytes of some columns of a page.
-    pub fn ranges<'a>(&'a self, page: usize, columns: &'a [usize]) -> impl Iterator<Item = Range<u64>> + 'a {
-        columns.iter().filter_map(move |&column| Some(self.pages[page].extents.get(column)?.range()))
+    /// The bytes of one field of a page.
+    pub fn range(&self, page: usize, field: usize) -> Range<u64> {
+        let nth = page * (self.content.fields().len() + 1) + field;
+        self.borders[nth].into()..self.borders[nth + 1].into()
     }
 }

@@ -1,8 +1,7 @@
 //! Fetches just the parts of a stored file that a read needs.
 
 use crate::error::bad;
-use crate::events::{SHAPE, Shapes, UsedPieces};
-use crate::pages::{Content, Directory, File, Tail};
+use crate::pages::{Content, Directory, File, Scope, Tail};
 use crate::{ReadError, Reader};
 use corvid::B256;
 use futures::future::try_join_all;
@@ -14,11 +13,13 @@ use std::sync::{Arc, LazyLock};
 use store::{Store, blocking};
 
 /// The bytes first read of a file's end: all of a small file, and the directory of almost any.
-const TAIL_BYTES: u64 = 64 << 10;
-/// Ranges closer than this are read as one. A store checks whole chunks of about this size anyway.
-const NEAR_BYTES: u64 = 32 << 10;
-/// The memory for directories. One of a full segment's events takes about 15 KiB.
+const TAIL_BYTES: u64 = 96 << 10;
+/// Ranges closer than this are read as one. A store checks whole chunks of 64 KiB anyway.
+const NEAR_BYTES: u64 = 64 << 10;
+/// The memory for directories. One of a full segment's events takes about 8 KiB.
 const DIRECTORY_CACHE_BYTES: u64 = 64 << 20;
+/// The memory for files in the released format, which are converted whole. It is not used once upkeep has replaced them.
+const CONVERTED_CACHE_BYTES: u64 = 256 << 20;
 
 /// Weighs a cached value by the size in bytes that it was stored with.
 #[derive(Clone)]
@@ -30,9 +31,12 @@ impl<K, V> Weighter<K, (V, usize)> for BySize {
     }
 }
 
-/// By the file's hash, which names its content, so an entry is never stale.
-static DIRECTORIES: LazyLock<Cache<B256, (Arc<Directory>, usize), BySize>> =
+/// By the file's hash, which names its content, so an entry is never stale. Each has the scope that it was checked against.
+type Checked<T> = LazyLock<Cache<B256, ((T, Scope), usize), BySize>>;
+static DIRECTORIES: Checked<Arc<Directory>> =
     LazyLock::new(|| Cache::with_weighter(10_000, DIRECTORY_CACHE_BYTES, BySize));
+// With so few items expected, the cache is not cut into shards, which would each be too small for a file.
+static CONVERTED: Checked<File> = LazyLock::new(|| Cache::with_weighter(16, CONVERTED_CACHE_BYTES, BySize));
 
 /// An open file in a store.
 pub struct Remote<'a> {
@@ -43,11 +47,34 @@ pub struct Remote<'a> {
 }
 
 impl<'a> Remote<'a> {
+    /// One in the released format is converted.
     pub async fn open(reader: Reader<'a>, id: FileId, content: Content) -> Result<Self, ReadError> {
-        let (store, listed, summary) = (reader.store, reader.listed(id)?, &reader.segment.summary);
-        if let Some((directory, _)) = DIRECTORIES.get(&listed.hash) {
-            directory.check(content, summary, listed.bytes)?;
-            return Ok(Self { store, listed, head: File::new(directory) });
+        let (store, listed, scope) = (reader.store, reader.listed(id)?, Scope::from(&reader.segment.summary));
+        let mut converted = CONVERTED.get(&listed.hash);
+        if converted.is_none() {
+            if let Some(current) = Self::open_current(reader, id, content).await? {
+                return Ok(current);
+            }
+            let convert = async {
+                let bytes = store.read_all(listed).await?;
+                let file = blocking(move || File::whole(&bytes, content, scope)).await?;
+                let size = file.memory();
+                Ok::<_, ReadError>(((file, scope), size))
+            };
+            converted = Some(CONVERTED.get_or_insert_async(&listed.hash, convert).await?);
+        }
+        let head =
+            converted.map(|it| it.0).filter(|(file, checked)| (file.directory.content, *checked) == (content, scope));
+        Ok(Self { store, listed, head: head.ok_or_else(|| bad("file in format 1"))?.0 })
+    }
+
+    /// Gives `None` for one in the released format.
+    pub async fn open_current(reader: Reader<'a>, id: FileId, content: Content) -> Result<Option<Self>, ReadError> {
+        let (store, listed, scope) = (reader.store, reader.listed(id)?, Scope::from(&reader.segment.summary));
+        if let Some(((directory, checked), _)) = DIRECTORIES.get(&listed.hash)
+            && (directory.content, checked) == (content, scope)
+        {
+            return Ok(Some(Self { store, listed, head: File::new(directory) }));
         }
         let mut start = listed.bytes.saturating_sub(TAIL_BYTES);
         loop {
@@ -57,13 +84,14 @@ impl<'a> Remote<'a> {
                     start = listed.bytes.saturating_sub(len as u64 + TAIL_BYTES)
                 }
                 Tail::Needs(_) => return Err(bad("footer").into()),
+                Tail::Released => return Ok(None),
                 Tail::Found(directory) => {
-                    directory.check(content, summary, listed.bytes)?;
+                    directory.check(content, scope, listed.bytes)?;
                     let size = directory.memory();
                     let mut head = File::new(directory.into());
-                    DIRECTORIES.insert(listed.hash, (head.directory.clone(), size));
+                    DIRECTORIES.insert(listed.hash, ((head.directory.clone(), scope), size));
                     head.add(start, tail);
-                    return Ok(Self { store, listed, head });
+                    return Ok(Some(Self { store, listed, head }));
                 }
             }
         }
@@ -73,46 +101,15 @@ impl<'a> Remote<'a> {
         &self.head.directory
     }
 
-    /// Some columns of some pages.
+    /// Some columns of some pages, both in rising order.
     pub async fn pages(&self, pages: impl Iterator<Item = usize>, columns: &[usize]) -> Result<File, ReadError> {
         let mut file = self.head.clone();
-        self.fill(&mut file, pages.flat_map(|page| self.directory().ranges(page, columns)).collect()).await?;
-        Ok(file)
-    }
-
-    /// Adds pieces of a column's dictionary to `file`.
-    pub async fn pieces(
-        &self,
-        file: &mut File,
-        column: usize,
-        pieces: impl Iterator<Item = usize>,
-    ) -> Result<(), ReadError> {
-        let dictionary = self.head.dictionary(column)?;
-        self.fill(file, pieces.map(|piece| dictionary.piece_range(piece)).collect()).await
-    }
-
-    /// The shapes of an events file, and the file with just that dictionary at hand.
-    pub async fn shapes(&self) -> Result<(Shapes, File), ReadError> {
-        let mut file = self.head.clone();
-        self.pieces(&mut file, SHAPE, 0..self.head.dictionary(SHAPE)?.pieces()).await?;
-        blocking(move || Ok((Shapes::read(&file)?, file))).await
-    }
-
-    /// Adds pieces of an events file's other dictionaries to `file`.
-    pub async fn used_pieces(&self, file: &mut File, used: UsedPieces) -> Result<(), ReadError> {
-        for (column, pieces) in used.by_column() {
-            self.pieces(file, column, pieces.into_iter()).await?;
-        }
-        Ok(())
-    }
-
-    async fn fill(&self, file: &mut File, mut ranges: Vec<Range<u64>>) -> Result<(), ReadError> {
-        ranges.retain(|range| file.get(range).is_none());
-        ranges.sort_unstable_by_key(|range| range.start);
+        let ranges = pages.flat_map(|page| columns.iter().map(move |&column| self.directory().range(page, column)));
+        let mut ranges: Vec<Range<u64>> = ranges.filter(|range| file.get(range).is_none()).collect();
         ranges.dedup_by(|next, joined| {
-            let is_near = next.start <= joined.end.saturating_add(NEAR_BYTES);
+            let is_near = next.start <= joined.end + NEAR_BYTES;
             if is_near {
-                joined.end = joined.end.max(next.end);
+                joined.end = next.end;
             }
             is_near
         });
@@ -123,6 +120,6 @@ impl<'a> Remote<'a> {
             }
             file.add(range.start, part);
         }
-        Ok(())
+        Ok(file)
     }
 }

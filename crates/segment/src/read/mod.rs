@@ -8,21 +8,20 @@ mod sieve;
 
 pub use pick::WholeTransfer;
 pub use scan::{AnyOf, Scan, scan};
-pub(crate) use search::Packed;
+pub(crate) use search::Picked;
 pub(crate) use sieve::Wanted;
 
-use crate::decode::types::{Scalar, Word};
-use crate::events::Needs;
-use crate::pages::Content;
+use crate::decode::types::address;
+use crate::events::{Needs, Unpacked};
+use crate::pages::{Content, File};
 use crate::table::Source;
-use crate::transfers::Collector;
-use crate::{Damage, Decoder, ReadError, Record, Transfers, records, unseal};
+use crate::{Damage, Decoder, PageKeys, ReadError, Record, Transfers, records, seal::audit, unseal};
 use corvid::{Address, B256, Checkpoint, Height, Millis, Position, Span, VerifiedBlock, body::Event};
 use fetch::{BySize, Remote};
-use foldhash::HashSet;
 use ledger::{FileId, Segment, State};
 use quick_cache::sync::Cache;
-use search::{Found, Keep, Query, Search};
+use search::{Query, Search};
+use sieve::{Sieve, Words};
 use std::sync::{Arc, LazyLock};
 use store::{Store, blocking};
 
@@ -34,11 +33,11 @@ type RecordCache = Cache<(B256, usize), (Arc<[Record]>, usize), BySize>;
 static RECORDS: LazyLock<RecordCache> = LazyLock::new(|| Cache::with_weighter(1000, RECORD_CACHE_BYTES, BySize));
 
 /// Addresses to search segments for. Making a large set takes a good part of one search, so keep it for the next.
-pub struct Wallets(Arc<HashSet<Word>>);
+pub struct Wallets(Arc<Words>);
 
 impl Wallets {
     pub fn new(wallets: &[Address]) -> Self {
-        Self(Arc::new(wallets.iter().map(|wallet| wallet.into_word().0).collect()))
+        Self(Arc::new(Words::new(wallets.iter().map(|wallet| wallet.into_word().0))))
     }
 }
 
@@ -74,7 +73,7 @@ impl<'a> Reader<'a> {
     /// The segment's last block whose time is at most `time`.
     pub async fn record_at(self, time: Millis) -> Result<Option<Record>, ReadError> {
         let file = Remote::open(self, self.segment.records, Content::Records).await?;
-        let page = file.directory().pages.partition_point(|page| page.cut.time <= time).saturating_sub(1);
+        let page = file.directory().cuts.partition_point(|cut| cut.time <= time).saturating_sub(1);
         Ok(cached_records(&file, page).await?.iter().rfind(|record| record.header.time <= time).cloned())
     }
 
@@ -103,10 +102,10 @@ impl<'a> Reader<'a> {
     }
 
     /// The keys of all its pages, in chain order. It reads the whole events file.
-    pub async fn keys(self) -> Result<Vec<crate::PageKeys>, ReadError> {
+    pub async fn keys(self) -> Result<Vec<PageKeys>, ReadError> {
         let (events, scope) =
             (self.store.read_all(self.listed(self.segment.events)?).await?, (&self.segment.summary).into());
-        let found = blocking(move || crate::audit::audit(scope, &events, &[])).await;
+        let found = blocking(move || audit(&File::whole(&events, Content::Events, scope)?, scope, &[])).await;
         Ok(found.map_err(|error| Damage(error.to_string()))?.keys)
     }
 
@@ -117,70 +116,68 @@ impl<'a> Reader<'a> {
         span: Span,
         wallets: Option<&Wallets>,
     ) -> Result<Transfers, ReadError> {
-        let wallets = wallets.map(|wallets| wallets.0.clone());
-        let sources = (1..=3).map(|nth| Source::Topic(nth, Scalar::Address)).collect();
-        let wanted = wallets.clone().map(|values| Wanted { sources, values, is_by_name: true }).into_iter().collect();
-        let needs = Needs { tx_hash: false, ..Needs::ALL };
-        let query = Query { decoder: decoder.clone(), span, keep: Keep::Any, needs, wanted };
-        let (mut search, mut collector) = (Search::start(self, query).await?, Collector::new(0));
-        while let Some(found) = search.next().await? {
-            let wallets = wallets.clone();
-            collector = blocking(move || collect(collector, &found, wallets.as_deref())).await?;
-        }
-        let dictionaries = search.dictionaries;
-        let mut found = blocking(move || collector.finish(&dictionaries)).await?;
-        if let Some(wallets) = wallets {
-            found
-                .undecoded
-                .retain(|event| event.parties.iter().flatten().any(|it| wallets.contains(&it.into_word().0)));
-        }
-        Ok(found)
+        let (decoder, wallets) = (decoder.clone(), wallets.map(|wallets| wallets.0.clone()));
+        let (needs, sieves) =
+            (Needs { tx_hash: false, ..Needs::ALL }, wallets.iter().flat_map(Sieve::of_names).collect());
+        let search = Search::start(self, Query { span, keep: None, needs, sieves, is_limited: false }).await?;
+        search
+            .fold(
+                Transfers::default(),
+                |_| false,
+                move |found, picked| collect(found, picked, &decoder, wallets.as_deref()),
+            )
+            .await
     }
 
     /// What `pick` makes of the events that `contracts` emitted in `span`, in chain order. It stops soon after `enough`.
     pub async fn events_of<T: Send + 'static>(
         self,
-        decoder: &Arc<Decoder>,
+        _: &Arc<Decoder>,
         span: Span,
         contracts: &[Address],
         enough: usize,
         pick: impl Fn(Position, &Event<'_>) -> Option<T> + Clone + Send + 'static,
     ) -> Result<Vec<T>, ReadError> {
-        let values = Wallets::new(contracts).0;
-        let wanted = vec![Wanted { sources: vec![Source::Contract], values, is_by_name: false }];
-        let query = Query { decoder: decoder.clone(), span, keep: Keep::All, needs: Needs::ALL, wanted };
-        let (mut search, mut picked) = (Search::start(self, query).await?, Vec::new());
-        while picked.len() < enough
-            && let Some(found) = search.next().await?
-        {
-            let pick = pick.clone();
-            let add = move || {
-                let added = found.each(|piece| {
-                    let events = piece.numbers.iter().zip(&piece.events);
-                    picked.extend(events.filter_map(|(&number, event)| pick(piece.index.position(number), event)));
-                    Ok(())
-                });
-                added.map(|()| picked)
-            };
-            picked = blocking(add).await?;
-        }
-        Ok(picked)
+        let wanted = Wanted { sources: vec![Source::Contract], values: Wallets::new(contracts).0 };
+        let query = Query {
+            span,
+            keep: None,
+            needs: Needs::ALL,
+            sieves: Vec::from_iter(Sieve::of(&wanted)),
+            is_limited: false,
+        };
+        let visit = move |found: &mut Vec<T>, Picked { page, numbers, .. }: Picked<'_>| {
+            let mut room = Unpacked::default();
+            let events = numbers.iter().zip(page.events(numbers, &mut room)?);
+            found.extend(events.filter_map(|(&number, event)| pick(page.position(number), &event)));
+            Ok(())
+        };
+        Search::start(self, query).await?.fold(Vec::new(), |found| found.len() >= enough, visit).await
     }
 }
 
-/// Adds the events that name one of `wallets`, or else all.
-fn collect(mut collector: Collector, found: &Found, wallets: Option<&HashSet<Word>>) -> Result<Collector, Damage> {
-    found.each(|piece| {
-        for ((&number, event), outcome) in piece.numbers.iter().zip(&piece.events).zip(piece.outcomes) {
-            // A wrapped token's mints and burns do not name the zero address.
-            let mut names = event.names().chain(event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]));
-            if wallets.is_none_or(|wallets| names.any(|name| wallets.contains(&Address::from(name).into_word().0))) {
-                collector.push(piece.index, number, event, outcome)?;
-            }
+/// Adds the events that name one of `wallets`, or else all. A transfer's amount does not count as a name.
+fn collect(
+    found: &mut Transfers,
+    picked: Picked<'_>,
+    decoder: &Decoder,
+    wallets: Option<&Words>,
+) -> Result<(), Damage> {
+    let (Picked { page, numbers, .. }, mut room) = (picked, Unpacked::default());
+    let is_wanted = |name: &[u8; 20]| wallets.is_none_or(|wallets| wallets.contains(name));
+    let has_party = |number| (page.start(number).0..).take(2).any(|nth| is_wanted(page.addresses.get(nth)));
+    let rows = page.pick(numbers.iter().copied(), |number| page.layout(number).is_transfer);
+    found.add_rows(page, page.pick(rows.into_iter(), has_party).into_iter());
+    let others = page.pick(numbers.iter().copied(), |number| !page.layout(number).is_transfer);
+    for (&number, event) in others.iter().zip(page.events(&others, &mut room)?) {
+        // A wrapped token's mints and burns do not name the zero address.
+        let mut names = event.names().chain(event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]));
+        if wallets.is_none() || names.any(is_wanted) {
+            let is_party = wallets.is_none() || event.topics.iter().skip(1).filter_map(address).any(is_wanted);
+            found.add_other(page.position(number), &event, is_party && decoder.outcome(&event).code().is_skip());
         }
-        Ok(())
-    })?;
-    Ok(collector)
+    }
+    Ok(())
 }
 
 /// A page is small enough to decode where it is asked for.

@@ -1,8 +1,8 @@
 //! A segment's part of any table, as Arrow batches.
 
 use super::Reader;
-use super::search::{Found, Keep, Packed, Paging, Query, Search};
-use super::sieve::Wanted;
+use super::search::{Keep, Picked, Query, Search};
+use super::sieve::{Sieve, Wanted, Words};
 use crate::batch;
 use crate::decode::types::{Scalar, Type};
 use crate::events::Needs;
@@ -63,8 +63,7 @@ impl Scan {
         }
         let wanted = |filter: &AnyOf| Wanted {
             sources: filter.columns.iter().map(|&nth| columns[nth].source.clone()).collect(),
-            values: Arc::new(filter.values.iter().map(|value| value.0).collect()),
-            is_by_name: false,
+            values: Arc::new(Words::new(filter.values.iter().map(|value| value.0))),
         };
         Ok(self.filters.iter().map(wanted).collect())
     }
@@ -77,13 +76,14 @@ impl Scan {
                 Source::TxHash => needs.tx_hash = true,
                 Source::Contract => needs.contract = true,
                 Source::Topic(0, _) => needs.shape = true,
-                Source::Topic(1 | 2, Scalar::Address) => needs.topic_addresses = true,
-                Source::Topic(..) => (needs.topic_addresses, needs.numbers) = (true, true),
+                Source::Topic(1 | 2, Scalar::Address) => needs.addresses = true,
+                Source::Field { .. } if self.table.rows == Rows::Decoded(0) => needs.numbers = true,
+                Source::Topic(..) => (needs.addresses, needs.numbers) = (true, true),
                 Source::Field { hops, kind: Type::Scalar(_), .. } if hops.is_empty() => {
-                    (needs.data_addresses, needs.numbers) = (true, true)
+                    (needs.addresses, needs.numbers) = (true, true)
                 }
                 Source::Data | Source::Field { .. } => {
-                    (needs.positions, needs.data_addresses, needs.numbers) = (true, true, true)
+                    (needs.positions, needs.addresses, needs.numbers) = (true, true, true)
                 }
                 Source::Reason | Source::Record(_) => {}
             }
@@ -112,20 +112,25 @@ pub fn scan(
                 }
                 return;
             }
-            Rows::Events => Keep::All,
-            Rows::Undecoded => Keep::Skipped,
-            Rows::Decoded(table) => Keep::Table(table),
+            Rows::Events => None,
+            Rows::Undecoded => Some((scan.decoder.clone(), Keep::Skipped)),
+            Rows::Decoded(table) => Some((scan.decoder.clone(), Keep::Table(table))),
         };
-        let query = Query { decoder: scan.decoder.clone(), span, keep, needs: scan.needs(), wanted: wanted.to_vec() };
-        let (mut pages, mut few) = (Paging::new(Search::start(reader, query).await?, !scan.is_limited), Vec::new());
-        while let Some(found) = pages.next().await? {
-            for batch in batches(&scan, &wanted, &found)? {
-                few.push(batch);
-                if scan.is_limited || is_enough(&few) {
-                    yield joined(std::mem::take(&mut few))?;
+        let sieves = wanted.iter().filter_map(Sieve::of).collect();
+        let query = Query { span, keep, needs: scan.needs(), sieves, is_limited: scan.is_limited };
+        let (mut search, mut few) = (Search::start(reader, query).await?, Vec::new());
+        while let Some(step) = search.next().await? {
+            for &page in &step.pages {
+                let mut batches = Vec::new();
+                step.visit(page, |picked| add_batches(&scan, &wanted, picked, &mut batches))?;
+                for batch in batches {
+                    few.push(batch);
+                    if scan.is_limited || is_enough(&few) {
+                        yield joined(std::mem::take(&mut few))?;
+                    }
                 }
+                tokio::task::coop::consume_budget().await;
             }
-            tokio::task::coop::consume_budget().await;
         }
         if !few.is_empty() {
             yield joined(few)?;
@@ -133,19 +138,17 @@ pub fn scan(
     })
 }
 
-fn batches(scan: &Scan, wanted: &[Wanted], found: &Found) -> Result<Vec<RecordBatch>, Damage> {
-    if let Some(rows) = found.count().filter(|_| scan.projection.is_empty() && wanted.is_empty()) {
-        return Ok(vec![batch::of_count(scan, rows)?]);
+fn add_batches(
+    scan: &Scan,
+    wanted: &[Wanted],
+    picked: Picked<'_>,
+    batches: &mut Vec<RecordBatch>,
+) -> Result<(), Damage> {
+    for numbers in picked.numbers.chunks(BATCH_EVENTS) {
+        let batch = batch::of_events(scan, wanted, Picked { numbers, ..picked })?;
+        batches.extend((batch.num_rows() > 0).then_some(batch));
     }
-    let mut batches = Vec::new();
-    found.pages(|page| {
-        for numbers in page.numbers.chunks(BATCH_EVENTS) {
-            batches.push(batch::of_events(scan, wanted, Packed { numbers, ..page })?);
-        }
-        Ok(())
-    })?;
-    batches.retain(|batch| batch.num_rows() > 0);
-    Ok(batches)
+    Ok(())
 }
 
 fn is_enough(batches: &[RecordBatch]) -> bool {

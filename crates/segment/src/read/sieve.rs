@@ -1,154 +1,150 @@
-//! Filters as sets of dictionary IDs, which rule out a segment, a page or an event before any value is read.
+//! Filters as sets of a page's dictionary IDs, which rule out the page or an event before any value is read.
 
-use super::fetch::Remote;
+use crate::Damage;
 use crate::decode::types::{WORD, Word, address};
-use crate::events::{ADDRESS, CONTRACT, Index, Needs, SHAPE, Shapes, TX_HASH, is_address};
-use crate::pages::File;
+use crate::events::{ADDRESS, CONTRACT, Needs, Page, SHAPE, Shape, TX_HASH};
+use crate::keys::key_of;
+use crate::pages::Chunks;
 use crate::table::Source;
-use crate::{Damage, ReadError};
-use corvid::body::MAX_TOPICS;
 use foldhash::HashSet;
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use store::blocking;
 
-/// One binary search of a dictionary costs about as much as testing this many entries in turn.
-const SEARCH_COST: usize = 128;
+/// A set of words, with a map of bits in front that turns most others away in a nanosecond.
+pub(crate) struct Words {
+    words: HashSet<Word>,
+    bits: Vec<u64>,
+    shift: u32,
+    /// Whether one is an address below 2^128, which an event can name without its being stored as one.
+    has_small_address: bool,
+}
+
+impl Words {
+    pub fn new(words: impl Iterator<Item = Word>) -> Self {
+        let words: HashSet<_> = words.collect();
+        let len = words.len().next_power_of_two().clamp(64, 1 << 15);
+        let has_small_address = words.iter().any(|word| word[..16] == [0; 16]);
+        let mut new = Self { words, bits: Vec::new(), shift: u64::BITS - (64 * len).ilog2(), has_small_address };
+        let mut bits = vec![0; len];
+        new.words.iter().map(|word| new.bit(word)).for_each(|bit| bits[bit / 64] |= 1 << (bit % 64));
+        new.bits = bits;
+        new
+    }
+
+    #[inline(always)]
+    fn bit<const N: usize>(&self, value: &[u8; N]) -> usize {
+        let end = u64::from_le_bytes(*value.last_chunk().expect("a value has eight bytes"));
+        (end.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> self.shift) as usize
+    }
+
+    /// Whether it has a word, or the word that pads an address.
+    #[inline(always)]
+    pub fn contains<const N: usize>(&self, value: &[u8; N]) -> bool {
+        let bit = self.bit(value);
+        self.bits[bit / 64] >> (bit % 64) & 1 == 1 && {
+            let mut word = [0; WORD];
+            word[WORD - N..].copy_from_slice(value);
+            self.words.contains(&word)
+        }
+    }
+}
 
 /// Wants the events that have one of `values` in one of `sources`.
 #[derive(Clone)]
 pub(crate) struct Wanted {
     pub sources: Vec<Source>,
-    pub values: Arc<HashSet<Word>>,
-    /// Whether it also wants the events that name one of the values in any other way.
-    pub is_by_name: bool,
+    pub values: Arc<Words>,
 }
 
-/// Passes every event that a [`Wanted`] does, and those that have one of its addresses in some other word.
-pub struct Sieve {
-    /// Each column with a bit for each ID that passes. A column in which none does is left out.
-    sets: Vec<(usize, Vec<u64>)>,
+/// Passes every event that a filter does, and those that have one of its addresses in some other word.
+#[derive(Clone)]
+pub(crate) struct Sieve {
+    values: Arc<Words>,
+    /// Those that it looks at, in rising order.
+    pub columns: Vec<usize>,
+    /// Whether it passes the events that may name one of the values without its being stored as an address.
+    is_by_name: bool,
 }
 
-impl Wanted {
-    /// Whether it can rule out pages by their transaction hashes, which have no dictionary.
-    pub fn is_by_tx_hash(&self) -> bool {
-        self.sources == [Source::TxHash]
-    }
-
-    pub fn has_tx_hash_in(&self, file: &File, page: usize) -> Result<bool, Damage> {
-        Ok(file.fixed_list(page, TX_HASH)?.values.iter().any(|hash| self.values.contains(hash)))
-    }
-
-    /// The column that holds `source` as an ID whenever it has one of the values.
-    fn column(&self, source: &Source) -> Option<usize> {
-        let slot = match source {
-            Source::Contract => return Some(CONTRACT),
-            Source::Topic(0, _) => return Some(SHAPE),
-            Source::Topic(nth, _) => nth - 1,
-            // Counted as after three topics. With fewer, its slot is lower, which rules no address out.
-            Source::Field { hops, at, .. } if hops.is_empty() => MAX_TOPICS - 1 + at / WORD,
-            _ => return None,
-        };
-        self.values.iter().all(|value| is_address(MAX_TOPICS, slot, value)).then_some(ADDRESS)
-    }
-
-    /// Looks the values up, adding what it reads to `dictionaries`. Gives `None` if IDs cannot tell.
-    pub async fn sieve(
-        &self,
-        events: &Remote<'_>,
-        dictionaries: &mut File,
-        shapes: &Shapes,
-    ) -> Result<Option<Sieve>, ReadError> {
-        let columns: Option<BTreeSet<_>> = self.sources.iter().map(|it| self.column(it)).collect();
-        let Some(mut columns) = columns else { return Ok(None) };
-        columns.extend(self.is_by_name.then_some(SHAPE));
-        let mut sets = Vec::new();
-        for column in columns {
-            let ids: Vec<u32> = if column == SHAPE {
-                (0..)
-                    .zip(shapes.iter())
-                    .filter(|(_, shape)| {
-                        self.values.contains(&shape.topic0) || (self.is_by_name && shape.may_hide_a_name())
-                    })
-                    .map(|(id, _)| id)
-                    .collect()
-            } else {
-                let dictionary = events.head.dictionary(column)?;
-                let pieces: Vec<_> = match self.values.len() < 4 * dictionary.pieces() {
-                    true => self.values.iter().filter_map(address).map(|it| dictionary.piece_of(it)).collect(),
-                    false => (0..dictionary.pieces()).collect(),
-                };
-                events.pieces(dictionaries, column, pieces.into_iter()).await?;
-                let (file, values) = (dictionaries.clone(), self.values.clone());
-                blocking(move || look_up(&file, column, &values)).await?
-            };
-            if let Some(&last) = ids.iter().max() {
-                let mut bits = vec![0; last as usize / 64 + 2];
-                ids.iter().for_each(|&id| bits[id as usize / 64] |= 1 << (id % 64));
-                sets.push((column, bits));
-            }
-        }
-        Ok(Some(Sieve { sets }))
-    }
-}
-
-/// The IDs of `values`, whose pieces of the dictionary are at hand.
-fn look_up(file: &File, column: usize, values: &HashSet<Word>) -> Result<Vec<u32>, Damage> {
-    let (dictionary, entries) = (file.dictionary(column)?, file.entries(column)?);
-    let values = values.iter().filter_map(address);
-    if values.clone().count() * SEARCH_COST < entries.len {
-        return Ok(values.filter_map(|value| entries.find(dictionary.piece_of(value), value)).collect());
-    }
-    let values: HashSet<_> = values.copied().collect();
-    Ok(entries.iter().filter(|(_, entry)| values.contains(*entry)).map(|(id, _)| id).collect())
-}
-
-/// The last word is zero, and stands for all higher IDs.
-#[inline]
-fn has(bits: &[u64], id: u32) -> bool {
-    bits[(id as usize / 64).min(bits.len() - 1)] >> (id % 64) & 1 == 1
-}
+/// Each of a sieve's columns in which some entries pass, with a flag for each entry.
+pub struct Hits(Vec<(usize, Vec<bool>)>);
 
 impl Sieve {
-    /// The columns that it looks at. With none, no event of the segment passes.
-    pub fn columns(&self) -> Vec<usize> {
-        self.sets.iter().map(|&(column, _)| column).collect()
+    /// Gives `None` if dictionaries cannot tell.
+    pub fn of(Wanted { sources, values }: &Wanted) -> Option<Self> {
+        let is_stored = |source, word| address(word).is_some() && key_of(source, word).is_some();
+        let column = |source| match source {
+            &Source::TxHash => Some(TX_HASH),
+            Source::Contract => Some(CONTRACT),
+            Source::Topic(0, _) => Some(SHAPE),
+            _ => values.words.iter().all(|word| is_stored(source, word)).then_some(ADDRESS),
+        };
+        let mut columns: Vec<_> = sources.iter().map(column).collect::<Option<_>>()?;
+        columns.sort_unstable();
+        columns.dedup();
+        Some(Self { values: values.clone(), columns, is_by_name: false })
+    }
+
+    pub fn of_names(addresses: &Arc<Words>) -> Option<Self> {
+        let sieve = Self { values: addresses.clone(), columns: vec![SHAPE, ADDRESS], is_by_name: true };
+        (!addresses.has_small_address).then_some(sieve)
     }
 
     pub fn add_to(&self, needs: &mut Needs) {
-        for column in self.columns() {
+        for &column in &self.columns {
+            needs.tx_hash |= column == TX_HASH;
             needs.contract |= column == CONTRACT;
             needs.shape |= column == SHAPE;
-            needs.topic_addresses |= column == ADDRESS;
+            needs.addresses |= column == ADDRESS;
         }
     }
 
-    /// Whether any event of a page passes.
-    pub fn passes_page(&self, file: &File, page: usize) -> Result<bool, Damage> {
-        for (column, bits) in &self.sets {
-            if file.number_list(page, *column)?.values.iter().any(|&id| has(bits, id)) {
-                return Ok(true);
-            }
+    /// Gives `None` if no event of the page passes.
+    pub fn hits(&self, page: &Chunks<'_>) -> Result<Option<Hits>, Damage> {
+        fn flags<T>(entries: &[T], passes: impl Fn(&T) -> bool) -> Option<Vec<bool>> {
+            let first = entries.iter().position(&passes)?;
+            let mut flags = vec![false; first];
+            flags.extend(entries[first..].iter().map(passes));
+            Some(flags)
         }
-        Ok(false)
+        let shape_passes = |shape: Shape| match self.is_by_name {
+            true => shape.may_hide_a_name(),
+            false => self.values.contains(&shape.topic0),
+        };
+        let mut hits = Vec::new();
+        for &column in &self.columns {
+            let flags = match column {
+                TX_HASH => flags(page.fixed::<WORD>(column)?, |hash| self.values.contains(hash)),
+                SHAPE => flags(page.entries(column)?, |entry| Shape::from_bytes(entry).is_none_or(shape_passes)),
+                _ => flags(page.entries::<20>(column)?, |entry| self.values.contains(entry)),
+            };
+            hits.extend(flags.map(|flags| (column, flags)));
+        }
+        Ok((!hits.is_empty()).then_some(Hits(hits)))
     }
+}
 
-    /// Clears the flag of each of a page's events that does not pass.
-    pub fn sift(&self, index: &Index, flags: &mut [bool]) {
-        let mut passes = vec![false; flags.len()];
-        for (column, bits) in &self.sets {
-            match *column {
-                ADDRESS => passes
-                    .iter_mut()
-                    .zip(index.have_address(|id| has(bits, id)))
-                    .for_each(|(passes, has)| *passes |= has),
+impl Hits {
+    /// For each of the page's events, whether it passes.
+    pub fn events(&self, page: &Page<'_>) -> Vec<bool> {
+        let mut passes = vec![false; page.cut.events as usize];
+        for (column, flags) in &self.0 {
+            let ids = match *column {
+                TX_HASH => &page.tx_of,
+                CONTRACT => &page.contracts.ids,
+                SHAPE => &page.shapes,
                 _ => {
-                    let ids = if *column == CONTRACT { &index.contracts } else { &index.shapes };
-                    passes.iter_mut().zip(ids).for_each(|(passes, &id)| *passes |= has(bits, id));
+                    let mut event = 0;
+                    for (nth, _) in page.addresses.ids.iter().enumerate().filter(|&(_, &id)| flags[id as usize]) {
+                        while page.start(event + 1).0 <= nth {
+                            event += 1;
+                        }
+                        passes[event as usize] = true;
+                    }
+                    continue;
                 }
-            }
+            };
+            passes.iter_mut().zip(ids).for_each(|(passes, &id)| *passes |= flags[id as usize]);
         }
-        flags.iter_mut().zip(passes).for_each(|(flag, passes)| *flag &= passes);
+        passes
     }
 }

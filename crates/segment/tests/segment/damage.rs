@@ -31,6 +31,12 @@ async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
     let (reader, wallets) = (stored.reader(), segment::Wallets::new(&[Address::repeat_byte(9)]));
     _ = reader.transfers(decoder, summary.span(), None).await;
     _ = reader.transfers(decoder, summary.span(), Some(&wallets)).await;
+    let mut filtered = whole(decoder, "events");
+    for column in ["tx_hash", "contract", "topic0", "topic1"] {
+        let values = vec![account(1).into(), account(0xc0).into()];
+        filtered.filters = vec![segment::AnyOf { columns: crate::stored::columns(&filtered, &[column]), values }];
+        _ = stored.count(filtered.clone()).await;
+    }
     _ = reader.record_at(summary.last_time).await;
     _ = reader.transfers_of([(summary.span().start, U256::from(5))].into()).await;
     let outcomes = [(decoder.clone(), sealed.outcomes[0].file.clone())];
@@ -93,7 +99,7 @@ async fn any_oversized_count_or_offset_is_caught_or_harmless() {
 async fn short_and_misplaced_files_are_errors() {
     let decoder = decoder(&[]).unwrap();
     let [sound, mut other] = [5, 6].map(|amount| seal(&small(amount), &[], std::slice::from_ref(&decoder)).unwrap());
-    for (file, table) in ["blocks", "events", "transfers"].into_iter().enumerate() {
+    for (file, table) in ["blocks", "events", "undecoded"].into_iter().enumerate() {
         let own = files(&mut sound.clone()).map(|it| it.clone());
         let len = own[file].len();
         let wrong = [
@@ -120,26 +126,40 @@ fn patched(file: &[u8], old: &[u8], new: &[u8]) -> Bytes {
     file.into()
 }
 
-/// Such files give back every block, but a search for an address would miss its events.
+/// Such a file gives back every block, but a search for the address would miss its event.
 #[tokio::test]
-async fn a_scrub_finds_a_dictionary_out_of_order() {
-    let address = |number: u64| Address::from_word(word(0xabcd_0000 + number).into());
-    let as_contract = |it: Address| Log { contract: it.into(), ..Log::default() };
-    let as_party = |it: Address| log(TRANSFER, &[it.into_word().0], &[]);
-    for event in [as_contract, as_party] {
-        let sealed = |numbers: Vec<u64>| {
-            let logs = numbers.into_iter().map(address).map(event).collect();
-            seal::<Decoder>(&blocks(&[vec![logs]]), &[], &[]).unwrap()
-        };
-        let (rising, falling, long) = (sealed(vec![1, 2]), sealed(vec![2, 1]), sealed((0..3000).collect()));
-        let swapped = patched(&rising.events, &[address(1), address(2)].concat(), &[address(2), address(1)].concat());
-        let swapped = patched(&swapped, &rising.summary.last_hash[..], &falling.summary.last_hash[..]);
-        let misfenced = patched(&long.events, &address(2048)[..], &address(2049)[..]);
-        for (sound, events) in [(falling, swapped), (long, misfenced)] {
-            unseal(&sound.summary, &sound.records, &events).unwrap();
-            let error = verify(&Stored::new(&sound).await.segment, &sound.records, &events, &[]).unwrap_err();
-            assert!(error.to_string().contains("out of order"), "{error}");
-        }
+async fn a_scrub_finds_an_address_that_is_stored_as_a_number() {
+    let sealed = |high| {
+        let mut data = word(5);
+        (data[11], data[15]) = high;
+        seal::<Decoder>(&blocks(&[vec![vec![Log { data: data.to_vec(), ..Log::default() }]]]), &[], &[]).unwrap()
+    };
+    let (number, address) = (sealed((0x77, 0x66)), sealed((0, 0x66)));
+    // The number is stored as a map of its bytes that are not zero, and then those.
+    let events = patched(&number.events, &[0x77, 0x66, 5], &[0, 0x66, 5]);
+    let events = patched(&events, &number.summary.last_hash[..], &address.summary.last_hash[..]);
+    let error = verify(&Stored::new(&address).await.segment, &address.records, &events, &[]).unwrap_err();
+    assert!(error.to_string().contains("not stored as one"), "{error}");
+}
+
+/// Only a page's first transfer is checked against the rules, and the others must have its outcome.
+#[tokio::test]
+async fn a_scrub_finds_a_wrong_outcome_among_events_of_one_shape() {
+    let decoder = decoder(&[]).unwrap();
+    let sealed = seal(&small(5), &[], std::slice::from_ref(&decoder)).unwrap();
+    let codes = |codes: [u32; 4]| codes.map(u32::to_le_bytes).concat();
+    let wrong = patched(&sealed.outcomes[0].file, &codes([16, 0, 16, 16]), &codes([16, 0, 16, 17]));
+    let error = verify(&Stored::new(&sealed).await.segment, &sealed.records, &sealed.events, &[(decoder, wrong)]);
+    let Err(SealError::AntiJoin { position, found, .. }) = error else { panic!("{error:?}") };
+    assert_eq!((found, position.tx_index, position.event_index), (segment::Discrepancy::WronglyDecoded, 1, 1));
+}
+
+#[test]
+fn a_header_with_a_wrong_hash_of_its_counts_is_named() {
+    for transactions in [1, 100] {
+        let mut block = Box::new((*blocks(&[vec![vec![Log::default()]; transactions]])[0]).clone());
+        block.header.counts_hash = word(1).into();
+        assert_eq!(seal::<Decoder>(&[block], &[], &[]).unwrap_err(), SealError::ReadBack(crate::chain::FIRST_BLOCK));
     }
 }
 

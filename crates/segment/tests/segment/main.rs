@@ -5,6 +5,7 @@ mod binding;
 mod chain;
 mod damage;
 mod decoding;
+mod keys;
 mod outside;
 mod reading;
 mod round_trip;

@@ -30,7 +30,6 @@ pub fn check_transfers(blocks: &[VerifiedBlock], found: &Transfers, wallets: Opt
         (row.position, found.contracts[row.token as usize], parties, row.amount)
     });
     assert!(rows.eq(expected));
-    assert!(found.accounts.is_sorted_by(|a, b| a < b) && found.contracts.is_sorted_by(|a, b| a < b));
 }
 
 #[tokio::test]

@@ -1,0 +1,81 @@
+//! Reads one part of many events, without putting the events together.
+
+use super::shape::ADDRESS_SLOTS;
+use super::{Page, Shape};
+use crate::decode::types::{WORD, Word};
+
+/// A part of an event that has one size.
+#[derive(Clone, Copy)]
+pub enum Part {
+    TxHash,
+    Contract,
+    Topic(usize),
+    /// The nth word of the data.
+    Data(usize),
+}
+
+/// One part of some events, as the last `N` bytes of its word.
+pub struct Cells<const N: usize> {
+    pub values: Vec<[u8; N]>,
+    /// The places in `values` of the events that lack the part.
+    pub absent: Vec<u32>,
+}
+
+/// Where the events of one shape keep a word.
+#[derive(Clone, Copy)]
+enum Place<'a> {
+    Absent,
+    Shape(&'a Word),
+    /// Counted from the event's first address, or its first form.
+    Address(usize),
+    Form(usize),
+}
+
+fn place(shape: &Shape, part: Part) -> Place<'_> {
+    let slot = match part {
+        Part::Topic(0) if shape.topics > 0 => return Place::Shape(&shape.topic0),
+        Part::Topic(nth) if nth < shape.topics.into() => nth - 1,
+        Part::Data(nth) if nth < shape.data_len as usize / WORD => shape.topic_words() + nth,
+        _ => return Place::Absent,
+    };
+    let (flags, bit) = (u64::from(shape.addresses), 1 << slot.min(ADDRESS_SLOTS));
+    let before = (flags & (bit - 1)).count_ones() as usize;
+    if flags & bit != 0 { Place::Address(before) } else { Place::Form(slot - before) }
+}
+
+impl Page<'_> {
+    /// `N` is 20 or 32. Gives `None` if the part is a word of a kind that was not read.
+    pub fn cells<const N: usize>(&self, part: Part, events: &[u32]) -> Option<Cells<N>> {
+        let rows = events.iter().map(|&event| event as usize);
+        let values = match part {
+            Part::TxHash => rows.map(|event| cell(&self.tx_hashes[self.tx_of[event] as usize])).collect(),
+            Part::Contract => rows.map(|event| cell(self.contracts.get(event))).collect(),
+            _ => return self.words(part, events),
+        };
+        Some(Cells { values, absent: Vec::new() })
+    }
+
+    fn words<const N: usize>(&self, part: Part, events: &[u32]) -> Option<Cells<N>> {
+        let places: Vec<_> = self.layouts.iter().map(|layout| place(&layout.shape, part)).collect();
+        let mut cells = Cells { values: vec![[0; N]; events.len()], absent: Vec::new() };
+        for ((row, value), &event) in cells.values.iter_mut().enumerate().zip(events) {
+            match places[self.shapes[event as usize] as usize] {
+                Place::Absent => cells.absent.push(row as u32),
+                Place::Shape(topic0) => *value = cell(topic0),
+                Place::Address(_) if self.addresses.ids.is_empty() => return None,
+                Place::Address(nth) => *value = cell(self.addresses.get(self.start(event).0.wrapping_add(nth))),
+                Place::Form(_) if !self.has_numbers() => return None,
+                Place::Form(nth) => *value = cell(&self.number(self.start(event).1.wrapping_add(nth))),
+            }
+        }
+        Some(cells)
+    }
+}
+
+/// The end of `value`, after zeros if it is too short.
+#[inline(always)]
+fn cell<const N: usize, const M: usize>(value: &[u8; M]) -> [u8; N] {
+    let (mut cell, len) = ([0; N], N.min(M));
+    cell[N - len..].copy_from_slice(&value[M - len..]);
+    cell
+}

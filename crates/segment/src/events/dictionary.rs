@@ -1,0 +1,125 @@
+//! A page's dictionaries, which give IDs in order of first use.
+
+use super::Shape;
+use crate::pages::Values;
+use foldhash::HashMap;
+use std::hint::select_unpredictable;
+
+const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// Remembers one address for each value of a short hash, so it neither probes nor branches. Two that collide only
+/// repeat an entry.
+pub struct Addresses {
+    /// The latest ID with each hash. One from an earlier page leads to no equal entry, so they are never cleared.
+    slots: Box<[u32; 1 << u16::BITS]>,
+    /// Changes with each page, so that two busy addresses do not collide in all of them.
+    salt: u64,
+    /// The first `len` count.
+    entries: Vec<[u8; 20]>,
+    len: u32,
+    ids: Vec<u32>,
+}
+
+impl Addresses {
+    pub fn new() -> Self {
+        let slots = vec![0; 1 << u16::BITS].try_into().expect("it has that length");
+        Self { slots, salt: 0, entries: Vec::new(), len: 0, ids: Vec::new() }
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, address: &[u8; 20]) {
+        let parts = |it: &[u8; 20]| {
+            let (whole, rest) = it.as_chunks();
+            let last = u32::from_le_bytes(rest.as_chunks().0[0]);
+            (u64::from_le_bytes(whole[0]), u64::from_le_bytes(whole[1]), u64::from(last))
+        };
+        if self.entries.len() <= self.len as usize {
+            self.grow();
+        }
+        let (first, second, last) = parts(address);
+        let hash = (first ^ second.rotate_left(29) ^ last ^ self.salt).wrapping_mul(MIX) >> (u64::BITS - u16::BITS);
+        let slot = &mut self.slots[hash as usize];
+        let known = parts(&self.entries[*slot as usize]);
+        let is_known = (*slot < self.len) & ((known.0 ^ first) | (known.1 ^ second) | (known.2 ^ last) == 0);
+        let id = select_unpredictable(is_known, *slot, self.len);
+        self.entries[self.len as usize] = *address;
+        (*slot, self.len) = (id, self.len.wrapping_add((!is_known).into()));
+        self.ids.push(id);
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.entries.resize(2 * self.entries.len() + 256, [0; 20]);
+    }
+
+    pub fn values(&self) -> Values<'_> {
+        Values::Ids(&self.ids, 20, self.entries[..self.len as usize].as_flattened())
+    }
+
+    pub fn clear(&mut self) {
+        (self.len, self.salt) = (0, self.salt.wrapping_add(MIX));
+        self.ids.clear();
+    }
+}
+
+/// Exact, with a small cache in front.
+pub struct Shapes {
+    recent: [u32; 1 << 10],
+    known: HashMap<Shape, u32>,
+    shapes: Vec<Shape>,
+    entries: Vec<u8>,
+    ids: Vec<u32>,
+}
+
+impl Shapes {
+    /// A page's first entry, whether or not it is used.
+    const TRANSFER: u32 = 0;
+
+    pub fn new() -> Self {
+        let (known, shapes, entries, ids) = Default::default();
+        let mut new = Self { recent: [0; _], known, shapes, entries, ids };
+        new.clear();
+        new
+    }
+
+    #[inline(always)]
+    pub fn push_transfer(&mut self) {
+        self.ids.push(Self::TRANSFER);
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, shape: Shape) {
+        let layout = u64::from(shape.data_len) << 32 | u64::from(shape.addresses) << 3 | u64::from(shape.topics);
+        let hash = (u64::from_le_bytes(shape.topic0.as_chunks().0[3]) ^ layout).wrapping_mul(MIX);
+        let slot = (hash >> (u64::BITS - self.recent.len().ilog2())) as usize;
+        if self.shapes.get(self.recent[slot] as usize) != Some(&shape) {
+            self.recent[slot] = self.look_up(shape);
+        }
+        self.ids.push(self.recent[slot]);
+    }
+
+    #[cold]
+    fn look_up(&mut self, shape: Shape) -> u32 {
+        *self.known.entry(shape).or_insert_with(|| {
+            self.entries.extend_from_slice(&shape.to_bytes());
+            self.shapes.push(shape);
+            self.shapes.len() as u32 - 1
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    pub fn values(&self) -> Values<'_> {
+        Values::Ids(&self.ids, Shape::BYTES, &self.entries)
+    }
+
+    pub fn clear(&mut self) {
+        self.known.clear();
+        self.shapes.clear();
+        self.entries.clear();
+        self.ids.clear();
+        self.look_up(Shape::TRANSFER);
+    }
+}

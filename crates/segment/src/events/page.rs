@@ -1,0 +1,263 @@
+//! A page whose narrow columns are unpacked, so that any of its events can be found by its number in the page.
+
+use super::{ADDRESS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_COUNT, TX_EVENTS, TX_HASH};
+use crate::Damage;
+use crate::decode::types::{WORD, Word};
+use crate::error::bad;
+use crate::pages::{Chunks, Cut, Ids};
+use corvid::{Height, Position, Span, body::EVENT_HEAD_BYTES, word};
+use std::ops::Range;
+
+/// The parts of events that are wanted. The others are not read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Needs {
+    pub positions: bool,
+    pub tx_hash: bool,
+    pub contract: bool,
+    /// `topic0`, and the number of topics and of data bytes.
+    pub shape: bool,
+    /// The words that are stored as addresses.
+    pub addresses: bool,
+    /// The other words.
+    pub numbers: bool,
+}
+
+impl Needs {
+    pub const ALL: Self =
+        Self { positions: true, tx_hash: true, contract: true, shape: true, addresses: true, numbers: true };
+
+    fn has_positions(self) -> bool {
+        self.positions || self.tx_hash
+    }
+
+    fn has_words(self) -> bool {
+        self.numbers || self.addresses
+    }
+
+    fn has_shapes(self) -> bool {
+        self.shape || self.has_words()
+    }
+
+    pub fn columns(self) -> Vec<usize> {
+        let wanted = [
+            (TX_HASH, self.tx_hash),
+            (TX_COUNT, self.has_positions()),
+            (TX_EVENTS, self.has_positions()),
+            (CONTRACT, self.contract),
+            (SHAPE, self.has_shapes()),
+            (FORM, self.numbers),
+            (BYTES, self.numbers),
+            (ADDRESS, self.addresses),
+        ];
+        wanted.into_iter().filter(|it| it.1).map(|it| it.0).collect()
+    }
+}
+
+/// A shape, with what follows from it.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    pub shape: Shape,
+    pub is_transfer: bool,
+    pub(super) words: u32,
+    /// In the chain's form, with its head.
+    pub(super) bytes: u64,
+    /// How many of its words are addresses, and how many forms, as in [`Page::starts`].
+    counts: u64,
+}
+
+/// An emitting transaction.
+#[derive(Clone, Copy)]
+pub(super) struct Transaction {
+    pub block: Height,
+    pub index: u32,
+    pub first_event: u32,
+    pub events: u32,
+}
+
+/// What was not needed is empty.
+pub struct Page<'a> {
+    pub cut: Cut,
+    /// Where each block's events start, and then where the last one's end.
+    borders: Vec<u32>,
+    pub(super) transactions: Vec<Transaction>,
+    /// For each event, its place in `transactions` and `tx_hashes`.
+    pub tx_of: Vec<u32>,
+    pub tx_hashes: &'a [Word],
+    pub contracts: Ids<'a, 20>,
+    pub layouts: Vec<Layout>,
+    /// For each event, its place in `layouts`.
+    pub shapes: Vec<u32>,
+    pub addresses: Ids<'a, 20>,
+    /// For each event and then the end, the number of addresses before it in the low half, and of forms in the high.
+    starts: Vec<u64>,
+    /// For each word that is no address, its form and where its bytes start.
+    forms: Vec<u32>,
+    offsets: Vec<u32>,
+    bytes: &'a [u8],
+}
+
+impl<'a> Page<'a> {
+    pub fn read(chunks: &Chunks<'a>, needs: Needs) -> Result<Self, Damage> {
+        let (cut, events) = (chunks.cut, chunks.cut.events as usize);
+        let ids = |column, is_needed| if is_needed { chunks.ids(column) } else { Ok(Ids::default()) };
+        let (contracts, addresses) = (ids(CONTRACT, needs.contract)?, ids(ADDRESS, needs.addresses)?);
+        let shapes = if needs.has_shapes() { chunks.ids(SHAPE)? } else { Ids::default() };
+        let layouts: Vec<_> = shapes.entries.iter().map(layout).collect::<Option<_>>().ok_or_else(|| bad("shapes"))?;
+        let starts = if needs.has_words() { starts(&layouts, &shapes.ids) } else { Some(vec![0]) };
+        let starts = starts.ok_or_else(|| bad("shapes"))?;
+        let (forms, bytes) =
+            if needs.numbers { (chunks.numbers(FORM)?, chunks.blob(BYTES)?) } else { Default::default() };
+        let offsets = offsets(&forms, bytes.len()).ok_or_else(|| bad("words"))?;
+        let tx_hashes = if needs.tx_hash { chunks.fixed(TX_HASH)? } else { &[] };
+        let (borders, transactions, tx_of) = match needs.has_positions() {
+            true => positions(cut, &chunks.numbers(TX_COUNT)?, &chunks.numbers(TX_EVENTS)?)
+                .ok_or_else(|| bad("positions"))?,
+            false => Default::default(),
+        };
+        let end = starts[starts.len() - 1];
+        let lengths = [
+            (needs.tx_hash, tx_hashes.len(), transactions.len()),
+            (needs.contract, contracts.ids.len(), events),
+            (needs.has_shapes(), shapes.ids.len(), events),
+            (needs.addresses, addresses.ids.len(), end as u32 as usize),
+            (needs.numbers, forms.len(), (end >> 32) as usize),
+        ];
+        if lengths.iter().any(|&(is_needed, found, expected)| is_needed && found != expected) {
+            return Err(bad("events"));
+        }
+        let shapes = shapes.ids;
+        Ok(Self {
+            cut,
+            borders,
+            transactions,
+            tx_of,
+            tx_hashes,
+            contracts,
+            layouts,
+            shapes,
+            addresses,
+            starts,
+            forms,
+            offsets,
+            bytes,
+        })
+    }
+
+    /// The numbers of the page's events in `span`. It needs positions, unless `span` has the whole page.
+    pub fn events_in(&self, span: Span) -> Range<u32> {
+        let own = self.cut.span;
+        let border = |block: Height| match block {
+            _ if block <= own.start => 0,
+            _ if block >= own.end => self.cut.events,
+            _ => self.borders[(block - own.start) as usize],
+        };
+        border(span.start)..border(span.end.max(span.start))
+    }
+
+    /// Those of `numbers` that pass a test. Events of all kinds are mixed at random, so the loop has no branch.
+    #[inline(always)]
+    pub fn pick(&self, numbers: impl ExactSizeIterator<Item = u32>, passes: impl Fn(u32) -> bool) -> Vec<u32> {
+        let (mut picked, mut len) = (vec![0; numbers.len()], 0usize);
+        for number in numbers {
+            picked[len] = number;
+            len = len.wrapping_add(passes(number).into());
+        }
+        picked.truncate(len);
+        picked
+    }
+
+    #[inline(always)]
+    pub fn position(&self, event: u32) -> Position {
+        let tx = &self.transactions[self.tx_of[event as usize] as usize];
+        Position { block: tx.block, tx_index: tx.index, event_index: event.wrapping_sub(tx.first_event) }
+    }
+
+    #[inline(always)]
+    pub fn layout(&self, event: u32) -> &Layout {
+        &self.layouts[self.shapes[event as usize] as usize]
+    }
+
+    /// The places of an event's first address and first form among the page's.
+    #[inline(always)]
+    pub fn start(&self, event: u32) -> (usize, usize) {
+        let start = self.starts[event as usize];
+        (start as u32 as usize, (start >> 32) as usize)
+    }
+
+    pub(super) fn has_numbers(&self) -> bool {
+        !self.forms.is_empty()
+    }
+
+    /// The page's nth word that is no address.
+    #[inline(always)]
+    pub fn number(&self, nth: usize) -> Word {
+        word::restore(self.forms[nth] as u8, &self.bytes[self.offsets[nth] as usize..])
+    }
+}
+
+impl<'a, const N: usize> Ids<'a, N> {
+    #[inline(always)]
+    pub fn get(&self, nth: usize) -> &'a [u8; N] {
+        &self.entries[self.ids[nth] as usize]
+    }
+}
+
+fn layout(entry: &[u8; Shape::BYTES]) -> Option<Layout> {
+    let shape = Shape::from_bytes(entry)?;
+    let (words, addresses) = (shape.words() as u32, shape.addresses.count_ones());
+    let bytes = (EVENT_HEAD_BYTES + usize::from(shape.topics) * WORD) as u64 + u64::from(shape.data_len);
+    let counts = u64::from(words - addresses) << 32 | u64::from(addresses);
+    Some(Layout { shape, is_transfer: shape == Shape::TRANSFER, words, bytes, counts })
+}
+
+/// Gives `None` if either half could overflow.
+fn starts(layouts: &[Layout], shapes: &[u32]) -> Option<Vec<u64>> {
+    let (mut starts, mut at, mut has_overflowed) = (Vec::with_capacity(shapes.len() + 1), 0u64, false);
+    starts.push(0);
+    starts.extend(shapes.iter().map(|&id| {
+        let (end, carry) = at.overflowing_add(layouts[id as usize].counts);
+        (at, has_overflowed) = (end, has_overflowed | carry);
+        end
+    }));
+    (!has_overflowed && shapes.len() < 1 << 27).then_some(starts)
+}
+
+/// Where each form's bytes start, if the forms account for exactly `len`.
+fn offsets(forms: &[u32], len: usize) -> Option<Vec<u32>> {
+    let mut at = 0usize;
+    let offset = |&form: &u32| {
+        let start = at;
+        at = start.wrapping_add(word::length(form as u8));
+        start as u32
+    };
+    let offsets = forms.iter().map(offset).collect();
+    (at == len).then_some(offsets)
+}
+
+/// The page's `borders`, `transactions` and `tx_of`. Half of all transactions are silent, so no branch asks which.
+fn positions(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<(Vec<u32>, Vec<Transaction>, Vec<u32>)> {
+    let events: u64 = tx_events.iter().map(|&count| u64::from(count)).sum();
+    if (tx_count.len() as u64, events) != (cut.span.len(), cut.events.into()) {
+        return None;
+    }
+    let most = tx_events.len().min(cut.events as usize) + 1;
+    let mut transactions = vec![Transaction { block: 0, index: 0, first_event: 0, events: 0 }; most];
+    let (mut borders, mut tx_of) = (Vec::with_capacity(tx_count.len() + 1), vec![0; cut.events as usize + 1]);
+    let (mut len, mut first_event) = (0u32, 0u32);
+    borders.push(0);
+    for (block, &count) in cut.span.heights().zip(tx_count) {
+        for (index, &events) in tx_events.split_off(..count as usize)?.iter().enumerate() {
+            transactions[len as usize] = Transaction { block, index: index as u32, first_event, events };
+            tx_of[first_event as usize] = len;
+            (len, first_event) = (len.wrapping_add((events > 0).into()), first_event.wrapping_add(events));
+        }
+        borders.push(first_event);
+    }
+    transactions.truncate(len as usize);
+    tx_of.pop();
+    tx_of.iter_mut().fold(0, |before, tx| {
+        *tx = before.max(*tx);
+        *tx
+    });
+    tx_events.is_empty().then_some((borders, transactions, tx_of))
+}

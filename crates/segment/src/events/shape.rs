@@ -1,0 +1,70 @@
+//! What events of one kind have in common.
+
+use crate::decode::types::{WORD, Word};
+use corvid::token::TRANSFER;
+
+/// The words of an event that can be addresses. Later ones never are.
+pub const ADDRESS_SLOTS: usize = u32::BITS as usize;
+
+/// Whether the word in `slot` of an event with this many topics is stored as an address. An ERC-20 transfer's amount is
+/// the one exception: it never is, so that a sum of amounts need not read any address.
+///
+/// In `topic1` and `topic2` any well-padded word is, so a transfer's parties always are. Elsewhere, one that fits 128
+/// bits is more likely an amount.
+#[inline(always)]
+pub fn is_address(topics: usize, slot: usize, word: &Word) -> bool {
+    let (head, next) = (u64::from_le_bytes(word.as_chunks().0[0]), u64::from_le_bytes(word.as_chunks().0[1]));
+    let is_party = (slot < 2) & (slot.wrapping_add(1) < topics);
+    (head | next << 32 == 0) & (is_party | (next != 0)) & (slot < ADDRESS_SLOTS)
+}
+
+/// All of an event's layout. A page has about a hundred, so an event's is a short ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Shape {
+    /// Zeros if there are no topics.
+    pub(crate) topic0: Word,
+    pub(crate) topics: u8,
+    pub(crate) data_len: u32,
+    /// Bit n is set if the nth word is an address.
+    pub(crate) addresses: u32,
+}
+
+impl Shape {
+    pub(crate) const BYTES: usize = WORD + 9;
+    /// That of every ERC-20 transfer, and of no other event.
+    pub(crate) const TRANSFER: Self = Self { topic0: TRANSFER, topics: 3, data_len: WORD as u32, addresses: 0b11 };
+
+    pub(crate) fn to_bytes(self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..WORD].copy_from_slice(&self.topic0);
+        bytes[WORD] = self.topics;
+        bytes[WORD + 1..WORD + 5].copy_from_slice(&self.data_len.to_le_bytes());
+        bytes[WORD + 5..].copy_from_slice(&self.addresses.to_le_bytes());
+        bytes
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8; Self::BYTES]) -> Option<Self> {
+        let (&topic0, rest) = bytes.split_first_chunk()?;
+        let (data_len, addresses) =
+            (u32::from_le_bytes(*rest[1..].first_chunk()?), u32::from_le_bytes(*rest.last_chunk()?));
+        let shape = Self { topic0, topics: rest[0], data_len, addresses };
+        let has_slots = (u32::BITS - addresses.leading_zeros()) as usize <= shape.words();
+        let has_address_for_amount = shape == Self { addresses: 0b111, ..Self::TRANSFER };
+        (usize::from(shape.topics) <= corvid::body::MAX_TOPICS && has_slots && !has_address_for_amount).then_some(shape)
+    }
+
+    /// Whether such an event can name an address above 2^128 that is not stored as one, other than as an amount.
+    pub(crate) fn may_hide_a_name(&self) -> bool {
+        self.words() > ADDRESS_SLOTS || (self.topic0 == TRANSFER && self.addresses & 0b11 != 0b11)
+    }
+
+    #[inline]
+    pub(crate) fn topic_words(&self) -> usize {
+        usize::from(self.topics.saturating_sub(1))
+    }
+
+    #[inline]
+    pub(crate) fn words(&self) -> usize {
+        self.topic_words() + (self.data_len as usize).div_ceil(WORD)
+    }
+}
