@@ -75,6 +75,8 @@ impl EventsWriter {
             }
             self.push_event(&event);
         }
+        self.contracts.flush();
+        self.addresses.flush();
         let sum: u64 = counts.iter().map(|&count| u64::from(count)).sum();
         (is_placed && (self.shapes.len() - before) as u64 == sum).then_some(())
     }
