@@ -51,7 +51,8 @@ impl Addresses {
                 self.base = self.len;
                 self.slots.fill(0);
             }
-            let (base, salt, slots, entries) = (self.base, self.salt, &mut *self.slots, &mut self.entries[self.base as usize..]);
+            let (base, salt, slots, entries) =
+                (self.base, self.salt, &mut *self.slots, &mut self.entries[self.base as usize..]);
             let (mut len, start) = ((self.len - base) as u16, self.ids.len());
             self.ids.resize(start + batch.len(), 0);
             for (address, out) in batch.iter().zip(&mut self.ids[start..]) {

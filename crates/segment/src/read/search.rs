@@ -104,6 +104,10 @@ impl<'a> Search<'a> {
                 None => query.needs = Needs { tx_hash: query.needs.tx_hash, ..Needs::ALL },
             }
         }
+        if !pages.is_empty() && query.needs.columns().is_empty() {
+            // A count reads no page, but must not vouch for events that are lost just because their directory is cached.
+            reader.store.read(events.listed, 0..1).await?;
+        }
         let (most_pages, is_rare) = (if query.is_limited { 1 } else { STEP_PAGES }, !query.sieves.is_empty());
         Ok(Self { events, outcomes, query: query.into(), pages: pages.collect(), most_pages, is_rare })
     }
