@@ -38,6 +38,9 @@ pub enum Ask {
     Holdings {
         #[command(flatten)]
         subject: SubjectOptions,
+        /// Shows only this token's balance
+        #[arg(long, value_name = "ADDRESS")]
+        of_token: Option<String>,
         #[command(flatten)]
         bound: BoundOptions,
     },
@@ -152,8 +155,9 @@ impl Ask {
             Ask::Sql { query, books, books_options, bound } => {
                 sql(client, format, query, books.map(|books| (books, books_options)), bound).await?
             }
-            Ask::Holdings { subject, bound } => {
-                let reply = client.json(&bound.add_to(subject.add_to(Call::get("holdings")))).await?;
+            Ask::Holdings { subject, of_token, bound } => {
+                let call = bound.add_to(subject.add_to(Call::get("holdings"))).with("token", of_token);
+                let reply = client.json(&call).await?;
                 print_answer(format, &reply, "holdings", "token amount symbol decimals undecoded unexplained")?;
             }
             Ask::Statement { subject, after, movements: false, bound, .. } => {

@@ -4,6 +4,7 @@ use super::App;
 use super::error::{ApiError, Result};
 use super::export::Export;
 use super::files::{FileParams, WithFileParams, dated};
+use super::parts;
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Upload, parse_json};
 use crate::node::Node;
@@ -14,7 +15,7 @@ use axum::http::{Uri, Version, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
-use holdings::Books;
+use holdings::{Books, Cursor};
 use ledger::Pin;
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const DEFAULT_PAGE_ROWS: usize = 1000;
+
+const JSON: &str = "application/json";
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
@@ -138,7 +141,6 @@ async fn sql(
         _ => return Err(ApiError::invalid("give one books file, as `books` or as `books_base64`")),
     };
     let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
-    let mut request = node.query_log.request(&caller.user.name, request);
     let answering = async {
         let ask = Ask { at, provisional: provisional.unwrap_or(false), ..Ask::default() };
         let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
@@ -149,13 +151,24 @@ async fn sql(
         let answer = node.engine.sql(caller.view.clone(), &sql, ask, &caller.user, books.into_iter().collect()).await?;
         let stamp = answer.bound;
         let (content_type, parts) = match format {
-            Format::Json => return Ok((stamp, "application/json", Reply::Whole(answer.json().await?.into()))),
+            Format::Json => return Ok((stamp, JSON, Reply::Whole(answer.json().await?.into()))),
             Format::Csv => ("text/csv; charset=utf-8", answer.csv()),
             Format::Parquet => ("application/vnd.apache.parquet", answer.parquet()),
         };
         let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
         Ok::<_, ApiError>((stamp, content_type, Reply::Export(export)))
     };
+    sent(&node, &caller, request, answering).await
+}
+
+/// Like [`logged`], for an answer that may still be under way when its first bytes are sent.
+async fn sent(
+    node: &Node,
+    caller: &Caller,
+    request: String,
+    answering: impl Future<Output = Result<(Stamp, &'static str, Reply)>>,
+) -> Result<Response> {
+    let mut request = node.query_log.request(&caller.user.name, request);
     match answering.await {
         Ok((stamp, content_type, Reply::Whole(body))) => {
             request.record(Ok(Some(stamp))).await.map_err(ApiError::unavailable)?;
@@ -172,7 +185,7 @@ async fn sql(
     }
 }
 
-enum Reply {
+pub enum Reply {
     Whole(axum::body::Body),
     /// Its entry in the query log is finished when it has been sent.
     Export(Export),
@@ -185,22 +198,45 @@ fn books_table(books: Books) -> Result<Extra> {
     Ok(Extra::books(lines)?)
 }
 
-/// The balances of a fund or a wallet.
+/// The balances of a fund or a wallet: all of them, one `token`'s, or a page if there is a `limit` or a `cursor`.
 #[utoipa::path(get, path = "/v1/holdings", params(Question), responses(
-    (status = OK, body = Object, description = "The bound, `holdings` (`token` and `amount` of each), `undecoded` \
-        and `unexplained`."),
+    (status = OK, body = Object, description = "The bound, `holdings` (`token` and `amount` of each), `undecoded`, \
+        `unexplained`, and in a page `next`. A long answer is streamed, and broken off if it fails."),
     ApiError,
 ))]
 async fn get_holdings(
     State(node): App,
     caller: Caller,
     uri: Uri,
+    version: Version,
     Params(question): Params<Question>,
 ) -> Result<Response> {
-    question.check_takes(&["wallet"])?;
-    logged(&node, &caller, uri.to_string(), async {
-        let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
-        stamped(&bound, node.holdings.holdings(&as_of(&bound), &subject).await?)
+    question.check_takes(&["wallet", "token", "cursor", "limit"])?;
+    let is_paged = question.cursor.is_some() || question.limit.is_some();
+    if is_paged && question.token.is_some() {
+        return Err(ApiError::invalid("one token's balance has no pages: leave out `limit` and `cursor`"));
+    }
+    sent(&node, &caller, uri.to_string(), async {
+        let whole = |(stamp, response): (Stamp, Response)| (stamp, JSON, Reply::Whole(response.into_body()));
+        let (bound, cursor) = match &question.cursor {
+            Some(_) => question.page(&node, &caller).await?,
+            None => {
+                let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+                let as_of = as_of(&bound);
+                if let Some(token) = question.token {
+                    return stamped(&bound, node.holdings.holding(&as_of, &subject, token).await?).map(whole);
+                }
+                if !is_paged {
+                    let (stamp, rows) =
+                        (bound.stamp(), node.holdings.holdings_in_parts(&as_of, &subject, parts::render));
+                    let reply = parts::reply(stamp, "holdings", rows.await?, version, &node.export_spool).await?;
+                    return Ok((stamp, JSON, reply));
+                }
+                (bound, Cursor::first_of_holdings(&as_of, subject))
+            }
+        };
+        let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+        stamped(&bound, node.holdings.holdings_page(&as_of(&bound), &cursor, limit).await?).map(whole)
     })
     .await
 }
@@ -211,12 +247,25 @@ async fn get_holdings(
         `token`, `opening`, `in`, `out`, `joined`, `left`, `closing` and `internal` of each."),
     ApiError,
 ))]
-async fn statement(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+async fn statement(
+    State(node): App,
+    caller: Caller,
+    uri: Uri,
+    version: Version,
+    Params(question): Params<Question>,
+) -> Result<Response> {
+    #[derive(Serialize)]
+    struct Head {
+        #[serde(flatten)]
+        stamp: Stamp,
+        from_block: corvid::Height,
+    }
     question.check_takes(&["wallet", "after"])?;
-    logged(&node, &caller, uri.to_string(), async {
+    sent(&node, &caller, uri.to_string(), async {
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
-        let first = question.first_block(&node, &caller).await?;
-        stamped(&bound, node.holdings.statement(&as_of(&bound), &subject, first).await?)
+        let (stamp, from_block) = (bound.stamp(), question.first_block(&node, &caller).await?);
+        let lines = node.holdings.statement_in_parts(&as_of(&bound), &subject, from_block, parts::render).await?;
+        Ok((stamp, JSON, parts::reply(Head { stamp, from_block }, "lines", lines, version, &node.export_spool).await?))
     })
     .await
 }

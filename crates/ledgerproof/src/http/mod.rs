@@ -9,6 +9,7 @@ pub mod export;
 mod files;
 mod log;
 mod metrics;
+mod parts;
 mod question;
 mod registries;
 mod request;

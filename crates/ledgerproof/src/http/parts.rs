@@ -1,0 +1,127 @@
+//! Writes an answer whose rows come in parts as one JSON object, and sends it while later parts are being made.
+//!
+//! The warnings and the closing brace come last, so an answer that is cut is not JSON at all.
+
+use super::answers::Reply;
+use super::error::{ApiError, Result};
+use super::export::{Export, Spool};
+use axum::http::Version;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use holdings::{Parts, Warnings};
+use serde::Serialize;
+
+/// About what a row takes, so that a part's buffer seldom has to grow.
+const ROW_BYTES: usize = 128;
+
+/// A part's rows as a JSON array.
+pub fn render<T: Serialize>(rows: Vec<T>) -> Vec<u8> {
+    let mut text = Vec::with_capacity(2 + rows.len() * ROW_BYTES);
+    serde_json::to_writer(&mut text, &rows).expect("rows are plain data");
+    text
+}
+
+/// The fields of `head`, the rows under the name `list`, and the warnings.
+pub async fn reply(
+    head: impl Serialize,
+    list: &str,
+    mut parts: Parts<Vec<u8>>,
+    version: Version,
+    spool: &Spool,
+) -> Result<Reply> {
+    let mut start = serde_json::to_vec(&head).expect("a bound is plain data");
+    start.pop();
+    start.extend(format!(",\"{list}\":[").bytes());
+    let (first, second) = (parts.try_next().await?, parts.try_next().await?);
+    let mut joiner = Joiner::default();
+    start.extend(first.map(|part| joiner.rows(part)).unwrap_or_default());
+    let Some(second) = second else {
+        start.extend(joiner.end());
+        return Ok(Reply::Whole(start.into()));
+    };
+    let parts = stream::iter([Ok(second)]).chain(parts);
+    let rest = stream::try_unfold(Some((parts, joiner)), async |state| {
+        let Some((mut parts, mut joiner)) = state else { return Ok::<_, ApiError>(None) };
+        Ok(Some(match parts.try_next().await? {
+            Some(part) => (joiner.rows(part), Some((parts, joiner))),
+            None => (joiner.end(), None),
+        }))
+    });
+    let text = stream::iter([Ok(start)]).chain(rest).map_ok(Bytes::from);
+    Ok(Reply::Export(Export::prepare(text, version, true, spool).await?))
+}
+
+#[derive(Default)]
+struct Joiner {
+    has_rows: bool,
+    warnings: Warnings,
+}
+
+impl Joiner {
+    /// The array's rows, as they follow the earlier ones.
+    fn rows(&mut self, (mut array, warnings): (Vec<u8>, Warnings)) -> Vec<u8> {
+        self.warnings.add(&warnings);
+        array.pop();
+        let is_empty = array.len() == 1;
+        if self.has_rows && !is_empty {
+            array[0] = b',';
+        } else {
+            array.remove(0);
+        }
+        self.has_rows |= !is_empty;
+        array
+    }
+
+    fn end(self) -> Vec<u8> {
+        let warnings = serde_json::to_vec(&self.warnings).expect("warnings are plain data");
+        [b"],", &warnings[1..]].concat()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use holdings::HoldingsError;
+    use serde_json::{Value, json};
+
+    /// What is sent, and whether it ended well. Each part counts one undecoded event.
+    async fn sent(parts: Vec<Option<Vec<u32>>>) -> (Vec<u8>, bool) {
+        let part = |rows: Option<Vec<u32>>| {
+            let mut warnings = Warnings::default();
+            warnings.undecoded.wallet_events = 1;
+            Ok((render(rows.ok_or(HoldingsError::Unavailable("a node died".into()))?), warnings))
+        };
+        let (parts, spool) = (stream::iter(parts).map(part).boxed(), Spool::new(std::env::temp_dir()));
+        let body = match reply(json!({"block": 7}), "rows", parts, Version::HTTP_11, &spool).await {
+            Ok(Reply::Whole(body)) => body,
+            Ok(Reply::Export(export)) => export.send("application/json", drop).into_body(),
+            Err(_) => return (Vec::new(), false),
+        };
+        let (mut body, mut text) = (body.into_data_stream(), Vec::new());
+        loop {
+            match body.try_next().await {
+                Ok(Some(bytes)) => text.extend(bytes),
+                end => return (text, end.is_ok()),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn parts_make_one_object_whichever_of_them_are_empty() {
+        for parts in [&[&[][..]][..], &[&[1, 2]], &[&[], &[]], &[&[], &[1], &[], &[2, 3], &[]], &[&[1], &[2]]] {
+            let (text, is_whole) = sent(parts.iter().map(|rows| Some(rows.to_vec())).collect()).await;
+            let answer: Value = serde_json::from_slice(&text).unwrap();
+            assert!(is_whole);
+            assert_eq!((&answer["block"], &answer["rows"]), (&json!(7), &json!(parts.concat())));
+            assert_eq!(answer["undecoded"]["wallet_events"], parts.len());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_that_fails_midway_is_an_error_or_else_broken_off_and_no_json() {
+        assert_eq!(sent(vec![Some(vec![1]), Some(vec![2]), None]).await, (Vec::new(), false));
+        let (text, is_whole) = sent(vec![Some(vec![1; 1 << 20]), Some(vec![2]), None]).await;
+        assert!(!is_whole && serde_json::from_slice::<Value>(&text).is_err());
+        assert_eq!(super::super::export::failure_in(&text), Some("a node died [unavailable]"));
+    }
+}
