@@ -7,6 +7,7 @@ mod books;
 mod cell;
 mod funds;
 mod header;
+mod large;
 mod names;
 mod number;
 mod table;
@@ -14,9 +15,10 @@ mod text;
 mod tokens;
 mod workbook;
 
-pub use books::{BooksFile, Lists, Unit, UnitCheck, books};
+pub use books::{BooksFile, Lists, Unit, UnitCheck, books, books_from};
 pub use cell::address;
 pub use funds::funds;
+pub use large::Input;
 pub use tokens::tokens;
 
 /// What the user says of a file.

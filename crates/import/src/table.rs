@@ -7,6 +7,7 @@ use crate::text::Text;
 use crate::workbook::Workbook;
 use crate::{ImportError, Options};
 use csv::StringRecord;
+use std::collections::BTreeSet;
 
 /// How a ZIP archive starts, and so a workbook.
 const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
@@ -56,37 +57,73 @@ pub fn read_rows<const N: usize>(
     read_below(records, &header, columns, each)
 }
 
+/// Whether a file that starts so is neither a workbook nor UTF-16.
+pub fn is_utf8_text(start: &[u8], options: &Options) -> bool {
+    let is_utf8 = encoding_rs::Encoding::for_bom(start).is_none_or(|(encoding, _)| encoding == encoding_rs::UTF_8);
+    is_utf8 && !start.starts_with(ZIP_SIGNATURE) && options.sheet.is_none()
+}
+
 fn read_below<const N: usize>(
-    mut rows: impl Rows,
+    rows: impl Rows,
     header: &Header<N>,
     columns: &[Column; N],
-    mut each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
+    each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
 ) -> Result<(), ImportError> {
-    let (mut row, mut is_empty) = (Row::default(), true);
-    let mut unfilled = header.unknown.clone();
-    while rows.next(&mut row)? {
-        if (0..row.cells.len()).all(|place| row.text(place).is_empty()) || row.cells == header.row.cells {
-            continue;
-        }
-        unfilled.retain(|&place| row.text(place).is_empty());
-        let cells = std::array::from_fn(|nth| {
-            let place = header.places[nth];
-            Cell {
-                column: columns[nth].name,
-                text: place.map_or("", |place| row.text(place)),
-                is_present: place.is_some(),
-                is_numeric: place.is_some_and(|place| row.numeric.contains(&place)),
-            }
-        });
-        let read = check_unsplit(&rows, &row, header, columns).and_then(|()| each(row.line, cells));
-        read.map_err(|cause| ImportError::at(row.line, cause))?;
-        is_empty = false;
+    let mut seen = Seen::default();
+    seen.read(rows, header, columns, each)?;
+    seen.check(header, columns)
+}
+
+/// What the rows that were read show of the whole table.
+#[derive(Default)]
+pub struct Seen {
+    has_rows: bool,
+    /// The unknown columns that hold a value.
+    filled: BTreeSet<usize>,
+}
+
+impl Seen {
+    pub fn and(mut self, other: Seen) -> Seen {
+        self.filled.extend(other.filled);
+        Seen { has_rows: self.has_rows || other.has_rows, ..self }
     }
-    let filled: Vec<usize> = header.unknown.iter().copied().filter(|place| !unfilled.contains(place)).collect();
-    match () {
-        _ if is_empty => Err(ImportError::at(header.row.line, "there are no rows below the header")),
-        _ if !filled.is_empty() => Err(header.refuse(&filled, columns)),
-        _ => Ok(()),
+
+    pub fn read<const N: usize>(
+        &mut self,
+        mut rows: impl Rows,
+        header: &Header<N>,
+        columns: &[Column; N],
+        mut each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
+    ) -> Result<(), ImportError> {
+        let mut row = Row::default();
+        while rows.next(&mut row)? {
+            if (0..row.cells.len()).all(|place| row.text(place).is_empty()) || row.cells == header.row.cells {
+                continue;
+            }
+            self.filled.extend(header.unknown.iter().filter(|&&place| !row.text(place).is_empty()));
+            let cells = std::array::from_fn(|nth| {
+                let place = header.places[nth];
+                Cell {
+                    column: columns[nth].name,
+                    text: place.map_or("", |place| row.text(place)),
+                    is_present: place.is_some(),
+                    is_numeric: place.is_some_and(|place| row.numeric.contains(&place)),
+                }
+            });
+            let read = check_unsplit(&rows, &row, header, columns).and_then(|()| each(row.line, cells));
+            read.map_err(|cause| ImportError::at(row.line, cause))?;
+            self.has_rows = true;
+        }
+        Ok(())
+    }
+
+    pub fn check<const N: usize>(self, header: &Header<N>, columns: &[Column; N]) -> Result<(), ImportError> {
+        let filled: Vec<usize> = self.filled.into_iter().collect();
+        match () {
+            _ if !self.has_rows => Err(ImportError::at(header.row.line, "there are no rows below the header")),
+            _ if !filled.is_empty() => Err(header.refuse(&filled, columns)),
+            _ => Ok(()),
+        }
     }
 }
 

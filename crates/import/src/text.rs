@@ -9,6 +9,8 @@ use std::borrow::Cow;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
+const NOT_UTF8: &str = "this is not UTF-8 text: save the file as \"CSV UTF-8\" or as .xlsx";
+
 pub struct Text<'a>(Cow<'a, str>);
 
 impl<'a> Text<'a> {
@@ -17,7 +19,7 @@ impl<'a> Text<'a> {
         let (text, _, is_damaged) = encoding_rs::UTF_8.decode(bytes);
         if is_damaged {
             let line = Lines::of(&text).at(text.find(char::REPLACEMENT_CHARACTER).unwrap_or(0));
-            return Err(ImportError::at(line, "this is not UTF-8 text: save the file as \"CSV UTF-8\" or as .xlsx"));
+            return Err(ImportError::at(line, NOT_UTF8));
         }
         Ok(Self(text))
     }
@@ -29,15 +31,49 @@ impl<'a> Text<'a> {
         options: &Options,
     ) -> Result<(Records<'_>, Header<N>), ImportError> {
         for delimiter in DELIMITERS {
-            let mut builder = ReaderBuilder::new();
-            let reader = builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(self.0.as_bytes());
-            let mut records = Records { reader, delimiter, text: &self.0, lines: Lines::of(&self.0), written: "" };
+            let mut records = Records::new(&self.0, delimiter, Lines::of(&self.0));
             if let Some(header) = Header::find(&mut records, columns, options)? {
                 return Ok((records, header));
             }
         }
         Err(Header::missing(columns))
     }
+}
+
+/// How a file separates its values and ends its lines.
+#[derive(Clone, Copy)]
+pub struct Dialect {
+    delimiter: u8,
+    ending: u8,
+}
+
+impl Dialect {
+    /// The rows of a part of the file that starts with a row, on `line`.
+    pub fn records(self, bytes: &[u8], line: u64) -> Result<Records<'_>, ImportError> {
+        let damaged = |error: std::str::Utf8Error| line + self.lines_in(&bytes[..error.valid_up_to()]);
+        let text = str::from_utf8(bytes).map_err(|error| ImportError::at(damaged(error), NOT_UTF8))?;
+        Ok(Records::new(text, self.delimiter, Lines { text: bytes, ending: self.ending, offset: 0, line }))
+    }
+
+    pub fn lines_in(self, bytes: &[u8]) -> u64 {
+        memchr::memchr_iter(self.ending, bytes).count() as u64
+    }
+
+    /// How many of `bytes`, which start with a row, are in rows that end there.
+    pub fn whole_rows(self, bytes: &[u8]) -> usize {
+        if memchr::memchr(b'"', bytes).is_none() {
+            return memchr::memrchr2(b'\n', b'\r', bytes).map_or(0, |last| last + 1);
+        }
+        let (mut reader, mut row, mut start) = (reader(bytes, self.delimiter), csv::ByteRecord::new(), 0);
+        while reader.read_byte_record(&mut row).expect("bytes in memory are read without error") {
+            start = row.position().map_or(0, csv::Position::byte);
+        }
+        start as usize
+    }
+}
+
+fn reader(bytes: &[u8], delimiter: u8) -> csv::Reader<&[u8]> {
+    ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(bytes)
 }
 
 pub struct Records<'a> {
@@ -47,6 +83,19 @@ pub struct Records<'a> {
     lines: Lines<'a>,
     /// The last row, as it stands in the file.
     written: &'a str,
+}
+
+impl<'a> Records<'a> {
+    fn new(text: &'a str, delimiter: u8, lines: Lines<'a>) -> Self {
+        Self { reader: reader(text.as_bytes(), delimiter), delimiter, text, lines, written: "" }
+    }
+
+    /// How the text is written, how many of its bytes are unread, and the line that they start on.
+    pub fn rest(mut self) -> (Dialect, usize, u64) {
+        let (dialect, read) =
+            (Dialect { delimiter: self.delimiter, ending: self.lines.ending }, self.reader.position());
+        (dialect, self.text.len() - read.byte() as usize, self.lines.at(read.byte() as usize))
+    }
 }
 
 impl Rows for Records<'_> {

@@ -4,22 +4,28 @@ use super::{File, Unit};
 use crate::cell::Cell;
 use crate::number::{Mark, Notation, Number};
 use holdings::Amount;
-use std::cell::OnceCell;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub struct Amounts<'a> {
     file: File<'a>,
     stated: Option<Unit>,
-    assumed: Unit,
-    survey: OnceCell<Survey>,
+    /// Whether some amount has shown that all are whole tokens. Only zeros can have come before it.
+    is_in_tokens: AtomicBool,
+    survey: OnceLock<Survey>,
 }
 
 impl<'a> Amounts<'a> {
     pub fn new(file: File<'a>, stated: Option<Unit>) -> Self {
-        Self { file, stated, assumed: Unit::Base, survey: OnceCell::new() }
+        Self { file, stated, is_in_tokens: AtomicBool::new(false), survey: OnceLock::new() }
     }
 
     pub fn assumed_unit(&self) -> Option<Unit> {
-        self.stated.is_none().then_some(self.assumed)
+        self.stated.is_none().then(|| self.assumed())
+    }
+
+    fn assumed(&self) -> Unit {
+        if self.is_in_tokens.load(Relaxed) { Unit::Tokens } else { Unit::Base }
     }
 
     /// The most digits that any amount has after its decimal mark.
@@ -31,11 +37,7 @@ impl<'a> Amounts<'a> {
         cell.number()?.settled(|| self.survey().mark).map_err(|cause| cell.complaint(cause))
     }
 
-    pub fn in_base_units(
-        &mut self,
-        cell: Cell,
-        decimals: impl FnOnce() -> Result<u8, String>,
-    ) -> Result<Amount, String> {
+    pub fn in_base_units(&self, cell: Cell, decimals: impl FnOnce() -> Result<u8, String>) -> Result<Amount, String> {
         let number = self.as_written(cell)?;
         if number.is_zero() {
             return Ok(Amount::ZERO);
@@ -44,9 +46,9 @@ impl<'a> Amounts<'a> {
             if !self.survey().is_in_tokens {
                 return Err(cell.complaint(&format!("leaves the file's unit in doubt: {}", Unit::ADVICE)));
             }
-            self.assumed = Unit::Tokens;
+            self.is_in_tokens.store(true, Relaxed);
         }
-        match self.stated.unwrap_or(self.assumed) {
+        match self.stated.unwrap_or_else(|| self.assumed()) {
             Unit::Base => cell.parse(|_| number.integer()?.ok_or("has a fraction, which a base unit cannot have")),
             Unit::Tokens => {
                 let decimals = decimals()?;

@@ -13,15 +13,17 @@ pub use unit::{Unit, UnitCheck};
 
 use crate::cell::{self, Cell, quoted};
 use crate::header::Column;
+use crate::large::{Input, in_parallel};
 use crate::number::TOO_LONG;
-use crate::table::read_rows;
 use crate::{ImportError, Options};
 use amounts::Amounts;
 use corvid::Address;
 use foldhash::HashMap;
 use holdings::{Amount, Books};
 use lists::{FundNames, TokenNames};
-use std::sync::LazyLock;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{LazyLock, OnceLock};
 
 const COLUMNS: [Column; 7] = [
     crate::funds::FUND,
@@ -49,13 +51,13 @@ pub struct BooksFile {
 /// A file that can be read any number of times.
 #[derive(Clone, Copy)]
 struct File<'a> {
-    bytes: &'a [u8],
+    input: Input<'a>,
     options: &'a Options,
 }
 
 impl File<'_> {
-    fn read(self, each: impl FnMut(u64, [Cell<'_>; 7]) -> Result<(), String>) -> Result<(), ImportError> {
-        read_rows(self.bytes, self.options, &COLUMNS, each)
+    fn read(self, each: impl FnMut(u64, [Cell<'_>; 7]) -> Result<(), String> + Send) -> Result<(), ImportError> {
+        self.input.read(self.options, &COLUMNS, vec![each])
     }
 }
 
@@ -70,35 +72,105 @@ struct Balance {
 
 /// Reads what each fund holds, with amounts in `unit` if the user has stated it.
 pub fn books(bytes: &[u8], options: &Options, unit: Option<Unit>, lists: Lists) -> Result<BooksFile, ImportError> {
-    let file = File { bytes, options };
-    let mut amounts = Amounts::new(file, unit);
-    let (mut funds, mut tokens) = (FundNames::new(lists), TokenNames::new(lists));
-    let (mut balances, mut totals) = (Vec::<Vec<Balance>>::new(), Vec::new());
-    let (mut wallets, mut first_as_of) = (Wallets::default(), None);
-    file.read(|line, [fund, token, amount, wallet, symbol, decimals, as_of]| {
-        if is_total(fund, token, wallet, &funds, &tokens) && !amount.text.is_empty() {
-            totals.push(line);
+    books_from(Input::Memory(bytes), options, unit, lists)
+}
+
+/// The same for a file that may be on disk. Only its balances are held in memory.
+pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Lists) -> Result<BooksFile, ImportError> {
+    let file = File { input, options };
+    let shared = Shared { amounts: Amounts::new(file, unit), wallets: Mutex::default(), as_of: OnceLock::new() };
+    let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, lists)).collect();
+    input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
+    let (mut totals, mut funds) = (Vec::new(), BTreeMap::<String, Vec<Vec<Balance>>>::new());
+    for reader in readers {
+        totals.extend(reader.totals);
+        let read = reader.funds.into_names().into_iter().zip(reader.balances);
+        read.for_each(|(fund, rows)| funds.entry(fund).or_default().push(rows));
+    }
+    totals.sort_unstable();
+    totals::check(file, &totals, &shared.amounts)?;
+    if funds.is_empty() {
+        return Err(ImportError::of_file("there are no rows but totals"));
+    }
+    let funds = Mutex::new(funds.into_iter());
+    let sum = |(fund, parts): (String, Vec<Vec<_>>)| {
+        let rows = parts.into_iter().reduce(|mut all, part| (all.extend(part), all).1).unwrap_or_default();
+        sum_by_token(&fund, rows).map(|sums| (fund, sums))
+    };
+    let sum_some = || std::iter::from_fn(|| funds.lock().next()).map(sum).collect::<Vec<_>>();
+    let mut sums: Vec<_> = in_parallel((0..input.threads()).map(|_| sum_some)).into_iter().flatten().collect();
+    sums.sort_by_key(|sum| sum.as_ref().err().map(|error| error.line));
+    let books = Books { funds: sums.into_iter().collect::<Result<_, _>>()? };
+    let assumed_unit = shared.amounts.assumed_unit();
+    Ok(BooksFile { books, as_of: shared.as_of.into_inner().filter(|as_of| !as_of.is_empty()), assumed_unit })
+}
+
+/// What all readers of a file must agree on.
+struct Shared<'a> {
+    amounts: Amounts<'a>,
+    /// Their numbers.
+    wallets: Mutex<HashMap<Address, u32>>,
+    /// Of the first row.
+    as_of: OnceLock<String>,
+}
+
+/// One thread's rows.
+struct Reader<'a> {
+    shared: &'a Shared<'a>,
+    funds: FundNames<'a>,
+    tokens: TokenNames<'a>,
+    /// The last wallet as it was written, and its number, since a wallet's rows mostly stand together.
+    last_wallet: (String, u32),
+    /// For each of `funds`.
+    balances: Vec<Vec<Balance>>,
+    /// Their lines.
+    totals: Vec<u64>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(shared: &'a Shared<'a>, lists: Lists<'a>) -> Self {
+        let (last_wallet, balances, totals) = Default::default();
+        Self { shared, funds: FundNames::new(lists), tokens: TokenNames::new(lists), last_wallet, balances, totals }
+    }
+
+    fn taker(&mut self) -> impl FnMut(u64, [Cell<'_>; 7]) -> Result<(), String> + Send {
+        |line, cells| self.take(line, cells)
+    }
+
+    fn take(&mut self, line: u64, cells: [Cell<'_>; 7]) -> Result<(), String> {
+        let [fund, token, amount, wallet, symbol, decimals, as_of] = cells;
+        if is_total(fund, token, wallet, &self.funds, &self.tokens) && !amount.text.is_empty() {
+            self.totals.push(line);
             return Ok(());
         }
-        let (nth, token) = (funds.number(fund)?, tokens.identify(token, symbol, decimals)?);
-        let first = first_as_of.get_or_insert_with(|| as_of.text.to_owned());
+        let (nth, token) = (self.funds.number(fund)?, self.tokens.identify(token, symbol, decimals)?);
+        let first = self.shared.as_of.get_or_init(|| as_of.text.to_owned());
         if first != as_of.text {
             let (now, first) = (quoted(as_of.text), quoted(first));
             return Err(format!("as_of is {now} here and {first} above: a file holds the books of one moment"));
         }
-        let amount = amounts.in_base_units(amount, || tokens.decimals(token))?;
+        let amount = self.shared.amounts.in_base_units(amount, || self.tokens.decimals(token))?;
         let line = u32::try_from(line).map_err(|_| "the file has too many lines")?;
-        balances.resize_with(balances.len().max(nth + 1), Vec::new);
-        balances[nth].push(Balance { token, amount, line, wallet: wallets.number(wallet)? });
+        let wallet = self.number_wallet(wallet)?;
+        self.balances.resize_with(self.balances.len().max(nth + 1), Vec::new);
+        self.balances[nth].push(Balance { token, amount, line, wallet });
         Ok(())
-    })?;
-    totals::check(file, &totals, &amounts)?;
-    if balances.is_empty() {
-        return Err(ImportError::of_file("there are no rows but totals"));
     }
-    let sum = |(fund, rows): (String, _)| sum_by_token(&fund, rows).map(|sums| (fund, sums));
-    let books = Books { funds: funds.into_names().into_iter().zip(balances).map(sum).collect::<Result<_, _>>()? };
-    Ok(BooksFile { books, as_of: first_as_of.filter(|as_of| !as_of.is_empty()), assumed_unit: amounts.assumed_unit() })
+
+    fn number_wallet(&mut self, wallet: Cell) -> Result<u32, String> {
+        if wallet.text != self.last_wallet.0 {
+            self.last_wallet.1 = match wallet.text {
+                "" => 0,
+                _ => {
+                    let (address, mut numbers) = (wallet.parse(cell::address)?, self.shared.wallets.lock());
+                    let next = numbers.len() as u32 + 1;
+                    *numbers.entry(address).or_insert(next)
+                }
+            };
+            wallet.text.clone_into(&mut self.last_wallet.0);
+        }
+        Ok(self.last_wallet.1)
+    }
 }
 
 /// A total names no fund, token or wallet. Its label, in any language, may stand in one of their columns.
@@ -109,27 +181,6 @@ fn is_total(fund: Cell, token: Cell, wallet: Cell, funds: &FundNames, tokens: &T
         _ => false,
     };
     is_label && cell::hex_digits(wallet.text).is_none()
-}
-
-#[derive(Default)]
-struct Wallets {
-    by_address: HashMap<Address, u32>,
-    /// The last one as it was written, since a wallet's rows mostly stand together.
-    last: (String, u32),
-}
-
-impl Wallets {
-    fn number(&mut self, wallet: Cell) -> Result<u32, String> {
-        if wallet.text != self.last.0 {
-            let next = self.by_address.len() as u32 + 1;
-            self.last.1 = match wallet.text {
-                "" => 0,
-                _ => *self.by_address.entry(wallet.parse(cell::address)?).or_insert(next),
-            };
-            wallet.text.clone_into(&mut self.last.0);
-        }
-        Ok(self.last.1)
-    }
 }
 
 /// Adds up the rows of a fund's wallets. Any other repeat of a token may be a mistake, or a subtotal.

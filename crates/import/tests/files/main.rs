@@ -1,6 +1,7 @@
 //! Files as people save them.
 
 mod books;
+mod large;
 mod tables;
 mod workbooks;
 
