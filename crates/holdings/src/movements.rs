@@ -5,8 +5,7 @@ use crate::legs::Legs;
 use crate::parts::Asked;
 use crate::pick::Picking;
 use crate::tokens::Tokens;
-use crate::totals::Totals;
-use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements, Warnings};
+use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements};
 use corvid::{Address, Height, Position, Span, U256};
 use foldhash::HashMap;
 use futures::TryStreamExt;
@@ -97,7 +96,7 @@ impl Holdings {
             let end = outline.span.end;
             Ok(cursor.page(self.rows(&asked, outline, wanted).await?, wanted, end, |row| row.block))
         };
-        let ((mut movements, next), mut warnings) = futures::try_join!(page, wallets_warnings(asked.clone()))?;
+        let ((mut movements, next), mut warnings) = futures::try_join!(page, asked.clone().wallets_warnings())?;
         movements.iter_mut().for_each(|row| row.label = tokens.label(&row.token));
         movements.iter().unique_by(|row| row.token).for_each(|row| warnings.count_token(row.label.marks));
         Ok(Movements { movements, next, warnings })
@@ -149,17 +148,6 @@ async fn outline(asked: &Asked, tokens: &Tokens, cursor: &Cursor, limit: usize) 
         window = legs.next(lacking, is_wanted).await?;
     }
     Ok(outline)
-}
-
-/// The events through the bound that name the wallets.
-async fn wallets_warnings(asked: Asked) -> Result<Warnings, HoldingsError> {
-    let block = asked.as_of.block;
-    let parts = asked.by_shard(move |asked, shard| async move {
-        asked.at_bound(shard, move |tokens, pieces| Ok(Totals::at(tokens, pieces, block)?.warnings)).await
-    });
-    let mut warnings = Warnings::default();
-    parts.try_collect::<Vec<_>>().await?.iter().for_each(|part| warnings.add(part));
-    Ok(warnings)
 }
 
 /// `None` for a transfer that only shares its block and amount with one of the outline's.

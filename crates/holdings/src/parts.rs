@@ -1,7 +1,7 @@
 //! Balances and statements, whole, in pages, or a shard of tokens at a time.
 
 use crate::tokens::Tokens;
-use crate::totals::{self, Page};
+use crate::totals::{self, Page, Totals};
 use crate::{AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError};
 use crate::{Statement, StatementLine, Subject, Warnings, keepers};
 use corvid::{Address, Height, Span};
@@ -130,6 +130,15 @@ impl Holdings {
         }))
     }
 
+    /// The events that name the subject's wallets, with no token counted.
+    pub async fn wallets_warnings(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        subject: &Subject,
+    ) -> Result<Warnings, HoldingsError> {
+        self.asked(as_of, subject).await?.wallets_warnings().await
+    }
+
     pub(crate) async fn asked(self: &Arc<Self>, as_of: &AsOf, subject: &Subject) -> Result<Asked, HoldingsError> {
         Ok(self.asked_of(as_of, self.definition(as_of, subject).await?).await)
     }
@@ -171,6 +180,17 @@ impl Asked {
         let (pieces, tokens) =
             futures::try_join!(self.below(shard, self.as_of.block + 1), self.service.tokens(&self.as_of))?;
         Ok(section::combine_each(vec![pieces], move |pieces| make(&tokens, pieces)).await?.remove(0))
+    }
+
+    /// The events through the bound that name the wallets.
+    pub async fn wallets_warnings(self) -> Result<Warnings, HoldingsError> {
+        let block = self.as_of.block;
+        let parts = self.by_shard(move |asked, shard| async move {
+            asked.at_bound(shard, move |tokens, pieces| Ok(Totals::at(tokens, pieces, block)?.warnings)).await
+        });
+        let mut warnings = Warnings::default();
+        parts.try_collect::<Vec<_>>().await?.iter().for_each(|part| warnings.add(part));
+        Ok(warnings)
     }
 
     /// Each shard's result, in order. A few are made ahead, in tasks that end if the stream is dropped.

@@ -1,8 +1,10 @@
 //! Joins the query engine's bounds to the holdings index, which know nothing of each other.
 
-use corvid::Address;
-use holdings::{AsOf, Holdings, HoldingsError, Subject};
-use query::{Bound, HoldingsSource, QueryError};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use holdings::{Amount, AsOf, Cursor, Holding, Holdings, HoldingsError, Label, MAX_PAGE_ROWS, Movement, MovementKind};
+use holdings::{StatementLine, Subject, Warnings};
+use query::{Bound, Cells, HoldingsSource, List, Listed, Owner, QueryError};
 use std::sync::Arc;
 
 pub fn as_of(bound: &Bound) -> AsOf {
@@ -11,18 +13,96 @@ pub fn as_of(bound: &Bound) -> AsOf {
     AsOf { view: bound.view.clone(), block, block_hash, funds, tokens, decoder }
 }
 
-/// Answers `holdings('fund')` in SQL.
+/// Answers SQL's functions of the holdings index.
 pub struct SqlHoldings(pub Arc<Holdings>);
 
-#[async_trait::async_trait]
+type Parts = BoxStream<'static, Result<Listed, HoldingsError>>;
+
 impl HoldingsSource for SqlHoldings {
-    async fn holdings(&self, bound: &Bound, fund: &str) -> Result<Vec<(Address, String)>, QueryError> {
-        match self.0.holdings(&as_of(bound), &Subject::Fund(fund.to_owned())).await {
-            Ok(balances) => Ok(balances.holdings.iter().map(|row| (row.token, row.amount.to_string())).collect()),
-            Err(error @ (HoldingsError::UnknownFund { .. } | HoldingsError::Invalid(_))) => {
-                Err(QueryError::Invalid(error.to_string()))
-            }
-            Err(error) => Err(QueryError::Unavailable(error.to_string())),
-        }
+    fn list(&self, bound: Bound, owner: Owner, list: List) -> BoxStream<'static, Result<Listed, QueryError>> {
+        let subject = match owner {
+            Owner::Fund(fund) => Subject::Fund(fund),
+            Owner::Wallet(wallet) => Subject::Wallet(wallet),
+        };
+        let parts = stream::once(parts(self.0.clone(), as_of(&bound), subject, list)).try_flatten();
+        let refusal = |error: HoldingsError| match error {
+            HoldingsError::UnknownFund { .. } | HoldingsError::Invalid(_) => QueryError::Invalid(error.to_string()),
+            _ => QueryError::Unavailable(error.to_string()),
+        };
+        parts.map_err(refusal).boxed()
     }
+}
+
+async fn parts(service: Arc<Holdings>, as_of: AsOf, subject: Subject, list: List) -> Result<Parts, HoldingsError> {
+    let parts = match list {
+        List::Balances => service.holdings_in_parts(&as_of, &subject, of_balances).await?,
+        List::Statement { from_block } => service.statement_in_parts(&as_of, &subject, from_block, of_lines).await?,
+        List::Movements { from_block } => {
+            let first = Cursor::first(&as_of, Some(subject), from_block, None);
+            let pages = stream::try_unfold((service, as_of, Some(first)), async |(service, as_of, cursor)| {
+                let Some(cursor) = cursor else { return Ok(None) };
+                let page = service.movements(&as_of, &cursor, MAX_PAGE_ROWS).await?;
+                let next = page.next.as_deref().map(str::parse).transpose()?;
+                Ok(Some((listed(of_movements(&page.movements), &page.warnings), (service, as_of, next))))
+            });
+            return Ok(pages.boxed());
+        }
+    };
+    let warnings = service.wallets_warnings(&as_of, &subject).await?;
+    Ok(parts.map_ok(move |(columns, _)| listed(columns, &warnings)).boxed())
+}
+
+fn listed(columns: Vec<Cells>, warnings: &Warnings) -> Listed {
+    Listed { columns, wallet_events: [warnings.undecoded.wallet_events, warnings.unexplained.wallet_events] }
+}
+
+fn amounts<T>(rows: &[T], amount: fn(&T) -> Amount) -> Cells {
+    Cells::texts(rows.iter().map(|row| Some(amount(row))))
+}
+
+/// A list's own columns, between the token and its marks.
+fn marked<T>(rows: &[T], key: fn(&T) -> (corvid::Address, &Label), own: impl IntoIterator<Item = Cells>) -> Vec<Cells> {
+    let marks = || rows.iter().map(|row| key(row).1.marks);
+    let marks = [Cells::flags(marks().map(|it| it.undecoded)), Cells::flags(marks().map(|it| it.unexplained))];
+    [Cells::bytes(rows.iter().map(|row| Some(key(row).0)))].into_iter().chain(own).chain(marks).collect()
+}
+
+fn of_balances(rows: Vec<Holding>) -> Vec<Cells> {
+    marked(&rows, |row| (row.token, &row.label), [amounts(&rows, |row| row.amount)])
+}
+
+fn of_lines(rows: Vec<StatementLine>) -> Vec<Cells> {
+    let columns: [fn(&StatementLine) -> Amount; 7] = [
+        |it| it.opening,
+        |it| it.inflow,
+        |it| it.outflow,
+        |it| it.joined,
+        |it| it.left,
+        |it| it.closing,
+        |it| it.internal,
+    ];
+    marked(&rows, |row| (row.token, &row.label), columns.map(|amount| amounts(&rows, amount)))
+}
+
+fn of_movements(rows: &[Movement]) -> Vec<Cells> {
+    let kind = |row: &Movement| match row.kind {
+        MovementKind::In => "in",
+        MovementKind::Out => "out",
+        MovementKind::Internal => "internal",
+        MovementKind::Joined => "joined",
+        MovementKind::Left => "left",
+    };
+    let columns = [
+        Cells::integers(rows.iter().map(|row| Some(row.block))),
+        Cells::integers(rows.iter().map(|row| row.tx_index.map(u64::from))),
+        Cells::integers(rows.iter().map(|row| row.event_index.map(u64::from))),
+        Cells::bytes(rows.iter().map(|row| row.tx_hash)),
+        Cells::texts(rows.iter().map(|row| Some(kind(row)))),
+        Cells::bytes(rows.iter().map(|row| row.sender)),
+        Cells::bytes(rows.iter().map(|row| row.recipient)),
+        amounts(rows, |row| row.amount),
+        Cells::texts(rows.iter().map(|row| row.token_id)),
+        amounts(rows, |row| row.balance),
+    ];
+    marked(rows, |row| (row.token, &row.label), columns)
 }

@@ -33,7 +33,8 @@ pub use plan::{lists::list_items, names::normalized, parsing::parse, syntax::Par
 pub use render::{Answer, Csv, defused, text, type_name};
 pub use session::{Description, Session, Sql};
 pub use snapshot::Snapshot;
-pub use tables::registries::{Extra, HoldingsSource};
+pub use tables::index::{Cells, HoldingsSource, List, Listed, Owner, is_index_function};
+pub use tables::registries::Extra;
 
 /// The database and the schema that the tables are in.
 pub const CATALOG: &str = "ledgerproof";

@@ -2,7 +2,7 @@
 
 use crate::plan::{exactness, finish::finished, limits, names, narrowing::narrow, parameters, size, syntax, zones};
 use crate::scatter::Scattering;
-use crate::tables::{Tables, registries::HoldingsFunction, scan::work, series::SeriesPlanner};
+use crate::tables::{Tables, index::Index, scan::work, series::SeriesPlanner};
 use crate::threads::{forward, produce_on, run_on};
 use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, Zone, error::invalid};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
@@ -71,15 +71,9 @@ impl Session {
         let mut state = engine.state.clone();
         state.mark_start_execution();
         if let Some(source) = engine.config.holdings.clone() {
-            state.register_udtf(
-                "holdings",
-                Arc::new(HoldingsFunction {
-                    source,
-                    home: engine.cluster.home.clone(),
-                    snapshot: snapshot.clone(),
-                    user: user.clone(),
-                }),
-            );
+            let index =
+                Index { source, home: engine.cluster.home.clone(), snapshot: snapshot.clone(), user: user.clone() };
+            index.functions().into_iter().for_each(|(name, function)| state.register_udtf(name, function));
         }
         let (catalog, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
         catalogs.register_catalog(CATALOG.into(), catalog.clone());

@@ -92,7 +92,7 @@ impl Visitor for Survey {
         match factor {
             TableFactor::Table { name, .. } if self.system_table(name).is_some() => self.system_tables += 1,
             TableFactor::Table { name, args: Some(_), .. }
-                if unqualified(name).is_some_and(|name| name != "holdings") => {}
+                if unqualified(name).is_some_and(|name| !query::is_index_function(&name)) => {}
             TableFactor::Table { .. } | TableFactor::Function { .. } => self.reads_data = true,
             _ => {}
         }

@@ -245,7 +245,10 @@ fn table_function(name: &ObjectName, args: &[FunctionArg]) -> Checked {
 
 /// Each function in `FROM` checks the types of its arguments itself.
 fn takes(function: &str, count: usize) -> Checked {
-    let fits = row(&[Rows], function)?.signatures.iter().any(|signature| signature.len() == count);
+    let fits = row(&[Rows], function)?.signatures.iter().any(|signature| match signature {
+        [.., super::Argument::More] => count >= signature.len() - 1,
+        _ => signature.len() == count,
+    });
     if fits { Ok(()) } else { invalid!("{function} does not take {count} arguments") }
 }
 

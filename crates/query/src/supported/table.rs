@@ -35,6 +35,7 @@ const STEP: Argument = Constant("step", &[Interval, Text]);
 const ORIGIN: Argument = Constant("origin", &[Date, Timestamp, Timestamptz]);
 const DEFAULT: Argument = Constant("default", ITEMS);
 const FORMAT: Argument = Constant("format", &[Text]);
+const CUT_OFF: Argument = Constant("cut-off", &[Integer, Text]);
 const ZONE: Argument = Constant("zone", &[Text]);
 
 const UNIT: Argument = Word("unit", &["year", "quarter", "month", "week", "day", "hour", "minute", "second"]);
@@ -250,6 +251,8 @@ pub static TABLE: &[Row] = &[
     ),
     plain(Form::Rows, &["unnest"], &[&[ARRAY]]),
     plain(Form::Rows, &["holdings"], &[&[TEXT]]),
+    plain(Form::Rows, &["fund_balances", "wallet_balances"], &[&[TEXT], &[TEXT, CUT_OFF, More]]),
+    plain(Form::Rows, &["statement", "movements"], &[&[TEXT], &[TEXT, CUT_OFF], &[TEXT, CUT_OFF, CUT_OFF]]),
 ];
 
 /// What to write for some of the names that are refused.

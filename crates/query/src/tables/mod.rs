@@ -2,6 +2,7 @@
 
 pub(crate) mod chain;
 pub(crate) mod count;
+pub(crate) mod index;
 pub(crate) mod order;
 pub(crate) mod registries;
 pub(crate) mod scan;

@@ -1,13 +1,12 @@
-//! The small tables that come from the ledger's state, from the holdings index or with a request.
+//! The small tables that come from the ledger's state or with a request.
 
 use crate::exact::{ADDRESS, HASH, NUMERIC, convert::convert};
-use crate::threads::run_on;
-use crate::{Bound, QueryError, Snapshot, error::invalid};
+use crate::{QueryError, Snapshot};
 use async_trait::async_trait;
 use corvid::{Address, Height};
 use datafusion::arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::catalog::{MemTable, Session, TableFunctionArgs, TableFunctionImpl, TableProvider};
+use datafusion::catalog::{MemTable, Session, TableProvider};
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
@@ -28,20 +27,23 @@ struct Lazy {
     columns: Box<dyn Fn() -> BoxFuture<'static, Columns> + Send + Sync>,
 }
 
-fn lazy<F>(fields: &[(&str, DataType)], columns: impl Fn() -> F + Send + Sync + 'static) -> Arc<dyn TableProvider>
+pub(super) fn lazy<F>(
+    fields: &[(&str, DataType)],
+    columns: impl Fn() -> F + Send + Sync + 'static,
+) -> Arc<dyn TableProvider>
 where
     F: Future<Output = Columns> + Send + 'static,
 {
     Arc::new(Lazy { schema: schema(fields), columns: Box::new(move || columns().boxed()) })
 }
 
-fn schema(fields: &[(&str, DataType)]) -> SchemaRef {
+pub(super) fn schema(fields: &[(&str, DataType)]) -> SchemaRef {
     let fields = fields.iter().map(|(name, data_type)| Field::new(*name, data_type.clone(), true));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
 /// Converts each column to its type in `schema`.
-fn batch(schema: SchemaRef, columns: Vec<ArrayRef>) -> Result<RecordBatch, QueryError> {
+pub(super) fn batch(schema: SchemaRef, columns: Vec<ArrayRef>) -> Result<RecordBatch, QueryError> {
     let columns = columns.iter().zip(schema.fields()).map(|(column, field)| convert(column, field.data_type()));
     Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
 }
@@ -74,16 +76,16 @@ impl TableProvider for Lazy {
     }
 }
 
-fn texts<T: AsRef<str>>(values: impl Iterator<Item = Option<T>>) -> ArrayRef {
+pub(super) fn texts<T: AsRef<str>>(values: impl Iterator<Item = Option<T>>) -> ArrayRef {
     Arc::new(values.collect::<StringArray>())
 }
 
-fn bytes<T: AsRef<[u8]>>(values: impl Iterator<Item = Option<T>>) -> ArrayRef {
+pub(super) fn bytes<T: AsRef<[u8]>>(values: impl Iterator<Item = Option<T>>) -> ArrayRef {
     Arc::new(values.collect::<BinaryArray>())
 }
 
 /// No block is ever that high, so capping keeps every comparison with one right.
-fn integers(values: impl Iterator<Item = Option<Height>>) -> ArrayRef {
+pub(super) fn integers(values: impl Iterator<Item = Option<Height>>) -> ArrayRef {
     Arc::new(values.map(|value| Some(i64::try_from(value?).unwrap_or(i64::MAX))).collect::<Int64Array>())
 }
 
@@ -163,52 +165,5 @@ impl Extra {
         ];
         let schema = schema(&[("fund", DataType::Utf8), ("token", ADDRESS), ("amount", NUMERIC)]);
         Ok(Self { name: "books".into(), rows: batch(schema, columns)? })
-    }
-}
-
-/// Whatever answers `holdings('fund')`.
-#[async_trait]
-pub trait HoldingsSource: Send + Sync {
-    /// Each token that the fund holds at the bound, with its amount in decimal.
-    async fn holdings(&self, bound: &Bound, fund: &str) -> Result<Vec<(Address, String)>, QueryError>;
-}
-
-pub(crate) struct HoldingsFunction {
-    pub source: Arc<dyn HoldingsSource>,
-    /// The node's own runtime, since the source may open sockets.
-    pub home: tokio::runtime::Handle,
-    pub snapshot: Snapshot,
-    pub user: User,
-}
-
-impl fmt::Debug for HoldingsFunction {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("holdings")
-    }
-}
-
-impl TableFunctionImpl for HoldingsFunction {
-    fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
-        let fund = match args.exprs() {
-            [Expr::Literal(fund, _)] if let Some(Some(fund)) = fund.try_as_str() => Some(fund.to_owned()),
-            // The statement is only being described.
-            [Expr::Placeholder(_)] => None,
-            _ => return invalid!("holdings takes the name of one fund"),
-        };
-        if let Some(fund) = fund.as_ref().filter(|fund| !self.user.may_see(fund)) {
-            return Err(QueryError::Forbidden(format!("{} may not see the fund {fund}", self.user.name)).into());
-        }
-        let (source, snapshot, home) = (self.source.clone(), self.snapshot.clone(), self.home.clone());
-        Ok(lazy(&[("token", ADDRESS), ("amount", NUMERIC)], move || {
-            let (source, snapshot, fund, home) = (source.clone(), snapshot.clone(), fund.clone(), home.clone());
-            async move {
-                let Some(fund) = fund else { return invalid!("no value is given for the fund") };
-                let held = run_on(&home, async move { source.holdings(snapshot.bound()?, &fund).await }).await?;
-                Ok(vec![
-                    bytes(held.iter().map(|(token, _)| Some(token))),
-                    texts(held.iter().map(|(_, amount)| Some(amount))),
-                ])
-            }
-        }))
     }
 }

@@ -3,7 +3,8 @@
 use crate::fixture::*;
 use corvid::Address;
 use futures::StreamExt;
-use query::{Ask, Bound, Extra, HoldingsSource, Param, QueryError};
+use futures::stream::BoxStream;
+use query::{Ask, Bound, Cells, Extra, HoldingsSource, List, Listed, Owner, Param, QueryError};
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
 
@@ -38,10 +39,12 @@ async fn nothing_is_written_set_or_read_from_a_file() {
 
 struct OneTokenEach;
 
-#[async_trait::async_trait]
 impl HoldingsSource for OneTokenEach {
-    async fn holdings(&self, bound: &Bound, _: &str) -> Result<Vec<(Address, String)>, QueryError> {
-        Ok(vec![(EDGE.parse().unwrap(), format!("-{}", bound.block))])
+    fn list(&self, bound: Bound, _: Owner, _: List) -> BoxStream<'static, Result<Listed, QueryError>> {
+        let token = Cells::bytes([EDGE.parse::<Address>().ok()].into_iter());
+        let amount = Cells::texts([Some(format!("-{}", bound.block))].into_iter());
+        let columns = vec![token, amount, Cells::flags([false].into_iter()), Cells::flags([true].into_iter())];
+        Box::pin(futures::stream::iter([Ok(Listed { columns, wallet_events: [2, 3] })]))
     }
 }
 
@@ -68,6 +71,13 @@ async fn a_limited_user_sees_only_their_funds_and_their_own_books() {
     assert_eq!(ask(&to_bob).await, Ok(json!([[null, false, false, "alpha"]])));
     assert_eq!(ask("select exists (select 1 from holdings('beta'))").await.unwrap_err().code(), "forbidden");
     assert_eq!(ask("select * from holdings('beta')").await.unwrap_err().code(), "forbidden");
+    for function in ["fund_balances", "wallet_balances", "statement", "movements"] {
+        assert_eq!(ask(&format!("select * from {function}('beta')")).await.unwrap_err().code(), "forbidden");
+    }
+    let all = "select fund, as_of, block, amount, unexplained, unexplained_events from fund_balances(null, 7, '9') order by 3";
+    assert_eq!(ask(all).await, Ok(json!([["alpha", "7", 7, "-7", true, 3], ["alpha", "9", 9, "-9", true, 3]])));
+    assert_eq!(ask("select wallet from wallet_balances('alpha')").await, Ok(json!([[ALICE]])));
+    assert_eq!(ask("select * from fund_balances(null, 99999999)").await.unwrap_err().code(), "past_watermark");
     assert_eq!(cluster.outcome("select * from books", Ask::default()).await, "invalid");
 }
 

@@ -18,8 +18,6 @@ use std::collections::BTreeSet;
 
 const QUERIES_AT_ONCE: usize = 8;
 const SOURCES: [Source; 3] = [Source::Constants, Source::Columns, Source::Spread];
-/// PostgreSQL has nothing like it. The tests of the holdings index check it against the chain.
-const OUR_OWN: &str = "holdings";
 
 const OURS: fn(&Sample) -> &str = |sample| &sample.ours;
 const THEIRS: fn(&Sample) -> &str = |sample| &sample.theirs;
@@ -281,7 +279,8 @@ async fn all_that_is_listed_gets_the_answers_that_postgres_gives() {
     let (local, wide) = (Cluster::new().await, Cluster::wide().await);
     let comparison = Comparison { local, wide, findings: Default::default() };
     let only = std::env::var("LEDGERPROOF_TEST_NAME").ok();
-    let is_tried = |name: &str| name != OUR_OWN && only.as_ref().is_none_or(|only| only == name);
+    // PostgreSQL has nothing like the functions of the holdings index. Its own tests check them against the chain.
+    let is_tried = |name: &str| !query::is_index_function(name) && only.as_ref().is_none_or(|only| only == name);
     let (mut wanted, mut calls) = (BTreeSet::new(), Vec::new());
     for (row, &name) in TABLE.iter().flat_map(|row| row.names.iter().map(move |name| (row, name))) {
         if !is_tried(name) {

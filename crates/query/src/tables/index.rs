@@ -1,0 +1,373 @@
+//! The functions that read the holdings index: balances, statements and movements, for the funds that a user may see.
+
+use super::registries::{batch, bytes, integers, lazy, schema, texts};
+use crate::exact::{ADDRESS, HASH, NUMERIC};
+use crate::threads::{forward, produce_on, run_on};
+use crate::{Ask, At, Bound, QueryError, Snapshot, error::invalid};
+use corvid::{Address, Height};
+use datafusion::arrow::array::{ArrayRef, BooleanArray, RecordBatch, StringBuilder};
+use datafusion::arrow::compute::concat;
+use datafusion::arrow::datatypes::DataType::{self, Boolean, Int64, Utf8};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider, streaming::StreamingTable};
+use datafusion::common::Result;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::Expr;
+use datafusion::physical_plan::{stream::RecordBatchStreamAdapter, streaming::PartitionStream};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt, future};
+use ledger::User;
+use std::fmt::{self, Write};
+use std::iter::repeat_n;
+use std::sync::Arc;
+use tokio::runtime::Handle;
+
+/// Each wallet is a look-up in the events, so a call may ask for no more than this, times its moments.
+const MAX_WALLET_LOOK_UPS: usize = 10_000;
+const MAX_MOMENTS: usize = 400;
+
+/// A table is read in this many partitions, each with this many lists under way.
+const PARTITIONS: usize = 4;
+const LISTS_AT_ONCE: usize = 8;
+
+/// Whose rows are wanted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Owner {
+    Fund(String),
+    Wallet(Address),
+}
+
+/// A list of one owner's rows, through a bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum List {
+    Balances,
+    Statement { from_block: Height },
+    Movements { from_block: Height },
+}
+
+/// The values of one of [`List::fields`]. Amounts are given as text.
+pub struct Cells(ArrayRef);
+
+impl Cells {
+    pub fn texts<T: fmt::Display>(values: impl Iterator<Item = Option<T>>) -> Self {
+        let mut texts = StringBuilder::new();
+        for value in values {
+            match value.map(|value| write!(texts, "{value}")) {
+                Some(_) => texts.append_value(""),
+                None => texts.append_null(),
+            }
+        }
+        Self(Arc::new(texts.finish()))
+    }
+
+    pub fn bytes<T: AsRef<[u8]>>(values: impl Iterator<Item = Option<T>>) -> Self {
+        Self(bytes(values))
+    }
+
+    pub fn integers(values: impl Iterator<Item = Option<u64>>) -> Self {
+        Self(integers(values))
+    }
+
+    pub fn flags(values: impl Iterator<Item = bool>) -> Self {
+        Self(Arc::new(values.map(Some).collect::<BooleanArray>()))
+    }
+}
+
+/// Some rows of a list.
+pub struct Listed {
+    /// As in [`List::fields`].
+    pub columns: Vec<Cells>,
+    /// How many undecoded events, and how many unexplained, name the owner's wallets through the bound.
+    pub wallet_events: [u64; 2],
+}
+
+/// Whatever answers from the holdings index. A list has at least one part, which may have no rows.
+pub trait HoldingsSource: Send + Sync {
+    fn list(&self, bound: Bound, owner: Owner, list: List) -> BoxStream<'static, Result<Listed, QueryError>>;
+}
+
+impl List {
+    pub fn fields(self) -> Vec<(&'static str, DataType)> {
+        let amounts = |names: &[&'static str]| names.iter().map(|&name| (name, NUMERIC)).collect();
+        let own: Vec<_> = match self {
+            List::Balances => amounts(&["amount"]),
+            List::Statement { .. } => {
+                amounts(&["opening", "inflow", "outflow", "joined", "departed", "closing", "internal"])
+            }
+            List::Movements { .. } => {
+                let place = [("block", Int64), ("tx_index", Int64), ("event_index", Int64), ("tx_hash", HASH)];
+                let parties = [("kind", Utf8), ("sender", ADDRESS), ("recipient", ADDRESS)];
+                place.into_iter().chain(parties).chain(amounts(&["amount", "token_id", "balance"])).collect()
+            }
+        };
+        [vec![("token", ADDRESS)], own, vec![("undecoded", Boolean), ("unexplained", Boolean)]].concat()
+    }
+}
+
+const WALLET_EVENTS: [(&str, DataType); 2] = [("undecoded_events", Int64), ("unexplained_events", Int64)];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Function {
+    Holdings,
+    FundBalances,
+    WalletBalances,
+    Statement,
+    Movements,
+}
+
+const FUNCTIONS: [(&str, Function); 5] = [
+    ("holdings", Function::Holdings),
+    ("fund_balances", Function::FundBalances),
+    ("wallet_balances", Function::WalletBalances),
+    ("statement", Function::Statement),
+    ("movements", Function::Movements),
+];
+
+pub fn is_index_function(name: &str) -> bool {
+    FUNCTIONS.iter().any(|&(own, _)| own == name)
+}
+
+/// The index as one user sees it in one snapshot.
+#[derive(Clone)]
+pub(crate) struct Index {
+    pub source: Arc<dyn HoldingsSource>,
+    /// The node's own runtime, since the source may open sockets.
+    pub home: Handle,
+    pub snapshot: Snapshot,
+    pub user: User,
+}
+
+impl fmt::Debug for Index {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the holdings index")
+    }
+}
+
+impl Index {
+    pub fn functions(self) -> [(&'static str, Arc<dyn TableFunctionImpl>); FUNCTIONS.len()] {
+        let index = Arc::new(self);
+        FUNCTIONS.map(|(name, function)| (name, Arc::new(IndexFunction { index: index.clone(), name, function }) as _))
+    }
+
+    /// The query's own bound, or an earlier one with the same versions.
+    async fn bound_at(&self, at: Option<At>) -> Result<Bound, QueryError> {
+        let own = self.snapshot.bound()?;
+        let Some(at) = at else { return Ok(own.clone()) };
+        let ask = Ask { at: Some(at), ..self.snapshot.ask };
+        let bound = Bound::resolve(own.view.clone(), &*self.snapshot.store, ask).await?;
+        if bound.block > own.block {
+            return invalid!("block {} is past this query's bound, block {}", bound.block, own.block);
+        }
+        Ok(bound)
+    }
+}
+
+#[derive(Debug)]
+struct IndexFunction {
+    index: Arc<Index>,
+    name: &'static str,
+    function: Function,
+}
+
+/// A block or a time, and how it was written.
+type Moment = (At, String);
+
+/// One call's arguments.
+#[derive(Debug)]
+struct Call {
+    index: Arc<Index>,
+    function: Function,
+    /// Empty if the statement is only being described.
+    owners: Vec<Owner>,
+    /// Of balances, or else the start and the end of a period. `None` is the bound, or the start of history.
+    moments: Vec<Option<Moment>>,
+}
+
+impl TableFunctionImpl for IndexFunction {
+    fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
+        let call = Arc::new(self.call(args.exprs())?);
+        let fields = call.fields();
+        if self.function != Function::Holdings {
+            let part = |nth| Arc::new(Partition { call: call.clone(), schema: schema(&fields), nth }) as _;
+            return Ok(Arc::new(StreamingTable::try_new(schema(&fields), (0..PARTITIONS).map(part).collect())?));
+        }
+        // It is made while the query is planned, so that its size is known, and it can narrow the scans that it is joined to.
+        Ok(lazy(&fields, move || {
+            let parts = call.clone().rows(0).try_collect::<Vec<_>>();
+            let (parts, width) = (run_on(&call.index.home, parts), call.fields().len());
+            async move {
+                let parts = parts.await?;
+                let column = |nth: usize| concat(&parts.iter().map(|part| part[nth].as_ref()).collect::<Vec<_>>());
+                Ok((0..width).map(column).collect::<Result<_, _>>()?)
+            }
+        }))
+    }
+}
+
+impl IndexFunction {
+    fn call(&self, args: &[Expr]) -> Result<Call, QueryError> {
+        let (Self { index, name, function }, Index { snapshot, user, .. }) = (self, &*self.index);
+        let mut call = Call { index: index.clone(), function: *function, owners: Vec::new(), moments: Vec::new() };
+        if args.iter().any(|arg| matches!(arg, Expr::Placeholder(_))) {
+            return Ok(call);
+        }
+        let text = |arg: &Expr| match arg.as_literal() {
+            Some(value) if value.is_null() => Ok(None),
+            Some(value) if value.try_as_str().is_some() || value.data_type().is_integer() => {
+                Ok(Some(value.to_string()))
+            }
+            _ => {
+                invalid!("{name} takes constants: a name or address, and blocks or quoted dates such as '2026-12-31Z'")
+            }
+        };
+        let mut args = args.iter().map(text).collect::<Result<Vec<_>, QueryError>>()?.into_iter();
+        let takes_wallet = !matches!(function, Function::Holdings | Function::FundBalances);
+        call.owners = match args.next().flatten() {
+            Some(text)
+                if takes_wallet
+                    && text.starts_with("0x")
+                    && let Ok(wallet) = text.parse() =>
+            {
+                vec![Owner::Wallet(wallet)]
+            }
+            Some(fund) if user.may_see(&fund) => vec![Owner::Fund(fund)],
+            Some(fund) => return Err(QueryError::Forbidden(format!("{} may not see the fund {fund}", user.name))),
+            None if matches!(function, Function::Holdings | Function::WalletBalances) => {
+                return invalid!("{name} takes one fund, and NULL is none");
+            }
+            None => {
+                let funds = snapshot.view.funds.names(snapshot.stamp.funds_version).map(|(fund, _)| fund);
+                funds.filter(|fund| user.may_see(fund)).map(|fund| Owner::Fund(fund.to_owned())).collect()
+            }
+        };
+        call.moments =
+            args.map(|at| at.map(|text| text.parse().map(|at| (at, text))).transpose()).collect::<Result<_, _>>()?;
+        if call.moments.len() > MAX_MOMENTS {
+            return Err(QueryError::Limit(format!("{name} takes up to {MAX_MOMENTS} blocks or dates")));
+        }
+        Ok(call)
+    }
+}
+
+/// One list to be read, and what its rows say of it.
+struct Job {
+    bound: Bound,
+    as_of: Option<String>,
+    fund: Option<String>,
+    owner: Owner,
+    list: List,
+}
+
+impl Call {
+    fn list(&self, from_block: Height) -> List {
+        match self.function {
+            Function::Statement => List::Statement { from_block },
+            Function::Movements => List::Movements { from_block },
+            _ => List::Balances,
+        }
+    }
+
+    fn fields(&self) -> Vec<(&'static str, DataType)> {
+        let keys = match self.function {
+            Function::Holdings => vec![],
+            Function::FundBalances => vec![("fund", Utf8), ("as_of", Utf8), ("block", Int64)],
+            Function::WalletBalances => vec![("fund", Utf8), ("wallet", ADDRESS), ("as_of", Utf8), ("block", Int64)],
+            Function::Statement | Function::Movements => vec![("fund", Utf8), ("wallet", ADDRESS)],
+        };
+        [keys, self.list(0).fields(), WALLET_EVENTS.to_vec()].concat()
+    }
+
+    async fn jobs(&self) -> Result<Vec<Job>, QueryError> {
+        let (list, moments) = match (self.list(0), &self.moments[..]) {
+            (List::Balances, []) => (List::Balances, vec![None]),
+            (List::Balances, moments) => (List::Balances, moments.to_vec()),
+            (_, [Some((after, _)), end @ ..]) => {
+                (self.list(self.index.bound_at(Some(*after)).await?.block + 1), vec![end.first().cloned().flatten()])
+            }
+            (list, moments) => (list, vec![moments.get(1).cloned().flatten()]),
+        };
+        let bounds =
+            future::try_join_all(moments.iter().map(|at| self.index.bound_at(at.as_ref().map(|it| it.0)))).await?;
+        let mut jobs = Vec::new();
+        for (bound, at) in bounds.into_iter().zip(moments) {
+            for owner in &self.owners {
+                let fund = if let Owner::Fund(fund) = owner { Some(fund) } else { None };
+                let owners = match fund.filter(|_| self.function == Function::WalletBalances) {
+                    Some(fund) => wallets_of(&bound, fund)?,
+                    None => vec![owner.clone()],
+                };
+                jobs.extend(owners.into_iter().map(|owner| Job {
+                    bound: bound.clone(),
+                    as_of: at.clone().map(|it| it.1),
+                    fund: fund.cloned(),
+                    owner,
+                    list,
+                }));
+            }
+            if self.function == Function::WalletBalances && jobs.len() > MAX_WALLET_LOOK_UPS {
+                return Err(QueryError::Limit(format!(
+                    "a call may look up {MAX_WALLET_LOOK_UPS} wallets: ask for fewer"
+                )));
+            }
+        }
+        Ok(jobs)
+    }
+
+    /// The columns of one partition's rows, some at a time.
+    fn rows(self: Arc<Self>, partition: usize) -> BoxStream<'static, Result<Vec<ArrayRef>, QueryError>> {
+        let lists = async move {
+            let jobs = self.jobs().await?.into_iter().skip(partition).step_by(PARTITIONS);
+            let read = move |job: Job| {
+                let (call, parts) =
+                    (self.clone(), self.index.source.list(job.bound.clone(), job.owner.clone(), job.list));
+                parts.map_ok(move |part| call.columns(&job, part))
+            };
+            Ok::<_, QueryError>(stream::iter(jobs).flat_map_unordered(LISTS_AT_ONCE, read))
+        };
+        stream::once(lists).try_flatten().boxed()
+    }
+
+    fn columns(&self, job: &Job, Listed { columns, wallet_events }: Listed) -> Vec<ArrayRef> {
+        let rows = columns[0].0.len();
+        let wallet = if let Owner::Wallet(wallet) = job.owner { Some(wallet) } else { None };
+        let key = |&(name, _): &(&str, DataType)| match name {
+            "fund" => texts(repeat_n(job.fund.as_ref(), rows)),
+            "wallet" => bytes(repeat_n(wallet, rows)),
+            "as_of" => texts(repeat_n(job.as_of.as_ref(), rows)),
+            _ => integers(repeat_n(Some(job.bound.block), rows)),
+        };
+        let fields = self.fields();
+        let keys = fields[..fields.len() - columns.len() - WALLET_EVENTS.len()].iter().map(key);
+        let counts = wallet_events.map(|count| integers(repeat_n(Some(count), rows)));
+        keys.chain(columns.into_iter().map(|cells| cells.0)).chain(counts).collect()
+    }
+}
+
+/// Those that the fund owns at the bound.
+fn wallets_of(bound: &Bound, fund: &str) -> Result<Vec<Owner>, QueryError> {
+    let Some((_, stakes)) = bound.view.funds.get(fund, bound.funds_version) else {
+        return invalid!("there is no fund named {fund:?} in version {} of the fund list", bound.funds_version);
+    };
+    let owned = stakes.iter().filter(|stake| stake.covers(bound.block)).map(|stake| stake.wallet);
+    Ok(owned.collect::<std::collections::BTreeSet<_>>().into_iter().map(Owner::Wallet).collect())
+}
+
+#[derive(Debug)]
+struct Partition {
+    call: Arc<Call>,
+    schema: SchemaRef,
+    nth: usize,
+}
+
+impl PartitionStream for Partition {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let (rows, schema) = (self.call.clone().rows(self.nth), self.schema.clone());
+        let rows = produce_on(&self.call.index.home, |sender| forward(rows, sender));
+        let batches = rows.map(move |columns| Ok::<RecordBatch, _>(batch(schema.clone(), columns?)?));
+        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
+    }
+}
