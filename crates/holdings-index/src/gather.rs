@@ -13,7 +13,9 @@ use bytes::Bytes;
 use corvid::Span;
 use futures::TryStreamExt;
 use imbl::ordmap::DiffItem;
+use itertools::Itertools;
 use ledger::{DecoderVersion, FileId, IndexEdition, Segment, State, Task, View};
+use locator::Locator;
 use moka::{policy::EvictionPolicy, sync::Cache};
 use std::{sync::Arc, time::Duration};
 use store::Remote;
@@ -46,6 +48,7 @@ pub struct Gatherer {
     pub remote: Remote,
     pub holders: Holders,
     pub scanner: Scanner,
+    pub locator: Arc<Locator>,
     limits: Limits,
     definitions: Cache<Name, Arc<Definition>>,
     /// The sums of whole questions that needed a long scan, with what the index gave.
@@ -108,7 +111,7 @@ impl Order {
 }
 
 impl Gatherer {
-    pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64, limits: Limits) -> Self {
+    pub fn new(remote: Remote, store: Arc<dyn Store>, locator: Arc<Locator>, cache_bytes: u64, limits: Limits) -> Self {
         let size = |_: &Name, each: &Arc<Definition>| (256 + size_of_val(&*each.stakes)).try_into().unwrap_or(u32::MAX);
         // The default policy may refuse a new entry, and then the question that was told to come back would scan again.
         let scanned = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes / 20 * 3);
@@ -116,6 +119,7 @@ impl Gatherer {
             holders: Holders { remote: remote.clone(), sections: Sections::new(store.clone(), cache_bytes / 10 * 6) },
             scanner: Scanner::new(remote.clone(), store, cache_bytes / 20 * 3),
             remote,
+            locator,
             limits,
             definitions: Cache::builder().max_capacity(cache_bytes / 10).weigher(size).build(),
             scanned: scanned.weigher(|_, bytes| weight(bytes)).build(),
@@ -245,9 +249,20 @@ impl Gatherer {
         }
         let hull = |a: Span, b: Span| Span::new(a.start.min(b.start), a.end.max(b.end));
         let Some(open) = steps.open.iter().map(|&(_, span)| span).reduce(hull) else { return Ok(Some(steps)) };
-        let located = [open];
+        let lacking = steps.open.iter().map(|&(nth, _)| nth).dedup().map(|nth| &order.definitions[nth]).collect_vec();
+        let located = self.locate(&order.view, &lacking, open).await;
         let (order, most_awaited) = (order.clone(), if may_wait { self.long_pages(&order.view) } else { u64::MAX });
         blocking(move || steps.finish(&order, &located, most_awaited)).await
+    }
+
+    /// The parts of `span` that may have an event of the definitions. A list of emitters has no wallets, and needs all.
+    async fn locate(&self, view: &View, definitions: &[&Arc<Definition>], span: Span) -> Vec<Span> {
+        if definitions.iter().any(|definition| definition.stakes.is_empty()) {
+            return vec![span];
+        }
+        let wallets = definitions.iter().flat_map(|definition| &definition.stakes).map(|stake| stake.wallet);
+        let keys = wallets.dedup().map(segment::Key::Address).collect_vec();
+        self.locator.locate(view, &keys, span).await.spans.to_vec()
     }
 
     async fn scan_and_remember(&self, mut order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {

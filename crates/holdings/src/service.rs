@@ -12,6 +12,7 @@ use holdings_index::gather::{Gatherer, Limits};
 use holdings_index::holders::{Errand, Read};
 use holdings_index::scan::{Scan, Scanning};
 use ledger::Ledger;
+use locator::Locator;
 use std::{sync::Arc, time::Duration};
 use store::Remote;
 use store::{Store, blocking};
@@ -56,11 +57,13 @@ impl Holdings {
         config: Config,
         ledger: Arc<dyn Ledger>,
         store: Arc<dyn Store>,
+        locator: Arc<Locator>,
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let remote = Remote::new(ledger.clone(), peers, [config.look_up_silence, config.scan_silence]);
-        let gatherer = Arc::new(Gatherer::new(remote, store.clone(), config.cache_bytes / 8 * 5, config.limits));
+        let gatherer =
+            Arc::new(Gatherer::new(remote, store.clone(), locator, config.cache_bytes / 8 * 5, config.limits));
         let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {
             let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(16));

@@ -115,11 +115,12 @@ impl Holdings {
     ) -> (Vec<Place>, Height) {
         let (view, end) = (&as_of.view, as_of.block + 1);
         let rest = Span::new(tokens.first_unexplained(&token).map_or(end, |first| first.max(from_block)), end);
+        let located = self.gatherer.locator.locate(view, &[segment::Key::Contract(token)], rest).await;
         let by_segment = |&found: &Span| {
             let clip = move |span: Span| Span::new(span.start.max(found.start), span.end.min(found.end));
             view.log.segments_in(found).map(move |segment| (clip(segment.span()), vec![token]))
         };
-        let mut places = [rest].iter().flat_map(by_segment).take(MAX_PAGE_SEGMENTS + 1).collect_vec();
+        let mut places = located.spans.iter().flat_map(by_segment).take(MAX_PAGE_SEGMENTS + 1).collect_vec();
         let beyond = places.split_off(places.len().min(MAX_PAGE_SEGMENTS));
         (places, beyond.first().map_or(end, |(span, _)| span.start))
     }

@@ -134,7 +134,8 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
     ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone())?.serve_audits(routes);
 
     let holdings_config = holdings::Config { folds: roles.worker, ..Default::default() };
-    let holdings = Holdings::start(holdings_config, ledger.clone(), store.clone(), peers.clone(), routes);
+    let holdings =
+        Holdings::start(holdings_config, ledger.clone(), store.clone(), locator.clone(), peers.clone(), routes);
 
     let spill_dir = config.data.join("spill");
     let mut engine_config = query::Config::new(spill_dir.clone());

@@ -337,3 +337,23 @@ async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
         }
     }
 }
+
+/// A scan would read each of the 150 segments at least once, for each question.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_no_file_covers_is_read_only_where_the_locator_finds_it() {
+    let events = [(70, ONE), (9000, ONE), (5000, TWO)].map(|(at, to)| transfer(at, TOKEN, STRANGER, to, U256::from(9)));
+    let mut world = World::of_layout(1, &events.concat(), true, Layout::Patient).await;
+    world.ledger.apply(Command::ImportFunds([("oak".into(), vec![owns(STRANGER, 0, None)])].into())).unwrap();
+    world.backfill(150).await;
+    world.until_folded().await;
+    let (node, as_of) = (&world.nodes[0], at(&world, world.end() - 1));
+    holdings_of(node, &as_of, &fund("oak")).await;
+    let reads = || world.store.reads.swap(0, std::sync::atomic::Ordering::Relaxed);
+    reads();
+    assert_eq!(holdings_of(node, &as_of, &Subject::Wallet(TWO)).await[&TOKEN], U256::from(9).into());
+    let of_holdings = reads();
+    let page = node.movements(&as_of, &Cursor::first(&as_of, Some(Subject::Wallet(ONE)), 0, None), 10).await.unwrap();
+    assert_eq!((page.movements.iter().map(|row| row.block).collect(), page.next), (vec![70, 9000], None));
+    let of_movements = reads();
+    assert!(of_holdings < 75 && of_movements < 100, "{of_holdings} and {of_movements} reads");
+}

@@ -11,6 +11,7 @@ use ledger::{
     Abi, COPIES, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger, Node,
     NodeInfo, Replica, Roles, Segment, Task, View, Work,
 };
+use locator::Locator;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use segment::{Decoder, Reader, Sealed, Transfers};
 use std::ops::Range;
@@ -70,6 +71,12 @@ pub enum Layout {
 }
 
 impl Layout {
+    fn locator(self, builds: bool) -> locator::Config {
+        let usual = locator::Config { builds, patience: Duration::ZERO, ..Default::default() };
+        let patient = locator::Config { silence: Duration::from_secs(3600), quiet: Duration::from_secs(3600), ..usual };
+        if self == Layout::Patient { patient } else { usual }
+    }
+
     fn config(self, node: &str, folds: bool) -> Config {
         // These chains are tiny, and should still have long scans and large funds. Nodes need not agree on either.
         let limits = match node {
@@ -157,11 +164,13 @@ impl World {
         let (mut nodes, mut _servers) = (Vec::new(), Vec::new());
         for ((nth, ledger), listener) in (0..).zip(ledgers).zip(listeners) {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
-            let name = ledger.vitals().node().as_str();
-            let config = layout.config(name, folds);
-            let lags = layout == Layout::Uneven && !["a", "d", "e"].contains(&name);
+            let name = ledger.vitals().node().as_str().to_owned();
+            let config = layout.config(&name, folds);
+            let lags = layout == Layout::Uneven && !["a", "d", "e"].contains(&name.as_str());
             let ledger: Arc<dyn Ledger> = if lags { Lagging::start(ledger, seed << 8 | nth) } else { ledger };
-            let node = Holdings::start(config, ledger, store.clone(), peers, &mut routes);
+            let locating = layout.locator(["a", "b", "c"].contains(&name.as_str()) && folds);
+            let locator = Locator::start(locating, ledger.clone(), store.clone(), peers.clone(), &mut routes);
+            let node = Holdings::start(config, ledger, store.clone(), locator, peers, &mut routes);
             nodes.extend((!lags).then_some(node));
             _servers.push(routes.serve(listener, &credentials).unwrap());
         }
@@ -372,9 +381,10 @@ impl World {
         }
     }
 
+    /// It waits for the locator too.
     pub async fn until_folded(&self) {
         let folded = async {
-            while self.backlog().await > 0 {
+            while self.backlog().await + locator::backlog(&self.view()) > 0 {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };

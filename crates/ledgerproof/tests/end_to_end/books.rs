@@ -94,3 +94,54 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
     assert_refused(cli(admin, &certify).await, "no row of the fund");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_filters_and_sql_agree_with_whole_answers() -> Result<()> {
+    let world = oak().await?;
+    let (admin, client, at) = (&world.cluster.manifest, &world.cluster.clients[0], world.chain.history_end() - 1);
+    let sql = async |query: &str| {
+        Ok::<_, anyhow::Error>(cli(admin, &["sql", query, "--at", &at.to_string()]).await?["rows"].take())
+    };
+    let largest = sql("select fund from fund_balances(null) group by 1 order by count(*) desc, 1 limit 1").await?;
+    let fund = largest[0][0].as_str().unwrap_or_default();
+    let asked = [("fund", fund.to_owned()), ("at", at.to_string())];
+    let whole = client.get("/v1/holdings", &asked).await?.ok()?["holdings"].take();
+    let rows = whole.as_array().cloned().unwrap_or_default();
+    let (mut paged, mut next) = (Vec::new(), Some(asked.to_vec()));
+    while let Some(mut query) = next {
+        query.push(("limit", rows.len().div_ceil(3).to_string()));
+        let page = client.get("/v1/holdings", &query).await?.ok()?;
+        paged.extend(page["holdings"].as_array().cloned().unwrap_or_default());
+        next = page["next"].as_str().map(|cursor| vec![("cursor", cursor.to_owned())]);
+    }
+    assert!(rows.len() > 3 && paged == rows);
+    let token = rows[2]["token"].as_str().unwrap_or_default();
+    let one = cli(admin, &["holdings", fund, "--of-token", token, "--at", &at.to_string()]).await?;
+    assert_eq!(one["holdings"], json!([rows[2]]));
+
+    let expected: Value =
+        rows.iter().map(|row| json!([row["token"], row["amount"], row["undecoded"] == true])).collect();
+    for table in [
+        format!("holdings('{fund}')"),
+        format!("fund_balances('{fund}', 300, {at}) where block > 300"),
+        format!("(select token, closing as amount, undecoded from statement('{fund}', 300)) s where amount <> 0"),
+        format!(
+            "(select token, sum(amount) as amount, bool_or(undecoded) as undecoded from wallet_balances('{fund}') \
+             group by 1) s where amount <> 0"
+        ),
+    ] {
+        assert_eq!(
+            sql(&format!("select token, amount, undecoded from {table} order by 1")).await?,
+            expected,
+            "{table}"
+        );
+    }
+    let moved = format!(
+        "select m.kind, m.balance from movements('{WALLET}') m join transfers t using (block, tx_index, event_index) \
+         where t.amount = m.amount"
+    );
+    assert_eq!(sql(&moved).await?, json!([["in", "2500000000"]]));
+    assert_eq!(sql("select count(*) from movements('Oak I', 100)").await?, json!([[0]]));
+    assert_refused(sql("select * from fund_balances('Oak I', '2999-01-01Z')").await, "past_watermark");
+    Ok(())
+}
