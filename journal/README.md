@@ -42,6 +42,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 
 ## Answers
 
+- [locator](locator.md): finding the pages of any wallet or transaction, and merging an index that no node sees whole
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
 - [holdings-at-scale](holdings-at-scale.md): folding ahead of W, and which nodes sum a question
 - [undecoded-counts](undecoded-counts.md): keeping counts of undecoded events repeatable as ABIs are added

@@ -207,7 +207,10 @@ impl Runs {
             (LocatorTask::Build, LocatorWork::Run(run)) => {
                 let is_whole = run.shape.is_valid() && run.shards.len() == run.shape.shards() as usize;
                 let is_ordered = run.cover.array_windows().all(|[below, above]| below.end < above.start);
-                require!(is_whole && is_ordered && run.shape.pages > 0, "the run is malformed");
+                require!(
+                    is_whole && is_ordered && run.shape.pages > 0 && !run.cover.is_empty(),
+                    "the run is malformed"
+                );
                 for &span in &run.cover {
                     // Unsettled blocks may have been replaced since they were read.
                     require!(is_settled(log, span), "{span} is not settled");

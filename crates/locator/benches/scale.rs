@@ -2,6 +2,7 @@
 //!
 //! `cargo bench -p locator -- STORES RUNS SEGMENTS_PER_RUN KEYS_PER_PAGE`. Segments are thin, and are given made-up keys
 //! for 128 pages. A row has the same size in a run of any size, so thin runs of the real number cost a look-up the same.
+//! Keep to 2,047 runs or fewer, or merging begins early.
 
 use async_trait::async_trait;
 use bytes::Bytes;

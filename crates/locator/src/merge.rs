@@ -25,8 +25,16 @@ impl Locator {
     pub(crate) async fn write_shard(&self, merge: MergeId, shard: u32) -> Result<(), Error> {
         let grant = Grant::acquire(&self.ledger, Some(Task::Locate(LocatorTask::Shard(merge, shard)))).await?;
         let result = async {
-            let (bytes, checksum) = self.merged(&self.ledger.view(), merge, shard).await?;
-            self.publish(&grant, bytes, |file| LocatorWork::Shard(file, checksum)).await
+            let view = self.ledger.view();
+            let input = view.locator.merges.get(&merge).ok_or(Error::Taken)?.inputs[0];
+            let first = view.locator.by_id[&input].cover[0];
+            let (bytes, checksum) = self.merged(&view, merge, shard).await?;
+            drop(view);
+            self.publish(&grant, bytes, |file| LocatorWork::Shard(file, checksum)).await?;
+            // The ledger discards a merge that does not add up to its inputs.
+            let view = self.ledger.view();
+            let is_kept = view.locator.merges.contains_key(&merge) || !view.locator.is_uncovered(first);
+            if is_kept { Ok(()) } else { Err(Error::ReadBack) }
         };
         let result = result.await;
         grant.release().await;

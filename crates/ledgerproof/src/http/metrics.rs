@@ -77,7 +77,7 @@ async fn metrics(
         ("stored_bytes", "The size of one copy of everything", Some(status.stored_bytes)),
         ("segments", "Segments in the catalogue", Some(count(status.segments))),
         ("ranges_left", "Ranges that backfill has yet to store", Some(count(status.ranges_left))),
-        ("index_backlog", "Background work that the holdings index owes", Some(status.index_backlog)),
+        ("index_backlog", "Background work that the indexes owe", Some(status.index_backlog)),
         ("nodes_down", "Nodes listed as down", Some(count(status.nodes.iter().filter(|node| !node.up).count()))),
         ("node_problems", "Distinct complaints from nodes", Some(count(status.problems.len()))),
     ];

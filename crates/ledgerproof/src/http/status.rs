@@ -72,7 +72,7 @@ pub struct Status {
     pub stored_bytes: u64,
     /// Ranges that are pending or leased.
     pub ranges_left: usize,
-    /// Pieces of background work that the holdings index still owes.
+    /// Pieces of background work that the holdings index and the locator still owe.
     pub index_backlog: u64,
     /// Commits that were refused because their lease had ended.
     pub fenced_commits: u64,
