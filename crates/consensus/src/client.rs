@@ -5,7 +5,7 @@ use crate::{Consensus, transport::timeout_for};
 use async_trait::async_trait;
 use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Revision, View, Vitals};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -16,7 +16,7 @@ pub const MAX_COMMAND_BYTES: usize = 64 << 20;
 const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How long a client waits to hear that the state cannot be confirmed. It outlasts one election.
-const READ_PATIENCE: Duration = Duration::from_secs(4);
+pub const READ_PATIENCE: Duration = Duration::from_secs(4);
 
 /// The pause before the same leader is asked again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -30,9 +30,6 @@ const HEARTBEATS_IN_FLIGHT: usize = 2;
 
 /// The pause before a node registers again. Two processes under one name would otherwise flood the log.
 const REGISTER_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Callers of [`Ledger::confirmed_view`], each waiting for a revision.
-pub type Readers = mpsc::UnboundedSender<oneshot::Sender<Revision>>;
 
 #[async_trait]
 impl Ledger for Consensus {
@@ -48,7 +45,7 @@ impl Ledger for Consensus {
             let Answer::Applied((result, revision)) = answer else {
                 unreachable!("a request is answered with a result")
             };
-            self.local.replica.reach(revision).await;
+            self.local.replica.demand(revision).await;
             result
         };
         Ok(timeout(SUBMIT_PATIENCE + timeout_for(bytes), applied).await.map_err(|_| self.unavailable())??)
@@ -59,10 +56,9 @@ impl Ledger for Consensus {
     }
 
     async fn confirmed_view(&self) -> Result<View, LedgerError> {
-        let (reader, revision) = oneshot::channel();
-        self.readers.send(reader).ok();
         // After an upgrade, a leader has no view to name until the first node has registered.
-        let confirmed = async { Some(self.local.replica.reach(revision.await.ok()?.max(Revision(1))).await) };
+        let confirmed =
+            async { Some(self.local.replica.demand(self.confirmed_revision().await?.max(Revision(1))).await) };
         let confirmed = tokio::select! {
             biased;
             _ = self.local.alarm.raised() => None,
@@ -81,6 +77,13 @@ impl Ledger for Consensus {
 }
 
 impl Consensus {
+    /// Waits for a revision that includes everything committed before the call.
+    pub(crate) async fn confirmed_revision(&self) -> Option<Revision> {
+        let (reader, revision) = oneshot::channel();
+        self.readers.send(reader).ok();
+        revision.await.ok()
+    }
+
     fn unavailable(&self) -> LedgerError {
         LedgerError::Unavailable(match (self.conflict(), self.leader()) {
             (Some(conflict), _) => conflict.to_string(),
@@ -90,7 +93,7 @@ impl Consensus {
     }
 
     /// Asks until a leader answers. An attempt is dropped the moment that another leader is heard of.
-    async fn ask_leader(&self, ask: Ask, mut patience: Duration) -> Answer {
+    pub(crate) async fn ask_leader(&self, ask: Ask, mut patience: Duration) -> Answer {
         loop {
             let lead = self.local.leader.newest();
             let attempt = async {
@@ -112,8 +115,8 @@ impl Consensus {
         }
     }
 
-    /// Asks one node, and returns its answer if it leads.
-    async fn ask(&self, address: &str, ask: &Ask) -> Option<Answer> {
+    /// Asks one node, and returns its answer if it leads or need not.
+    pub(crate) async fn ask(&self, address: &str, ask: &Ask) -> Option<Answer> {
         let local = &self.local;
         local.alarm.check().ok()?;
         let question = Question { ask: ask.clone(), from: local.node.name.clone(), committed: *local.witnessed.lock() };
@@ -124,25 +127,15 @@ impl Consensus {
         };
         let (answer, committed) = reply.map_err(|conflict| local.alarm.raise(conflict)).ok()?;
         local.witness(committed);
-        if let Answer::Elsewhere(lead) = answer {
-            local.leader.note(lead?);
-            return None;
-        }
-        local.leader.note_answer();
-        Some(answer)
-    }
-
-    /// One round trip serves every reader that came before it began. Later ones wait for the next.
-    pub(crate) async fn confirm_reads(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<oneshot::Sender<Revision>>) {
-        let mut readers = Vec::new();
-        while !readers.is_empty() || queue.recv_many(&mut readers, 1).await > 0 {
-            readers.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            if let Ok(Answer::Read(revision)) = timeout(timeout_for(0), self.ask_leader(Ask::Read, READ_PATIENCE)).await
-            {
-                readers.drain(..).for_each(|reader| _ = reader.send(revision));
+        match answer {
+            Answer::Elsewhere(lead) => {
+                local.leader.note(lead?);
+                return None;
             }
-            readers.retain(|reader| !reader.is_closed());
+            Answer::Position(_) => {}
+            _ => local.leader.note_answer(),
         }
+        Some(answer)
     }
 
     /// While the leader is in doubt, asks the members in turn who leads, each one question at a time.
@@ -206,6 +199,7 @@ mod tests {
     use crate::replica::Replica;
     use futures::FutureExt;
     use ledger::{NodeInfo, Request, Roles, State};
+    use tokio::sync::mpsc;
 
     #[tokio::test(start_paused = true)]
     async fn a_read_that_overtakes_the_first_registration_after_an_upgrade_waits_for_it() {
@@ -218,6 +212,7 @@ mod tests {
             phase: Phase::Closed.into(),
             alarm: Default::default(),
             witnessed: Default::default(),
+            incoming: Default::default(),
             node: node.clone(),
             founders: Vec::new(),
             peers: net::Peers::new(&net::testing::credentials()).unwrap(),

@@ -91,7 +91,7 @@ impl StoppedMember {
         let (folder, replica) = (Folder::open(dir)?, Arc::new(Replica::new(false)));
         let opened = recovery::open(&folder, &node.name, &[], &replica).await;
         let (log, machine) = opened.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
-        let member = LocalMember::new(log, machine.snapshot.clone(), Alarm::default());
+        let member = LocalMember::new(log, &machine, Alarm::default());
         let info = MemberInfo { name: node.name.clone(), address: node.address.clone() };
         Ok(Self { dir: dir.into(), folder, info, member, machine, replica })
     }

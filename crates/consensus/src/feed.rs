@@ -5,23 +5,24 @@
 //! need one at about the same time are sent to one another. Whatever any node has applied is committed, so it does not
 //! matter which a mirror hears it from.
 
+use crate::incoming::Cursor;
 use crate::relays::{Relays, SHARED_FOR};
 use crate::{local::LocalNode, types::Encoded};
 use bytes::Bytes;
-use futures::stream::{self, BoxStream, StreamExt};
+use corvid::B256;
+use futures::stream::{self, StreamExt};
 use ledger::{Revision, State};
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::{sync::Arc, time::Duration};
-use tokio::sync::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::{Mutex, watch};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 /// A node with nothing to send says so this often.
 const IDLE_INTERVAL: Duration = Duration::from_millis(150);
 
 /// The least time between two batches to one mirror, for each mirror that this node feeds. So however many there are,
-/// and however busy the ledger, a node sends at most 1,000 batches a second.
+/// and however busy the ledger, a node sends at most 1,000 batches a second that nobody is waiting for.
 const BATCH_SPACING: Duration = Duration::from_millis(1);
 
 /// Anything larger waits its turn, and goes in pieces so that a slow link is not taken for a silent one.
@@ -30,8 +31,16 @@ const PIECE_BYTES: usize = 256 << 10;
 /// The rate of one node's large messages to all its mirrors together: half of a gigabit link.
 const LARGE_BYTES_PER_SECOND: f64 = 62.5e6;
 
+/// How far a timer may run late without lowering that rate.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+
+/// A saved state that has missed more is given up for a snapshot, which mirrors can pass to one another.
+const MAX_MISSED_BYTES: usize = 2 << 20;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Follow {
+    /// A random number, by which the mirror can [`Hurry`] this feed.
+    pub id: u64,
     pub seen: Revision,
     pub asks: Asks,
     /// Where the mirror would pass a large message on. Without it, the mirror is not sent to another either.
@@ -50,14 +59,42 @@ pub enum Asks {
 
 impl net::Call for Follow {
     const NAME: &'static str = "ledger.follow";
-    type Reply = (Bytes, Ending);
+    type Reply = Piece;
 }
 
+/// Someone on the mirror is waiting for this revision, so its feed is not to be held back until that is sent.
+#[derive(Serialize, Deserialize)]
+pub struct Hurry {
+    pub feed: u64,
+    pub revision: Revision,
+}
+
+impl net::Call for Hurry {
+    const NAME: &'static str = "ledger.hurry";
+    type Reply = ();
+}
+
+/// Asks for what a saved state has missed, through `confirmed` at least, and for the lineage that it must then have.
+#[derive(Serialize, Deserialize)]
+pub struct CatchUp {
+    pub seen: Revision,
+    pub confirmed: Revision,
+}
+
+impl net::Call for CatchUp {
+    const NAME: &'static str = "ledger.catch_up";
+    type Reply = Option<(Vec<Encoded>, B256)>;
+}
+
+pub type Piece = (Bytes, Ending);
+
 /// What the pieces since the last ending add up to.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ending {
     More,
     Requests,
+    /// Nothing: they were part of a snapshot that broke off, if there are any. One of this revision follows.
+    SnapshotBegins(Revision),
     Snapshot,
     /// The address of a mirror to ask for the next message. The feed ends here.
     Referral,
@@ -81,6 +118,17 @@ impl Update {
         let bytes = postcard::to_stdvec(state).ok()?.into();
         Some(Self { revision: state.revision, bytes, ending: Ending::Snapshot })
     }
+
+    fn in_pieces(self) -> Vec<Piece> {
+        let Self { revision, bytes, ending } = self;
+        let heading = (ending == Ending::Snapshot).then(|| (Bytes::new(), Ending::SnapshotBegins(revision)));
+        let count = bytes.len().div_ceil(PIECE_BYTES).max(1);
+        let piece = |nth: usize| {
+            let range = nth * PIECE_BYTES..bytes.len().min((nth + 1) * PIECE_BYTES);
+            (bytes.slice(range), if nth + 1 == count { ending } else { Ending::More })
+        };
+        heading.into_iter().chain((0..count).map(piece)).collect()
+    }
 }
 
 /// What a node's subscribers share.
@@ -90,44 +138,55 @@ struct Outlet {
     free_at: Mutex<Instant>,
     snapshot: Mutex<Option<Update>>,
     relays: Relays,
-    subscribers: AtomicU32,
+    /// By each feed's ID, the revision that its mirror is waiting for.
+    feeds: parking_lot::Mutex<BTreeMap<u64, watch::Sender<Revision>>>,
 }
 
 struct Subscriber {
     outlet: Arc<Outlet>,
     follow: Follow,
     not_before: Instant,
+    demanded: watch::Receiver<Revision>,
+    relayed: Cursor,
     /// The large message that waits its turn, if any. In a task, so that a stalled mirror holds up no other.
     large: JoinSet<Option<Update>>,
     is_over: bool,
 }
 
 pub fn serve(local: Arc<LocalNode>, routes: &mut net::Routes) {
-    let (snapshot, relays, subscribers) = Default::default();
-    let outlet = Arc::new(Outlet { local, free_at: Mutex::new(Instant::now()), snapshot, relays, subscribers });
+    let (snapshot, relays, feeds) = Default::default();
+    let outlet = Arc::new(Outlet { local, free_at: Mutex::new(Instant::now()), snapshot, relays, feeds });
+    let (hurried, asked) = (outlet.clone(), outlet.clone());
+    routes.handle(move |Hurry { feed, revision }| {
+        hurried.feeds.lock().get(&feed).inspect(|demanded| _ = demanded.send(revision));
+        std::future::ready(())
+    });
+    routes.handle(move |call: CatchUp| asked.clone().missed(call));
     routes.handle_stream(move |follow: Follow| {
         let subscriber = Subscriber::new(outlet.clone(), follow);
         stream::unfold(subscriber, |mut subscriber| async { Some((subscriber.next().await?, subscriber)) })
-            .flat_map(|(bytes, ending)| in_pieces(bytes, ending))
+            .flat_map(stream::iter)
     });
 }
 
 impl Drop for Subscriber {
     fn drop(&mut self) {
-        self.outlet.subscribers.fetch_sub(1, Relaxed);
+        self.outlet.feeds.lock().remove(&self.follow.id);
     }
 }
 
 impl Subscriber {
     fn new(outlet: Arc<Outlet>, follow: Follow) -> Self {
-        outlet.subscribers.fetch_add(1, Relaxed);
-        Self { outlet, follow, not_before: Instant::now(), large: JoinSet::new(), is_over: false }
+        let (hurry, demanded) = watch::channel(Revision(0));
+        outlet.feeds.lock().insert(follow.id, hurry);
+        let (not_before, relayed) = (Instant::now(), Cursor::default());
+        Self { outlet, follow, not_before, demanded, relayed, large: JoinSet::new(), is_over: false }
     }
 
     /// `None` sends the mirror elsewhere.
-    async fn next(&mut self) -> Option<(Bytes, Ending)> {
-        let (replica, seen) = (&self.outlet.local.replica, self.follow.seen);
-        let idle = Some((Bytes::new(), Ending::More));
+    async fn next(&mut self) -> Option<Vec<Piece>> {
+        let (LocalNode { replica, incoming, .. }, seen) = (&*self.outlet.local, self.follow.seen);
+        let idle = Some(vec![(Bytes::new(), Ending::More)]);
         if self.is_over || !self.outlet.serves(self.follow.asks) {
             return None;
         }
@@ -135,13 +194,21 @@ impl Subscriber {
             let Ok(update) = timeout(IDLE_INTERVAL, self.large.join_next()).await else { return idle };
             return Some(self.send(update?.ok()??));
         }
-        if timeout(IDLE_INTERVAL, replica.reach(seen.next())).await.is_err() {
-            return idle;
+        let is_relaying = self.relayed.has_begun();
+        tokio::select! {
+            biased;
+            piece = incoming.next_piece(seen, &mut self.relayed), if self.follow.asks == Asks::Relay => {
+                self.is_over = piece.1 == Ending::Snapshot;
+                take_turn(&mut *self.outlet.free_at.lock().await, piece.0.len()).await;
+                return Some(vec![piece]);
+            }
+            _ = replica.reach(seen.next()), if !is_relaying => {}
+            () = sleep(IDLE_INTERVAL) => return idle,
         }
         if Instant::now() < self.not_before {
-            sleep_until(self.not_before).await;
+            timeout_at(self.not_before, self.demanded.wait_for(|&demanded| demanded > seen)).await.ok();
         }
-        self.not_before = Instant::now() + BATCH_SPACING * self.outlet.subscribers.load(Relaxed);
+        self.not_before = Instant::now() + BATCH_SPACING * self.outlet.feeds.lock().len() as u32;
         match replica.requests_after(seen) {
             Some(requests) if requests.iter().map(|request| request.0.len()).sum::<usize>() <= PIECE_BYTES => {
                 return Some(self.send(Update::of_requests(seen, &requests)?));
@@ -152,15 +219,15 @@ impl Subscriber {
         let place = |address: &String| self.outlet.relays.place(address, seen, replica.revision());
         if let Some(relay) = self.follow.address.as_ref().and_then(place) {
             self.is_over = true;
-            return Some((relay.into(), Ending::Referral));
+            return Some(vec![(relay.into(), Ending::Referral)]);
         }
         self.large.spawn(self.outlet.clone().in_turn(seen));
         idle
     }
 
-    fn send(&mut self, update: Update) -> (Bytes, Ending) {
+    fn send(&mut self, update: Update) -> Vec<Piece> {
         (self.follow.seen, self.is_over) = (update.revision, self.follow.asks == Asks::Relay);
-        (update.bytes, update.ending)
+        update.in_pieces()
     }
 }
 
@@ -182,9 +249,16 @@ impl Outlet {
             Some(requests) => spawn_blocking(move || Update::of_requests(seen, &requests)).await.ok()??,
             None => self.snapshot(seen).await?,
         };
-        sleep_until(*free_at).await;
-        *free_at = Instant::now() + Duration::from_secs_f64(update.bytes.len() as f64 / LARGE_BYTES_PER_SECOND);
+        take_turn(&mut free_at, update.bytes.len()).await;
         Some(update)
+    }
+
+    async fn missed(self: Arc<Self>, CatchUp { seen, confirmed }: CatchUp) -> <CatchUp as net::Call>::Reply {
+        self.serves(Asks::Member).then_some(())?;
+        self.local.replica.reach(confirmed).await;
+        let (requests, lineage) = self.local.replica.missed_since(seen, MAX_MISSED_BYTES)?;
+        take_turn(&mut *self.free_at.lock().await, requests.iter().map(|request| request.0.len()).sum()).await;
+        Some((requests, lineage))
     }
 
     /// An encoded state, past `seen`, from which the feed can go on.
@@ -203,11 +277,9 @@ impl Outlet {
     }
 }
 
-fn in_pieces(bytes: Bytes, ending: Ending) -> BoxStream<'static, (Bytes, Ending)> {
-    let count = bytes.len().div_ceil(PIECE_BYTES).max(1);
-    let piece = move |nth: usize| {
-        let range = nth * PIECE_BYTES..bytes.len().min((nth + 1) * PIECE_BYTES);
-        (bytes.slice(range), if nth + 1 == count { ending } else { Ending::More })
-    };
-    stream::iter((0..count).map(piece)).boxed()
+/// Waits until the link is free, and books it for `bytes`.
+async fn take_turn(free_at: &mut Instant, bytes: usize) {
+    sleep_until(*free_at).await;
+    let begins = (Instant::now() - TIMER_SLACK).max(*free_at);
+    *free_at = begins + Duration::from_secs_f64(bytes as f64 / LARGE_BYTES_PER_SECOND);
 }

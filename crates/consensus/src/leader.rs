@@ -3,7 +3,7 @@
 use crate::local::{LocalMember, LocalNode};
 use crate::membership::{self, Claims};
 use crate::types::{Applied, Ballot, Encoded, LogId, MemberId, Metrics, Raft, Types};
-use crate::{conflict::Conflict, finder::Lead};
+use crate::{conflict::Conflict, finder::Lead, reads::Position};
 use ledger::{Command, HEARTBEAT_INTERVAL, Heartbeat, NodeName, Overseer, Request, Revision};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, errors::Fatal};
@@ -32,6 +32,8 @@ pub enum Ask {
     /// With the ID of the sender's member, if it has one.
     Beat(Heartbeat, Option<MemberId>),
     WhoLeads,
+    /// Any member answers this one.
+    Position,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub enum Answer {
     Applied(Applied),
     Read(Revision),
     Heard,
+    Position(Box<Position>),
     Elsewhere(Option<Lead>),
 }
 
@@ -70,7 +73,11 @@ impl LocalNode {
         let elsewhere = || Answer::Elsewhere(self.leader.newest());
         let Some(member) = self.member() else { return Ok((elsewhere(), None)) };
         member.compare(&from, committed.as_slice())?;
-        let answer = self.answer_as_leader(&member, ask).await.unwrap_or_else(elsewhere);
+        let answer = match ask {
+            Ask::Position => member.position().map(|position| Answer::Position(position.into())),
+            ask => self.answer_as_leader(&member, ask).await,
+        };
+        let answer = answer.unwrap_or_else(elsewhere);
         // A leader that a quorum confirms has everything that was committed before.
         let is_behind = || member.log.committed() < committed;
         if let Some(id) = committed.filter(|_| is_behind())
@@ -100,7 +107,7 @@ impl LocalNode {
                 leading.overseer.hear(heartbeat, leading.began.elapsed());
                 member.is_in_touch().then_some(Answer::Heard)
             }
-            Ask::WhoLeads => None,
+            Ask::WhoLeads | Ask::Position => None,
         }
     }
 

@@ -1,9 +1,9 @@
 //! Replicates the ledger with Raft, and mirrors it to every other node.
 //!
 //! A node with the ledger role runs a Raft member (`member`), which must first read its disk (`recovery`) and pass the
-//! restart rule (`restart`). Any other node applies a member's feed of committed requests (`feed`, `mirror`). Either way
-//! the state lands in `replica`, and the node reaches the leader through `client`. The leader's side is in `leader` and
-//! `membership`. Nodes that find their `history` of commits in `conflict` stop the cluster.
+//! restart rule (`restart`). Any other node applies a member's feed of committed requests (`feed`, `mirror`, `saved`).
+//! Either way the state lands in `replica`, and the node reaches the leader through `client` and `reads`. The leader's side
+//! is in `leader` and `membership`. Nodes that find their `history` of commits in `conflict` stop the cluster.
 
 mod answers;
 mod client;
@@ -13,6 +13,7 @@ mod feed;
 mod finder;
 mod folder;
 mod history;
+mod incoming;
 mod leader;
 mod local;
 mod log;
@@ -21,10 +22,12 @@ mod machine;
 mod member;
 mod membership;
 mod mirror;
+mod reads;
 mod recovery;
 mod relays;
 mod replica;
 mod restart;
+mod saved;
 mod transport;
 mod types;
 
@@ -34,12 +37,12 @@ pub use folder::{StartError, holds_ledger, mark_founder, trust_disk};
 
 use ledger::{NodeInfo, NodeName, Vitals};
 use local::{LocalNode, Phase};
+use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use std::{path::PathBuf, sync::Arc};
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Used only by a node with the ledger role.
     pub dir: PathBuf,
     pub node: NodeInfo,
     /// The cluster's first members, by name and address: the same on each of them. On a node that is added later, any
@@ -61,7 +64,7 @@ pub struct Member {
 /// [`ledger::Command::RemoveNode`] ends that.
 pub struct Consensus {
     local: Arc<LocalNode>,
-    readers: client::Readers,
+    readers: reads::Readers,
 }
 
 /// Starts this node's part in the background, on the current runtime.
@@ -77,6 +80,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         phase: Phase::Closed.into(),
         alarm: Default::default(),
         witnessed: Default::default(),
+        incoming: Default::default(),
         node,
         founders,
         peers,
@@ -96,7 +100,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     tokio::spawn(consensus.clone().find_leader());
     tokio::spawn(consensus.clone().send_heartbeats());
     tokio::spawn(consensus.clone().stay_registered());
-    tokio::spawn(mirror::run(consensus.clone()));
+    tokio::spawn(mirror::run(consensus.clone(), dir));
     Ok(consensus)
 }
 
@@ -123,6 +127,15 @@ impl Consensus {
         };
         let mut members: Vec<Member> = membership.nodes().map(member).collect();
         members.sort_by(|a, b| a.name.cmp(&b.name));
+        members
+    }
+
+    /// The other members in a random order, and the leader last.
+    fn members_to_follow(&self) -> Vec<String> {
+        let leader = self.local.leader.newest().map(|lead| lead.info.address);
+        let mut members = self.member_addresses();
+        members.shuffle(&mut rand::rng());
+        members.sort_by_key(|address| Some(address) == leader.as_ref());
         members
     }
 

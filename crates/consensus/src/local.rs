@@ -1,8 +1,9 @@
 //! What the parts of this crate share: one [`LocalNode`] for the node, and a [`LocalMember`] for each start of its member.
 
 use crate::conflict::Alarm;
+use crate::machine::{Machine, SnapshotFile};
 use crate::types::{LogId, MemberId, Raft};
-use crate::{finder::Finder, leader::LeaderState, log::Log, machine::SnapshotFile, replica::Replica};
+use crate::{finder::Finder, incoming::Incoming, leader::LeaderState, log::Log, reads::AppliedState, replica::Replica};
 use ledger::{NodeInfo, NodeName, Vitals};
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
@@ -23,6 +24,7 @@ pub struct LocalNode {
     pub alarm: Alarm,
     /// The last entry that any member has told this node is committed.
     pub witnessed: Mutex<Option<LogId>>,
+    pub incoming: Incoming,
 }
 
 pub enum Phase {
@@ -37,6 +39,7 @@ pub struct LocalMember {
     pub id: MemberId,
     pub log: Log,
     pub snapshot: Arc<SnapshotFile>,
+    pub applied: Arc<Mutex<AppliedState>>,
     /// Set once enough members have answered.
     pub raft: OnceLock<Raft>,
     pub floor: Mutex<Option<LogId>>,
@@ -47,11 +50,12 @@ pub struct LocalMember {
 }
 
 impl LocalMember {
-    pub fn new(log: Log, snapshot: Arc<SnapshotFile>, alarm: Alarm) -> Self {
+    pub fn new(log: Log, machine: &Machine, alarm: Alarm) -> Self {
         Self {
             id: log.header().id,
             log,
-            snapshot,
+            snapshot: machine.snapshot.clone(),
+            applied: machine.shown.clone(),
             raft: OnceLock::new(),
             floor: Mutex::default(),
             learning: Default::default(),
@@ -59,6 +63,11 @@ impl LocalMember {
             alarm,
             contact: Mutex::new(Instant::now()),
         }
+    }
+
+    /// Whether its log has reached its floor since it started, and so holds whatever it has acknowledged.
+    pub fn is_caught_up(&self) -> bool {
+        self.raft.get().is_some_and(|raft| raft.runtime_config().is_elect_enabled())
     }
 
     pub fn note_contact(&self) {

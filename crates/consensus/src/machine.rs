@@ -1,6 +1,7 @@
 //! Raft's state machine: the ledger's state, and its snapshot on disk.
 
 use crate::folder::{checked, seal, unseal};
+use crate::reads::AppliedState;
 use crate::replica::{self, Replica};
 use crate::types::{LogId, SnapshotMeta, Types};
 use bytes::Bytes;
@@ -66,6 +67,8 @@ pub struct Machine {
     applied: SnapshotMeta,
     state: Versioned,
     pub snapshot: Arc<SnapshotFile>,
+    /// How far it has got, for those who confirm reads.
+    pub shown: Arc<Mutex<AppliedState>>,
     replica: Arc<Replica>,
 }
 
@@ -77,7 +80,14 @@ impl Machine {
             if snapshot.path.try_exists()? { decode(&snapshot.read()?)? } else { Default::default() };
         *snapshot.meta.lock() = applied.clone();
         state.current().inspect(|state| replica.publish(state, &[]));
-        Ok(Self { applied, state, snapshot: Arc::new(snapshot), replica })
+        let machine = Self { applied, state, snapshot: Arc::new(snapshot), shown: Arc::default(), replica };
+        machine.show();
+        Ok(machine)
+    }
+
+    fn show(&self) {
+        let (entry, membership) = (self.applied.last_log_id, self.applied.last_membership.membership().clone());
+        *self.shown.lock() = AppliedState { entry, membership, revision: self.state.revision() };
     }
 }
 
@@ -106,6 +116,7 @@ impl RaftStateMachine<Types> for Machine {
             }
         }
         let mut results = replica::advance(&self.replica, &mut self.state, requests).await?.into_iter();
+        self.show();
         for (responder, is_request) in responders {
             let result = if is_request { results.next() } else { None };
             if let Some(responder) = responder {
@@ -129,6 +140,7 @@ impl RaftStateMachine<Types> for Machine {
             io::Result::Ok(next)
         };
         let replaced = std::mem::replace(self, spawn_blocking(install).await??);
+        self.show();
         spawn_blocking(|| drop(replaced));
         Ok(())
     }

@@ -202,7 +202,7 @@ impl LocalNode {
         };
         log.amend(|header| header.starts.insert(rand::random())).await?;
         folder.unmark_founder()?;
-        Ok((Arc::new(LocalMember::new(log, machine.snapshot.clone(), self.alarm.clone())), machine))
+        Ok((Arc::new(LocalMember::new(log, &machine, self.alarm.clone())), machine))
     }
 }
 

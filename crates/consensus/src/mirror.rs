@@ -1,11 +1,10 @@
 //! Mirroring: keeping this node's view fresh from another's feed.
 
-use crate::feed::{Asks, Ending, Follow};
-use crate::{Consensus, replica};
+use crate::feed::{Asks, Ending, Follow, Hurry};
+use crate::{Consensus, local::LocalNode, replica, saved};
 use futures::StreamExt;
 use ledger::{State, stored::Versioned};
-use rand::seq::SliceRandom;
-use std::{error::Error, sync::Arc, time::Duration};
+use std::{convert::Infallible, error::Error, path::PathBuf, sync::Arc, time::Duration};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,6 +17,9 @@ const MAX_PATIENCE: Duration = Duration::from_secs(6);
 
 /// How long a relay may have nothing to pass on. It may be cut off from the members, or be waiting for this mirror.
 const RELAY_PATIENCE: Duration = Duration::from_secs(8);
+
+/// How long a feed has to bring a revision that someone is waiting for, before it is told to hurry.
+const HURRY_AFTER: Duration = Duration::from_millis(1);
 
 /// The pause before a mirror tries the members again, or looks whether it is needed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,8 +35,12 @@ struct Mirror {
 }
 
 /// Keeps the view fresh whenever Raft does not: always on a node without the ledger role.
-pub async fn run(consensus: Arc<Consensus>) {
+pub async fn run(consensus: Arc<Consensus>, dir: PathBuf) {
     let local = consensus.local.clone();
+    if !local.node.roles.ledger {
+        let saved = saved::resume(&consensus, &dir).await.unwrap_or_default();
+        tokio::spawn(saved::keep_saving(local.clone(), dir, saved));
+    }
     let mut mirror = Mirror { consensus, patience: PATIENCE, takes_referrals: true };
     loop {
         mirror.try_members().await;
@@ -54,11 +60,7 @@ impl Mirror {
 
     /// Asks the members in turn, the leader last, until one has brought something and stopped.
     async fn try_members(&mut self) {
-        let local = self.consensus.local.clone();
-        let leader = local.leader.newest().map(|lead| lead.info.address);
-        let mut members = self.consensus.member_addresses();
-        members.shuffle(&mut rand::rng());
-        members.sort_by_key(|address| Some(address) == leader.as_ref());
+        let (local, members) = (self.consensus.local.clone(), self.consensus.members_to_follow());
         for asks in [Asks::Follower, Asks::Member] {
             for member in &members {
                 let seen = local.replica.revision();
@@ -75,40 +77,76 @@ impl Mirror {
 
     /// Follows one node until it stops or is not needed. Returns the relay that it named, if any.
     async fn follow(&mut self, address: &str, asks: Asks) -> Option<String> {
-        let followed = self.try_follow(address, asks).await;
+        let (local, id) = (self.consensus.local.clone(), rand::random());
+        let followed = tokio::select! {
+            followed = self.try_follow(address, asks, id) => followed,
+            never = keep_hurrying(&local, address, id), if asks != Asks::Relay => match never {},
+        };
         followed.inspect_err(|error| tracing::debug!(address, error, "the ledger's feed broke")).ok().flatten()
     }
 
-    async fn try_follow(&mut self, address: &str, asks: Asks) -> Result<Option<String>, Box<dyn Error + Send + Sync>> {
+    async fn try_follow(
+        &mut self,
+        address: &str,
+        asks: Asks,
+        id: u64,
+    ) -> Result<Option<String>, Box<dyn Error + Send + Sync>> {
         let local = self.consensus.local.clone();
         let mut state = Versioned::from(State::clone(&local.replica.view()));
         let own = self.takes_referrals.then(|| local.node.address.clone());
-        let follow = Follow { seen: state.revision(), asks, address: own };
+        let follow = Follow { id, seen: state.revision(), asks, address: own };
         let mut pieces = local.peers.stream(address, &follow, 2 * MAX_PATIENCE);
-        let (began, mut whole, mut relay) = (Instant::now(), Vec::new(), None);
+        let (mut last_bytes, mut whole, mut relay, mut snapshot) = (Instant::now(), Vec::new(), None, None);
         while self.is_needed() {
             let next = timeout(self.patience, pieces.next()).await;
             let silence = |_: &_| self.patience = MAX_PATIENCE.min(2 * self.patience);
             let Some(piece) = next.inspect_err(silence)? else { break };
             let (bytes, ending) = piece?;
             self.patience = PATIENCE.max(self.patience.mul_f32(0.9));
-            whole.extend_from_slice(&bytes);
+            if let Ending::SnapshotBegins(revision) = ending {
+                whole.clear();
+                drop(snapshot.take());
+                snapshot = Some(local.incoming.begin(revision));
+            }
+            if !bytes.is_empty() {
+                snapshot.as_ref().inspect(|snapshot| snapshot.push((bytes.clone(), ending)));
+                whole.push(bytes);
+                last_bytes = Instant::now();
+            }
             match ending {
-                Ending::More if whole.is_empty() && asks == Asks::Relay && began.elapsed() > RELAY_PATIENCE => break,
-                Ending::More => {}
-                Ending::Referral => relay = Some(String::from_utf8(std::mem::take(&mut whole))?),
+                Ending::More if asks == Asks::Relay && last_bytes.elapsed() > RELAY_PATIENCE => break,
+                Ending::More | Ending::SnapshotBegins(_) => {}
+                Ending::Referral => relay = Some(String::from_utf8(std::mem::take(&mut whole).concat())?),
                 Ending::Requests => {
-                    let requests = postcard::from_bytes(&std::mem::take(&mut whole))?;
+                    let requests = postcard::from_bytes(&std::mem::take(&mut whole).concat())?;
                     replica::advance(&local.replica, &mut state, requests).await?;
                 }
                 Ending::Snapshot => {
                     let (replica, whole) = (local.replica.clone(), std::mem::take(&mut whole));
-                    let install = move || postcard::from_bytes(&whole).inspect(|state| replica.publish(state, &[]));
-                    state = spawn_blocking(install).await??.into();
+                    let replaced = std::mem::take(&mut state);
+                    let install = move || {
+                        let state = postcard::from_bytes(&whole.concat()).inspect(|state| replica.publish(state, &[]));
+                        drop(replaced);
+                        state
+                    };
+                    (state, snapshot) = (spawn_blocking(install).await??.into(), None);
                 }
             }
             self.takes_referrals |= state.revision() > follow.seen && relay.is_none();
         }
         Ok(relay)
+    }
+}
+
+/// A member spaces out its batches by the number of its mirrors, but not for one on which a caller is waiting.
+async fn keep_hurrying(local: &LocalNode, address: &str, feed: u64) -> Infallible {
+    let mut demanded = local.replica.demanded.subscribe();
+    loop {
+        demanded.changed().await.expect("the replica has the sender");
+        sleep(HURRY_AFTER).await;
+        let revision = *demanded.borrow_and_update();
+        if revision > local.replica.revision() {
+            local.peers.call(address, &Hurry { feed, revision }, MAX_PATIENCE).await.ok();
+        }
     }
 }

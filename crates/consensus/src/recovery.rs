@@ -37,7 +37,7 @@ fn read(
     replica: Arc<Replica>,
 ) -> io::Result<(Log, Machine)> {
     let (disk, Stored { header, mut entries, history }) = Disk::open(&folder.data())?;
-    let machine = Machine::open(&folder.data(), replica)?;
+    let machine = Machine::open(&folder.data(), replica.clone())?;
     let mut header = header.unwrap_or_else(|| {
         let is_founder = folder.is_founder() && founders.iter().any(|(founder, _)| founder == name);
         let id = if is_founder { founder_id(name) } else { rand::random_range(1..NOBODY) };
@@ -60,6 +60,13 @@ fn read(
         (header.purged, entries) = (saved, BTreeMap::new());
         disk.write(vec![Write::Header(header.clone()), Write::Remove(0..u64::MAX)], drop);
     }
+    // Mirrors that start with this member may have saved their states before it took its snapshot.
+    let behind_snapshot = entries.range(..saved.map_or(0, |last| last.index + 1)).rev();
+    let requests = behind_snapshot.filter_map(|(_, entry)| match &entry.payload {
+        EntryPayload::Normal(request) if leads_to_snapshot => Some(request.clone()),
+        _ => None,
+    });
+    replica.recall(machine.shown.lock().revision, requests);
     let log = Log::new(disk, header, entries, history);
     saved.into_iter().for_each(|id| log.commit(id));
     Ok((log, machine))

@@ -1,6 +1,7 @@
 //! This node's newest state, whether Raft or the feed brought it, and the requests that led up to it.
 
 use crate::types::Encoded;
+use corvid::B256;
 use ledger::{Outcome, Refusal, Revision, State, View, stored::Versioned};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -20,6 +21,8 @@ const BATCH_REQUESTS: usize = 1024;
 
 pub struct Replica {
     newest: watch::Sender<View>,
+    /// The highest revision that a caller has had to wait for.
+    pub demanded: watch::Sender<Revision>,
     history: Mutex<History>,
     most_requests: usize,
 }
@@ -38,7 +41,12 @@ impl Replica {
         let most_requests = if is_member { RECENT_REQUESTS } else { RELAYED_REQUESTS };
         let newest = watch::Sender::<View>::default();
         let views = [(Revision(0), Arc::downgrade(&newest.borrow()))].into();
-        Self { newest, history: Mutex::new(History { views, ..History::default() }), most_requests }
+        Self {
+            newest,
+            demanded: Default::default(),
+            history: Mutex::new(History { views, ..History::default() }),
+            most_requests,
+        }
     }
 
     pub fn view(&self) -> View {
@@ -52,6 +60,23 @@ impl Replica {
     /// Waits for a view of `revision` or later.
     pub async fn reach(&self, revision: Revision) -> View {
         self.newest.subscribe().wait_for(|view| view.revision >= revision).await.expect("this is the sender").clone()
+    }
+
+    /// The same for a revision that is known to be committed, and that someone is waiting for.
+    pub async fn demand(&self, revision: Revision) -> View {
+        if revision > self.revision() {
+            self.demanded.send_modify(|demanded| *demanded = revision.max(*demanded));
+        }
+        self.reach(revision).await
+    }
+
+    /// Takes the last requests that led up to a snapshot, newest first, if that is all that has been published.
+    pub fn recall(&self, snapshot: Revision, requests: impl Iterator<Item = Encoded>) {
+        let mut history = self.history.lock();
+        if self.revision() == snapshot && history.requests.is_empty() {
+            let current: Vec<Encoded> = requests.take_while(|request| ledger::stored::is_current(&request.0)).collect();
+            current.into_iter().rev().for_each(|request| history.remember(request, self.most_requests));
+        }
     }
 
     /// Offers a committed state, and the last requests that it applied. An older one is ignored.
@@ -79,6 +104,15 @@ impl Replica {
         let behind = self.revision().0.saturating_sub(seen.0) as usize;
         let wanted = Range { start: history.requests.len().checked_sub(behind)?, end: history.requests.len() };
         Some(history.requests.range(wanted).take(BATCH_REQUESTS).cloned().collect())
+    }
+
+    /// All the requests after `seen` if they are kept and fit in `most_bytes`, and the lineage that they lead to.
+    pub fn missed_since(&self, seen: Revision, most_bytes: usize) -> Option<(Vec<Encoded>, B256)> {
+        let (history, view) = (self.history.lock(), self.view());
+        let behind = view.revision.0.checked_sub(seen.0)? as usize;
+        let missed = history.requests.range(history.requests.len().checked_sub(behind)?..);
+        let bytes: usize = missed.clone().map(|request| request.0.len()).sum();
+        (bytes <= most_bytes).then(|| (missed.cloned().collect(), view.lineage))
     }
 
     /// The revision of the oldest view that anything on this node still holds.

@@ -87,7 +87,7 @@ impl LocalNode {
 impl LocalMember {
     pub fn state(&self) -> MemberState {
         // These two first, so that the log which is read next is at least as new.
-        let is_caught_up = self.raft.get().is_some_and(|raft| raft.runtime_config().is_elect_enabled());
+        let is_caught_up = self.is_caught_up();
         let committed = self.log.history();
         // The log before the snapshot: a purge in between then only moves entries from the one to the other.
         let (header, last, in_log) = (self.log.header(), self.log.last(), self.log.last_membership());

@@ -143,6 +143,19 @@ async fn a_restarted_member_backs_no_candidate_that_is_behind_the_others() {
 }
 
 #[tokio::test]
+async fn a_member_confirms_no_read_before_it_has_caught_up_and_then_tells_of_uncommitted_entries_too() {
+    let scene = Scene::with_members(3).await;
+    assert!(scene.member.position().is_none());
+    let leader = scene.others[0];
+    let entries = (1..=LAST_INDEX).map(|index| Entry { log_id: log_id(leader, index), payload: EntryPayload::Blank });
+    let (prev_log_id, entries) = (scene.member.log.last(), entries.collect());
+    let append = AppendEntriesRequest { prev_log_id, entries, ..heartbeat(TERM, leader) };
+    assert!(matches!(scene.send(&scene.starts(), append).await, Ok(Ok(_))));
+    let position = eventually(|| scene.member.position()).await;
+    assert_eq!((position.last, position.applied.entry), (Some(LAST_INDEX), None));
+}
+
+#[tokio::test]
 async fn a_member_that_nobody_vouches_for_never_starts_in_the_same_term_twice() {
     let (one, other) = tokio::join!(Scene::new(3, false), Scene::new(3, false));
     let terms = [one, other].map(|scene| scene.member.state().vote.leader_id.term);

@@ -2,6 +2,7 @@
 
 mod conflicts;
 mod membership;
+mod mirrors;
 mod replication;
 mod restarts;
 mod rig;

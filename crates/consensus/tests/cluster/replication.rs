@@ -7,9 +7,13 @@ use std::sync::Arc;
 
 /// Commits enough entries for the log's start and the feed's to be dropped.
 pub fn outrun_the_log(cluster: &Cluster) {
+    commit_until(cluster, 32_000);
+}
+
+pub fn commit_until(cluster: &Cluster, revision: u64) {
     let node = cluster.node(cluster.leader());
     let filler = |_| async { node.ledger.submit(Command::RaiseReaderFloor(Revision(0))).await.ok() };
-    while node.ledger.view().revision < Revision(32_000) {
+    while node.ledger.view().revision < Revision(revision) {
         node.block_on(stream::iter(0..1024).map(filler).buffer_unordered(256).count());
     }
 }
@@ -85,6 +89,25 @@ fn a_paused_leader_wakes_and_answers_nothing_from_the_past() {
         let mark = cluster.while_paused(leader, || cluster.write((leader + 1) % 3));
         cluster.assert_holds(leader, &[mark]);
     }
+}
+
+/// Nothing is timed: the read is over before any member has heard of a leader other than the paused one.
+#[test]
+fn most_voters_confirm_a_read_without_waiting_for_an_election() {
+    let mut cluster = Cluster::running(5);
+    let mirror = cluster.add(false);
+    cluster.start(mirror);
+    // On a busy machine an election can come first, or the leader can be paused with an entry under way.
+    eventually("a read before the election", || {
+        let mark = cluster.write(mirror);
+        (0..6).for_each(|n| cluster.assert_holds(n, &[mark]));
+        let leader = cluster.leader();
+        cluster.while_paused(leader, || {
+            [mirror, (leader + 1) % 5].into_iter().for_each(|n| cluster.assert_holds(n, &[mark]));
+            let named = (0..6).filter(|&n| n != leader).map(|n| cluster.node(n).ledger.leader());
+            named.into_iter().all(|named| named == Some(cluster.name(leader))).then_some(())
+        })
+    });
 }
 
 #[test]

@@ -13,6 +13,7 @@ const CAN_ELECT: &str = "with any one of five dead, the others can elect a leade
 const NO_FALSE_ALARM: &str = "the cluster does not stop";
 const CONFLICTS_FOUND: &str =
     "no member goes on once it is shown entries other than those that it knew to be committed";
+const READS_FRESH: &str = "a read that voters confirm sees all that was acknowledged before it began";
 const STOPS: &str = "the cluster stops at a conflict";
 const FENCES: &str = "one worker's commit counts and another's is fenced";
 
@@ -48,6 +49,9 @@ impl Model for Protocol {
         if self.members == 5 && self.bad_disks <= 1 {
             properties.push(Property::always(CAN_ELECT, Self::can_elect_without_any_one));
         }
+        if self.reads {
+            properties.push(Property::always(READS_FRESH, |_, world: &World| world.no_read_is_stale()));
+        }
         if self.proposals >= 2 {
             properties
                 .push(Property::sometimes(FENCES, |_, world: &World| world.commits == 1 && world.fenced_a_commit));
@@ -64,6 +68,7 @@ const THREE_WITH_LEASES: Protocol = Protocol {
     proposals: 2,
     answers: Answers::Late,
     compares: false,
+    reads: false,
     without: None,
 };
 const THREE_ALL_RESTARTING: Protocol = Protocol { ballots: 1, restarts: 3, proposals: 0, ..THREE_WITH_LEASES };
@@ -73,6 +78,7 @@ const FOUR_WITH_TWO_BAD_DISKS: Protocol =
     Protocol { members: 4, bad_disks: 2, answers: Answers::InTime, ..FIVE_WITH_TWO_RESTARTS };
 const THREE_COMPARING: Protocol = Protocol { compares: true, proposals: 1, ..THREE_WITH_LEASES };
 const THREE_TRUSTED: Protocol = Protocol { answers: Answers::Waived, ..THREE_COMPARING };
+const THREE_READING: Protocol = Protocol { reads: true, proposals: 1, ..THREE_WITH_LEASES };
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4))
@@ -195,6 +201,26 @@ fn with_two_bad_disks_the_last_voter_must_be_awaited_and_the_best_log_taken() {
 fn a_conflict_is_missed_if_commits_are_not_compared_or_a_ballot_is_used_twice() {
     breaks(THREE_TRUSTED, Part::CompareCommits, CONFLICTS_FOUND);
     breaks(Protocol { proposals: 2, ..THREE_TRUSTED }, Part::SkipTerms, CONFLICTS_FOUND);
+}
+
+#[test]
+fn voters_confirm_no_stale_read_with_one_bad_disk() {
+    holds(THREE_READING);
+    holds(Protocol { reads: true, ballots: 1, ..FIVE });
+}
+
+#[test]
+#[ignore = "takes minutes: run it after any change to the rule"]
+fn larger_bounds_with_a_read() {
+    holds(Protocol { reads: true, ..THREE_ALL_RESTARTING });
+    holds(Protocol { reads: true, ..FIVE });
+    holds(Protocol { reads: true, ..FOUR_WITH_TWO_BAD_DISKS });
+}
+
+#[test]
+fn a_voter_must_have_caught_up_and_tell_a_reader_of_its_whole_log() {
+    breaks(THREE_READING, Part::CatchUpBeforeReads, READS_FRESH);
+    breaks(Protocol { compares: true, ..THREE_READING }, Part::WholeLogInReads, READS_FRESH);
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub enum Part {
     SkipTerms,
     CompareCommits,
     Fencing,
+    CatchUpBeforeReads,
+    WholeLogInReads,
 }
 
 /// Which answers a starting member gets.
@@ -48,6 +50,8 @@ pub struct Protocol {
     pub answers: Answers,
     /// Whether members keep a commit index, and stop the cluster at a conflict. It multiplies the states.
     pub compares: bool,
+    /// Whether one read is confirmed by the voters, beginning at any moment. That too multiplies the states.
+    pub reads: bool,
     pub without: Option<Part>,
 }
 
@@ -92,6 +96,8 @@ struct Member {
     counted: [u8; MAX_BALLOTS],
     /// By restart: what it last answered with.
     answers: [Option<Answer>; MAX_STARTS],
+    /// At some moment since the read began, it would have told the reader of a log too short for what the read must see.
+    misleads_reader: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -110,6 +116,8 @@ pub struct World {
     proposals: u8,
     /// The longest log that a leader has reported as committed.
     acknowledged: Log,
+    /// How many entries were acknowledged when the read began.
+    read_must_see: Option<u8>,
     pub lost_an_entry: bool,
     /// The epochs that workers have been given, one bit each.
     granted: u8,
@@ -152,6 +160,7 @@ pub enum Step {
         kept: Option<usize>,
     },
     Empty(usize),
+    BeginRead,
 }
 
 impl Member {
@@ -173,6 +182,11 @@ impl Member {
 }
 
 impl World {
+    /// The reader takes a state that covers the logs of a majority, whenever each of them answered.
+    pub fn no_read_is_stale(&self) -> bool {
+        self.members.iter().filter(|member| member.misleads_reader).count() <= self.members.len() / 2
+    }
+
     /// This sees one election beyond the bound on ballots.
     pub fn electable_members_are_complete(&self) -> bool {
         let running = || self.members.iter().filter(|member| member.runs());
@@ -200,6 +214,7 @@ impl Protocol {
             bad_disks: 0,
             proposals: 0,
             acknowledged: Log::new(),
+            read_must_see: None,
             lost_an_entry: false,
             granted: 0,
             granted_an_epoch_twice: false,
@@ -211,6 +226,8 @@ impl Protocol {
     }
 
     pub fn steps(&self, world: &World, steps: &mut Vec<Step>) {
+        let may_read = self.reads && world.read_must_see.is_none() && !world.acknowledged.is_empty();
+        steps.extend(may_read.then_some(Step::BeginRead));
         let distinct = |&n: &usize| n == 0 || world.members[n] != world.members[n - 1];
         for member in (0..self.members).filter(distinct).filter(|_| !world.has_stopped) {
             let it = &world.members[member];
@@ -275,10 +292,13 @@ impl Protocol {
             }
             Step::Empty(member) => {
                 world.bad_disks += 1;
-                let Member { counted, answers, .. } = world.members[member];
-                world.members[member] = Member { role: Role::Emptied, counted, answers, ..Member::default() };
+                let Member { counted, answers, misleads_reader, .. } = world.members[member];
+                world.members[member] =
+                    Member { role: Role::Emptied, counted, answers, misleads_reader, ..Member::default() };
             }
+            Step::BeginRead => world.read_must_see = Some(world.acknowledged.len() as u8),
         }
+        self.answer_reader(&mut world);
         tidy(&mut world);
         (world != *before).then_some(world)
     }
@@ -301,6 +321,16 @@ impl Protocol {
 
     fn has(&self, part: Part) -> bool {
         self.without != Some(part)
+    }
+
+    /// Every member answers after every step, and the reader keeps the worst answer of each.
+    fn answer_reader(&self, world: &mut World) {
+        let Some(needed) = world.read_must_see else { return };
+        for member in world.members.iter_mut().filter(|member| member.runs()) {
+            let answers = member.last() >= member.floor || !self.has(Part::CatchUpBeforeReads);
+            let told = if self.has(Part::WholeLogInReads) { member.log.len() as u8 } else { member.committed };
+            member.misleads_reader |= answers && told < needed;
+        }
     }
 
     fn send(&self, world: &mut World, from: usize, to: usize) -> Option<()> {

@@ -1,0 +1,72 @@
+//! Mirrors' own copies of the state.
+
+use crate::replication::commit_until;
+use crate::rig::{Cluster, eventually};
+use ledger::{Ledger, State, stored::Versioned};
+use std::path::PathBuf;
+
+/// A cluster of one member and a stopped mirror, node 1, which has saved a state with the mark in it.
+fn with_a_saved_state(revision: u64) -> (Cluster, PathBuf, u64) {
+    let mut cluster = Cluster::running(1);
+    let (mirror, mark) = (cluster.add(false), cluster.write(0));
+    commit_until(&cluster, revision);
+    cluster.start(mirror);
+    let path = cluster.dir(mirror).join("mirror");
+    eventually("a saved state", || path.exists().then_some(()));
+    cluster.kill(mirror);
+    (cluster, path, mark)
+}
+
+fn assert_mirrors_the_member(cluster: &Cluster) {
+    eventually("equal states", || (cluster.read(1) == cluster.read(0)).then_some(()));
+}
+
+#[test]
+fn a_mirror_goes_on_from_its_saved_state_and_shows_none_of_it_before_it_has_caught_up() {
+    // The member's next start is from a snapshot that is newer than the saved state.
+    let (mut cluster, path, _) = with_a_saved_state(8_000);
+    commit_until(&cluster, 11_000);
+    eventually("a snapshot", || cluster.dir(0).join("raft/snapshot").exists().then_some(()));
+    let mark = cluster.write(0);
+    cluster.kill(0);
+
+    // Only the file can be where this comes from.
+    let sealed = std::fs::read(&path).unwrap();
+    let mut state = State::clone(Versioned::decode(&sealed).unwrap().current().unwrap());
+    state.leases.fenced_commits = 77;
+    let mut sealed = postcard::to_stdvec(&Versioned::from(state)).unwrap();
+    sealed.extend(blake3::hash(&sealed).as_bytes());
+    std::fs::write(&path, sealed).unwrap();
+
+    cluster.start(1);
+    assert!(cluster.try_read(1).is_none());
+    assert_eq!(cluster.node(1).ledger.view().revision.0, 0);
+    cluster.start(0);
+    cluster.assert_holds(1, &[mark]);
+    assert_eq!(cluster.read(1).leases.fenced_commits, 77);
+}
+
+#[test]
+fn a_saved_state_that_is_damaged_or_of_another_log_is_never_shown() {
+    let (_other, path, _) = with_a_saved_state(4_000);
+    let foreign = std::fs::read(path).unwrap();
+    let (mut cluster, path, mark) = with_a_saved_state(2_000);
+    // The first is ahead of this log, and the second behind it.
+    for (revision, file) in [(0, &foreign[..]), (6_000, &foreign[..]), (0, &foreign[1..])] {
+        commit_until(&cluster, revision);
+        std::fs::write(&path, file).unwrap();
+        cluster.start(1);
+        cluster.assert_holds(1, &[mark]);
+        assert_mirrors_the_member(&cluster);
+        cluster.kill(1);
+    }
+}
+
+#[test]
+fn new_mirrors_pass_a_snapshot_of_many_pieces_down_their_tree() {
+    let mut cluster = Cluster::running(1);
+    commit_until(&cluster, 32_000);
+    let mirrors: Vec<usize> = (0..7).map(|_| cluster.add(false)).collect();
+    mirrors.iter().for_each(|&n| cluster.start(n));
+    mirrors.iter().for_each(|&n| eventually("equal states", || (cluster.read(n) == cluster.read(0)).then_some(())));
+}
