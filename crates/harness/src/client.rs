@@ -67,6 +67,7 @@ pub struct Status {
     pub gaps: u64,
     pub leases: Vec<Lease>,
     pub fenced_commits: u64,
+    pub segments: u64,
     pub stored_events: u64,
     pub stored_bytes: u64,
     pub index_backlog: u64,
@@ -82,6 +83,7 @@ pub struct StatusWatermark {
 pub struct NodeStatus {
     pub name: String,
     pub up: bool,
+    pub files: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use futures::{StreamExt, TryStreamExt, stream};
 use harness::Oracle;
-use harness::bench::{backfill, gap, history_oracle, new_fund, onboarding, queries, wallets};
+use harness::bench::{ageing, backfill, gap, history_oracle, new_fund, onboarding, queries, wallets};
 use harness::chain::Site;
 use harness::check::{Report, Timing, check, check_against_chain};
 use harness::client::Client;
@@ -50,6 +50,13 @@ enum Command {
         /// The funds file, for the cluster at --url.
         #[arg(long, requires = "oracle")]
         funds: Option<PathBuf>,
+    },
+    /// Reports what grows while a cluster follows the tip, takes imports and questions, and is restarted.
+    Ageing {
+        #[command(flatten)]
+        options: ageing::Options,
+        #[command(flatten)]
+        local: Local,
     },
     /// Measures how soon a running cluster answers for newly registered funds, which stay registered.
     NewFund {
@@ -223,6 +230,9 @@ async fn execute(command: Command) -> Result<()> {
             }
             None => onboarding::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
+        Command::Ageing { options, local } => {
+            ageing::run(&options, &Site::new(&local.binary()?, local.scratch("bench")?.path())?).await
+        }
         Command::NewFund { remote, oracle, funds, copy } => {
             new_fund::run(&remote.clients()?, &Oracle::load(&oracle)?, &funds, &copy).await
         }

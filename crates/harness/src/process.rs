@@ -52,6 +52,7 @@ pub struct Process {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     pub cpu_seconds: f64,
+    pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
     /// From files, cached or not.
     pub bytes_read: u64,
@@ -115,11 +116,14 @@ impl Process {
         let after_name = stat.rsplit_once(") ").context("unexpected /proc/PID/stat")?.1;
         let ticks: u64 = after_name.split(' ').skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
         let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-        let peak_kib: u64 = peak.context("the process has ended")?.trim().parse()?;
+        let bytes_of = |key: &str| -> Result<u64> {
+            let kib = status.lines().find_map(|line| line.strip_prefix(key)?.strip_suffix("kB"));
+            Ok(kib.context("the process has ended")?.trim().parse::<u64>()? * 1024)
+        };
+        let (memory_bytes, peak_memory_bytes) = (bytes_of("VmRSS:")?, bytes_of("VmHWM:")?);
         let io = fs::read_to_string(format!("/proc/{pid}/io"))?;
         let bytes_read = io.lines().find_map(|line| line.strip_prefix("rchar: ")).context("no rchar")?.parse()?;
-        Ok(Usage { cpu_seconds: ticks as f64 / TICKS_PER_SECOND, peak_memory_bytes: peak_kib * 1024, bytes_read })
+        Ok(Usage { cpu_seconds: ticks as f64 / TICKS_PER_SECOND, memory_bytes, peak_memory_bytes, bytes_read })
     }
 }
 

@@ -47,6 +47,8 @@ pub struct Config {
     pub watch_checkpoints: bool,
     /// Whether to ask for compressed blocks. By default, only from endpoints on other machines.
     pub compress: Option<bool>,
+    /// Replaces [`Sizes::range_blocks`].
+    pub range_blocks: Option<u64>,
 }
 
 /// How large the units of work are.
@@ -102,7 +104,9 @@ impl Parts {
             endpoints: config.sources.iter().map(endpoint).collect(),
             cpu: Arc::new(Threads::new(config.workers)?),
             decoders: Arc::new(|decoders, version| Ok(Decoder::of(decoders, version)?)),
-            sizes: Sizes::default(),
+            sizes: config
+                .range_blocks
+                .map_or_else(Sizes::default, |range_blocks| Sizes { range_blocks, ..Sizes::default() }),
             locator: None,
             workers: config.workers,
             watch_checkpoints: config.watch_checkpoints,

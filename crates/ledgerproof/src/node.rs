@@ -130,7 +130,13 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
     let locator = locator::Locator::start(locator_config, ledger.clone(), store.clone(), peers.clone(), routes);
 
     let sources = config.source_urls()?;
-    let ingest_config = ingest::Config { sources, workers, watch_checkpoints: roles.ledger, ..Default::default() };
+    let ingest_config = ingest::Config {
+        sources,
+        workers,
+        watch_checkpoints: roles.ledger,
+        range_blocks: config.segment_blocks,
+        ..Default::default()
+    };
     ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone())?.serve_audits(routes);
 
     let holdings_config = holdings::Config { folds: roles.worker, ..Default::default() };

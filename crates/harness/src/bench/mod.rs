@@ -1,5 +1,6 @@
 //! Benchmarks on real node processes. Each checks every answer that it counts.
 
+pub mod ageing;
 pub mod backfill;
 mod features;
 pub mod gap;

@@ -91,7 +91,8 @@ impl Rig {
 
     pub fn parts(&self, ledger: Arc<LocalLedger>) -> Parts {
         let sources = self.urls.iter().map(|url| url.parse().unwrap()).collect();
-        let config = Config { sources, workers: 1, watch_checkpoints: true, compress: self.compress };
+        let config =
+            Config { sources, workers: 1, watch_checkpoints: true, compress: self.compress, range_blocks: None };
         let parts = Parts::new(config, ledger, self.store.clone()).unwrap();
         let cpu = Arc::new(Level([(); 3].map(|()| Threads::new(1).unwrap())));
         Parts { cpu, sizes: self.sizes, decoders: self.decoders.clone().unwrap_or(parts.decoders), ..parts }

@@ -38,6 +38,8 @@ pub struct Config {
     pub roles: Vec<Role>,
     /// The cores that it gives to ingest. By default all, or an equal share if `ledger` has others on its host.
     pub workers: Option<usize>,
+    /// The most blocks in a segment. Only tests of scale lower it, to make a large catalogue of thin blocks.
+    pub segment_blocks: Option<u64>,
     pub data: PathBuf,
     pub keys: PathBuf,
     /// A folder with the `node.pem` and `node.key` to show clients, and their issuer's `ca.pem`. By default, `keys`.
@@ -82,6 +84,10 @@ impl Config {
         ensure!(!self.host.is_empty(), "{} has no host", self.name);
         ensure!(self.port > 0 && self.port.checked_add(PORTS - 1).is_some(), "a node needs {PORTS} ports in a row");
         ensure!(self.workers != Some(0), "for no workers, leave out the worker role");
+        ensure!(
+            self.segment_blocks.is_none_or(|it| (64..=16_384).contains(&it)),
+            "`segment_blocks` is from 64 to 16384"
+        );
         ensure!(!self.ledger.is_empty(), "no node has the ledger role");
         self.source_urls().map(drop)
     }
@@ -177,6 +183,7 @@ impl NodeSpec {
             zone: self.zone,
             roles: self.roles.unwrap_or_else(|| usual.collect()),
             workers: self.workers,
+            segment_blocks: None,
             sources: sources.to_vec(),
             chain,
             ledger: BTreeMap::new(),
