@@ -10,6 +10,7 @@ use crate::disk::{Disk, Stored};
 use crate::node::Local;
 use crate::repair::GRACE;
 use crate::spares::Spares;
+use imbl::OrdMap;
 use ledger::{COPIES, Command, CopyName, File, FileId, Incarnation, NodeName, Revision, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc, time::Duration};
@@ -32,7 +33,7 @@ struct Collector {
     node: NodeName,
     disk: Arc<Disk>,
     seen: Seen,
-    listed: BTreeMap<CopyName, Stored>,
+    listed: OrdMap<CopyName, Stored>,
     /// What may be on disk and is not listed. Once it never can be, with the reader floor that lets it go.
     unlisted: BTreeMap<CopyName, Option<Revision>>,
     /// Those of the unlisted that are not to go yet.
@@ -54,6 +55,7 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
             collector
         })
         .await;
+        *node.listed.lock() = collector.listed.clone();
         report_lost(node, &Vec::from_iter(collector.lost.iter().copied())).await;
         // A clone, because a view would keep every node from collecting while this disk is slow to answer.
         let state = State::clone(&node.ledger.view());

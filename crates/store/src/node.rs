@@ -1,12 +1,12 @@
 //! A node's store: what its parts share, and how they start.
 
-use crate::disk::{Disk, blames_the_disk};
+use crate::disk::{Disk, Stored, blames_the_disk};
 use crate::load::Meter;
-use crate::survey::Capacities;
 use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
 use crate::{blocking, lower_priority};
 use async_trait::async_trait;
 use bytes::Bytes;
+use imbl::OrdMap;
 use ledger::{CopyName, File, Ledger, NodeName, Vitals};
 use net::{Peers, Routes, Threads};
 use parking_lot::Mutex;
@@ -40,8 +40,8 @@ pub struct Config {
 /// Adds the store's routes and starts its background work, which lasts as long as the routes or the result.
 pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> io::Result<Arc<dyn Store>> {
     Disk::prepare(&config.dir)?;
-    let (meter, capacities, suspects) = Default::default();
-    let node = Arc::new(Local { config, ledger, peers, meter, capacities, disk: SetOnce::new(), suspects });
+    let (meter, listed, suspects) = Default::default();
+    let node = Arc::new(Local { config, ledger, peers, meter, listed, disk: SetOnce::new(), suspects });
     let bulk_threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_BULK_THREAD);
     let bulk_threads = Threads::new("bulk-copies", bulk_threads, || lower_priority(BULK_NICENESS))?;
     let tip_thread = Threads::new("tip-copies", 1, || {})?;
@@ -84,7 +84,8 @@ pub(crate) struct Local {
     pub ledger: Arc<dyn Ledger>,
     pub peers: Peers,
     pub meter: Meter,
-    pub capacities: Mutex<Capacities>,
+    /// The copies that the ledger lists on this node, as collection last saw them.
+    pub listed: Mutex<OrdMap<CopyName, Stored>>,
     disk: SetOnce<Arc<Disk>>,
     suspects: Mutex<HashMap<NodeName, Instant>>,
 }
@@ -120,7 +121,7 @@ impl Local {
         self.disk.set(disk.clone()).ok();
         let watch = async {
             if self.config.keeps_files {
-                tokio::join!(disk.clone().watch(self.ledger.vitals()), self.take_census(&disk));
+                tokio::join!(disk.clone().watch(self.ledger.vitals()), self.report_capacity(&disk));
             }
         };
         tokio::join!(watch, collect::run(&self, &disk), repair::run(&self, &disk), scrub::run(&self, &disk));

@@ -1,18 +1,16 @@
 //! Which nodes may get a new file, and which of its holders to ask first.
 //!
-//! The stores stand on several rings, in another order on each, and a file goes to the stores that follow its writer on
-//! one of them. More rings spread a node's files over more partners, so it is rebuilt sooner. Fewer make it less likely
-//! that three nodes lost at once share a file.
+//! The stores form fixed sets of three, and a file's copies go to one set. Nodes that fail together take a file with them
+//! only if they include a whole set, so the sets are as few as can be: most stores are in one.
 
-use ledger::{File, Node, NodeName, Nodes};
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use ledger::{COPIES, File, Node, NodeName, Nodes};
+use std::collections::{BTreeMap, BTreeSet};
 
-/// With a ring for every four stores, a node shares files with about two thirds of the others.
-const STORES_PER_RING: usize = 4;
+/// The ways in which a group that lacks a store is completed. Each has other lenders, who share the load.
+const COMPLETIONS: usize = 4;
 
-/// The fewest still give a writer a choice. The most bound its connections.
-const RINGS: RangeInclusive<usize> = 4..=64;
+/// In the order of their names. It has fewer than three only if the cluster has.
+pub(crate) type CopySet<'a> = Vec<&'a Node>;
 
 /// The nodes that are up and hold a copy of `file`, best first, for sending computation to the data.
 ///
@@ -24,50 +22,63 @@ pub fn holders<'a>(nodes: &'a Nodes, file: &File) -> Vec<&'a Node> {
     holders
 }
 
-/// One order of the stores. It interleaves the zones evenly, and keeps a place for a store that is down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Ring(u64);
-
-impl Ring {
-    /// For small writes. Their partners never change, so the connections stay open.
-    pub const FIRST: Ring = Ring(0);
-
-    /// Where few of the stores are workers, there are more rings, so that every store follows a worker on some.
-    pub fn all(nodes: &Nodes) -> Vec<Ring> {
-        let stores = nodes.iter().filter(|node| node.info.roles.store).count();
-        let workers = nodes.iter().filter(|node| node.info.roles.worker).count();
-        let rings = (stores / STORES_PER_RING).clamp(*RINGS.start(), *RINGS.end()) * (stores / workers.max(1)).max(1);
-        (0..rings as u64).map(Ring).collect()
+/// The sets of the stores that are neither draining nor `gone`, whether or not they are up.
+///
+/// The zones' slots are interleaved and cut into threes, so a store that comes or goes changes only its own group.
+pub(crate) fn copy_sets<'a>(nodes: &'a Nodes, gone: &BTreeSet<NodeName>) -> Vec<CopySet<'a>> {
+    let slots = || nodes.iter().filter_map(|node| Some((node.slot? as usize, node)));
+    let zones = Vec::from_iter(BTreeSet::from_iter(slots().map(|(_, node)| &node.info.zone)));
+    let mut groups = BTreeMap::<usize, Vec<&Node>>::new();
+    for (slot, node) in slots().filter(|(_, node)| !node.draining && !gone.contains(&node.info.name)) {
+        let place = slot * zones.len() + zones.partition_point(|zone| **zone < node.info.zone);
+        groups.entry(place / COPIES).or_default().push(node);
     }
-
-    /// The stores that take writes: `writer` itself, and then those that follow it. One that is no store draws a place.
-    pub fn after<'a>(self, writer: &NodeName, nodes: &'a Nodes) -> Vec<&'a Node> {
-        let mut zones = BTreeMap::<_, Vec<&Node>>::new();
-        for node in nodes.iter().filter(|node| node.info.roles.store) {
-            zones.entry(&node.info.zone).or_default().push(node);
+    let mut sets = Vec::new();
+    for (&number, group) in &groups {
+        if group.len() == COPIES {
+            sets.push(group.clone());
+        } else {
+            let mut lenders: Vec<&Node> = groups.values().flatten().copied().collect();
+            lenders.sort_by_cached_key(|node| lot(number as u64, &node.info.name));
+            sets.extend((0..COMPLETIONS).map(|_| complete(group.clone(), &mut lenders)));
         }
-        let mut ring = Vec::new();
-        for zone in zones.values_mut() {
-            zone.sort_by_cached_key(|node| lot(self.0, &node.info.name));
-            ring.extend(zone.iter().enumerate().map(|(nth, node)| ((nth as f64 + 0.5) / zone.len() as f64, *node)));
-        }
-        ring.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let own_place = ring.iter().position(|(_, node)| node.info.name == *writer);
-        let start = own_place.unwrap_or(lot(self.0, writer) as usize % ring.len().max(1));
-        ring.rotate_left(start);
-        ring.into_iter().map(|(_, node)| node).filter(|node| node.takes_writes()).collect()
     }
+    sets.sort_by(|a, b| names(a).cmp(names(b)));
+    sets.dedup_by(|a, b| names(a).eq(names(b)));
+    sets
+}
 
-    /// The stores that get a file of `writer` if none fails: the nearest that are in the most zones.
-    pub fn first_choice<'a>(self, writer: &NodeName, nodes: &'a Nodes) -> Vec<&'a Node> {
-        let (mut rest, mut chosen) = (self.after(writer, nodes), Vec::new());
-        while chosen.len() < ledger::COPIES
-            && let Some(nth) = (0..rest.len()).min_by_key(|&nth| zone_mates(rest[nth], chosen.iter().copied()))
-        {
-            chosen.push(rest.remove(nth));
-        }
-        chosen
+/// Fills each vacancy with the first lender in the best zones, who then goes last.
+fn complete<'a>(mut set: CopySet<'a>, lenders: &mut [&'a Node]) -> CopySet<'a> {
+    while set.len() < COPIES {
+        let free = (0..lenders.len()).filter(|&nth| !includes(&set, &lenders[nth].info.name));
+        let Some(nth) = free.min_by_key(|&nth| zone_mates(lenders[nth], set.iter().copied())) else { break };
+        set.push(lenders[nth]);
+        lenders[nth..].rotate_left(1);
     }
+    set.sort_by_key(|node| &node.info.name);
+    set
+}
+
+pub(crate) fn names<'a>(set: &[&'a Node]) -> impl Iterator<Item = &'a NodeName> {
+    set.iter().map(|node| &node.info.name)
+}
+
+pub(crate) fn includes(set: &[&Node], node: &NodeName) -> bool {
+    names(set).any(|name| name == node)
+}
+
+/// The stores that take writes, in the order in which a write to `set` tries them.
+///
+/// All writers find the same stand-ins for a set, so a store that stalls adds few sets of holders.
+pub(crate) fn write_order<'a>(set: &[NodeName], writer: &NodeName, nodes: &'a Nodes) -> Vec<&'a Node> {
+    let seed = set.iter().fold(0, |seed, name| seed ^ lot(0, name));
+    let mut stores: Vec<&Node> = nodes.iter().filter(|node| node.takes_writes()).collect();
+    stores.sort_by_cached_key(|store| match &store.info.name {
+        name if set.contains(name) => (false, u64::from(name != writer)),
+        name => (true, lot(seed, name)),
+    });
+    stores
 }
 
 /// How many of `others` would fail with `node`'s zone. A node without a zone shares none.

@@ -4,11 +4,11 @@ use crate::calls::Write;
 use crate::chunks::Sums;
 use crate::disk::{Batch, Stored};
 use crate::node::Local;
-use crate::placement::{Ring, zone_mates};
+use crate::placement::{write_order, zone_mates};
 use crate::{Priority, StoreError};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use ledger::{CopyName, File, Incarnation, Node, Nodes, Replica};
+use ledger::{CopyName, File, Incarnation, Node, NodeName, Nodes, Replica};
 use net::Pulse;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
@@ -100,8 +100,8 @@ impl Local {
         let (parcel, sums) = pack(files, priority);
         let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
         let lease = parcel.copies[0].name.epoch;
-        let ring = if is_large { self.choose_ring(lease, parcel.size()).await } else { Ring::FIRST };
-        let receipts = self.replicate(&parcel, &sums, ring).await?;
+        let set = if is_large { self.choose_set(lease, parcel.size()).await } else { self.usual_set() };
+        let receipts = self.replicate(&parcel, &sums, &set).await?;
         let file = |&Stored { name, hash, bytes, .. }| {
             let replica = |(store, incarnation): &(Node, Incarnation)| Replica {
                 node: store.info.name.clone(),
@@ -141,7 +141,7 @@ impl Local {
         &self,
         parcel: &Parcel,
         sums: &[Sums],
-        ring: Ring,
+        set: &[NodeName],
     ) -> Result<Vec<(Node, Incarnation)>, StoreError> {
         let started = Instant::now();
         let mut last_news = started;
@@ -157,7 +157,7 @@ impl Local {
                 return Ok(receipts);
             }
             while running.len() < MOST_RUNNING
-                && let Some(store) = self.next_store(ring, &nodes, &attempts, parcel)
+                && let Some(store) = self.next_store(set, &nodes, &attempts, parcel)
             {
                 let (nth, pulse) = (attempts.len(), (store.info.name != *self.name()).then(Arc::default));
                 let write = self.write_to(store.info.address.clone(), pulse.clone(), parcel, sums);
@@ -184,7 +184,13 @@ impl Local {
     }
 
     /// The store to try next, if those that have answered or are likely to are too few.
-    fn next_store<'a>(&self, ring: Ring, nodes: &'a Nodes, attempts: &[Attempt], parcel: &Parcel) -> Option<&'a Node> {
+    fn next_store<'a>(
+        &self,
+        set: &[NodeName],
+        nodes: &'a Nodes,
+        attempts: &[Attempt],
+        parcel: &Parcel,
+    ) -> Option<&'a Node> {
         let counts = |attempt: &&Attempt| attempt.receipt(nodes).is_some() || attempt.is_promising(parcel);
         let counted: Vec<&Node> = attempts.iter().filter(counts).map(|attempt| &attempt.store).collect();
         if counted.len() >= nodes.copies_required() {
@@ -193,7 +199,7 @@ impl Local {
         let is_free = |store: &&Node| {
             !attempts.iter().any(|attempt| attempt.store.info.name == store.info.name && attempt.bars_retry())
         };
-        let stores = ring.after(self.name(), nodes).into_iter().filter(is_free);
+        let stores = write_order(set, self.name(), nodes).into_iter().filter(is_free);
         stores.min_by_key(|store| (self.is_suspect(&store.info.name), zone_mates(store, counted.iter().copied())))
     }
 

@@ -4,7 +4,7 @@ use crate::disk::{Disk, ReadError, Stored};
 use crate::node::Local;
 use crate::placement::lot;
 use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
-use ledger::{COPIES, Epoch, FileId, Ledger, LedgerError, Node, NodeName};
+use ledger::{COPIES, FileId, Ledger, LedgerError, Node, NodeName};
 use net::{Call, Peers};
 use serde::{Deserialize, Serialize};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -115,7 +115,7 @@ pub(crate) fn check_here(node: Arc<Local>, _: Check) -> impl Stream<Item = <Chec
         if let Err(error) = node.ledger.confirmed_view().await {
             return stream::iter([Err(error.to_string())]).left_stream();
         }
-        let check = copies_after(node.clone(), None).map(move |copy| {
+        let check = own_copies(node.clone()).map(move |copy| {
             let node = node.clone();
             async move { Ok((copy, is_whole(&node, node.disk().await?, copy).await?)) }
         });
@@ -125,16 +125,12 @@ pub(crate) fn check_here(node: Arc<Local>, _: Check) -> impl Stream<Item = <Chec
 }
 
 pub(crate) async fn run(node: &Arc<Local>, disk: &Arc<Disk>) {
-    // Each run of the process starts at another file, so that frequent restarts leave none out for ever.
-    let last_epoch = node.ledger.view().files.all().get_max().map_or(0, |(id, _)| id.epoch.0);
-    let draw = lot(node.ledger.vitals().incarnation().0, node.name());
-    let mut start = Some(FileId { epoch: Epoch(draw % (last_epoch + 1)), seq: 0 }).filter(|_| last_epoch > 0);
+    // Each run of the process starts at another copy, so that frequent restarts leave none out for ever.
+    let mut draw = lot(node.ledger.vitals().incarnation().0, node.name()) as usize;
     loop {
-        if start.is_none() {
-            sleep(SCRUB_REST).await;
-        }
-        let mut copies = std::pin::pin!(copies_after(node.clone(), start.take()));
-        while let Some(copy) = copies.next().await {
+        sleep(SCRUB_REST).await;
+        let copies = node.listed.lock().clone();
+        for &copy in copies.values().skip(std::mem::take(&mut draw) % copies.len().max(1)) {
             sleep(Duration::from_micros(copy.bytes.max(LEAST_BYTES) / SCRUB_BYTES_PER_MICROSECOND)).await;
             if let Err(error) = is_whole(node, disk, copy).await {
                 tracing::warn!(copy = %copy.name, error, "cannot scrub a copy");
@@ -156,10 +152,10 @@ async fn is_whole(node: &Local, disk: &Arc<Disk>, copy: Stored) -> Result<bool, 
     }
 }
 
-/// This node's copies of the files after `start`, up to the file that is the last now.
-fn copies_after(node: Arc<Local>, start: Option<FileId>) -> impl Stream<Item = Stored> {
+/// This node's copies of the files up to the file that is the last now.
+fn own_copies(node: Arc<Local>) -> impl Stream<Item = Stored> {
     let end = node.ledger.view().files.all().get_max().map(|(id, _)| *id);
-    let pages = stream::unfold(start, move |after| {
+    let pages = stream::unfold(None::<FileId>, move |after| {
         let node = node.clone();
         async move {
             tokio::task::yield_now().await;

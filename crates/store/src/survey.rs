@@ -1,18 +1,22 @@
-//! Asking other stores for their loads: a few before each large write, and all of them in turn for their capacities.
+//! Choosing the copy set of a write, by asking a few stores for their loads, and telling the ledger this store's capacity.
 
 use crate::calls::AskLoad;
 use crate::disk::Disk;
 use crate::load::Load;
 use crate::node::Local;
-use crate::placement::{Ring, lot};
+use crate::placement::{CopySet, copy_sets, includes, lot, names};
 use futures::future::join_all;
-use ledger::{Epoch, Node, NodeName};
-use std::collections::BTreeMap;
+use ledger::{Command, Epoch, Node, NodeName, Nodes};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// The rings that a write chooses from. Two gave longer waits, and eight no shorter ones.
-const RINGS_ASKED: usize = 4;
+/// A large write chooses from up to this many of its writer's own sets, and as many others.
+const SETS_ASKED: usize = 2;
+
+/// What speaks against a set that the writer is not in, in seconds. It takes three uploads in place of two, and
+/// at a lower cost those crowd the links and lengthen the waits that they were to avoid.
+const DETOUR_COST: f64 = 4.0;
 
 /// How long a write waits for loads. It leaves time for a distant store, and is little beside the write itself.
 const SURVEY_PATIENCE: Duration = Duration::from_millis(200);
@@ -23,70 +27,75 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The cost in seconds of a store that is silent or full. It outweighs any wait.
 const UNFIT_COST: f64 = 1e6;
 
-/// The census asks this many stores and then rests, so that a large cluster's handshakes are spread out.
-const CENSUS_STORES: usize = 16;
-const CENSUS_REST: Duration = Duration::from_secs(2);
-
-/// The bytes that each store can hold. One that did not answer is absent.
-pub(crate) type Capacities = BTreeMap<NodeName, u64>;
+/// The ledger is told a capacity that differs from its own by this share and by this much. Each telling is an entry.
+const CAPACITY_SHARE: u64 = 32;
+const CAPACITY_BYTES: u64 = 64 << 20;
+const CAPACITY_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Local {
-    /// The ring whose stores are best placed to take `bytes` now, of a few that depend on `lease`.
-    pub async fn choose_ring(&self, lease: Epoch, bytes: u64) -> Ring {
+    /// The set for a small write. It stays the same while its stores are well, so their connections stay open.
+    pub fn usual_set(&self) -> Vec<NodeName> {
         let nodes = self.ledger.view().nodes.clone();
-        let mut rings = Ring::all(&nodes);
-        let turn = lot(lease.0, self.name()) as usize % rings.len();
-        rings.rotate_left(turn);
-        let partners = |ring: Ring| {
-            let stores = ring.first_choice(self.name(), &nodes).into_iter();
-            stores.filter(|store| store.info.name != *self.name()).map(|store| (&store.info.name, store)).collect()
-        };
-        let choices: Vec<(Ring, BTreeMap<&NodeName, &Node>)> =
-            rings.into_iter().take(RINGS_ASKED).map(|ring| (ring, partners(ring))).collect();
-        let stores: BTreeMap<&NodeName, &Node> = choices.iter().flat_map(|(_, stores)| stores.clone()).collect();
-        if stores.len() == choices[0].1.len() {
-            return choices[0].0;
-        }
-        let loads = self.ask(stores.into_values(), SURVEY_PATIENCE).await;
-        let cost = |store: &&NodeName| {
-            let load = loads.get(*store).filter(|_| !self.is_suspect(store));
-            load.and_then(|load| load.cost(bytes)).unwrap_or(UNFIT_COST)
-        };
-        let costs = choices.iter().map(|(ring, stores)| (*ring, stores.keys().map(cost).sum::<f64>()));
-        costs.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are rings").0
+        self.fit_sets(&nodes, 0).first().map_or(Vec::new(), |set| names(set).cloned().collect())
     }
 
-    /// Keeps [`Local::capacities`] up to date. It is replaced whole, since balance compares a store with all others.
-    pub async fn take_census(&self, disk: &Disk) {
-        loop {
-            let nodes = self.ledger.view().nodes.clone();
-            let mut stores: Vec<&Node> = nodes.iter().filter(|node| node.info.roles.store && node.health.up).collect();
-            stores.retain(|store| store.info.name != *self.name());
-            stores.sort_by_cached_key(|store| lot(lot(0, self.name()), &store.info.name));
-            let mut capacities = Capacities::from([(self.name().clone(), disk.health.capacity_bytes())]);
-            for (nth, stores) in stores.chunks(CENSUS_STORES).enumerate() {
-                if nth > 0 {
-                    sleep(CENSUS_REST).await;
-                }
-                let loads = self.ask(stores.iter().copied(), ASK_TIMEOUT).await;
-                capacities.extend(loads.into_iter().map(|(store, load)| (store, load.capacity_bytes)));
-            }
-            *self.capacities.lock() = capacities;
-            sleep(CENSUS_REST).await;
-        }
+    /// The set whose stores are best placed to take `bytes` now, of a few that depend on `lease`.
+    pub async fn choose_set(&self, lease: Epoch, bytes: u64) -> Vec<NodeName> {
+        let nodes = self.ledger.view().nodes.clone();
+        let sets = self.fit_sets(&nodes, lease.0);
+        let (own, others) = sets.split_at(sets.partition_point(|set| includes(set, self.name())));
+        let choices: Vec<&CopySet> = own.iter().take(SETS_ASKED).chain(others.iter().take(SETS_ASKED)).collect();
+        let stores: BTreeMap<_, _> =
+            choices.iter().copied().flatten().map(|store| (&store.info.name, *store)).collect();
+        let loads = if choices.len() > 1 { self.ask(stores.into_values()).await } else { BTreeMap::new() };
+        let cost = |set: &CopySet| {
+            let of_store = |store| loads.get(store).and_then(|load: &Load| load.cost(bytes)).unwrap_or(UNFIT_COST);
+            names(set).map(of_store).sum::<f64>() + if includes(set, self.name()) { 0.0 } else { DETOUR_COST }
+        };
+        let best = choices.into_iter().min_by(|a, b| cost(a).total_cmp(&cost(b)));
+        best.map_or(Vec::new(), |set| names(set).cloned().collect())
     }
 
-    /// The loads of those that answer within `patience`.
-    async fn ask(&self, stores: impl Iterator<Item = &Node>, patience: Duration) -> BTreeMap<NodeName, Load> {
-        let mut answers = Vec::new();
+    /// The sets with the fewest stores in trouble: this node's own first, and otherwise in an order drawn from `seed`.
+    fn fit_sets<'a>(&self, nodes: &'a Nodes, seed: u64) -> Vec<CopySet<'a>> {
+        let mut sets = copy_sets(nodes, &BTreeSet::new());
+        let is_in_trouble = |store: &&&Node| !store.takes_writes() || self.is_suspect(&store.info.name);
+        let mut sets: Vec<_> = sets.drain(..).map(|set| (set.iter().filter(is_in_trouble).count(), set)).collect();
+        let fewest = sets.iter().map(|(troubled, _)| *troubled).min();
+        sets.retain(|(troubled, _)| Some(*troubled) == fewest);
+        let seed = lot(seed, self.name());
+        sets.sort_by_cached_key(|(_, set)| (!includes(set, self.name()), names(set).fold(seed, lot)));
+        sets.into_iter().map(|(_, set)| set).collect()
+    }
+
+    /// The loads of those that answer in time.
+    async fn ask(&self, stores: impl Iterator<Item = &Node>) -> BTreeMap<NodeName, Load> {
+        let (mut answers, mut own) = (Vec::new(), None);
         for store in stores {
             let (peers, info) = (self.peers.clone(), store.info.clone());
+            if info.name == *self.name() {
+                own = self.load().await.ok().map(|load| (info.name, load));
+                continue;
+            }
             let call = tokio::spawn(async move {
                 let load = peers.call(&info.address, &AskLoad, ASK_TIMEOUT).await.ok()?.ok()?;
                 Some((info.name, load))
             });
-            answers.push(timeout(patience, call));
+            answers.push(timeout(SURVEY_PATIENCE, call));
         }
-        join_all(answers).await.into_iter().filter_map(|answer| answer.ok()?.ok()?).collect()
+        join_all(answers).await.into_iter().filter_map(|answer| answer.ok()?.ok()?).chain(own).collect()
+    }
+
+    /// Keeps this store's [`Node::capacity_bytes`] near the truth.
+    pub async fn report_capacity(&self, disk: &Disk) {
+        loop {
+            let bytes = disk.health.capacity_bytes();
+            let listed = self.ledger.view().nodes.get(self.name()).and_then(|node| node.capacity_bytes);
+            if listed.is_none_or(|listed| listed.abs_diff(bytes) > CAPACITY_BYTES.max(listed / CAPACITY_SHARE)) {
+                // If it fails, the ledger's figure still differs next time.
+                self.ledger.submit(Command::SetCapacity { node: self.name().clone(), bytes }).await.ok();
+            }
+            sleep(CAPACITY_INTERVAL).await;
+        }
     }
 }

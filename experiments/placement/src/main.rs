@@ -29,6 +29,9 @@ enum Policy {
     Rings { rings: usize, asked: usize, cost: Cost },
     /// The cheapest two of `asked` nodes, drawn at random.
     Anyone { asked: usize, cost: Cost },
+    /// Each node is in `layers` fixed sets of three. A writer takes the cheapest of its own and of `others` drawn at
+    /// random, which cost `detour` more, since they take three uploads.
+    Sets { layers: usize, others: usize, detour: f64, cost: Cost },
 }
 
 /// What it costs to give a store one more segment.
@@ -85,14 +88,14 @@ struct Model {
 }
 
 impl Model {
-    /// Five nodes are no workers. With `trouble`, three disks take 10 MB/s, and a tenth of the nodes pause for 20 s.
-    fn new(size: usize, trouble: bool, policy: Policy, seed: u64) -> Self {
+    /// With `trouble`, three disks take 10 MB/s, and a tenth of the workers pause for 20 s.
+    fn new(size: usize, workers: usize, trouble: bool, policy: Policy, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let node = |nth| Node {
             speed: rng.random_range(0.67..1.33),
-            disk_mb_s: if trouble && (10..13).contains(&nth) { 10.0 } else { 500.0 },
-            is_worker: nth >= 5,
-            pauses: trouble && nth % 10 == 9,
+            disk_mb_s: if trouble && (20..23).contains(&nth) { 10.0 } else { 500.0 },
+            is_worker: nth >= size - workers,
+            pauses: trouble && nth >= size - workers && nth % 10 == 9,
             ..Node::default()
         };
         let nodes = (0..size).map(node).collect();
@@ -132,11 +135,44 @@ impl Model {
                 stores.sort_by(|a, b| self.cost(&[*a], cost).total_cmp(&self.cost(&[*b], cost)));
                 stores.into_iter().take(wanted).collect()
             }
+            // A store has stalled. Every write to its set turns to the same stand-in.
+            Policy::Sets { .. } => {
+                let order = &self.rings[taken.iter().copied().min().unwrap_or(0)];
+                order.iter().copied().filter(is_free).take(wanted).collect()
+            }
         }
     }
 
-    fn send(&mut self, put: &mut Put, wanted: usize, avoided: &[usize]) {
-        for store in self.choose(put.writer, wanted, avoided) {
+    /// A remainder joins the last set, in three ways.
+    fn sets(&self, layers: usize) -> Vec<Vec<usize>> {
+        let mut sets = Vec::new();
+        for order in &self.rings[..layers] {
+            let (whole, rest) = order.as_chunks::<3>();
+            sets.extend(whole.iter().map(|set| set.to_vec()));
+            let lenders = |from| whole[whole.len() - 1].iter().cycle().skip(from);
+            let ways = (0..3).map(|from| rest.iter().chain(lenders(from)).take(3).copied().collect());
+            sets.extend(ways.filter(|_| !rest.is_empty()));
+        }
+        sets
+    }
+
+    /// The stores of a new segment. The writer is among them if it keeps a copy.
+    fn first_choice(&mut self, writer: usize) -> Vec<usize> {
+        let Policy::Sets { layers, others, detour, cost } = self.policy else {
+            let own = Vec::from_iter(self.takes_writes(writer).then_some(writer));
+            return [self.choose(writer, 3 - own.len(), &[]), own].concat();
+        };
+        let mut sets = self.sets(layers);
+        sets.retain(|set| set.iter().all(|&store| self.takes_writes(store)));
+        sets.shuffle(&mut self.rng);
+        let (own, foreign): (Vec<_>, Vec<_>) = sets.into_iter().partition(|set| set.contains(&writer));
+        let foreign = foreign.into_iter().take(others.max(usize::from(own.is_empty())));
+        let price = |set: &Vec<usize>| self.cost(set, cost) + if set.contains(&writer) { 0.0 } else { detour };
+        own.into_iter().chain(foreign).min_by(|a, b| price(a).total_cmp(&price(b))).expect("a set has room")
+    }
+
+    fn send(&mut self, put: &mut Put, stores: Vec<usize>) {
+        for store in stores {
             self.nodes[store].used_mb += SEGMENT_MB;
             self.nodes[store].backlog_mb += SEGMENT_MB;
             put.flows.push((store, SEGMENT_MB, self.now));
@@ -171,12 +207,13 @@ impl Model {
                 let is_silent = self.is_paused(store) && self.now - since.max(PAUSE.start) > PATIENCE;
                 if step == left {
                     put.holders.push(store);
-                } else if is_silent || self.now - since > ALLOWANCE {
+                } else if is_silent || (since == put.since && self.now - since > ALLOWANCE) {
                     self.nodes[store].backlog_mb -= left - step;
                     self.nodes[store].used_mb -= SEGMENT_MB;
                     let stores = flows.iter().chain(&put.flows).map(|flow| flow.0);
                     let avoided: Vec<usize> = stores.chain(put.holders.iter().copied()).collect();
-                    self.send(&mut put, 1, &avoided);
+                    let stand_in = self.choose(put.writer, 1, &avoided);
+                    self.send(&mut put, stand_in);
                 } else {
                     put.flows.push((store, left - step, since));
                 }
@@ -201,10 +238,10 @@ impl Model {
             return;
         }
         (node.sealed, node.puts, self.begun) = (node.sealed - 1.0, node.puts + 1, self.begun + 1);
-        let holders = Vec::from_iter(self.takes_writes(writer).then_some(writer));
+        let (holders, others): (Vec<_>, _) = self.first_choice(writer).into_iter().partition(|&store| store == writer);
         self.nodes[writer].used_mb += SEGMENT_MB * holders.len() as f64;
-        let (wanted, mut put) = (3 - holders.len(), Put { writer, since: self.now, holders, flows: Vec::new() });
-        self.send(&mut put, wanted, &[]);
+        let mut put = Put { writer, since: self.now, holders, flows: Vec::new() };
+        self.send(&mut put, others);
         self.puts.push(put);
     }
 
@@ -223,29 +260,45 @@ impl Model {
 
 fn main() {
     let rings = |rings, asked, cost: Cost| Policy::Rings { rings, asked, cost };
-    let kept: Cost = |node| node.wait() + (node.fill() + 0.01).ln();
-    for (size, trouble) in [(100, false), (100, true), (200, true)] {
-        println!("\n{size} nodes, {}\n{}", if trouble { "with trouble" } else { "healthy" }, report::HEADER);
+    let usual: Cost = |node| node.wait() + (node.fill() + 0.01).ln();
+    let sets = |layers, others, detour| Policy::Sets { layers, others, detour, cost: usual };
+    for (size, workers, trouble) in [(100, 95, false), (100, 95, true), (120, 100, true), (200, 195, true)] {
+        println!(
+            "\n{size} stores, {workers} workers, {}\n{}",
+            if trouble { "with trouble" } else { "healthy" },
+            report::HEADER
+        );
         let many = size / 4;
         let policies = [
-            ("One ring", rings(1, 1, kept)),
-            ("Any two", Policy::Anyone { asked: 2, cost: kept }),
-            ("N/4 rings, any", rings(many, 1, kept)),
+            ("One ring", rings(1, 1, usual)),
+            ("Any two", Policy::Anyone { asked: 2, cost: usual }),
+            ("N/4 rings, any", rings(many, 1, usual)),
             ("Best of 4 by fill", rings(many, 4, Node::fill)),
             ("by queue", rings(many, 4, Node::queue)),
             ("by wait", rings(many, 4, Node::wait)),
             ("by queue + ln fill", rings(many, 4, |node| node.queue() + (node.fill() + 0.01).ln())),
             ("by wait + 10 ln fill", rings(many, 4, |node| node.wait() + 10.0 * (node.fill() + 0.01).ln())),
-            ("by wait + ln fill", rings(many, 4, kept)),
+            ("by wait + ln fill", rings(many, 4, usual)),
             ("by wait / free", rings(many, 4, |node| node.wait() / (1.0 - node.fill()))),
-            ("Best of 2", rings(many, 2, kept)),
-            ("Best of 8", rings(many, 8, kept)),
-            ("N/8 rings, best of 4", rings(size / 8, 4, kept)),
-            ("N/2 rings, best of 4", rings(size / 2, 4, kept)),
-            ("Best two of any 8", Policy::Anyone { asked: 8, cost: kept }),
+            ("Best of 2", rings(many, 2, usual)),
+            ("Best of 8", rings(many, 8, usual)),
+            ("N/8 rings, best of 4", rings(size / 8, 4, usual)),
+            ("N/2 rings, best of 4", rings(size / 2, 4, usual)),
+            ("Best two of any 8", Policy::Anyone { asked: 8, cost: usual }),
+            ("One set each, its own", sets(1, 0, 0.0)),
+            ("or 2 others, for 0.3 s", sets(1, 2, 0.3)),
+            ("or 2 others, for 1 s", sets(1, 2, 1.0)),
+            ("or 2 others, for 4 s", sets(1, 2, 4.0)),
+            ("Two sets each, its own", sets(2, 0, 0.0)),
+            ("or 2 others, for 4 s", sets(2, 2, 4.0)),
+            ("Three sets each", sets(3, 2, 4.0)),
         ];
-        for (name, policy) in policies {
-            report::print(name, (0..3).map(|seed| Model::new(size, trouble, policy, seed).run()).collect());
-        }
+        std::thread::scope(|scope| {
+            let row = |(name, policy)| {
+                let run = move |seed| Model::new(size, workers, trouble, policy, seed).run();
+                scope.spawn(move || report::line(name, (0..3).map(run).collect()))
+            };
+            policies.map(row).into_iter().for_each(|row| println!("{}", row.join().expect("the model ends")));
+        });
     }
 }

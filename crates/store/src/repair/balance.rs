@@ -1,8 +1,9 @@
-//! Moving copies from stores that use a larger share of their disks to those that use a smaller one.
+//! Moving files in quiet times: those whose holders are no copy set into one, and others from fuller sets to emptier.
 
-use super::plan::{Planner, Round, Step};
-use crate::placement::{holders, lot, zone_mates};
-use ledger::{COPIES, File, Node, NodeName, State};
+use super::plan::{Planner, QUIET, Round, Step};
+use crate::placement::{CopySet, holders, includes, lot, names, zone_mates};
+use ledger::{COPIES, File, FileId, Node, NodeName, State};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// A store is out of balance when it differs from its fair load by this share of it, and by at least this much.
@@ -12,16 +13,11 @@ const IMBALANCE_BYTES: f64 = (1 << 20) as f64;
 /// A round is short, since a repair waits for its end.
 const ROUND_BYTES: u64 = 128 << 20;
 
-/// The rest after a pass over this node's files that moved none.
+/// The rest after a pass that moved no file.
 const BALANCE_REST: Duration = Duration::from_secs(30);
 
-/// What this node owes a light store.
-struct Debt<'a> {
-    store: &'a Node,
-    bytes: f64,
-    /// This node's excess and that store's lack together. Moving as much would only swap their parts.
-    gap_bytes: f64,
-}
+/// Bytes for each store.
+type Amounts<'a> = BTreeMap<&'a NodeName, f64>;
 
 impl Planner {
     pub(super) fn balance(&mut self, state: &State, now: Instant) -> Vec<Step> {
@@ -29,78 +25,140 @@ impl Planner {
             return Vec::new();
         }
         self.draws += 1;
-        let debts = self.debts();
-        if debts.is_empty() {
+        let (excess, debts) = self.debts();
+        if debts.is_empty() && self.strays.is_empty() {
             return Vec::new();
         }
-        let steps = self.pay(state, debts);
+        let sets = self.writable_sets();
+        let mut steps = self.gather_strays(state, &sets, now);
+        if steps.is_empty() && !debts.is_empty() {
+            steps = self.pay(state, &sets, excess, debts);
+        }
         self.balance_rested = steps.is_empty().then_some(now + BALANCE_REST);
         steps
     }
 
-    /// This node's excess, shared out by what each light store lacks. So all that the heavy stores send at once adds
-    /// up to no more than a light one lacks.
-    fn debts(&self) -> Vec<Debt<'_>> {
-        let capacity = |store: &NodeName| self.capacities.get(store).map(|&bytes| bytes as f64);
-        let Some(own_capacity) = capacity(&self.node) else { return Vec::new() };
-        let writable = self.nodes.iter().filter(|node| node.takes_writes());
-        let stores: Vec<(&Node, f64)> = writable.filter_map(|node| Some((node, capacity(&node.info.name)?))).collect();
-        let load = |store: &Node| self.bytes_on(&store.info.name) as f64;
-        let total_capacity: f64 = stores.iter().map(|(_, capacity)| capacity).sum();
-        let share = stores.iter().map(|(store, _)| load(store)).sum::<f64>() / total_capacity;
-        let own_fair = share * own_capacity;
-        let excess = self.bytes_on(&self.node) as f64 - own_fair;
-        let lack = |(store, capacity): (&Node, f64)| (share * capacity - load(store)).max(0.0);
-        let all_lack: f64 = stores.iter().copied().map(lack).sum();
-        let is_off = |bytes: f64, fair: f64| bytes > IMBALANCE_BYTES.max(fair * IMBALANCE);
-        let debt = |(store, capacity)| {
-            let lack = lack((store, capacity));
-            let is_owed = excess.min(lack) > 0.0 && (is_off(excess, own_fair) || is_off(lack, share * capacity));
-            is_owed.then(|| Debt { store, bytes: excess * lack / all_lack, gap_bytes: excess + lack })
-        };
-        stores.into_iter().filter_map(debt).collect()
+    fn writable_sets(&self) -> Vec<CopySet<'_>> {
+        let store = |name| self.nodes.get(name).filter(|store| store.takes_writes() && !self.is_shunned(store));
+        let sets = self.sets.iter().filter(|set| set.len() == COPIES);
+        sets.filter_map(|set| set.iter().map(store).collect()).collect()
     }
 
-    fn pay(&self, state: &State, mut debts: Vec<Debt<'_>>) -> Vec<Step> {
+    /// Each goes to the set that has most of its holders, once whatever led it astray has had time to pass.
+    fn gather_strays(&self, state: &State, sets: &[CopySet], now: Instant) -> Vec<Step> {
+        let mut round = Round::of(ROUND_BYTES);
+        let due = self.strays.iter().filter(|(_, since)| now - **since >= QUIET).map(|(id, _)| *id);
+        let steps = self.movable(state, due).filter_map(|file| {
+            let rank = |set: &&CopySet| (newcomers(file, set).count(), names(set).fold(file.id.epoch.0, lot));
+            Some(move_to(file, sets.iter().filter(|set| self.may_move(file, set)).min_by_key(rank)?))
+        });
+        steps.take_while(|step| round.takes(step)).collect()
+    }
+
+    /// What each store holds beyond its fair load, and this node's excess, shared out by what each light store lacks.
+    /// So all that the heavy stores send at once adds up to no more than a light one lacks.
+    fn debts(&self) -> (Amounts<'_>, Amounts<'_>) {
+        let writable = self.nodes.iter().filter(|node| node.takes_writes());
+        let capacities: Amounts = writable.filter_map(|it| Some((&it.info.name, it.capacity_bytes? as f64))).collect();
+        let load = |store: &NodeName| self.bytes_on(store) as f64;
+        let share = capacities.keys().copied().map(load).sum::<f64>() / capacities.values().sum::<f64>();
+        let excess: Amounts = capacities.iter().map(|(&store, all)| (store, load(store) - share * all)).collect();
+        let own = excess.get(&self.node).copied().unwrap_or(0.0);
+        let all_lack: f64 = excess.values().map(|excess| (-excess).max(0.0)).sum();
+        let is_off = |store| excess[store].abs() > self.tolerance(store, excess[store]);
+        // A light store can fill up only as fast as the others in its sets make room.
+        let own_sets = self.sets.iter().filter(|set| set.contains(&self.node));
+        let must_shed = own_sets.flatten().any(|store| excess.get(store).is_some_and(|&it| it < 0.0 && is_off(store)));
+        let is_owed = |store| own > 0.0 && (must_shed || is_off(&self.node) || is_off(store));
+        let light = excess.iter().filter(|&(&store, &excess)| excess < 0.0 && is_owed(store));
+        let debts = light.map(|(&store, excess)| (store, own * -excess / all_lack)).collect();
+        (excess, debts)
+    }
+
+    /// How far a store may be from its fair load.
+    fn tolerance(&self, store: &NodeName, excess: f64) -> f64 {
+        IMBALANCE_BYTES.max((self.bytes_on(store) as f64 - excess) * IMBALANCE)
+    }
+
+    fn pay(&self, state: &State, sets: &[CopySet], mut excess: Amounts, mut debts: Amounts) -> Vec<Step> {
         // In a large cluster each node owes less than a lease's files, and moves them with that probability.
-        let rounding = lot(self.draws, &self.node) as f64 / u64::MAX as f64;
-        let files: Vec<&File> = self.own_files.iter().filter_map(|&id| state.files.get(id)).collect();
-        // The files of a live lease are the tip's, which are soon replaced.
-        let leases = files.chunk_by(|a, b| a.id.epoch == b.id.epoch);
-        let mut leases: Vec<&[&File]> = leases.filter(|files| state.leases.get(files[0].id.epoch).is_none()).collect();
-        // Holders that are all heavy would otherwise all move the same files.
-        leases.sort_by_cached_key(|files| (!self.looks_after(files[0]), self.company(files[0])));
+        let rounding = share_of(lot(self.draws, &self.node));
+        let files: Vec<&File> = self.movable(state, self.own_files.iter().copied()).collect();
         let (mut steps, mut round) = (Vec::new(), Round::of(ROUND_BYTES));
-        let mut owed: f64 = debts.iter().map(|debt| debt.bytes).sum();
-        for files in leases {
+        let bounds: Amounts = excess.iter().map(|(&store, &it)| (store, self.tolerance(store, it))).collect();
+        let mut owed: f64 = debts.values().sum();
+        let have_same_holders = |a: &File, b: &File| a.copies.iter().all(|copy| b.copy_on(&copy.node).is_some());
+        for files in files.chunk_by(|a, b| a.id.epoch == b.id.epoch && have_same_holders(a, b)) {
             if owed <= 0.0 {
                 break;
             }
-            let (bytes, company) = (files.iter().map(|file| file.bytes as f64).sum::<f64>(), self.company(files[0]));
-            let takes = |debt: &&mut Debt| {
-                !self.is_shunned(debt.store)
-                    && bytes < debt.gap_bytes
-                    && bytes * rounding < debt.bytes
-                    && files.iter().all(|file| self.may_move(file, debt.store))
+            let (file, bytes) = (files[0], files.iter().map(|file| file.bytes as f64).sum::<f64>());
+            let due = |set: &CopySet| newcomers(file, set).filter_map(|it| debts.get(it)).sum::<f64>().max(0.0);
+            // Moving as much as the two sides differ would only swap their parts.
+            let gain = |set: &CopySet| {
+                let of = |store: &NodeName| excess.get(store).copied().unwrap_or(0.0);
+                leavers(file, set).map(of).sum::<f64>() - newcomers(file, set).map(|it| of(it) + bytes).sum::<f64>()
             };
-            let takers = debts.iter_mut().filter(takes);
-            let Some(debt) = takers.min_by_key(|debt| lot(company, &debt.store.info.name)) else { continue };
-            debt.bytes -= bytes;
-            owed -= bytes;
-            let (add, drop) = (Some(debt.store.info.name.clone()), Some(self.node.clone()));
-            let moves = files.iter().map(|&file| Step { file: file.clone(), add: add.clone(), drop: drop.clone() });
-            steps.extend(moves.take_while(|step| round.takes(step)));
+            // A store that is far too light is filled even at its partners' expense, as long as they stay in bounds.
+            let rescues = |set: &CopySet| {
+                let is_beyond =
+                    |store, sign: f64, more| excess.get(store).is_none_or(|it| sign * it + more > bounds[store]);
+                newcomers(file, set).any(|store| is_beyond(store, -1.0, 0.0))
+                    && !newcomers(file, set).any(|store| is_beyond(store, 1.0, bytes))
+                    && !leavers(file, set).any(|store| is_beyond(store, -1.0, bytes))
+            };
+            let takers = sets.iter().filter(|set| !includes(set, &self.node) && due(set) > 0.0);
+            let takers = takers.filter(|set| gain(set) > 0.0 || rescues(set));
+            // A draw by what each is owed, so that the heavy stores do not all choose the lightest.
+            let seed = lot(self.draws ^ file.id.epoch.0.rotate_left(32), &self.node);
+            let draw = |set: &&CopySet| (-share_of(names(set).fold(seed, lot)).ln() / due(set)).abs().to_bits();
+            let Some(set) = takers.filter(|set| self.may_move(file, set)).min_by_key(draw) else { continue };
+            if bytes * newcomers(file, set).count() as f64 * rounding >= owed {
+                continue;
+            }
+            for (store, added) in
+                newcomers(file, set).map(|it| (it, bytes)).chain(leavers(file, set).map(|it| (it, -bytes)))
+            {
+                excess.get_mut(store).into_iter().for_each(|excess| *excess += added);
+                debts.get_mut(store).into_iter().for_each(|debt| *debt -= added.max(0.0));
+                owed -= added.max(0.0);
+            }
+            steps.extend(files.iter().map(|file| move_to(file, set)).take_while(|step| round.takes(step)));
         }
         steps
     }
 
-    /// Whether this node's copy may go to `store` without leaving the file in fewer zones.
-    fn may_move(&self, file: &File, store: &Node) -> bool {
-        let holders = holders(&self.nodes, file);
-        let Some(own) = holders.iter().find(|node| node.info.name == self.node) else { return false };
-        let others = || holders.iter().copied().filter(|node| node.info.name != self.node);
-        holders.len() == COPIES
-            && file.copy_on(&store.info.name).is_none()
-            && zone_mates(store, others()) <= zone_mates(own, others())
+    /// Those that this node alone would move. The files of a live lease are the tip's, which are soon replaced.
+    fn movable<'a>(&self, state: &'a State, ids: impl Iterator<Item = FileId>) -> impl Iterator<Item = &'a File> {
+        let files = ids.filter(|id| state.leases.get(id.epoch).is_none()).filter_map(|id| state.files.get(id));
+        let is_whole = |file: &File| file.copies_up(&self.nodes) == COPIES;
+        files.filter(move |file| is_whole(file) && self.looks_after(file))
+    }
+
+    /// Whether `set` has the room, and leaves the file in no fewer zones.
+    fn may_move(&self, file: &File, set: &CopySet) -> bool {
+        let crowding = |set: &[&Node]| set.iter().map(|node| zone_mates(node, set.iter().copied())).sum::<usize>();
+        newcomers(file, set).all(|store| self.has_room(store)) && crowding(set) <= crowding(&holders(&self.nodes, file))
+    }
+}
+
+/// A lot as a number from 0 to 1.
+pub(super) fn share_of(lot: u64) -> f64 {
+    lot as f64 / u64::MAX as f64
+}
+
+fn newcomers<'a>(file: &File, set: &[&'a Node]) -> impl Iterator<Item = &'a NodeName> {
+    names(set).filter(|store| file.copy_on(store).is_none())
+}
+
+fn leavers<'a>(file: &'a File, set: &[&Node]) -> impl Iterator<Item = &'a NodeName> {
+    file.copies.iter().map(|copy| &copy.node).filter(|holder| !includes(set, holder))
+}
+
+fn move_to(file: &File, set: &CopySet) -> Step {
+    Step {
+        file: file.clone(),
+        add: newcomers(file, set).cloned().collect(),
+        drop: leavers(file, set).cloned().collect(),
     }
 }

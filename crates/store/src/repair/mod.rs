@@ -50,7 +50,7 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
         // Held through the round, so that no copy that it reads or asks about is collected meanwhile.
         let view = node.ledger.view();
         let (state, steps);
-        (state, planner.capacities) = (view.clone(), node.capacities.lock().clone());
+        state = view.clone();
         (steps, planner) = blocking(move || (planner.plan(&state, Instant::now()), planner)).await;
         let rest = if steps.is_empty() {
             IDLE_REST
@@ -75,12 +75,14 @@ async fn round(node: &Local, disk: &Arc<Disk>, planner: &mut Planner, steps: &[S
     let grant = Grant::acquire(&node.ledger, Some(Task::Copy)).await?;
     let (added, failed) = add_copies(node, disk, &nodes, &grant, steps).await;
     failed.into_iter().for_each(|store| planner.shun(store, Instant::now()));
-    let is_added = |step: &&Step| step.add.is_none() || added.contains_key(&step.file.id);
+    let is_added = |step: &&Step| step.add.iter().all(|store| added.contains_key(&(step.file.id, store.clone())));
     let ready: Vec<&Step> = steps.iter().filter(is_added).collect();
     let dropped = safe_drops(node, &nodes, &ready).await;
-    let done = ready.iter().filter(|step| step.drop.is_none()).count() + dropped.len();
+    let is_done = |step: &&&Step| step.drop.is_empty() || dropped.iter().any(|(file, _)| *file == step.file.id);
+    let done = ready.iter().filter(is_done).count();
     tracing::info!(added = added.len(), dropped = dropped.len(), "moving copies");
-    match grant.commit(Vec::new(), Work::Copy { added: added.into_iter().collect(), dropped }).await {
+    let added = added.into_iter().map(|((file, _), receipt)| (file, receipt)).collect();
+    match grant.commit(Vec::new(), Work::Copy { added, dropped }).await {
         Ok(()) => Ok(done),
         Err(error) => {
             grant.release().await;
@@ -96,7 +98,7 @@ async fn add_copies(
     nodes: &Nodes,
     grant: &Grant,
     steps: &[Step],
-) -> (BTreeMap<FileId, Replica>, BTreeSet<NodeName>) {
+) -> (BTreeMap<(FileId, NodeName), Replica>, BTreeSet<NodeName>) {
     let is_urgent = steps.iter().any(|step| step.file.copies_up(nodes) < COPIES);
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let urgent_pace = URGENT_BYTES_PER_MICROSECOND * cores.clamp(*URGENT_CORES.start(), *URGENT_CORES.end());
@@ -110,10 +112,9 @@ async fn add_copies(
         sleep_until(start).await;
         let parcel = pack(node, disk, grant, &files).await;
         match node.send_while_heard(&store.info.address, &parcel).await {
-            Ok(incarnation) => added.lock().extend(
-                (parcel.copies.iter())
-                    .map(|copy| (copy.file, Replica { node: target.clone(), incarnation, name: copy.name })),
-            ),
+            Ok(incarnation) => added.lock().extend((parcel.copies.iter()).map(|copy| {
+                ((copy.file, target.clone()), Replica { node: target.clone(), incarnation, name: copy.name })
+            })),
             Err(error) => {
                 tracing::warn!(%target, error, "cannot add copies");
                 failed.lock().insert(target);
@@ -135,7 +136,7 @@ fn book(free_from: &mut tokio::time::Instant, time: Duration) -> (tokio::time::I
 /// The files to send, with their targets, in lots of a parcel's worth.
 fn parcels(steps: &[Step]) -> Vec<(NodeName, Vec<File>)> {
     let (mut parcels, mut open) = (Vec::new(), BTreeMap::<NodeName, Vec<File>>::new());
-    for (target, file) in steps.iter().filter_map(|step| Some((step.add.as_ref()?, &step.file))) {
+    for (target, file) in steps.iter().flat_map(|step| step.add.iter().map(|target| (target, &step.file))) {
         let files = open.entry(target.clone()).or_default();
         files.push(file.clone());
         if files.len() == PARCEL_FILES || files.iter().map(|file| file.bytes).sum::<u64>() >= PARCEL_BYTES {
@@ -162,10 +163,10 @@ async fn pack(node: &Local, disk: &Arc<Disk>, grant: &Grant, files: &[File]) -> 
 /// The drops whose files' other holders say that they have them. The ledger's word is not enough: a node that is
 /// back with an empty disk is listed as up a moment before it reports its losses.
 async fn safe_drops(node: &Local, nodes: &Nodes, steps: &[&Step]) -> Vec<(FileId, NodeName)> {
-    let drops = steps.iter().filter_map(|step| Some((&step.file, step.drop.as_ref()?)));
+    let drops = steps.iter().filter(|step| !step.drop.is_empty()).map(|step| (&step.file, &step.drop));
     let mut relied_on = BTreeMap::<&NodeName, Vec<Stored>>::new();
     for (file, dropped) in drops.clone() {
-        for other in file.copies.iter().filter(|other| other.node != *dropped && nodes.is_up(&other.node)) {
+        for other in file.copies.iter().filter(|other| !dropped.contains(&other.node) && nodes.is_up(&other.node)) {
             relied_on.entry(&other.node).or_default().push(Stored::named(other.name, file));
         }
     }
@@ -175,5 +176,6 @@ async fn safe_drops(node: &Local, nodes: &Nodes, steps: &[&Step]) -> Vec<(FileId
         if reply == Ok(Ok(())) { Vec::new() } else { confirm.0 }
     });
     let doubted: BTreeSet<FileId> = join_all(doubts).await.iter().flatten().map(|copy| copy.file).collect();
-    drops.filter(|(file, _)| !doubted.contains(&file.id)).map(|(file, dropped)| (file.id, dropped.clone())).collect()
+    let safe = drops.filter(|(file, _)| !doubted.contains(&file.id));
+    safe.flat_map(|(file, dropped)| dropped.iter().map(|holder| (file.id, holder.clone()))).collect()
 }

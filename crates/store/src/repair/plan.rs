@@ -3,9 +3,9 @@
 //! No node coordinates. Among a file's holders that are up, the one with the lowest lot looks after it, and all agree
 //! on the lots. Where two nodes' views differ, the worst outcome is a surplus copy, which is dropped later.
 
+use super::balance::share_of;
 use crate::changes::Seen;
-use crate::placement::{holders, lot, zone_mates};
-use crate::survey::Capacities;
+use crate::placement::{copy_sets, holders, lot, names, zone_mates};
 use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State, Task};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -14,10 +14,13 @@ use std::time::{Duration, Instant};
 pub(crate) const GRACE: Duration = Duration::from_secs(22);
 
 /// How long balancing waits after backfill, a repair or a node's grace period, since those go first.
-const QUIET: Duration = Duration::from_secs(30);
+pub(super) const QUIET: Duration = Duration::from_secs(30);
 
 /// A store with this share of its space free is as good for a repair as any. Favouring the emptiest would swamp them.
 const ROOMY: f64 = 0.1;
+
+/// With less than this share free, a store gets no copy merely for the sake of its set or of balance.
+const TIGHT: f64 = 0.03;
 
 /// How long a store that failed a repair is the last choice. It may be up and yet cut off from this node.
 const SHUNNING: Duration = Duration::from_secs(60);
@@ -30,23 +33,30 @@ const ROUND_FILES: usize = 512;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Step {
     pub file: File,
-    pub add: Option<NodeName>,
-    pub drop: Option<NodeName>,
+    pub add: Vec<NodeName>,
+    pub drop: Vec<NodeName>,
 }
 
 pub(super) struct Planner {
     pub node: NodeName,
     seen: Seen,
     pub nodes: Nodes,
-    pub capacities: Capacities,
+    /// The copy sets of the stores that are not gone.
+    pub sets: BTreeSet<Vec<NodeName>>,
     down_since: BTreeMap<NodeName, Instant>,
     /// The nodes that have been down for longer than [`GRACE`].
     gone: BTreeSet<NodeName>,
     shunned_since: BTreeMap<NodeName, Instant>,
     bytes_on: BTreeMap<NodeName, u64>,
     pub own_files: BTreeSet<FileId>,
-    /// Those that have not been found in order since they, or the nodes, last changed.
+    /// How many of those each node holds too.
+    shared_with: BTreeMap<NodeName, usize>,
+    /// Those that have not been looked at since they, or the nodes that matter to them, last changed.
     unsettled: BTreeSet<FileId>,
+    /// Those that are not in order, and for which this node can do nothing now.
+    blocked: BTreeSet<FileId>,
+    /// Those whose holders are no copy set, and since when.
+    pub strays: BTreeMap<FileId, Instant>,
     busy_at: Option<Instant>,
     pub balance_rested: Option<Instant>,
     pub draws: u64,
@@ -56,11 +66,15 @@ impl Planner {
     pub fn new(node: NodeName) -> Self {
         let (seen, nodes, down_since, gone, shunned_since, bytes_on, own_files, unsettled, balance_rested) =
             Default::default();
+        let (sets, shared_with, blocked, strays) = Default::default();
         Self {
             node,
             seen,
             nodes,
-            capacities: Capacities::new(),
+            sets,
+            shared_with,
+            blocked,
+            strays,
             down_since,
             gone,
             shunned_since,
@@ -90,10 +104,19 @@ impl Planner {
                 None => settled.push(id),
             }
         }
-        settled.iter().for_each(|id| _ = self.unsettled.remove(id));
+        for id in settled {
+            self.unsettled.remove(&id);
+            let Some(file) = state.files.get(id).filter(|_| self.own_files.contains(&id)) else { continue };
+            _ = if self.is_in_order(file) { self.blocked.remove(&id) } else { self.blocked.insert(id) };
+            if self.is_set(names(&holders(&self.nodes, file))) {
+                self.strays.remove(&id);
+            } else {
+                self.strays.entry(id).or_insert(now);
+            }
+        }
         let is_backfilling = state.log.pending.values().any(|pending| !pending.faulty)
             || state.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)));
-        if is_backfilling || steps.iter().any(|step| step.add.is_some()) {
+        if is_backfilling || steps.iter().any(|step| !step.add.is_empty()) {
             self.busy_at = Some(now);
         }
         let is_quiet = steps.is_empty() && self.busy_at.is_none_or(|busy_at| now - busy_at > QUIET);
@@ -104,11 +127,16 @@ impl Planner {
         self.seen.advance(&state.files, |old, new| {
             if let Some(file) = old {
                 file.copies.iter().for_each(|copy| *self.bytes_on.entry(copy.node.clone()).or_default() -= file.bytes);
-                self.own_files.remove(&file.id);
+                if self.own_files.remove(&file.id) {
+                    file.copies.iter().for_each(|copy| *self.shared_with.entry(copy.node.clone()).or_default() -= 1);
+                    self.blocked.remove(&file.id);
+                    self.strays.remove(&file.id);
+                }
             }
             if let Some(file) = new {
                 file.copies.iter().for_each(|copy| *self.bytes_on.entry(copy.node.clone()).or_default() += file.bytes);
                 if file.copy_on(&self.node).is_some() {
+                    file.copies.iter().for_each(|copy| *self.shared_with.entry(copy.node.clone()).or_default() += 1);
                     self.own_files.insert(file.id);
                     self.unsettled.insert(file.id);
                 }
@@ -124,19 +152,42 @@ impl Planner {
         if self.down_since.len() > self.gone.len() {
             self.busy_at = Some(now);
         }
-        let standing = |node| (Node::takes_writes(node), node.health.up, node.draining, &node.info);
         let forgiven = self.shunned_since.extract_if(.., |_, since| now - *since > SHUNNING).count();
+        let standing = |node| (Node::takes_writes(node), node.health.up, node.draining, &node.info);
+        let is_changed = |name: &NodeName| {
+            nodes.get(name).map(standing) != self.nodes.get(name).map(standing)
+                || gone.contains(name) != self.gone.contains(name)
+        };
         if forgiven > 0 || gone != self.gone || !nodes.iter().map(standing).eq(self.nodes.iter().map(standing)) {
-            self.unsettled = self.own_files.clone();
-            self.balance_rested = None;
+            let sets: BTreeSet<Vec<_>> =
+                copy_sets(nodes, &gone).iter().map(|set| names(set).cloned().collect()).collect();
+            let touches_own = self.shared_with.iter().any(|(partner, &files)| files > 0 && is_changed(partner))
+                || sets.symmetric_difference(&self.sets).any(|set| set.contains(&self.node));
+            self.unsettled.extend(if touches_own { &self.own_files } else { &self.blocked });
+            (self.sets, self.balance_rested) = (sets, None);
         }
         (self.gone, self.nodes) = (gone, nodes.clone());
     }
 
+    fn is_set<'a>(&self, stores: impl Iterator<Item = &'a NodeName>) -> bool {
+        let mut stores: Vec<NodeName> = stores.cloned().collect();
+        stores.sort();
+        self.sets.contains(&stores)
+    }
+
+    /// Whether it has three copies, in three zones or in none, on stores that are up and staying.
+    fn is_in_order(&self, file: &File) -> bool {
+        let up = holders(&self.nodes, file);
+        let is_well = |node: &&Node| !is_leaving(node) && zone_mates(node, up.iter().copied()) == 0;
+        file.copies.len() == COPIES && up.len() == COPIES && up.iter().all(is_well)
+    }
+
     /// The next step towards three copies, in as many zones as can be had, on stores that are staying.
     fn mend(&self, file: &File) -> Option<Step> {
+        if self.is_in_order(file) || !self.looks_after(file) {
+            return None;
+        }
         let all: Vec<&Node> = file.copies.iter().filter_map(|copy| self.nodes.get(&copy.node)).collect();
-        let is_leaving = |node: &Node| node.draining || !node.info.roles.store;
         // A last copy cannot wait for the others to come back.
         let is_last = all.iter().filter(|node| node.health.up).count() == 1;
         let is_gone = |node: &Node| self.gone.contains(&node.info.name) || (is_last && !node.health.up);
@@ -145,24 +196,20 @@ impl Planner {
         // The last among equals, which is the newest copy, so that a file stays with its writer.
         let crowded = staying.iter().copied().max_by_key(|node| zone_mates(node, staying.iter().copied()));
         let up = staying.iter().filter(|node| node.health.up).count();
-        let is_in_order = staying.len() == COPIES
-            && leaving.is_none()
-            && crowded.is_none_or(|node| zone_mates(node, staying.iter().copied()) == 0);
-        if is_in_order || !self.looks_after(file) {
-            return None;
-        }
         let (add, drop) = if staying.len() < COPIES {
             (Some(self.target(file, &staying)?), leaving.filter(|_| up + 1 == COPIES))
         } else if up < staying.len() {
             return None;
         } else if leaving.is_some() || up > COPIES {
-            (None, leaving.or(crowded))
+            let is_surplus = |node: &&Node| self.is_set(names(&staying).filter(|name| **name != node.info.name));
+            (None, leaving.or(staying.iter().copied().rfind(is_surplus)).or(crowded))
         } else {
+            crowded.filter(|node| zone_mates(node, staying.iter().copied()) > 0)?;
             let target = self.target(file, &staying).filter(|node| zone_mates(node, staying.iter().copied()) == 0)?;
             (Some(target), crowded)
         };
         let name = |node: &Node| node.info.name.clone();
-        Some(Step { file: file.clone(), add: add.map(name), drop: drop.map(name) })
+        Some(Step { file: file.clone(), add: Vec::from_iter(add.map(name)), drop: Vec::from_iter(drop.map(name)) })
     }
 
     /// The files of one lease draw the same lots, and so stay together.
@@ -171,24 +218,37 @@ impl Planner {
         holders(&self.nodes, file).into_iter().min_by_key(rank).is_some_and(|node| node.info.name == self.node)
     }
 
-    /// A draw among the stores in the best zones, in which one that is nearly full has less chance.
+    /// Of the stores in the best zones, one that completes a set, or else a draw in which a full one has less chance.
     fn target(&self, file: &File, beside: &[&Node]) -> Option<&Node> {
         let company = self.company(file);
+        let sets = self.sets.iter().filter(|set| names(beside).all(|holder| set.contains(holder)));
+        let completing: BTreeSet<&NodeName> = sets.flatten().collect();
         let rank = |store: &Node| {
             let name = &store.info.name;
-            let capacity = self.capacities.get(name).or(self.capacities.get(&self.node));
-            let weight =
-                capacity.map_or(0.0, |&all| (all as f64 * ROOMY).min(all.saturating_sub(self.bytes_on(name)) as f64));
-            let draw = -(lot(company, name) as f64 / u64::MAX as f64).ln() / (weight + 1.0);
-            (self.is_shunned(store), zone_mates(store, beside.iter().copied()), draw.abs().to_bits())
+            let completes = completing.contains(name) && self.has_room(name);
+            let weight = self.space(name).map_or(0.0, |(free, all)| free.min(all * ROOMY));
+            let seed = if completes { file.id.epoch.0 } else { company };
+            let draw = -share_of(lot(seed, name)).ln() / (weight + 1.0);
+            (self.is_shunned(store), zone_mates(store, beside.iter().copied()), !completes, draw.abs().to_bits())
         };
         let free = self.nodes.iter().filter(|node| node.takes_writes() && file.copy_on(&node.info.name).is_none());
         free.min_by_key(|store| rank(store))
     }
 
     /// This node's seed for the files that have these holders. They move together, so that sets of holders stay few.
-    pub fn company(&self, file: &File) -> u64 {
+    fn company(&self, file: &File) -> u64 {
         lot(file.copies.iter().fold(0, |seed, copy| seed ^ lot(0, &copy.node)), &self.node)
+    }
+
+    /// A store's free bytes and its capacity. One that has not told yet is taken to be like this one.
+    fn space(&self, store: &NodeName) -> Option<(f64, f64)> {
+        let capacity = |store| self.nodes.get(store)?.capacity_bytes;
+        let all = capacity(store).or(capacity(&self.node))?;
+        Some((all.saturating_sub(self.bytes_on(store)) as f64, all as f64))
+    }
+
+    pub fn has_room(&self, store: &NodeName) -> bool {
+        self.space(store).is_none_or(|(free, all)| free > all * TIGHT)
     }
 
     pub fn bytes_on(&self, store: &NodeName) -> u64 {
@@ -198,6 +258,10 @@ impl Planner {
     pub fn is_shunned(&self, store: &Node) -> bool {
         self.shunned_since.contains_key(&store.info.name)
     }
+}
+
+fn is_leaving(node: &Node) -> bool {
+    node.draining || !node.info.roles.store
 }
 
 /// What is left of a round. Its last step may overdraw it.
@@ -214,7 +278,7 @@ impl Round {
     pub fn takes(&mut self, step: &Step) -> bool {
         let has_room = self.files > 0 && self.bytes > 0;
         self.files = self.files.saturating_sub(1);
-        self.bytes = self.bytes.saturating_sub(if step.add.is_some() { step.file.bytes } else { 0 });
+        self.bytes = self.bytes.saturating_sub(step.add.len() as u64 * step.file.bytes);
         has_room
     }
 }

@@ -1,8 +1,7 @@
 //! The planners of a whole cluster against the real state machine, with no disks and a clock of our own.
 
 use super::plan::{Planner, Step};
-use crate::placement::Ring;
-use crate::survey::Capacities;
+use crate::placement::{copy_sets, includes};
 use ledger::{
     Command, CopyName, File, Health, Lease, NodeInfo, NodeName, Outcome, Replica, Request, Roles, State, Task, Work,
 };
@@ -15,7 +14,6 @@ const DISK_BYTES: u64 = 4 << 30;
 struct Model {
     state: State,
     planners: BTreeMap<NodeName, Planner>,
-    capacities: Capacities,
     now: Instant,
     sent_by: BTreeMap<NodeName, usize>,
 }
@@ -23,21 +21,34 @@ struct Model {
 impl Model {
     /// Nodes in three zones, each of which has written `files_each` files.
     fn new(nodes: usize, files_each: usize) -> Self {
-        let (state, planners, capacities, sent_by) = Default::default();
-        let mut model = Self { state, planners, capacities, now: Instant::now(), sent_by };
+        let (state, planners, sent_by) = Default::default();
+        let mut model = Self { state, planners, now: Instant::now(), sent_by };
         model.apply(Command::Found(Box::default()));
         (0..nodes).for_each(|nth| model.add_node(nth));
-        let rings = Ring::all(&model.state.nodes);
-        for (writer, ring) in (0..nodes * files_each).map(|nth| (name(nth % nodes), rings[nth / nodes % rings.len()])) {
-            let epoch = model.acquire(&writer, Task::Archive).epoch;
-            let id = CopyName { epoch, seq: 0 };
-            let stores = ring.first_choice(&writer, &model.state.nodes);
-            let copies = stores.iter().map(|store| model.receipt(&store.info.name, id)).collect();
-            let files = vec![File { id, hash: Default::default(), bytes: FILE_BYTES, copies }];
-            let change = ledger::query_log::Change { piece: Some((id, Default::default())), ..Default::default() };
-            model.apply(Command::Commit { epoch, files, work: Work::QueryLog(change.into()) });
+        for nth in 0..nodes * files_each {
+            model.write(nth % nodes);
         }
         model
+    }
+
+    fn write(&mut self, writer: usize) {
+        let mut sets = copy_sets(&self.state.nodes, &BTreeSet::new());
+        sets.retain(|set| includes(set, &name(writer)));
+        let set = &sets[self.state.files.all().len() % sets.len()];
+        self.write_to(&set.iter().map(|store| store.info.name.clone()).collect::<Vec<_>>());
+    }
+
+    fn write_to(&mut self, stores: &[NodeName]) {
+        let epoch = self.acquire(&stores[0], Task::Archive).epoch;
+        let id = CopyName { epoch, seq: 0 };
+        let copies = stores.iter().map(|store| self.receipt(store, id)).collect();
+        let files = vec![File { id, hash: Default::default(), bytes: FILE_BYTES, copies }];
+        let change = ledger::query_log::Change { piece: Some((id, Default::default())), ..Default::default() };
+        self.apply(Command::Commit { epoch, files, work: Work::QueryLog(change.into()) });
+    }
+
+    fn set_capacity(&mut self, nth: usize, bytes: u64) {
+        self.apply(Command::SetCapacity { node: name(nth), bytes });
     }
 
     fn apply(&mut self, command: Command) -> Outcome {
@@ -59,7 +70,7 @@ impl Model {
         let zone = Some(format!("zone{}", nth % 3));
         self.apply(Command::Register(NodeInfo { name: name(nth), address: String::new(), zone, roles: Roles::ALL }));
         self.planners.insert(name(nth), Planner::new(name(nth)));
-        self.capacities.insert(name(nth), DISK_BYTES);
+        self.set_capacity(nth, DISK_BYTES);
     }
 
     fn kill(&mut self, nth: usize) {
@@ -69,16 +80,15 @@ impl Model {
         self.planners.remove(&name(nth));
     }
 
-    /// Each second, all nodes plan from one state, and only then act. Returns the steps taken.
+    /// Each second, all nodes plan from one state, and only then act. Returns the copies made, and the drops that are no moves.
     fn run(&mut self, seconds: u64) -> usize {
         let mut taken = 0;
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
-            self.planners.values_mut().for_each(|planner| planner.capacities = self.capacities.clone());
             let plan = |(node, planner): (&NodeName, &mut Planner)| (node.clone(), planner.plan(&self.state, self.now));
             let rounds: Vec<_> = self.planners.iter_mut().map(plan).filter(|(_, steps)| !steps.is_empty()).collect();
             for (node, steps) in rounds {
-                taken += steps.len();
+                taken += steps.iter().map(|step| step.add.len().max(1)).sum::<usize>();
                 self.carry_out(node, &steps);
             }
         }
@@ -87,10 +97,11 @@ impl Model {
 
     fn carry_out(&mut self, node: NodeName, steps: &[Step]) {
         let epoch = self.acquire(&node, Task::Copy).epoch;
-        let add =
-            |(seq, step): (u64, &Step)| Some((step.file.id, self.receipt(step.add.as_ref()?, CopyName { epoch, seq })));
-        let added: Vec<_> = (0..).zip(steps).filter_map(add).collect();
-        let dropped = steps.iter().filter_map(|step| Some((step.file.id, step.drop.clone()?))).collect();
+        let adds = steps.iter().flat_map(|step| step.add.iter().map(|store| (step.file.id, store)));
+        let added: Vec<_> =
+            (0..).zip(adds).map(|(seq, (id, store))| (id, self.receipt(store, CopyName { epoch, seq }))).collect();
+        let dropped =
+            steps.iter().flat_map(|step| step.drop.iter().map(|store| (step.file.id, store.clone()))).collect();
         *self.sent_by.entry(node).or_default() += added.len();
         self.apply(Command::Commit { epoch, files: Vec::new(), work: Work::Copy { added, dropped } });
     }
@@ -130,13 +141,13 @@ fn a_node_that_is_down_for_twenty_seconds_costs_no_repair() {
 fn the_copies_of_a_dead_node_are_made_once_each_and_spread_out() {
     let mut model = Model::new(30, 70);
     let (lost, sets) = (model.files_on(4), model.sets_of_holders());
-    assert!(sets <= 7 * 30, "each of seven rings has a set for each writer, and there are {sets}");
+    assert_eq!(sets, 10);
     model.kill(4);
     model.run(32);
     assert_eq!(model.sent_by.values().sum::<usize>(), lost);
     model.assert_three_zones();
-    assert!(model.sent_by.len() >= 15, "most of the 20 in other zones send: {:?}", model.sent_by);
-    assert!(model.sets_of_holders() <= sets + 30, "{sets} sets have become {}", model.sets_of_holders());
+    assert_eq!(model.sent_by.len(), 2, "both survivors send");
+    assert_eq!(model.sets_of_holders(), sets - 1 + 4, "four stores stand in");
 }
 
 #[test]
@@ -153,7 +164,7 @@ fn balancing_waits_while_a_lost_node_is_repaired() {
 fn repair_spares_a_disk_that_is_nearly_full() {
     let mut model = Model::new(12, 40);
     let held = model.files_on(7);
-    model.capacities.insert(name(7), held as u64 * FILE_BYTES);
+    model.set_capacity(7, held as u64 * FILE_BYTES);
     model.kill(4);
     model.run(32);
     model.assert_three_zones();
@@ -163,7 +174,7 @@ fn repair_spares_a_disk_that_is_nearly_full() {
 #[test]
 fn balance_goes_by_the_share_of_each_disk() {
     let mut model = Model::new(12, 40);
-    (0..3).for_each(|nth| _ = model.capacities.insert(name(nth), 3 * DISK_BYTES));
+    (0..3).for_each(|nth| model.set_capacity(nth, 3 * DISK_BYTES));
     model.run(300);
     let loads: Vec<usize> = (0..12).map(|nth| model.files_on(nth)).collect();
     let (large, small) = loads.split_at(3);
@@ -215,4 +226,49 @@ fn one_new_node_among_many_gets_its_share_although_each_owes_it_less_than_a_file
     model.run(600);
     assert!((24..=36).contains(&model.files_on(150)), "it has {} of about 30", model.files_on(150));
     model.assert_three_zones();
+}
+
+/// Ten of 100 nodes include a given three in 720 of 970,200 draws, so up to 67 sets keep the chance under 5%.
+const MOST_SETS: usize = 67;
+
+#[test]
+fn a_hundred_stores_keep_few_sets_of_holders_while_they_join_and_die() {
+    let mut model = Model::new(3, 0);
+    for nth in 3..100 {
+        model.add_node(nth);
+        model.write(nth * 7 % (nth + 1));
+    }
+    (0..1000).for_each(|nth| model.write(nth % 100));
+    assert!(model.sets_of_holders() <= MOST_SETS, "{} while joining", model.sets_of_holders());
+    [4, 50, 77].into_iter().for_each(|nth| model.kill(nth));
+    for _ in 0..20 {
+        model.run(10);
+        assert!(model.sets_of_holders() <= MOST_SETS, "{} during repair", model.sets_of_holders());
+    }
+    model.assert_three_zones();
+    assert!(model.sets_of_holders() <= 37 + 3 * 3);
+}
+
+#[test]
+fn files_that_lie_anywhere_are_gathered_into_sets_and_then_rest() {
+    let mut model = Model::new(30, 0);
+    for nth in 0..600 {
+        model.write_to(&[nth % 10 * 3, nth / 10 % 10 * 3 + 1, nth % 7 * 3 + 2].map(name));
+    }
+    assert!(model.sets_of_holders() > 500);
+    model.run(300);
+    model.assert_three_zones();
+    assert_eq!((model.sets_of_holders(), model.run(100)), (10, 0));
+}
+
+#[test]
+fn a_new_store_takes_the_place_of_one_that_was_removed() {
+    let mut model = Model::new(12, 20);
+    model.kill(4);
+    model.run(32);
+    model.apply(Command::RemoveNode { node: name(4), force: false });
+    model.add_node(13);
+    model.run(120);
+    assert_eq!(model.sets_of_holders(), 4);
+    assert!((48..=72).contains(&model.files_on(13)), "it has {} of about 60", model.files_on(13));
 }

@@ -27,17 +27,22 @@ async fn copies_start_with_the_writer_and_spread_evenly_over_zones() {
 }
 
 #[tokio::test]
-async fn large_files_spread_over_more_partners_than_small_ones_and_still_over_zones() {
+async fn every_file_goes_to_a_copy_set_even_while_a_store_of_its_writers_is_down() {
     let cluster = Cluster::of(&["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"]).await;
-    let (mut small, mut large) = (BTreeSet::new(), BTreeSet::new());
-    for _ in 0..12 {
-        for (size, holders) in [(9, &mut small), (1 << 20, &mut large)] {
-            let file = put_bulk(&cluster, "a1", size).await;
-            assert_eq!((nodes_of(&file)[0], zones_of(&file).len()), ("a1", 3));
-            holders.extend(file.copies.into_iter().map(|copy| copy.node));
+    for (is_down, expected) in [(false, &["a1b1c1"][..]), (true, &["a2b2c2", "a3b3c3"])] {
+        if is_down {
+            cluster.list_as_down("b1");
         }
+        // A busy machine may make a store late, and so bring in another.
+        let mut hits = 0;
+        for size in [9, 1 << 20].repeat(6) {
+            let file = put_bulk(&cluster, "a1", size).await;
+            hits +=
+                usize::from(expected.contains(&&*BTreeSet::from_iter(nodes_of(&file)).into_iter().collect::<String>()));
+            assert_eq!(zones_of(&file).len(), 3);
+        }
+        assert!(hits >= 8, "{hits} of 12 went to {expected:?}");
     }
-    assert!(small.len() < large.len(), "{small:?} and {large:?}");
 }
 
 #[tokio::test]
