@@ -38,6 +38,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [derived-tables](derived-tables.md): whether decoded tables are stored or built on reading
 - [storage](storage.md): writing, reading, collecting and repairing copies
 - [placement](placement.md): which stores get a file, between quick repair and few sets of holders
+- [copy-sets](copy-sets.md): few fixed sets of holders, so that ten paused nodes seldom hide a file
 - [erasure-coding](erasure-coding.md): three copies against erasure coding
 
 ## Answers

@@ -1,5 +1,7 @@
 # Placement
 
+These rings were replaced by [copy sets](copy-sets.md). The model has changed a little since the tables below.
+
 ## The problem
 
 A writer's two other copies went to its next two neighbours on one ring. The [full-size runs](many-machines.md) showed the price:
