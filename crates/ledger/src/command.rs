@@ -82,7 +82,7 @@ pub enum Command {
     RemoveUser(String),
     RotateSigningKey(B256),
 
-    /// A discard starts the next [`crate::IndexEdition`], since sums may have been made by way of the run.
+    /// Discarding a run starts the next [`crate::IndexEdition`], since sums may have been made by way of it.
     Locator(LocatorChange),
 
     /// Divides pending ranges at those of these heights that are checkpoint borders inside one.

@@ -2,7 +2,7 @@
 
 use crate::command::{GenesisPart, require};
 use crate::index::Index;
-use crate::locator::{LocatorChange, Runs};
+use crate::locator::Runs;
 use crate::query_log::QueryLog;
 use crate::segment::files_of;
 use crate::{
@@ -151,10 +151,10 @@ impl State {
                 self.discard_index(span, |own| Some(own) == file);
             }
             Command::Locator(change) => {
-                if matches!(change, LocatorChange::Discard(_)) {
+                let dropped = self.locator.change(change, self.revision)?;
+                if !dropped.is_empty() {
                     self.index_edition = self.index_edition.next();
                 }
-                let dropped = self.locator.change(change, self.revision)?;
                 self.files.unlist(dropped, self.revision);
             }
             Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),

@@ -16,7 +16,7 @@ const NEVER: Duration = Duration::from_secs(3600);
 
 /// Small runs, which are merged at once into several shards.
 fn eager() -> Config {
-    Config { builds: true, run_entries: 6000, quiet: Duration::ZERO, ..Config::default() }
+    Config { builds: true, run_entries: 4000, quiet: Duration::ZERO, ..Config::default() }
 }
 
 fn start(config: Config, ledger: Arc<LocalLedger>, store: Arc<dyn Store>) -> Arc<Locator> {
@@ -74,7 +74,8 @@ async fn sealed_keys_become_runs_with_no_read_and_merging_keeps_every_one() {
     let rig = history().await;
     // This store has none of the events.
     let apart = store::MemoryStore::new(rig.ledger.clone());
-    let locator = start(eager(), rig.ledger.clone(), apart);
+    // So many threads have room for all the keys, however far behind they fall.
+    let locator = start(Config { threads: 24, ..eager() }, rig.ledger.clone(), apart);
     Rig::run(Parts { locator: Some(locator.clone()), ..rig.parts(rig.ledger.clone()) });
     let is_merged = |view: &State| view.locator.by_id.values().any(|run| run.shards.len() > 1);
     let view = rig.until("merged", |view| covers(view, 1024) && is_merged(view)).await;
