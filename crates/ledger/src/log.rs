@@ -52,6 +52,8 @@ pub struct IngestLog {
     pub frontier: Height,
     /// The end of the blocks that the chain already had when this cluster began, and that backfill was first given.
     pub history_end: Height,
+    /// The last epoch of 0.1.0 or 0.2.0, if they wrote this ledger. A segment written up to then is in their format.
+    pub released_until: Option<crate::Epoch>,
     pub watermark: Option<Watermark>,
     pub conflict: Option<Conflict>,
     /// Events in all segments, certified or not.
@@ -59,6 +61,11 @@ pub struct IngestLog {
 }
 
 impl IngestLog {
+    /// Whether its events are still as 0.1.0 or 0.2.0 stored them.
+    pub fn is_in_released_format(&self, segment: &Segment) -> bool {
+        Some(segment.events.epoch) <= self.released_until
+    }
+
     /// The newest checkpoint known.
     pub fn settled_tip(&self) -> Option<&Checkpoint> {
         self.checkpoints.get_max().map(|(_, checkpoint)| checkpoint)

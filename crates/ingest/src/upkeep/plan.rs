@@ -25,17 +25,19 @@ pub(super) enum Chore {
     Restore(Span),
     Compact(Span),
     Decode(DecoderVersion, Span),
+    /// Store a segment of a released version in today's format.
+    Convert(Span),
 }
 
 impl Chore {
     pub fn span(self) -> Span {
-        let (Chore::Restore(span) | Chore::Compact(span) | Chore::Decode(_, span)) = self;
+        let (Chore::Restore(span) | Chore::Compact(span) | Chore::Decode(_, span) | Chore::Convert(span)) = self;
         span
     }
 
     pub fn task(self) -> Task {
         match self {
-            Chore::Restore(span) | Chore::Compact(span) => Task::Rewrite(span),
+            Chore::Restore(span) | Chore::Compact(span) | Chore::Convert(span) => Task::Rewrite(span),
             Chore::Decode(version, span) => Task::Decode(version, span),
         }
     }
@@ -90,7 +92,7 @@ impl Planner<'_> {
             } else if let Some(count) = self.mergeable(rest) {
                 (count, Some(Chore::Compact(span(count))))
             } else {
-                (1, None)
+                (1, log.is_in_released_format(first).then(|| Chore::Convert(first.span())))
             };
             chore.inspect(|_| progress.idle_end = progress.idle_end.min(first.span().start));
             chores.extend(chore.map(|chore| (chore, *first)));

@@ -13,7 +13,7 @@ pub fn state(mut old: old::State) -> State {
     old.discard_index(Span::new(0, Height::MAX), |_| true);
     let mut state = State::default();
     (state.revision, state.chain, state.cluster, state.issued) = (old.revision, old.chain, old.cluster, old.issued);
-    state.log = log(old.log);
+    state.log = log(old.log, old.leases.last_epoch);
     state.forks = Forks(old.forks.0.into_iter().map(fork).collect());
     (state.leases.last_epoch, state.leases.fenced_commits) = (old.leases.last_epoch, old.leases.fenced_commits);
     state.files = files(old.files);
@@ -41,13 +41,14 @@ fn values<K: Ord + Clone, A: Clone, B: Clone>(map: OrdMap<K, A>, convert: impl F
     map.into_iter().map(|(key, value)| (key, convert(value))).collect()
 }
 
-fn log(old: old::IngestLog) -> IngestLog {
+fn log(old: old::IngestLog, last_epoch: Epoch) -> IngestLog {
     let watermark = |old::Watermark { checkpoint, time, events, tree }| Watermark { checkpoint, time, events, tree };
     // That version left one segment for each of the tip's checkpoints, and those are worth merging.
     let is_from_backfill = |segment: &&Arc<old::Segment>| segment.span().len() > corvid::CHECKPOINT_INTERVAL;
     let backfilled_end = old.segments.values().rev().find(is_from_backfill).map_or(0, |segment| segment.span().end);
     let pending_end = old.pending.get_max().map_or(0, |(_, pending)| pending.span.end);
     IngestLog {
+        released_until: Some(last_epoch),
         history_end: backfilled_end.max(pending_end),
         segments: values(old.segments, |old| Arc::new(segment(Arc::unwrap_or_clone(old)))),
         checkpoints: old.checkpoints,

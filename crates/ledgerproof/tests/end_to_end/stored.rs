@@ -79,16 +79,36 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
             fs::write(&config, fs::read_to_string(&config)?.replacen("cluster = ", "# cluster = ", 1))?;
         }
         let started = Timestamp::now();
+        // All nodes are killed as soon as one has begun to convert the segments.
+        let running = start_nodes(site, &manifest, 0)?;
+        let has_begun = || async {
+            ensure!(files_in_format(&manifest, b'2')? > 0, "no segment is converted");
+            Ok(())
+        };
+        until("a conversion", has_begun).await?;
+        running.iter().for_each(|node| node.kill());
+        drop(running);
+        ensure!(files_in_format(&manifest, b'1')? > 0, "no segment is in the released format");
         let _running = start_nodes(site, &manifest, 0)?;
 
         let then: Value = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
         let token = then["token"].as_str().context("a token")?;
         manifest.clients()?[0].with_token(token).certified(1151).await?;
-        for pair in then["answers"].as_array().context("answers")? {
-            let question: Vec<&str> = pair[0].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
-            let now = without_new_fields(cli_as(&manifest, token, &question).await?, &pair[1]);
-            assert_eq!(now, pair[1], "{question:?} in {}", archive.display());
-        }
+        let ask = async || {
+            for pair in then["answers"].as_array().context("answers")? {
+                let question: Vec<&str> = pair[0].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
+                let now = without_new_fields(cli_as(&manifest, token, &question).await?, &pair[1]);
+                assert_eq!(now, pair[1], "{question:?} in {}", archive.display());
+            }
+            anyhow::Ok(())
+        };
+        ask().await?;
+        let is_converted = || async {
+            ensure!(files_in_format(&manifest, b'1')? == 0, "segments are left in the released format");
+            Ok(())
+        };
+        until("the conversion's end", is_converted).await?;
+        ask().await?;
         until_indexed(&manifest, token).await?;
         assert_eq!(cli_as(&manifest, token, &["check"]).await?["clean"], true);
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
@@ -96,6 +116,21 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         assert_eq!(&without_new_fields(first_stored_entry(&log, started)?.clone(), first), first);
     }
     Ok(())
+}
+
+/// The copies of segments' files whose Parquet footer gives this version, as a digit.
+fn files_in_format(manifest: &Manifest, version: u8) -> Result<usize> {
+    let mark = [&b"ledgerproof.format\x18\x01"[..], &[version]].concat();
+    let (mut paths, mut count): (Vec<PathBuf>, _) = (manifest.nodes.iter().map(|node| node.dir.clone()).collect(), 0);
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(fs::read_dir(path)?.flatten().map(|entry| entry.path()));
+        } else {
+            // A file may be deleted meanwhile.
+            count += usize::from(fs::read(path).is_ok_and(|bytes| bytes.windows(mark.len()).any(|it| it == mark)));
+        }
+    }
+    Ok(count)
 }
 
 /// An answer may have gained fields since `then`. It must have every earlier one unchanged, and no more rows.

@@ -8,5 +8,6 @@ mod decoding;
 mod keys;
 mod outside;
 mod reading;
+mod released;
 mod round_trip;
 mod stored;

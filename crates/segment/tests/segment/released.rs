@@ -1,0 +1,48 @@
+//! Files that 0.2.0 sealed give what today's do. Never replace those in `tests/released`.
+
+use crate::chain::{Log, TRANSFER, account, blocks, decoder, log, rows, word};
+use crate::stored::{Stored, whole};
+use bytes::Bytes;
+use corvid::{Checkpoint, VerifiedBlock};
+use segment::{Sealed, seal, unseal, verify};
+
+/// What the files were sealed from: two pages then, with every form of word, and silent transactions and blocks.
+fn content() -> (Vec<VerifiedBlock>, Vec<Checkpoint>) {
+    let mut sparse = word(7);
+    sparse[1] = 9;
+    let words = [account(4), [0xff; 32], sparse, word(0), [0x5a; 32]].repeat(8).concat();
+    let odd = Log { data: [&words[..], b"text"].concat(), ..Log::default() };
+    let transfer = |amount| log(TRANSFER, &[account(1), word(2)], &[amount]);
+    let mixed =
+        vec![vec![], vec![transfer(word(5)), odd, transfer(account(6))], vec![log(TRANSFER, &[[1; 32]], &[])], vec![]];
+    let blocks = blocks(&[mixed.clone(), vec![], vec![vec![Log::default(); 8200]], vec![vec![]; 20], mixed]);
+    let checkpoint = Checkpoint { height: blocks[1].header.height, hash: blocks[1].hash(), signature: [3; 64].into() };
+    (blocks, vec![checkpoint])
+}
+
+#[tokio::test]
+async fn released_files_give_the_same_blocks_rows_and_keys() {
+    let ((blocks, checkpoints), decoder) = (content(), decoder(&[]).unwrap());
+    let new = seal(&blocks, &checkpoints, std::slice::from_ref(&decoder)).unwrap();
+    let mut old = Sealed {
+        records: Bytes::from_static(include_bytes!("../released/records.parquet")),
+        events: Bytes::from_static(include_bytes!("../released/events.parquet")),
+        ..new.clone()
+    };
+    old.outcomes[0].file = Bytes::from_static(include_bytes!("../released/outcomes.parquet"));
+    assert!(unseal(&old.summary, &old.records, &old.events).unwrap() == (blocks, checkpoints));
+    let mut decoded_again = old.clone();
+    decoded_again.outcomes = vec![segment::redecode(&old.summary, &old.events, &*decoder).unwrap()];
+    let expected = Stored::new(&new).await;
+    for sealed in [old, decoded_again] {
+        let (stored, outcomes) = (Stored::new(&sealed).await, [(decoder.clone(), sealed.outcomes[0].file.clone())]);
+        let found = verify(&stored.segment, &sealed.records, &sealed.events, &outcomes).unwrap();
+        assert!((&found.transfers, &found.keys) == (&new.transfers, &new.keys));
+        for table in decoder.tables() {
+            let scan = whole(&decoder, &table.name);
+            let all = rows(&expected, scan.clone()).await;
+            assert!(rows(&stored, scan.clone()).await == all, "{}", table.name);
+            assert_eq!(stored.count(segment::Scan { projection: vec![], ..scan }).await, Ok(all.len()));
+        }
+    }
+}
