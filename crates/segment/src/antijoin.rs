@@ -20,32 +20,31 @@ pub fn pair(decoder: &Decoder, block: Height, events: &[Event<'_>], rows: &[Row]
     }
 }
 
-/// Checks the stored outcomes of one page against the rules.
+/// Checks the outcomes of one page against the rules.
 pub struct Judge<'a> {
     decoder: &'a Decoder,
     page: &'a Page<'a>,
-    /// One for each event.
-    codes: &'a [Code],
     /// For each shape that decides the outcome, the one that its first event was found to have.
-    proven: Vec<Option<Code>>,
+    proven: Vec<Code>,
     is_decided: Vec<bool>,
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(decoder: &'a Decoder, page: &'a Page<'a>, codes: &'a [Code]) -> Self {
+    pub fn new(decoder: &'a Decoder, page: &'a Page<'a>) -> Self {
         let is_decided = page.layouts.iter().map(|layout| decoder.goes_by(&layout.shape)).collect();
-        Self { decoder, page, codes, proven: vec![None; page.layouts.len()], is_decided }
+        Self { decoder, page, proven: vec![Code::INVALID; page.layouts.len()], is_decided }
     }
 
-    /// Checks the events that are in `room`.
-    pub fn check(&mut self, numbers: Range<u32>, room: &Unpacked) -> Result<(), SealError> {
-        let (decoder, page, own) = (self.decoder, self.page, numbers.start as usize..numbers.end as usize);
-        for (nth, (&shape, &code)) in page.shapes[own.clone()].iter().zip(&self.codes[own]).enumerate() {
-            if self.proven[shape as usize] == Some(code) {
+    /// Checks the events that are in `room`. `codes` has a valid one for each of the page's.
+    pub fn check(&mut self, numbers: Range<u32>, room: &Unpacked, codes: &[Code]) -> Result<(), SealError> {
+        let (decoder, page) = (self.decoder, self.page);
+        let is_open =
+            |proven: &[Code], number: u32| proven[page.shapes[number as usize] as usize] != codes[number as usize];
+        for number in page.pick(numbers.clone(), |number| is_open(&self.proven, number)) {
+            if !is_open(&self.proven, number) {
                 continue;
             }
-            let number = numbers.start + nth as u32;
-            let event = page.event(room, nth, number);
+            let (event, code) = (page.event(room, (number - numbers.start) as usize, number), codes[number as usize]);
             let found = match code.outcome().ok_or_else(|| bad("outcomes"))? {
                 Outcome::Decoded(table) => (!belongs(decoder, &event, table)).then_some(Discrepancy::WronglyDecoded),
                 skip => (skip != search(decoder, &event)).then_some(Discrepancy::WronglySkipped),
@@ -53,7 +52,8 @@ impl<'a> Judge<'a> {
             if let Some(found) = found {
                 return Err(SealError::AntiJoin { version: decoder.version(), position: page.position(number), found });
             }
-            self.proven[shape as usize] = self.is_decided[shape as usize].then_some(code);
+            let shape = page.shapes[number as usize] as usize;
+            self.proven[shape] = if self.is_decided[shape] { code } else { Code::INVALID };
         }
         Ok(())
     }

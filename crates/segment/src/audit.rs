@@ -5,8 +5,9 @@ use crate::decode::Code;
 use crate::error::bad;
 use crate::events::{Page, Unpacked};
 use crate::keys::Strays;
+use crate::outcomes::Decoding;
 use crate::pages::Scope;
-use crate::{Decoder, Outcome, PageKeys, Record, SealError, Transfers, records};
+use crate::{Decode, Outcome, PageKeys, Record, SealError, Transfers, records};
 use bytes::Bytes;
 use corvid::{B256, Header, Span, body::MAX_TOPICS, token::is_harmless};
 use ledger::Summary;
@@ -31,44 +32,60 @@ impl Audit {
         Self { measured, tallies: vec![[0; 3]; decoders], transfers: Transfers::with_room(events), keys, strays, room }
     }
 
-    /// Hashes each block of a page that was read whole, and checks each decoder's stored outcomes against its events.
-    pub fn page(&mut self, page: &Page<'_>, outcomes: &[(&Decoder, Vec<Code>)]) -> Result<(), SealError> {
-        let mut judges: Vec<_> = outcomes.iter().map(|(decoder, codes)| Judge::new(decoder, page, codes)).collect();
-        let is_skipped = |number: u32| outcomes.first().is_some_and(|(_, codes)| codes[number as usize].is_skip());
+    /// Hashes each block of a page that was read whole, and checks each decoder's outcomes against its events. Those that are
+    /// not given are decoded while the block is in the cache. It gives them all.
+    pub fn page<D: Decode + ?Sized>(
+        &mut self,
+        page: &Page<'_>,
+        given: Vec<(&D, Option<Vec<Code>>)>,
+    ) -> Result<Vec<Vec<Code>>, SealError> {
+        let (mut joins, mut outcomes) = (Vec::new(), Vec::new());
+        for (decoder, codes) in given {
+            joins.push((
+                codes.is_none().then(|| Decoding::new(decoder, page, 0..page.cut.events)),
+                Judge::new(decoder.rules(), page),
+            ));
+            outcomes.push(codes.unwrap_or_else(|| vec![Code::default(); page.shapes.len()]));
+        }
         // Most events add nothing but a row or their dictionary entries, and their shapes tell.
         let is_plain = page.layouts.iter().map(|layout| {
             layout.is_transfer || (usize::from(layout.shape.topics) < MAX_TOPICS && is_harmless(&layout.shape.topic0))
         });
         let is_plain: Vec<_> = is_plain.collect();
-        let others = page
-            .pick(0..page.cut.events, |number| !is_plain[page.shapes[number as usize] as usize] | is_skipped(number));
-        let mut others = &others[..];
         for block in page.cut.span.heights() {
             let numbers = page.events_in(Span::single(block));
             page.unpack(numbers.clone(), &mut self.room)?;
             self.measured.push((numbers.len() as u32, Header::hash_content(self.room.body())));
-            judges.iter_mut().try_for_each(|judge| judge.check(numbers.clone(), &self.room))?;
-            while let [number, rest @ ..] = others
-                && *number < numbers.end
+            let event = |number: u32| page.event(&self.room, (number - numbers.start) as usize, number);
+            for ((decoding, judge), codes) in joins.iter_mut().zip(&mut outcomes) {
+                if let Some(decoding) = decoding {
+                    decoding.ask(block, |_, number| event(number), codes)?;
+                    decoding.spread(numbers.clone(), codes);
+                }
+                judge.check(numbers.clone(), &self.room, codes)?;
+            }
+            let codes = outcomes.first().map_or(&[][..], Vec::as_slice);
+            let is_skipped = |number: u32| codes.get(number as usize).is_some_and(|code| code.is_skip());
+            for number in page
+                .pick(numbers.clone(), |number| !is_plain[page.shapes[number as usize] as usize] | is_skipped(number))
             {
-                let event = page.event(&self.room, (number - numbers.start) as usize, *number);
+                let event = event(number);
                 self.strays.add_last_topic(&event);
-                if self.transfers.add_other(page.position(*number), &event, is_skipped(*number)) {
+                if self.transfers.add_other(page.position(number), &event, is_skipped(number)) {
                     let irregular = &self.transfers.irregular[self.transfers.irregular.len() - 1];
                     self.strays.add_names(
-                        &page.layout(*number).shape,
+                        &page.layout(number).shape,
                         irregular,
                         &self.transfers.names[irregular.names.clone()],
                     );
                 }
-                others = rest;
             }
         }
         let rows = self.transfers.rows.len();
         self.transfers.add_rows(page, 0..page.cut.events);
         self.strays.add_amounts(&self.transfers.rows[rows..]);
         self.keys.push(self.strays.keys_of(page));
-        for ((_, codes), [decoded, no_abi, failed]) in outcomes.iter().zip(&mut self.tallies) {
+        for (codes, [decoded, no_abi, failed]) in outcomes.iter().zip(&mut self.tallies) {
             let count = |is_counted: fn(Code) -> bool| {
                 codes.iter().fold(0u32, |sum, &code| sum.wrapping_add(is_counted(code).into()))
             };
@@ -76,7 +93,7 @@ impl Audit {
             *decoded += codes.len() as u64 - u64::from(skipped);
             (*no_abi, *failed) = (*no_abi + u64::from(unknown), *failed + u64::from(skipped - unknown));
         }
-        Ok(())
+        Ok(outcomes)
     }
 }
 

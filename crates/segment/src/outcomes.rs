@@ -3,49 +3,84 @@
 use crate::decode::Code;
 use crate::error::bad;
 use crate::events::{Page, Unpacked};
-use crate::pages::{Chunks, Content, Field, File, Scope, Values, Writer};
-use crate::{Damage, Decode, SealError, antijoin};
+use crate::pages::{Chunks, Content, Cut, Field, File, Scope, Values, Writer};
+use crate::{Damage, Decode, Decoder, Row, SealError, antijoin};
 use bytes::Bytes;
-use corvid::Span;
+use corvid::{Height, Span, body::Event};
 
 pub const FIELDS: [Field; 1] = [Field::List("outcome", "int32")];
 pub const OUTCOME: usize = 0;
 
-/// The outcome of each of a page's events that is among `numbers`, which rise. It needs all but transaction hashes.
-///
-/// Where a shape decides the outcome, only its first event is unpacked and decoded. The decoder's rows must pair off with
-/// the events that it was given.
-pub fn decode(
-    decoder: &(impl Decode + ?Sized),
-    page: &Page<'_>,
-    numbers: &[u32],
-    room: &mut Unpacked,
-) -> Result<Vec<Code>, SealError> {
-    const NONE: u32 = u32::MAX;
-    let (mut firsts, mut asked, mut len) = (vec![NONE; page.layouts.len()], vec![0; numbers.len()], 0usize);
-    let mut is_met = vec![false; firsts.len()];
-    for &number in numbers {
-        let shape = page.shapes[number as usize] as usize;
-        asked[len] = number;
-        len = len.wrapping_add((firsts[shape] == NONE).into());
-        if !std::mem::replace(&mut is_met[shape], true) && decoder.is_decided_by(&page.layouts[shape].shape) {
-            firsts[shape] = number;
+const NONE: u32 = u32::MAX;
+
+/// Decodes some of a page's events, block by block. Where a shape decides the outcome, the decoder gets only its first event.
+pub struct Decoding<'a, D: ?Sized> {
+    decoder: &'a D,
+    page: &'a Page<'a>,
+    /// For each shape, its first event if that stands for all.
+    firsts: Vec<u32>,
+    /// The events that the decoder gets, of which it has had `done`.
+    asked: Vec<u32>,
+    done: usize,
+    rows: Vec<Row>,
+}
+
+impl<'a, D: Decode + ?Sized> Decoding<'a, D> {
+    /// `numbers` must rise.
+    pub fn new(
+        decoder: &'a D,
+        page: &'a Page<'a>,
+        numbers: impl DoubleEndedIterator<Item = u32> + ExactSizeIterator + Clone,
+    ) -> Self {
+        let mut firsts = vec![NONE; page.layouts.len()];
+        numbers.clone().rev().for_each(|number| firsts[page.shapes[number as usize] as usize] = number);
+        for (first, layout) in firsts.iter_mut().zip(&page.layouts) {
+            if *first != NONE && !decoder.is_decided_by(&layout.shape) {
+                *first = NONE;
+            }
+        }
+        let asked = page.pick(numbers, |number| firsts[page.shapes[number as usize] as usize] >= number);
+        Self { decoder, page, firsts, asked, done: 0, rows: Vec::new() }
+    }
+
+    /// Decodes the next block's events, which `event` gives by their place in `asked` and their number. The decoder's rows
+    /// must pair off with them.
+    pub fn ask<'b>(
+        &mut self,
+        block: Height,
+        event: impl Fn(usize, u32) -> Event<'b>,
+        codes: &mut [Code],
+    ) -> Result<(), SealError> {
+        let (end, rest) = (self.page.events_in(Span::single(block)).end, &self.asked[self.done..]);
+        let numbers = &rest[..rest.iter().take_while(|&&number| number < end).count()];
+        let events: Vec<_> = numbers.iter().enumerate().map(|(nth, &number)| event(self.done + nth, number)).collect();
+        self.done += numbers.len();
+        self.rows.clear();
+        self.decoder.decode(block, &events, &mut self.rows);
+        antijoin::pair(self.decoder.rules(), block, &events, &self.rows)?;
+        numbers.iter().zip(&self.rows).for_each(|(&number, row)| codes[number as usize] = row.outcome.code());
+        Ok(())
+    }
+
+    /// Gives the events of blocks that were asked for the outcomes of their shapes.
+    pub fn spread(&self, numbers: impl Iterator<Item = u32>, codes: &mut [Code]) {
+        for number in numbers {
+            codes[number as usize] =
+                codes[self.firsts[self.page.shapes[number as usize] as usize].min(number) as usize];
         }
     }
-    let (asked, mut codes, mut rows) = (&asked[..len], vec![Code::default(); page.shapes.len()], Vec::new());
-    let (events, mut done) = (page.events(asked, room)?, 0);
+}
+
+/// The outcomes of some of a page's events, by their numbers, which must rise. It needs all but transaction hashes.
+pub fn decode(decoder: &Decoder, page: &Page<'_>, numbers: &[u32]) -> Result<Vec<Code>, Damage> {
+    let (mut decoding, mut room) = (Decoding::new(decoder, page, numbers.iter().copied()), Unpacked::default());
+    let mut codes = vec![Code::default(); page.shapes.len()];
+    page.unpack(decoding.asked.iter().copied(), &mut room)?;
     for block in page.cut.span.heights() {
-        let end = page.events_in(Span::single(block)).end;
-        let own = done..done + asked[done..].iter().take_while(|&&number| number < end).count();
-        rows.clear();
-        decoder.decode(block, &events[own.clone()], &mut rows);
-        antijoin::pair(decoder.rules(), block, &events[own.clone()], &rows)?;
-        done = own.end;
-        asked[own].iter().zip(&rows).for_each(|(&number, row)| codes[number as usize] = row.outcome.code());
+        let asked = decoding.ask(block, |nth, number| page.event(&room, nth, number), &mut codes);
+        asked.map_err(|error| Damage(error.to_string()))?;
     }
-    for &number in numbers {
-        codes[number as usize] = codes[firsts[page.shapes[number as usize] as usize].min(number) as usize];
-    }
+    decoding.spread(numbers.iter().copied(), &mut codes);
     Ok(codes)
 }
 
@@ -56,15 +91,16 @@ impl OutcomesWriter {
         Self(Writer::new(Content::Outcomes, events + 1024))
     }
 
-    /// Decodes and writes the next page, and gives it as it stands in the file.
-    pub fn push(
-        &mut self,
-        decoder: &(impl Decode + ?Sized),
-        page: &Page<'_>,
-        room: &mut Unpacked,
-    ) -> Result<Chunks<'_>, SealError> {
-        let codes = decode(decoder, page, &Vec::from_iter(0..page.cut.events), room)?;
-        Ok(self.0.page(page.cut, &[Values::Small(&codes.into_iter().map(|code| code.0).collect::<Vec<_>>())]))
+    /// Writes the next page's outcomes, which must read back the same.
+    pub fn push(&mut self, cut: Cut, codes: &[Code]) -> Result<(), Damage> {
+        let stored = self.0.page(cut, &[Values::Small(&codes.iter().map(|code| code.0).collect::<Vec<_>>())]);
+        let stored = read(&stored)?;
+        stored
+            .iter()
+            .zip(codes)
+            .fold(stored.len() == codes.len(), |all, (a, b)| all & (a == b))
+            .then_some(())
+            .ok_or_else(|| bad("outcomes"))
     }
 
     pub fn finish(self, scope: Scope) -> Result<Bytes, Damage> {

@@ -57,21 +57,18 @@ struct ReadBack<D> {
     decoders: Vec<D>,
     writers: Vec<OutcomesWriter>,
     audit: Audit,
-    room: Unpacked,
 }
 
 impl<D: Deref<Target: Decode>> ReadBack<D> {
     fn new(decoders: Vec<D>, events: usize) -> Self {
         let writers = decoders.iter().map(|_| OutcomesWriter::new(events)).collect();
-        Self { writers, audit: Audit::new(decoders.len(), events), decoders, room: Unpacked::default() }
+        Self { writers, audit: Audit::new(decoders.len(), events), decoders }
     }
 
     fn page(&mut self, chunks: &Chunks<'_>) -> Result<(), SealError> {
-        let (page, mut stored) = (Page::read(chunks, Needs::ALL)?, Vec::new());
-        for (decoder, writer) in self.decoders.iter().zip(&mut self.writers) {
-            stored.push((decoder.rules(), outcomes::read(&writer.push(&**decoder, &page, &mut self.room)?)?));
-        }
-        self.audit.page(&page, &stored)
+        let decoders = self.decoders.iter().map(|decoder| (&**decoder, None)).collect();
+        let outcomes = self.audit.page(&Page::read(chunks, Needs::ALL)?, decoders)?;
+        Ok(self.writers.iter_mut().zip(outcomes).try_for_each(|(writer, codes)| writer.push(chunks.cut, &codes))?)
     }
 
     fn finish(self, scope: Scope) -> Result<(Vec<Outcomes>, Audit), Damage> {
@@ -209,17 +206,13 @@ pub(crate) fn audit(events: &File, scope: Scope, outcomes: &[(Arc<Decoder>, Byte
             .and_then(|file| outcomes::check_cuts(&file, events).map(|()| Some(file))),
     };
     let files = outcomes.iter().map(|(_, bytes)| open(bytes)).collect::<Result<Vec<_>, _>>()?;
-    let (mut audit, mut room) = (Audit::new(outcomes.len(), scope.events as usize), Unpacked::default());
+    let mut audit = Audit::new(outcomes.len(), scope.events as usize);
     for (nth, chunks) in events.pages().enumerate() {
-        let (page, mut stored) = (Page::read(&chunks, Needs::ALL)?, Vec::new());
+        let mut stored = Vec::new();
         for ((decoder, _), file) in outcomes.iter().zip(&files) {
-            let codes = match file {
-                Some(file) => outcomes::read(&file.page(nth))?,
-                None => outcomes::decode(&**decoder, &page, &Vec::from_iter(0..page.cut.events), &mut room)?,
-            };
-            stored.push((&**decoder, codes));
+            stored.push((&**decoder, file.as_ref().map(|file| outcomes::read(&file.page(nth))).transpose()?));
         }
-        audit.page(&page, &stored)?;
+        audit.page(&Page::read(&chunks, Needs::ALL)?, stored)?;
     }
     Ok(audit)
 }

@@ -79,6 +79,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
             fs::write(&config, fs::read_to_string(&config)?.replacen("cluster = ", "# cluster = ", 1))?;
         }
         let started = Timestamp::now();
+        ensure!(files_in_format(&manifest, b'1')? > 0, "no segment is in the released format");
         // All nodes are killed as soon as one has begun to convert the segments.
         let running = start_nodes(site, &manifest, 0)?;
         let has_begun = || async {
@@ -88,7 +89,6 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         until("a conversion", has_begun).await?;
         running.iter().for_each(|node| node.kill());
         drop(running);
-        ensure!(files_in_format(&manifest, b'1')? > 0, "no segment is in the released format");
         let _running = start_nodes(site, &manifest, 0)?;
 
         let then: Value = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;

@@ -68,6 +68,9 @@ impl Outcome {
 pub(crate) struct Code(pub u32);
 
 impl Code {
+    /// No outcome has it.
+    pub const INVALID: Self = Self(FIRST_TABLE_CODE - 1);
+
     #[inline]
     pub fn is_valid(self) -> bool {
         !(FAILURES.len() as u32 + 1..FIRST_TABLE_CODE).contains(&self.0)

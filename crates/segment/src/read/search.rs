@@ -6,7 +6,7 @@
 use super::fetch::Remote;
 use super::sieve::Sieve;
 use crate::decode::Code;
-use crate::events::{Needs, Page, Unpacked};
+use crate::events::{Needs, Page};
 use crate::pages::{Content, File};
 use crate::{Damage, Decoder, Outcome, ReadError, Reader, outcomes};
 use corvid::Span;
@@ -200,15 +200,10 @@ impl Step {
                 numbers = page.pick(numbers.into_iter(), |number| takes[page.shapes[number as usize] as usize]);
             }
             (Some((decoder, keep)), stored) => {
-                outcomes = stored.map_or_else(|| decode(decoder, page, &numbers, &mut Unpacked::default()), Ok)?;
+                outcomes = stored.map_or_else(|| outcomes::decode(decoder, page, &numbers), Ok)?;
                 numbers = page.pick(numbers.into_iter(), |number| keep.takes(outcomes[number as usize]));
             }
         }
         if numbers.is_empty() { Ok(()) } else { visit(Picked { page, numbers: &numbers, outcomes: &outcomes }) }
     }
-}
-
-/// The outcomes of some events, by their numbers.
-pub fn decode(decoder: &Decoder, page: &Page<'_>, numbers: &[u32], room: &mut Unpacked) -> Result<Vec<Code>, Damage> {
-    outcomes::decode(decoder, page, numbers, room).map_err(|error| Damage(error.to_string()))
 }
