@@ -34,7 +34,8 @@ here compare designs as they stood then. The product's own are in [docs/performa
 
 ## Storage
 
-- [segment-format](segment-format.md): the layout of stored events, and where its bytes go
+- [segment-format](segment-format.md): the first layout of stored events, and where its bytes went
+- [pages-that-stand-alone](pages-that-stand-alone.md): the second, with dictionaries for each page, and the size of a page
 - [derived-tables](derived-tables.md): whether decoded tables are stored or built on reading
 - [storage](storage.md): writing, reading, collecting and repairing copies
 - [placement](placement.md): which stores get a file, between quick repair and few sets of holders

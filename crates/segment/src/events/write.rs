@@ -13,8 +13,8 @@ use corvid::{Height, Span, body, body::Event, token::TRANSFER};
 const PAGE_EVENTS: usize = 4096;
 /// Or to this many bytes of bodies and counts, which bounds a reader's memory when events are huge.
 const PAGE_BYTES: usize = 2 << 20;
-/// A little over what a typical event takes in the file.
-const EVENT_BYTES: usize = 56;
+/// A little over what an event takes in the file, even in small blocks. Room that is not used is never touched.
+const EVENT_BYTES: usize = 64;
 
 pub struct EventsWriter {
     file: Writer,

@@ -64,7 +64,7 @@ async fn extreme_shapes() {
     let huge = Log { data: (0..3_000_001u32).map(|n| (n / 7 % 5 * n) as u8).collect(), ..Log::default() };
     check(&[vec![vec![huge.clone()]], vec![], vec![vec![huge.clone(), huge]]]).await;
     let neighbours =
-        (0..40_000).map(|n| chain::log(TRANSFER, &[chain::word(n), chain::word(n + 1)], &[chain::word(n)]));
+        (0..70_000).map(|n| chain::log(TRANSFER, &[chain::word(n), chain::word(n + 1)], &[chain::word(n)]));
     check(&[vec![neighbours.collect()]]).await;
 }
 
