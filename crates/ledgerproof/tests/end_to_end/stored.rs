@@ -119,6 +119,8 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
 }
 
 /// The copies of segments' files whose Parquet footer gives this version, as a digit.
+///
+/// It passes over small ones, such as those of the blocks above W, which are converted only once a source settles them.
 fn files_in_format(manifest: &Manifest, version: u8) -> Result<usize> {
     let mark = [&b"ledgerproof.format\x18\x01"[..], &[version]].concat();
     let (mut paths, mut count): (Vec<PathBuf>, _) = (manifest.nodes.iter().map(|node| node.dir.clone()).collect(), 0);
@@ -127,7 +129,8 @@ fn files_in_format(manifest: &Manifest, version: u8) -> Result<usize> {
             paths.extend(fs::read_dir(path)?.flatten().map(|entry| entry.path()));
         } else {
             // A file may be deleted meanwhile.
-            count += usize::from(fs::read(path).is_ok_and(|bytes| bytes.windows(mark.len()).any(|it| it == mark)));
+            let bytes = fs::read(path).unwrap_or_default();
+            count += usize::from(bytes.len() > 8 << 10 && bytes.windows(mark.len()).any(|it| it == mark));
         }
     }
     Ok(count)
