@@ -1,4 +1,4 @@
-"""Backfills one Corvid chain with LedgerProof, cryo and Envio in turn, on the same cores. See README.md."""
+"""Backfills one Corvid chain with LedgerProof, ClickHouse, cryo and Envio in turn, on the same cores. See README.md."""
 
 import argparse
 import json
@@ -9,6 +9,7 @@ import sys
 import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from statistics import median
 
@@ -50,6 +51,8 @@ ENVIO_SETTINGS = settings(
 )  # fmt: skip
 CONTENDERS = [
     Contender("ledgerproof", contenders.ledgerproof, True, [{}]),
+    Contender("clickhouse", partial(contenders.clickhouse, kind="plain"), True, [{}]),
+    Contender("clickhouse-indexed", partial(contenders.clickhouse, kind="indexed"), True, [{}]),
     Contender("cryo-logs", cryo_dataset("logs"), True, CRYO_SETTINGS),
     Contender("cryo-transfers", cryo_dataset("erc20_transfers"), False, CRYO_SETTINGS),
     Contender("envio", contenders.envio, False, ENVIO_SETTINGS),
@@ -163,8 +166,10 @@ def main() -> None:
         with tempfile.TemporaryDirectory(dir=options.dir) as scratch:
             return run_inside(Path(scratch), options)
     options.dir.mkdir(parents=True, exist_ok=True)
-    if any(name.startswith("cryo") for name in options.only):
-        contenders.install_cryo(options.dir)
+    if any(name.startswith(("cryo", "clickhouse")) for name in options.only):
+        contenders.install_python(options.dir / "cryo", contenders.CRYO_PACKAGES)
+    if any(name.startswith("clickhouse") for name in options.only):
+        contenders.install_python(options.dir / "clickhouse", contenders.CLICKHOUSE_PACKAGES)
     if "envio" in options.only:
         contenders.install_envio(options.dir)
     os.execvp("unshare", [*SANDBOX.split(), sys.executable, *sys.argv, "--inside"])

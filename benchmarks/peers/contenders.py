@@ -14,6 +14,7 @@ from rig import (
     SOURCE_ADDRESS,
     BenchmarkError,
     Command,
+    Cost,
     Rig,
     Run,
     folder_bytes,
@@ -25,14 +26,15 @@ from rig import (
 
 HERE = Path(__file__).resolve().parent
 CRYO_PACKAGES = ["cryo==0.3.2", "pyarrow"]
+CLICKHOUSE_PACKAGES = ["chdb==4.6.0"]
 # Keeping freed memory spares cryo a quarter of its time in the kernel.
 CRYO_MALLOC = "GLIBC_TUNABLES=glibc.malloc.trim_threshold=4294967295:glibc.malloc.mmap_threshold=33554432"
 POSTGRES_SETTINGS = ["listen_addresses=127.0.0.1", "unix_socket_directories=", "shared_buffers=2GB"]
 
 
-def install_cryo(work: Path) -> None:
-    output([sys.executable, "-m", "venv", work / "cryo"])
-    output([work / "cryo/bin/pip", "install", "--quiet", "--disable-pip-version-check", *CRYO_PACKAGES])
+def install_python(folder: Path, packages: list[str]) -> None:
+    output([sys.executable, "-m", "venv", folder])
+    output([folder / "bin/pip", "install", "--quiet", "--disable-pip-version-check", *packages])
 
 
 def install_envio(work: Path) -> None:
@@ -85,6 +87,14 @@ def cryo(rig: Rig, store: Path, dataset: str, request_blocks: int, chunk_blocks:
     stopwatch = rig.stopwatch()
     output(rig.pinned(["env", CRYO_MALLOC, *job, "extract", dataset, json.dumps(options)]))
     return Run(stopwatch.read(), int(output([*job, "count", store])), folder_bytes(store, "*.parquet"))
+
+
+def clickhouse(rig: Rig, store: Path, kind: str) -> Run:
+    """Only the insert is timed, from a table in memory that cryo's files fill."""
+    cryo(rig, store / "logs", "logs", request_blocks=32, chunk_blocks=512, chunks_at_once=12)
+    job = [rig.work / "clickhouse/bin/python", HERE / "clickhouse_job.py"]
+    found = json.loads(output(rig.pinned([*job, store / "logs", store / "data", kind])))
+    return Run(Cost(found["seconds"], found["cpu_seconds"], 0), found["rows"], found["bytes"])
 
 
 def envio(rig: Rig, store: Path, request_blocks: int, batch_events: int) -> Run:
