@@ -87,6 +87,8 @@ async fn json_rpc_and_the_generator_give_the_same_oracle() -> Result<()> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let rpc = crate::rpc::Rpc::new(&format!("http://{}", listener.local_addr()?))?;
     tokio::spawn(async move { simulator.serve(listener).await });
-    assert!(Oracle::from_rpc(&rpc, funds, grid).await? == direct);
+    // Only the generator can draw a sample before the pass.
+    assert!(!direct.sampled_transactions().is_empty());
+    assert!(Oracle::from_rpc(&rpc, funds, grid).await? == Oracle { sample: Default::default(), ..direct });
     Ok(())
 }
