@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use futures::{StreamExt, TryStreamExt, stream};
 use harness::Oracle;
-use harness::bench::{ageing, backfill, gap, history_oracle, new_fund, onboarding, queries, wallets};
+use harness::bench::{ageing, backfill, gap, history_oracle, new_fund, onboarding, overload, queries, wallets};
 use harness::chain::Site;
 use harness::check::{Report, Timing, check, check_against_chain};
 use harness::client::Client;
@@ -40,6 +40,13 @@ enum Command {
         options: wallets::Options,
         #[command(flatten)]
         place: Place,
+    },
+    /// Measures right answers under a flood of questions, and beside one analyst who takes all that the limits allow.
+    Overload {
+        #[command(flatten)]
+        options: overload::Options,
+        #[command(flatten)]
+        local: Local,
     },
     /// Measures holdings while hundreds of imports, a giant fund and an ABI arrive. They stay registered.
     Onboarding {
@@ -219,6 +226,9 @@ async fn execute(command: Command) -> Result<()> {
             Some(oracle) => queries::run_against(&options, &place.remote.clients()?, &Oracle::load(oracle)?).await,
             None => queries::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
+        Command::Overload { options, local } => {
+            overload::run(&options, &Site::new(&local.binary()?, local.scratch("bench")?.path())?).await
+        }
         Command::Wallets { options, place } => match &place.oracle {
             Some(oracle) => wallets::run_on(&options, &place.remote.clients()?, None, &Oracle::load(oracle)?).await,
             None => wallets::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,

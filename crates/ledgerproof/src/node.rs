@@ -1,6 +1,6 @@
 //! Starts the parts of one node and wires them together.
 
-use crate::http::export::Spool;
+use crate::http::{Admission, export::Spool};
 use crate::setup::{Backup, Config, claim_data};
 use crate::sql_holdings::SqlHoldings;
 use anyhow::{Context, Result, ensure};
@@ -30,6 +30,9 @@ const GENESIS_PART_BYTES: usize = consensus::MAX_COMMAND_BYTES / 16;
 /// Connections waiting to be accepted. Hundreds of nodes may call at once, and one that is dropped loses a second.
 const BACKLOG: u32 = 4096;
 
+/// However high the limit on open files is. An idle connection takes about 20 KiB.
+const MAX_CLIENT_DESCRIPTORS: u64 = 16_384;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
@@ -48,6 +51,7 @@ pub struct Node {
     pub engine: Arc<query::Engine>,
     pub query_log: Arc<QueryLog>,
     pub export_spool: Spool,
+    pub admission: Admission,
 }
 
 impl Run {
@@ -80,6 +84,12 @@ pub fn lock(config: &Config) -> Result<std::fs::File> {
     Ok(folder)
 }
 
+/// The sockets that HTTP's clients may have, and likewise PostgreSQL's. Half of all are left for files and peers.
+fn client_descriptors() -> Result<usize> {
+    let (limit, _) = nix::sys::resource::getrlimit(nix::sys::resource::Resource::RLIMIT_NOFILE)?;
+    Ok((limit / 4).min(MAX_CLIENT_DESCRIPTORS) as usize)
+}
+
 pub fn listen(address: SocketAddr) -> Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
@@ -101,12 +111,12 @@ async fn serve(config: Config, workers: usize, control: &Handle) -> Result<()> {
     tracing::info!(node = config.name, http = config.http_url(), workers, "started");
 
     let router = crate::http::router(node.clone(), config.info().roles.query);
-    let postgres = crate::postgres::serve(&node, postgres_listener, tls.clone());
+    let postgres = crate::postgres::serve(&node, postgres_listener, tls.clone(), client_descriptors()?);
     let prepared = async {
         found_ledger(&config, &node.ledger).await?;
         repair_decoders(&node.ledger).await
     };
-    tokio::try_join!(crate::http::serve(router, http_listener, tls), postgres, prepared)?;
+    tokio::try_join!(crate::http::serve(router, http_listener, tls, client_descriptors()?), postgres, prepared)?;
     Ok(())
 }
 
@@ -154,7 +164,16 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
 
     let query_log = QueryLog::open(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;
     tokio::spawn(query_log.clone().maintain());
-    Ok(Node { ledger, peers, store, holdings, engine, query_log, export_spool: Spool::new(spill_dir) })
+    Ok(Node {
+        ledger,
+        peers,
+        store,
+        holdings,
+        engine,
+        query_log,
+        export_spool: Spool::new(spill_dir),
+        admission: Admission::new(crate::cores(), client_descriptors()?),
+    })
 }
 
 /// Every node may do this at once, since an ABI is registered only once.

@@ -16,8 +16,9 @@ pub async fn serve(
     node: &Node,
     listener: Option<tokio::net::TcpListener>,
     tls: Option<rustls::ServerConfig>,
+    descriptors: usize,
 ) -> Result<()> {
     let Some(listener) = listener else { return Ok(()) };
     let (ledger, engine, query_log) = (node.ledger.clone(), node.engine.clone(), node.query_log.clone());
-    Ok(pg::serve(pg::Config { ledger, engine, tls, query_log }, listener).await?)
+    Ok(pg::serve(pg::Config { ledger, engine, tls, query_log, descriptors }, listener).await?)
 }

@@ -562,7 +562,12 @@ async fn the_catalogue_and_the_limits_hold_before_any_block_is_certified() -> Re
     let open = futures::stream::repeat(&config).take(pg::MAX_CONNECTIONS).map(Session::open).buffered(16);
     let (mut opened, refused): (Vec<_>, Vec<_>) = open.collect::<Vec<_>>().await.into_iter().partition(Result::is_ok);
     let refused: Vec<_> = refused.into_iter().filter_map(Result::err).map(state_and_message).collect();
-    assert_eq!(refused, [format!("53300 limit: this node has {} connections", pg::MAX_CONNECTIONS)]);
+    assert_eq!(
+        refused,
+        [
+            "53300 limit: this node is busy: you hold all the PostgreSQL connections that one user may. Ask again, or ask another"
+        ]
+    );
     opened.pop();
     until("a free seat", || Session::of_admin(&world)).await.map(drop)
 }

@@ -65,7 +65,7 @@ impl From<QueryError> for Error {
             QueryError::PastWatermark(_) => "55000",
             QueryError::Forbidden(message) if message.contains("read-only") => "25006",
             QueryError::Forbidden(_) => "42501",
-            QueryError::Unavailable(_) => "57P03",
+            QueryError::Unavailable(_) | QueryError::Busy(_) => "57P03",
             QueryError::Limit(_) => "54000",
             QueryError::Invalid(message) => {
                 INVALID_STATES.iter().find(|(words, _)| message.contains(words)).map_or("22000", |(_, state)| state)

@@ -4,24 +4,25 @@ use crate::connection::Connection;
 use crate::error::{Error, Result};
 use crate::settings::Settings;
 use crate::wire::{self, MAX_STARTUP_BYTES, Reader, Request, Writer};
+use admission::{Budget, Held};
 use bytes::{Buf, Bytes};
 use ledger::{Ledger, State, User};
 use parking_lot::Mutex;
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
 use query::Engine;
 use query_log::QueryLog;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, oneshot};
 use tokio_rustls::TlsAcceptor;
 
-/// Signed-in connections on one node: a few for each of 300 analysts, should every other node be down.
+/// One user's signed-in connections on one node. All users together have a quarter more.
 pub const MAX_CONNECTIONS: usize = 1000;
-/// Connections that have not signed in yet. Further ones wait to be accepted.
+/// Connections that have not signed in yet. A further one closes the oldest.
 const MAX_HANDSHAKES: usize = 1000;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(15);
 /// Parsing and encoding run on threads of their own, so that they never delay heartbeats.
@@ -42,6 +43,8 @@ pub struct Config {
     /// When it is given, no client may sign in without it.
     pub tls: Option<rustls::ServerConfig>,
     pub query_log: Arc<QueryLog>,
+    /// The sockets that it may have open.
+    pub descriptors: usize,
 }
 
 pub struct Server {
@@ -51,20 +54,26 @@ pub struct Server {
     /// The node's runtime. Whatever may dial a peer runs there.
     pub home: Handle,
     tls: Option<TlsAcceptor>,
+    connections: Budget,
     /// How to interrupt each signed-in connection, by its process ID and secret.
     seats: Mutex<HashMap<(i32, i32), Arc<Notify>>>,
 }
 
 /// Serves until the future is dropped.
-pub async fn serve(Config { ledger, engine, tls, query_log }: Config, listener: TcpListener) -> std::io::Result<()> {
+pub async fn serve(
+    Config { ledger, engine, tls, query_log, descriptors }: Config,
+    listener: TcpListener,
+) -> std::io::Result<()> {
     let tls = tls.map(|tls| TlsAcceptor::from(Arc::new(tls)));
-    let server = Arc::new(Server { ledger, engine, query_log, home: Handle::current(), tls, seats: Mutex::default() });
+    let connections = Budget::new("PostgreSQL connections", MAX_CONNECTIONS.min(descriptors * 3 / 5));
+    let (home, seats) = (Handle::current(), Mutex::default());
+    let server = Arc::new(Server { ledger, engine, query_log, home, tls, connections, seats });
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     let mut builder = Builder::new_multi_thread();
     let runtime = builder.worker_threads(threads).thread_name("postgres").thread_stack_size(STACK_BYTES).enable_all();
     let (runtime, listener) = (runtime.build()?, listener.into_std()?);
-    let (_running, stopped) = tokio::sync::oneshot::channel::<()>();
-    let accepting = runtime.spawn(server.accept(listener));
+    let (_running, stopped) = oneshot::channel::<()>();
+    let accepting = runtime.spawn(server.accept(listener, MAX_HANDSHAKES.min(descriptors / 4)));
     std::thread::Builder::new().spawn(move || runtime.block_on(stopped))?;
     accepting.await?
 }
@@ -86,6 +95,8 @@ pub struct Seat {
     pub cancel: Arc<Notify>,
     pub key: (i32, i32),
     token: String,
+    /// `None` until the user has signed in.
+    _counted: Option<Held>,
 }
 
 impl Seat {
@@ -104,39 +115,55 @@ impl Drop for Seat {
 }
 
 impl Server {
-    async fn accept(self: Arc<Self>, listener: std::net::TcpListener) -> std::io::Result<()> {
-        let (listener, handshakes) = (TcpListener::from_std(listener)?, Arc::new(Semaphore::new(MAX_HANDSHAKES)));
-        while let Ok(handshake) = handshakes.clone().acquire_owned().await {
+    async fn accept(self: Arc<Self>, listener: std::net::TcpListener, most_handshakes: usize) -> std::io::Result<()> {
+        let (listener, mut handshakes) = (TcpListener::from_std(listener)?, VecDeque::<oneshot::Sender<()>>::new());
+        loop {
             match listener.accept().await {
-                Ok((socket, _)) => drop(tokio::spawn(self.clone().attend(socket, handshake))),
+                Ok((socket, _)) => {
+                    handshakes.retain(|handshake| !handshake.is_closed());
+                    if handshakes.len() >= most_handshakes {
+                        handshakes.pop_front();
+                    }
+                    let (handshake, displaced) = oneshot::channel();
+                    handshakes.push_back(handshake);
+                    tokio::spawn(self.clone().attend(socket, displaced));
+                }
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a PostgreSQL connection");
                     tokio::time::sleep(ACCEPT_PAUSE).await;
                 }
             }
         }
-        Ok(())
     }
 
-    async fn attend(self: Arc<Self>, socket: TcpStream, handshake: OwnedSemaphorePermit) {
-        let deadline = tokio::time::Instant::now() + HANDSHAKE_LIMIT;
-        let Ok(Ok((socket, mut startup))) = tokio::time::timeout_at(deadline, self.negotiate(socket)).await else {
-            return;
+    async fn attend(self: Arc<Self>, socket: TcpStream, displaced: oneshot::Receiver<()>) {
+        let greeted = tokio::select! {
+            greeted = self.greet(socket) => greeted,
+            _ = displaced => None,
         };
+        if let Some((connection, reader)) = greeted {
+            connection.run(reader).await;
+        }
+    }
+
+    /// `None` if the client only cancels a statement, or fails to sign in.
+    async fn greet(self: Arc<Self>, socket: TcpStream) -> Option<(Connection, Reader)> {
+        let deadline = tokio::time::Instant::now() + HANDSHAKE_LIMIT;
+        let (socket, mut startup) = tokio::time::timeout_at(deadline, self.negotiate(socket)).await.ok()?.ok()?;
         if startup.code == CANCEL_REQUEST {
             let key = startup.body.try_get_i32().ok().zip(startup.body.try_get_i32().ok());
-            if let Some(cancel) = key.and_then(|key| self.seats.lock().get(&key).cloned()) {
-                cancel.notify_waiters();
-            }
-            return;
+            self.seats.lock().get(&key?)?.notify_waiters();
+            return None;
         }
         let (reader, writer) = tokio::io::split(socket);
         let (mut reader, mut writer) = (Reader::new(reader), Writer::new(writer));
         let signed_in = tokio::time::timeout_at(deadline, self.sign_in(startup, &mut reader, &mut writer)).await;
-        drop(handshake);
         match signed_in.unwrap_or_else(|late| Err(std::io::Error::from(late).into())) {
-            Ok((seat, settings)) => Connection::new(seat, settings, writer).run(reader).await,
-            Err(error) => writer.close(error).await,
+            Ok((seat, settings)) => Some((Connection::new(seat, settings, writer), reader)),
+            Err(error) => {
+                writer.close(error).await;
+                None
+            }
         }
     }
 
@@ -193,22 +220,15 @@ impl Server {
         };
         let name = parameters.iter().find(|(name, _)| name == "user").map(|(_, user)| user.clone()).unwrap_or_default();
         let key = (rand::random_range(1..i32::MAX), rand::random());
-        let seat = Seat { server: self.clone(), name, token, key, cancel: Arc::default() };
+        let mut seat = Seat { server: self.clone(), name, token, key, cancel: Arc::default(), _counted: None };
         seat.user(&*self.confirmed_view().await?)?;
         let settings = Settings::at_startup(&parameters)?;
-        self.take(&seat)?;
+        let counted = self.connections.account(&seat.name).try_hold(1);
+        seat._counted = Some(counted.map_err(|busy| Error::new("53300", "limit", busy))?);
+        self.seats.lock().insert(seat.key, seat.cancel.clone());
         writer.send(Authentication::Ok)?;
         writer.send(BackendKeyData::new(key.0, SecretKey::I32(key.1)))?;
         Ok((seat, settings))
-    }
-
-    fn take(&self, seat: &Seat) -> Result<()> {
-        let mut seats = self.seats.lock();
-        if seats.len() >= MAX_CONNECTIONS {
-            return Err(Error::new("53300", "limit", format_args!("this node has {MAX_CONNECTIONS} connections")));
-        }
-        seats.insert(seat.key, seat.cancel.clone());
-        Ok(())
     }
 
     pub async fn confirmed_view(&self) -> Result<ledger::View> {

@@ -4,43 +4,50 @@ use crate::exact::{
     collecting::Collecting, distinct::CountDistinct, percentile::Percentile, picking::Picking, spread::Spread,
     sum::Summing,
 };
-use crate::memory::{MERGED_FILES, Pool};
+use crate::memory::{Pool, spilling};
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, scopes::BareNames, stars::SharedFirst};
-use crate::scatter::Cluster;
+use crate::scatter::{self, Cluster, RunFragment};
+use crate::stop::CheckStopped;
 use crate::tables::series::SeriesFunction;
 use crate::threads::{HomeStore, Threads};
 use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use admission::{Account, Budget, Limits, Turns};
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults as Defaults};
 use datafusion::functions_aggregate::bool_and_or::bool_and_udaf;
 use datafusion::logical_expr::{AggregateUDF, planner::ExprPlanner};
 use datafusion::prelude::SessionConfig;
 use ledger::{Ledger, User, View};
+use parking_lot::Mutex;
+use std::collections::HashMap;
 use std::{fs, io, path::PathBuf, sync::Arc, time::Duration};
 use store::Store;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Planning and small queries give way to nothing but the node's own threads.
 const QUICK_NICENESS: i32 = 1;
 /// Wide scans take only what look-ups and ingest leave.
 const WIDE_NICENESS: i32 = 15;
-/// Small queries that may be open at once. Most of them wait for a client or a disk.
-const QUICK_QUERIES: usize = 512;
+/// Small queries that may run at once for each thread, however long they take and however short. Most wait for a disk.
+const QUICK_QUERIES: (usize, usize) = (4, 64);
+/// Queries of either kind that may wait, however slowly the others end.
+const QUEUE: usize = 64;
+/// What a query that is not being read is charged for each thread that runs it.
+const QUICK_IDLE_BYTES: usize = 1 << 20;
+const WIDE_IDLE_BYTES: usize = 8 << 20;
 
 #[derive(Clone)]
 pub struct Config {
     /// Where sorts and aggregates spill. It is emptied at the start.
     pub dir: PathBuf,
-    /// For the joins, sorts and aggregates of all queries on this node together.
+    /// For one user's plans, joins, sorts, aggregates, uploads and unread answers. All users have a quarter more.
     pub memory_bytes: usize,
     pub spill_bytes: u64,
-    /// From a query's admission until the client has taken its last row.
+    /// From a query's arrival until the client has taken its last row.
     pub time_limit: Duration,
     pub threads: usize,
-    /// Wide queries that this node leads at once.
+    /// Wide queries that this node leads at once for one user. Others who come later may double that.
     pub wide_queries: usize,
     /// How long one more waits for its turn.
     pub queue_limit: Duration,
@@ -82,27 +89,28 @@ impl Config {
 /// Threads, and a limit on the queries that share them.
 pub(crate) struct Lane {
     pub threads: Threads,
-    turns: Arc<Semaphore>,
+    pub turns: Turns,
+    pub idle_bytes: usize,
 }
 
-impl Lane {
-    pub async fn admit(&self, patience: Duration) -> Result<OwnedSemaphorePermit, QueryError> {
-        let turn = tokio::time::timeout(patience, self.turns.clone().acquire_owned()).await.ok().and_then(Result::ok);
-        turn.ok_or_else(|| {
-            QueryError::Unavailable("this node is busy with other queries: ask again, or ask another".into())
-        })
-    }
+/// What one user's statements are planned and run with, and those that other nodes run here for that user.
+pub(crate) struct Share {
+    /// Each session starts from a clone.
+    pub state: SessionState,
+    pub cluster: Arc<Cluster>,
+    pub memory: Account,
 }
 
 pub struct Engine {
     pub(crate) config: Config,
-    /// Each session starts from a clone.
-    pub(crate) state: SessionState,
     pub(crate) quick: Lane,
     pub(crate) wide: Lane,
-    pub(crate) cluster: Arc<Cluster>,
-    ledger: Arc<dyn Ledger>,
+    pub(crate) ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
+    scattering: scatter::Node,
+    runtime: RuntimeEnv,
+    memory: Budget,
+    shares: Mutex<HashMap<String, Arc<Share>>>,
 }
 
 impl Engine {
@@ -118,24 +126,48 @@ impl Engine {
             fs::remove_dir_all(&config.dir)?;
         }
         fs::create_dir_all(&config.dir)?;
-        let lane = |name, niceness, queries| {
-            let threads = Threads::start(name, config.threads.max(2), niceness)?;
-            io::Result::Ok(Lane { threads, turns: Arc::new(Semaphore::new(queries)) })
+        crate::stop::pass_to_datafusion();
+        let threads = config.threads.max(2);
+        let lane = |name, niceness, what, (least, most), idle_bytes| {
+            let turns = Turns::new(what, Limits { least, most, queue: QUEUE, patience: config.queue_limit });
+            io::Result::Ok(Lane { threads: Threads::start(name, threads, niceness)?, turns, idle_bytes })
         };
-        let quick = lane("sql-quick", QUICK_NICENESS, QUICK_QUERIES)?;
-        let wide = lane("sql-wide", WIDE_NICENESS, config.wide_queries)?;
+        let (quick, wide) = ((QUICK_QUERIES.0 * threads, QUICK_QUERIES.1 * threads), config.wide_queries);
+        let quick = lane("sql-quick", QUICK_NICENESS, "queries", quick, QUICK_IDLE_BYTES)?;
+        let wide = lane("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), WIDE_IDLE_BYTES * threads)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
-        let plain = plain_state(&config).map_err(io::Error::other)?;
-        let cluster = Cluster::start(
-            ledger.clone(),
-            store.clone(),
-            peers,
-            plain.task_ctx(),
-            &wide.threads,
-            config.task_pieces,
-            routes,
-        );
-        Ok(Arc::new(Self { config, state: exact_state(plain), quick, wide, cluster, ledger, store }))
+        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(spilling::disk(&config.dir)).build()?;
+        spilling::limit(&runtime.disk_manager, &config.dir, config.spill_bytes)?;
+        let disk = Arc::downgrade(&runtime.disk_manager);
+        quick.threads.handle.spawn(spilling::follow_room(disk, config.dir.clone(), config.spill_bytes));
+        let scattering = scatter::Node::new(ledger.clone(), store.clone(), peers, &wide.threads, config.task_pieces);
+        let (memory, shares) = (Budget::new("memory for questions and answers", config.memory_bytes), Mutex::default());
+        let engine = Arc::new(Self { config, quick, wide, ledger, store, scattering, runtime, memory, shares });
+        let serving = engine.clone();
+        routes.handle_stream(move |call: RunFragment| serving.share(&call.user).cluster.clone().serve(call));
+        Ok(engine)
+    }
+
+    /// The user's part of this node's one memory budget, which questions other than SQL are charged to as well.
+    pub fn memory(&self, user: &str) -> Account {
+        self.memory.account(user)
+    }
+
+    /// Refuses a user whose statements fill their queue, before anything is spent on another.
+    pub fn check_admission(&self, user: &str) -> Result<(), admission::Busy> {
+        self.quick.turns.check(user)
+    }
+
+    pub(crate) fn share(&self, user: &str) -> Arc<Share> {
+        if let Some(share) = self.shares.lock().get(user) {
+            return share.clone();
+        }
+        let memory = self.memory(user);
+        let plain = plain_state(RuntimeEnv { memory_pool: Arc::new(Pool(memory.clone())), ..self.runtime.clone() });
+        let cluster = self.scattering.for_user(user, plain.task_ctx());
+        let share = Arc::new(Share { state: exact_state(plain), cluster, memory });
+        self.shares.lock().insert(user.into(), share.clone());
+        share
     }
 
     /// Confirms the ledger's state with a quorum, and fixes the bound that `ask` names in it.
@@ -166,14 +198,7 @@ impl Engine {
 }
 
 /// What runs a fragment. It has no file formats or table factories: SQL has no way to name a file.
-fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
-    let disk = DiskManagerBuilder::default()
-        .with_mode(DiskManagerMode::Directories(vec![config.dir.clone()]))
-        .with_max_spill_merge_fan_in(MERGED_FILES)
-        .with_max_temp_directory_size(config.spill_bytes);
-    let runtime = RuntimeEnvBuilder::new()
-        .with_memory_pool(Arc::new(Pool::new(config.memory_bytes)))
-        .with_disk_manager_builder(disk);
+fn plain_state(runtime: RuntimeEnv) -> SessionState {
     let mut session = SessionConfig::new()
         .with_default_catalog_and_schema(crate::CATALOG, crate::SCHEMA)
         .with_create_default_catalog_and_schema(false)
@@ -198,14 +223,14 @@ fn plain_state(config: &Config) -> datafusion::common::Result<SessionState> {
         Collecting::Text.into(),
         Collecting::Array.into(),
     ];
-    Ok(SessionStateBuilder::new()
+    SessionStateBuilder::new()
         .with_config(session)
-        .with_runtime_env(runtime.build_arc()?)
+        .with_runtime_env(Arc::new(runtime))
         .with_scalar_functions(Defaults::default_scalar_functions())
         .with_aggregate_functions([Defaults::default_aggregate_functions(), ours.map(Arc::new).into()].concat())
         .with_window_functions(Defaults::default_window_functions())
         .with_table_function_list(Defaults::default_table_functions().into_iter().map(SeriesFunction::around).collect())
-        .build())
+        .build()
 }
 
 /// `plain`, planning with exact numbers.
@@ -228,7 +253,9 @@ fn exact_state(plain: SessionState) -> SessionState {
         .with_expr_planners(planners)
         .with_type_planner(Arc::new(Planner))
         .with_relation_planners(vec![Arc::new(ForgetKeys), Arc::new(SharedFirst)])
-        .with_optimizer_rules(rules::logical())
-        .with_physical_optimizer_rules(rules::physical())
+        .with_optimizer_rules(rules::logical().into_iter().flat_map(|rule| [Arc::new(CheckStopped), rule]).collect())
+        .with_physical_optimizer_rules(
+            rules::physical().into_iter().flat_map(|rule| [Arc::new(CheckStopped), rule]).collect(),
+        )
         .build()
 }

@@ -28,6 +28,9 @@ pub enum QueryError {
     /// Ask for less.
     #[error("{0}")]
     Limit(String),
+    /// Nothing is wrong but the load. Ask again in a moment, or on another node.
+    #[error("{0}")]
+    Busy(String),
 }
 
 impl QueryError {
@@ -37,7 +40,7 @@ impl QueryError {
             Self::PastWatermark(_) => "past_watermark",
             Self::Invalid(_) => "invalid",
             Self::Forbidden(_) => "forbidden",
-            Self::Unavailable(_) => "unavailable",
+            Self::Unavailable(_) | Self::Busy(_) => "unavailable",
             Self::Limit(_) => "limit",
         }
     }
@@ -47,9 +50,15 @@ impl QueryError {
             Self::PastWatermark(_) => 409,
             Self::Invalid(_) => 400,
             Self::Forbidden(_) => 403,
-            Self::Unavailable(_) => 503,
+            Self::Unavailable(_) | Self::Busy(_) => 503,
             Self::Limit(_) => 422,
         }
+    }
+}
+
+impl From<admission::Busy> for QueryError {
+    fn from(busy: admission::Busy) -> Self {
+        Self::Busy(busy.to_string())
     }
 }
 

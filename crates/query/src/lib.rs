@@ -18,6 +18,8 @@ mod render;
 mod scatter;
 mod session;
 mod snapshot;
+mod stop;
+mod supervision;
 pub mod supported;
 mod tables;
 mod threads;

@@ -1,10 +1,13 @@
 //! Plans and runs one user's statements at one bound.
 
+use crate::engine::{Lane, Share};
 use crate::plan::{exactness, finish::finished, limits, names, narrowing::narrow, parameters, size, syntax, zones};
 use crate::scatter::Scattering;
+use crate::supervision::{Running, Supervisor};
 use crate::tables::{Tables, index::Index, scan::work, series::SeriesPlanner};
-use crate::threads::{forward, produce_on, run_on};
+use crate::threads::{preemptible, produce_on, run_on};
 use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, Zone, error::invalid};
+use admission::{Held, Turn};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::{
@@ -54,12 +57,14 @@ struct Planned {
     /// With one partition: splitting a plan costs more than a point query does.
     physical: Arc<dyn ExecutionPlan>,
     is_explained: bool,
+    memory: Held,
 }
 
 /// Cheap to make, so make one for each statement or transaction.
 #[derive(Clone)]
 pub struct Session {
     engine: Arc<Engine>,
+    share: Arc<Share>,
     tables: Arc<Tables>,
     catalog: Arc<MemoryCatalogProvider>,
     state: Arc<SessionState>,
@@ -68,18 +73,19 @@ pub struct Session {
 
 impl Session {
     pub(crate) fn new(engine: Arc<Engine>, snapshot: Snapshot, user: &User) -> Self {
-        let mut state = engine.state.clone();
+        let share = engine.share(&user.name);
+        let mut state = share.state.clone();
         state.mark_start_execution();
         if let Some(source) = engine.config.holdings.clone() {
             let index =
-                Index { source, home: engine.cluster.home.clone(), snapshot: snapshot.clone(), user: user.clone() };
+                Index { source, home: share.cluster.node.home.clone(), snapshot: snapshot.clone(), user: user.clone() };
             index.functions().into_iter().for_each(|(name, function)| state.register_udtf(name, function));
         }
         let (catalog, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
         catalogs.register_catalog(CATALOG.into(), catalog.clone());
         state.register_catalog_list(Arc::new(catalogs));
         let tables = Arc::new(Tables { snapshot, user: user.clone(), extra: Default::default() });
-        let session = Self { engine, tables, catalog, state: Arc::new(state), zone: Zone::default() };
+        let session = Self { engine, share, tables, catalog, state: Arc::new(state), zone: Zone::default() };
         session.add_schema(SCHEMA, session.tables.clone());
         session.in_zone(Zone::default())
     }
@@ -116,47 +122,76 @@ impl Session {
     /// Plans a statement without reading any data.
     pub async fn describe(&self, sql: impl Into<Sql>) -> Result<Description, QueryError> {
         let (session, sql) = (self.clone(), sql.into());
-        run_on(&self.engine.quick.threads.handle, async move {
-            let plan = session.parse(sql, None).await?;
+        let describing = async move {
+            let (plan, _memory) = session.parse(sql, None).await?;
             let mut types = plan.get_parameter_types()?;
             let plan = session.coerce(exactness::make_exact(plan)?)?;
             parameters::complete(&plan, &mut types)?;
             let count = types.keys().filter_map(|name| name.strip_prefix('$')?.parse::<u16>().ok()).max().unwrap_or(0);
             let parameters = (1..=count).map(|nth| types.get(&format!("${nth}")).cloned().flatten()).collect();
             Ok(Description { columns: shown(plan.schema().as_arrow()), parameters })
-        })
-        .await
+        };
+        Ok(self.in_turn(&self.engine.quick, &self.supervisor(), describing).await?.1)
     }
 
     pub async fn run(&self, sql: impl Into<Sql>, params: Vec<Param>) -> Result<Answer, QueryError> {
-        let (engine, session, sql) = (&self.engine, self.clone(), sql.into());
-        let time_limit = engine.config.time_limit;
-        let planning = within(time_limit, async move { session.plan(sql, params).await });
-        let Planned { logical, mut physical, is_explained } = run_on(&engine.quick.threads.handle, planning).await?;
+        let (engine, session, sql, supervisor) = (&self.engine, self.clone(), sql.into(), self.supervisor());
+        let planning = async move { session.plan(sql, params).await };
+        let (mut turn, planned) = self.in_turn(&engine.quick, &supervisor, planning).await?;
+        let Planned { logical, mut physical, is_explained, memory } = planned;
         let is_wide = work(&physical) >= engine.config.wide_rows;
         let lane = if is_wide { &engine.wide } else { &engine.quick };
-        let turn = lane.admit(engine.config.queue_limit).await?;
         let mut columns = shown(logical.schema().as_arrow());
         let unspread = (!is_wide && !is_explained).then(|| logical.clone());
         if is_wide {
-            physical = run_on(&lane.threads.handle, within(time_limit, self.clone().spread(logical))).await?;
+            drop(turn);
+            (turn, physical) = self.in_turn(lane, &supervisor, self.clone().spread(logical)).await?;
         }
         if is_explained {
             physical = explanation(&*physical)?;
             columns = physical.schema();
         }
-        let (session, schema) = (self.clone(), columns.clone());
-        let batches = produce_on(&lane.threads.handle, |sender| {
-            within(time_limit, async move {
-                let (_turn, batches) = (turn, session.execute(physical, schema.clone())?);
+        let (session, schema, running) = (self.clone(), columns.clone(), self.running(lane, turn));
+        let threads = lane.threads.handle.clone();
+        let batches = produce_on(&engine.quick.threads.handle, |sender| {
+            let (threads, outer) = (threads.clone(), supervisor.clone());
+            let work = async move {
+                let (_memory, batches) = (memory, session.execute(physical, schema.clone())?);
                 match unspread {
-                    Some(logical) => session.run_while_quick(batches, logical, schema, sender).await,
-                    None => forward(batches, sender).await,
+                    Some(logical) => {
+                        session.run_while_quick(running, supervisor, batches, logical, schema, sender).await
+                    }
+                    None => running.forward(batches, sender).await,
                 }
-            })
+            };
+            outer.watch(async move { run_on(&threads, work).await })
         });
-        let (threads, json_bytes) = (lane.threads.handle.clone(), engine.config.json_bytes);
-        Ok(Answer { bound: self.snapshot().stamp, columns, batches, threads, json_bytes })
+        let (json_bytes, memory) = (engine.config.json_bytes, self.share.memory.clone());
+        Ok(Answer { bound: self.snapshot().stamp, columns, batches, threads, json_bytes, memory })
+    }
+
+    fn supervisor(&self) -> Supervisor {
+        let (ledger, user) = (self.engine.ledger.clone(), &self.tables.user);
+        let is_listed = [&self.snapshot().view, &ledger.view()].iter().any(|view| admission::is_current(view, user));
+        Supervisor::start(ledger, is_listed.then(|| user.clone()), self.engine.config.time_limit)
+    }
+
+    /// Waits for a turn and plans in it. The turn lasts until the planner has stopped, even if nobody waits for that.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        lane: &Lane,
+        supervisor: &Supervisor,
+        planning: impl Future<Output = Result<T, QueryError>> + Send + 'static,
+    ) -> Result<(Turn, T), QueryError> {
+        let work = async {
+            let turn = lane.turns.admit(&self.tables.user.name).await?;
+            run_on(&lane.threads.handle, async { preemptible(planning).await.map(|plan| (turn, plan)) }).await
+        };
+        supervisor.clone().watch(work).await
+    }
+
+    fn running(&self, lane: &Lane, turn: Turn) -> Running {
+        Running { turn, memory: self.share.memory.clone(), idle_bytes: lane.idle_bytes }
     }
 
     fn execute(&self, plan: Arc<dyn ExecutionPlan>, columns: SchemaRef) -> Result<Batches, QueryError> {
@@ -171,6 +206,8 @@ impl Session {
     /// has given no row yet, it waits for a turn there and starts again, so that the tasks it spawned move too.
     async fn run_while_quick(
         self,
+        mut running: Running,
+        supervisor: Supervisor,
         mut batches: Batches,
         logical: LogicalPlan,
         columns: SchemaRef,
@@ -181,26 +218,24 @@ impl Session {
         while let Ok(next) = timeout_at(deadline, batches.next()).await {
             let Some(batch) = next.transpose()? else { return Ok(()) };
             has_rows |= batch.num_rows() > 0;
-            if sender.send(batch).await.is_err() {
-                return Ok(());
-            } else if Instant::now() > deadline {
+            let Some(still_running) = running.send(batch, &sender).await else { return Ok(()) };
+            running = still_running;
+            if Instant::now() > deadline {
                 break;
             }
         }
         let threads = &engine.wide.threads.handle;
         if has_rows {
-            return run_on(threads, forward(batches, sender)).await;
+            return run_on(threads, running.forward(batches, sender)).await;
         }
-        drop(batches);
-        let _turn = engine.wide.admit(engine.config.queue_limit).await?;
-        run_on(
-            threads,
-            async move { forward(self.execute(self.clone().spread(logical).await?, columns)?, sender).await },
-        )
-        .await
+        drop((batches, running));
+        let (turn, plan) = self.in_turn(&engine.wide, &supervisor, self.clone().spread(logical)).await?;
+        let running = self.running(&engine.wide, turn);
+        run_on(threads, async move { running.forward(self.execute(plan, columns)?, sender).await }).await
     }
 
-    async fn parse(&self, sql: Sql, params: Option<&[Param]>) -> Result<LogicalPlan, QueryError> {
+    /// The plan, and the memory for it and for all that is made of it.
+    async fn parse(&self, sql: Sql, params: Option<&[Param]>) -> Result<(LogicalPlan, Held), QueryError> {
         let mut statement = match sql {
             Sql::Parsed(statement) => *statement,
             Sql::Text(text) => match <[Statement; 1]>::try_from(crate::parse(&text)?) {
@@ -211,12 +246,13 @@ impl Session {
         syntax::prepare(&mut statement, params)?;
         let plan = self.state.statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
         size::check_plan(&plan)?;
+        let memory = self.share.memory.try_hold(size::planning_bytes(&plan)?)?;
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        Ok(plan)
+        Ok((plan, memory))
     }
 
     fn coerce(&self, plan: LogicalPlan) -> Result<LogicalPlan, QueryError> {
@@ -226,7 +262,8 @@ impl Session {
     }
 
     async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
-        let plan = exactness::make_exact(self.parse(sql, Some(&params)).await?)?;
+        let (plan, memory) = self.parse(sql, Some(&params)).await?;
+        let plan = exactness::make_exact(plan)?;
         let plan = zones::localize(plan, &self.zone)?.data;
         let (plan, is_explained) = match self.coerce(plan)? {
             LogicalPlan::Explain(explain) => (Arc::unwrap_or_clone(explain.plan), true),
@@ -238,14 +275,14 @@ impl Session {
         }
         let logical = self.state.optimizer().optimize(plan, &*self.state, |_, _| {})?;
         let physical = self.state.query_planner().create_physical_plan(&finished(&logical)?, &*self.state).await?;
-        Ok(Planned { logical, physical, is_explained })
+        Ok(Planned { logical, physical, is_explained, memory })
     }
 
     /// Plans a wide query again, for all threads and all nodes.
     async fn spread(self, plan: LogicalPlan) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
         let mut state = Arc::unwrap_or_clone(self.state);
         state.config_mut().options_mut().execution.target_partitions = self.engine.config.threads.max(2);
-        let planner = Scattering { state, cluster: self.engine.cluster.clone() };
+        let planner = Scattering { state, cluster: self.share.cluster.clone() };
         Ok(planner.plan(narrow(plan, &planner).await?).await?)
     }
 }
@@ -263,12 +300,4 @@ fn explanation(plan: &dyn ExecutionPlan) -> Result<Arc<dyn ExecutionPlan>, Query
 fn shown(schema: &Schema) -> SchemaRef {
     let field = |field: &Arc<Field>| Field::clone(field).with_name(names::shown(field.name())).with_nullable(true);
     Arc::new(Schema::new(schema.fields().iter().map(field).collect::<Vec<_>>()))
-}
-
-async fn within<T>(
-    limit: std::time::Duration,
-    work: impl Future<Output = Result<T, QueryError>>,
-) -> Result<T, QueryError> {
-    let late = |_| QueryError::Limit(format!("the query ran for longer than its limit of {limit:?}"));
-    tokio::time::timeout(limit, work).await.map_err(late)?
 }

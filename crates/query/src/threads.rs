@@ -1,6 +1,6 @@
 //! The threads that queries run on, apart from those that carry heartbeats, Raft and the tip.
 
-use crate::QueryError;
+use crate::{QueryError, stop};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream, stream::BoxStream};
@@ -26,7 +26,6 @@ impl Threads {
         let runtime = Builder::new_multi_thread()
             .thread_name(name)
             .worker_threads(threads)
-            .max_blocking_threads(2 * threads)
             .thread_stack_size(STACK_BYTES)
             .on_thread_start(move || store::lower_priority(niceness))
             .enable_time()
@@ -47,12 +46,19 @@ where
     T: Send + 'static,
     F: Future<Output = Result<T, QueryError>> + Send + 'static,
 {
-    let mut task = JoinSet::new();
+    let (mut task, (scope, work)) = (JoinSet::new(), stop::scoped(work));
     task.spawn_on(work, runtime);
     async move {
         let outcome = task.join_next().await.expect("a task was spawned");
+        scope.finish();
         outcome.map_err(|error| QueryError::Unavailable(format!("the query was cut short: {error}")))?
     }
+}
+
+/// For work that may compute for long without yielding. The runtime's other tasks move to another thread meanwhile.
+pub(crate) async fn preemptible<F: Future>(work: F) -> F::Output {
+    let mut work = std::pin::pin!(work);
+    std::future::poll_fn(|context| tokio::task::block_in_place(|| work.as_mut().poll(context))).await
 }
 
 /// Yields what `work` sends from another runtime, and then its error, if any. Dropping the stream stops it.

@@ -6,6 +6,7 @@ mod features;
 pub mod gap;
 pub mod new_fund;
 pub mod onboarding;
+pub mod overload;
 pub mod queries;
 pub mod wallets;
 

@@ -1,8 +1,8 @@
 //! How a request fails.
 
 use axum::Json;
-use axum::extract::rejection::{BytesRejection, QueryRejection};
-use axum::http::StatusCode;
+use axum::extract::rejection::QueryRejection;
+use axum::http::{StatusCode, header::RETRY_AFTER};
 use axum::response::{IntoResponse, Response};
 use holdings::HoldingsError;
 use ledger::LedgerError;
@@ -15,12 +15,18 @@ use utoipa::openapi::{Content, RefOr, ResponseBuilder};
 /// A message may quote the input, and loses its middle if that makes it longer than this.
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
+/// A queue holds about two seconds of work, so it has room again well within this.
+const RETRY_SECONDS: &str = "1";
+
 pub type Result<T> = std::result::Result<T, ApiError>;
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct ApiError {
     #[serde(skip)]
     status: StatusCode,
+    /// Whether nothing is wrong but the load.
+    #[serde(skip)]
+    is_busy: bool,
     /// A stable name for programs to match on.
     pub code: &'static str,
     pub message: String,
@@ -40,7 +46,7 @@ impl ApiError {
                 .map(|at| message.floor_char_boundary(at));
             message = format!("{} [...] {}", &message[..start], &message[end..]);
         }
-        Self { status, code, message }
+        Self { status, is_busy: false, code, message }
     }
 
     pub fn invalid(message: impl Display) -> Self {
@@ -78,7 +84,8 @@ impl ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (self.status, Json(ErrorBody { error: self })).into_response()
+        (self.status, self.is_busy.then_some([(RETRY_AFTER, RETRY_SECONDS)]), Json(ErrorBody { error: self }))
+            .into_response()
     }
 }
 
@@ -103,7 +110,14 @@ impl From<LedgerError> for ApiError {
 
 impl From<query::QueryError> for ApiError {
     fn from(error: query::QueryError) -> Self {
-        Self::new(StatusCode::from_u16(error.http_status()).expect("a status code"), error.code(), error)
+        let (status, is_busy) = (error.http_status(), matches!(error, query::QueryError::Busy(_)));
+        Self { is_busy, ..Self::new(StatusCode::from_u16(status).expect("a status code"), error.code(), error) }
+    }
+}
+
+impl From<admission::Busy> for ApiError {
+    fn from(busy: admission::Busy) -> Self {
+        query::QueryError::from(busy).into()
     }
 }
 
@@ -127,14 +141,5 @@ impl From<import::ImportError> for ApiError {
 impl From<QueryRejection> for ApiError {
     fn from(rejection: QueryRejection) -> Self {
         Self::invalid(rejection.body_text())
-    }
-}
-
-impl From<BytesRejection> for ApiError {
-    fn from(rejection: BytesRejection) -> Self {
-        match rejection.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => Self::too_large("a request", super::MAX_BODY_BYTES),
-            _ => Self::invalid(rejection.body_text()),
-        }
     }
 }

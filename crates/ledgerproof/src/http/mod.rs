@@ -1,7 +1,9 @@
 //! The HTTP interface. Each handler carries its own part of the OpenAPI description.
 
 mod admin;
+mod admitting;
 mod answers;
+mod connections;
 mod console;
 mod error;
 mod evidence;
@@ -15,11 +17,13 @@ mod registries;
 mod request;
 pub mod status;
 
+pub use admitting::Admission;
+pub use connections::serve;
+
 use crate::node::Node;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::State;
 use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use error::{ApiError, Result};
 use ledger::Ledger;
 use std::sync::Arc;
@@ -53,29 +57,13 @@ pub fn router(node: Arc<Node>, answers_queries: bool) -> Router {
     let requests = Arc::new(metrics::Requests::default());
     router
         .route("/openapi.json", get(move || async move { Json(description) }))
+        .route_layer(middleware::from_fn_with_state(node.clone(), admitting::admit))
         .route_layer(middleware::from_fn_with_state(requests.clone(), metrics::observe))
         .fallback(async || ApiError::not_found("there is no such path: see /openapi.json"))
         .method_not_allowed_fallback(async || ApiError::wrong_method())
         .layer(Extension(requests))
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(CatchPanicLayer::new())
         .with_state(node)
-}
-
-pub async fn serve(
-    router: Router,
-    listener: tokio::net::TcpListener,
-    tls: Option<rustls::ServerConfig>,
-) -> anyhow::Result<()> {
-    let server = axum_server::from_tcp(listener.into_std()?)?;
-    let (plain, service) = (axum_server::accept::NoDelayAcceptor::new(), router.into_make_service());
-    match tls {
-        Some(tls) => {
-            let acceptor = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls))).acceptor(plain);
-            Ok(server.acceptor(acceptor).serve(service).await?)
-        }
-        None => Ok(server.acceptor(plain).serve(service).await?),
-    }
 }
 
 /// Whether the process runs.

@@ -3,7 +3,8 @@
 use super::MAX_BODY_BYTES;
 use super::error::{ApiError, Result};
 use crate::node::Node;
-use axum::body::HttpBody;
+use admission::Held;
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
 use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
 use bytes::Bytes;
@@ -15,6 +16,9 @@ use std::time::Duration;
 
 /// How long the sender of a refused body may go on sending it.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A body is charged as itself and as what it is parsed into.
+const BODY_COPIES: usize = 2;
 
 /// A known user, and a view that was confirmed after the request arrived: a revoked token stops working at once.
 pub struct Caller {
@@ -52,7 +56,8 @@ impl FromRequestParts<Arc<Node>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self> {
         bearer(&parts.headers)?;
-        Self::identify(node.ledger.confirmed_view().await?, &parts.headers)
+        let caller = Self::identify(node.ledger.confirmed_view().await?, &parts.headers)?;
+        super::admitting::take_turn(node, parts, &caller.user).await.map(|()| caller)
     }
 }
 
@@ -97,27 +102,55 @@ impl<Sender: FromRequestParts<Arc<Node>, Rejection = ApiError>> FromRequest<Arc<
 
     async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self> {
         let (mut parts, body) = request.into_parts();
-        if let Err(refusal) = admit(&mut parts, body.size_hint().lower(), node).await {
-            // Many clients read no reply until they have sent everything, and would see only a broken connection.
-            let discarded = body.into_data_stream().try_for_each(async |_| Ok(()));
-            tokio::spawn(tokio::time::timeout(DISCARD_TIMEOUT, discarded));
-            return Err(refusal);
-        }
-        let body = Bytes::from_request(Request::from_parts(parts.clone(), body), node).await?;
+        let declared_bytes = body.size_hint().lower();
+        let mut chunks = body.into_data_stream();
+        let received = async { receive(&mut chunks, declared_bytes, &sender(&parts, node).await?, node).await };
+        let body = received.await.inspect_err(|_| discard(Body::from_stream(chunks)))?;
         Ok(Self(Sender::from_request_parts(&mut parts, node).await?, body))
     }
 }
 
-/// Refuses a stranger's body, and one that is declared too large.
-async fn admit(parts: &mut Parts, declared_bytes: u64, node: &Arc<Node>) -> Result<()> {
+/// Refuses a stranger's body.
+pub async fn sender(parts: &Parts, node: &Node) -> Result<User> {
+    bearer(&parts.headers)?;
     // Only a confirmed view can tell that a token is unknown: this node's may be older than the token.
-    if Caller::identify(node.ledger.view(), &parts.headers).is_err() {
-        Caller::from_request_parts(parts, node).await?;
+    match Caller::identify(node.ledger.view(), &parts.headers) {
+        Ok(caller) => Ok(caller.user),
+        Err(_) => Ok(Caller::identify(node.ledger.confirmed_view().await?, &parts.headers)?.user),
     }
+}
+
+/// The whole body, which is charged to its sender's memory for as long as it is kept.
+async fn receive(chunks: &mut BodyDataStream, declared_bytes: u64, sender: &User, node: &Node) -> Result<Bytes> {
+    struct Charged(Vec<u8>, Held);
+    impl AsRef<[u8]> for Charged {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    let too_large = || ApiError::too_large("a request", MAX_BODY_BYTES);
     if declared_bytes > MAX_BODY_BYTES as u64 {
-        return Err(ApiError::too_large("a request", MAX_BODY_BYTES));
+        return Err(too_large());
     }
-    Ok(())
+    let mut body = Charged(Vec::new(), node.engine.memory(&sender.name).hold(0));
+    while let Some(chunk) = chunks.try_next().await.map_err(ApiError::invalid)? {
+        let bytes = body.0.len() + chunk.len();
+        if bytes > MAX_BODY_BYTES {
+            return Err(too_large());
+        }
+        body.1.try_grow_to(bytes * BODY_COPIES)?;
+        body.0.reserve((declared_bytes as usize).saturating_sub(body.0.len()));
+        body.0.extend_from_slice(&chunk);
+    }
+    Ok(Bytes::from_owner(body))
+}
+
+/// Many clients read no reply until they have sent everything, and would see only a broken connection.
+pub fn discard(body: Body) {
+    if !body.is_end_stream() {
+        let discarded = body.into_data_stream().try_for_each(async |_| Ok(()));
+        tokio::spawn(tokio::time::timeout(DISCARD_TIMEOUT, discarded));
+    }
 }
 
 pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {

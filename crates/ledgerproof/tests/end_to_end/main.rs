@@ -10,6 +10,7 @@ mod files;
 mod forks;
 mod interface;
 mod operations;
+mod overload;
 mod promises;
 mod query_log;
 mod recovery;

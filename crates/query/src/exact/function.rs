@@ -4,7 +4,7 @@ use super::arithmetic::Operation;
 use super::convert::convert;
 use super::float;
 use super::pattern::{self, with_backslashes};
-use super::regex::{self, Search};
+use super::regex::Search;
 use super::time::Clock;
 use crate::error::invalid;
 use crate::memory::values::Size;
@@ -28,8 +28,6 @@ pub(crate) enum Exact {
     Time(Clock),
     /// A `LIKE` pattern with this escape character, as one with a backslash.
     Pattern(char),
-    /// See [`regex::for_operator`].
-    Regex,
     Search(Search),
     /// See [`pattern::parts`].
     Part,
@@ -88,7 +86,7 @@ impl ScalarUDFImpl for Exact {
             Self::Apply(operation) => operation.name(),
             Self::Time(Clock::ToWall(name) | Clock::FromWall(name)) => name,
             Self::Time(_) => "exact_time",
-            Self::Pattern(_) | Self::Regex => "pattern",
+            Self::Pattern(_) => "pattern",
             Self::Search(_) => "search",
             Self::Part => "part",
             Self::Limited(_) => "limited",
@@ -116,7 +114,7 @@ impl ScalarUDFImpl for Exact {
             Self::Apply(operation) => operation.result_type(args),
             Self::Cast(to) => to.clone(),
             Self::Time(clock) => clock.result_type(&args[0]),
-            Self::Pattern(_) | Self::Regex | Self::Part => DataType::Utf8,
+            Self::Pattern(_) | Self::Part => DataType::Utf8,
             Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
             Self::Only if let DataType::List(item) = &args[0] => item.data_type().clone(),
@@ -149,7 +147,6 @@ impl ScalarUDFImpl for Exact {
             Self::Cast(to) => convert(&args[0], to)?,
             Self::Time(clock) => clock.apply(&args)?,
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,
-            Self::Regex => regex::for_operator(&args[0])?,
             Self::Search(search) => search.apply(&args, rows)?,
             Self::Part => pattern::parts(&args, rows)?,
             Self::Limited(size) => size.check(&args[0], is_constant, call.number_rows).map(|()| args[0].clone())?,

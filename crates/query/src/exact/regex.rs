@@ -10,13 +10,10 @@ use datafusion::arrow::array::{StringArray, StringBuilder};
 use datafusion::arrow::datatypes::DataType;
 use regex_automata::{Anchored, Input, MatchKind, meta::Regex, util::captures::Captures, util::syntax};
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
 use std::{cell::Cell, sync::Arc};
 
 /// A search keeps the place of each group for each state of the pattern.
 const MAX_GROUPS: usize = 64;
-/// That of a whole query, which cannot interrupt a batch. Some patterns read the rest of the text for every match.
-const TIME_LIMIT: Duration = Duration::from_secs(600);
 
 /// Each takes a text, a pattern and flags.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,12 +37,8 @@ impl Search {
 
     /// An argument with one value has it for all `rows`.
     pub fn apply(self, args: &[ArrayRef], rows: usize) -> Result<ArrayRef, QueryError> {
-        self.within(Budget::new(TIME_LIMIT), args, rows)
-    }
-
-    fn within(self, budget: Budget, args: &[ArrayRef], rows: usize) -> Result<ArrayRef, QueryError> {
         let texts = args.iter().map(|arg| strict_cast(arg, &DataType::Utf8)).collect::<Result<Vec<_>, _>>()?;
-        let call = Call { search: self, texts, rows, budget };
+        let call = Call { search: self, texts, rows, budget: Budget::default() };
         Ok(match self {
             Self::Like => {
                 Arc::new(BooleanArray::from(call.each(|pattern, row| Some(pattern.first.is_match(call.text(0, row))))?))
@@ -74,22 +67,22 @@ struct Call {
 }
 
 /// What one batch may take. A search gives up once it is spent, and the batch then fails.
+#[derive(Default)]
 struct Budget {
-    deadline: Instant,
     built_bytes: Cell<usize>,
 }
 
 impl Budget {
-    fn new(time: Duration) -> Self {
-        Self { deadline: Instant::now() + time, built_bytes: Cell::new(0) }
-    }
-
     fn spend(&self, bytes: usize) {
         self.built_bytes.update(|built| built + bytes);
     }
 
-    fn is_spent(&self) -> bool {
-        self.built_bytes.get() > MAX_BATCH_BYTES || Instant::now() >= self.deadline
+    /// Some patterns read the rest of the text for every match, so this is asked before each.
+    fn check(&self) -> Result<(), QueryError> {
+        if self.built_bytes.get() > MAX_BATCH_BYTES {
+            return Err(QueryError::Limit("the matches of a regular expression take too much memory".into()));
+        }
+        crate::stop::check()
     }
 }
 
@@ -110,14 +103,10 @@ impl Call {
                 _ => Pattern::new(written.0, written.1, self.search, &self.budget)?,
             };
             let result = result(&compiled.insert((written, pattern)).1, row);
-            if self.budget.is_spent() {
-                return Err(QueryError::Limit(
-                    "the matches of a regular expression take too much memory or time".into(),
-                ));
-            }
-            Ok(result)
+            self.budget.check().map(|()| result)
         };
-        (0..self.rows).map(one).collect()
+        // One value can take minutes, so the runtime's other tasks move to another thread.
+        tokio::task::block_in_place(|| (0..self.rows).map(one).collect())
     }
 }
 
@@ -151,7 +140,7 @@ impl<'b> Pattern<'b> {
     fn matches(&self, text: &str) -> impl Iterator<Item = Captures> {
         let mut next = Some(0);
         std::iter::from_fn(move || {
-            let from = next.filter(|_| !self.budget.is_spent())?;
+            let from = next.filter(|_| self.budget.check().is_ok())?;
             let start = self.first.find(Input::new(text).range(from..))?.start();
             let regex = self.longest.as_ref().unwrap_or(&self.first);
             let mut found = regex.create_captures();
@@ -190,15 +179,6 @@ impl<'b> Pattern<'b> {
         }
         out + &text[copied..]
     }
-}
-
-/// Patterns for DataFusion's `~`. It turns simple ones into `LIKE`, and gets NULL and backslashes wrong. An empty group
-/// stops it.
-pub(crate) fn for_operator(patterns: &ArrayRef) -> Result<ArrayRef, QueryError> {
-    let patterns = strict_cast(patterns, &DataType::Utf8)?;
-    let one = |pattern| Translation::of(pattern).map(|it| format!("(?s)(){}", it.source));
-    let all = patterns.as_string::<i32>().iter().map(|pattern| pattern.map(one).transpose());
-    Ok(Arc::new(all.collect::<Result<StringArray, _>>()?))
 }
 
 /// A pattern in Rust's syntax.
@@ -289,19 +269,4 @@ fn escape(written: &str) -> Option<&str> {
         other if "AsSwWafnrtvuU".contains(other) || !other.is_alphanumeric() => written,
         _ => return None,
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_search_ends_with_its_time() {
-        let text = |text| Arc::new(StringArray::from(vec![text])) as ArrayRef;
-        let args = [text("aaa"), text("a"), text("")];
-        let spent = Budget::new(Duration::ZERO);
-        assert_eq!(Pattern::new("a", "", Search::Groups, &spent).unwrap().matches("aaa").count(), 0);
-        assert!(matches!(Search::Groups.within(spent, &args, 1), Err(QueryError::Limit(_))));
-        assert!(Search::Groups.apply(&args, 1).is_ok());
-    }
 }

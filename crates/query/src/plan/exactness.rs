@@ -196,7 +196,10 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             as_text(vec![&mut binary.left, &mut binary.right], schema)?;
             match binary.op {
                 Operator::StringConcat => return Ok(texts::limited(expr, Size::Result)),
-                operator if is_regex(operator) => texts::keep_regex(&mut binary.right),
+                operator if is_regex(operator) => {
+                    let [text, pattern] = [&mut binary.left, &mut binary.right].map(|side| std::mem::take(&mut **side));
+                    return Ok(texts::regex_match(text, operator, pattern));
+                }
                 _ => {}
             }
         }

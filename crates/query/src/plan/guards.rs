@@ -2,9 +2,12 @@
 
 use super::logic::is_logic;
 use crate::exact::{ADDRESS, NUMERIC, arithmetic::Operation, function::Exact, time::Clock};
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, case, lit, utils::split_binary_owned, when};
+
+/// So small a condition may stand twice, whatever it guards.
+const FEW_TERMS: usize = 32;
 
 /// Whether `expr` divides by a value of the row, converts one to a type that may not hold it, or computes a float.
 pub(super) fn may_fail(expr: &Expr) -> bool {
@@ -58,17 +61,34 @@ fn guard(mut expr: Expr) -> Result<Transformed<Expr>> {
     };
     let (risky, safe): (Vec<_>, Vec<_>) = split_binary_owned(expr, operator).into_iter().partition(may_fail);
     let join = |left, right| binary_expr(left, operator, right);
-    let deciding = operator == Operator::Or;
-    let mut before = safe.into_iter().reduce(join);
-    let mut terms = Vec::from_iter(before.clone());
-    for term in risky {
-        let inner = term.clone().transform_down(guard)?.data;
-        terms.push(match before.clone() {
-            Some(before) => case(before).when(lit(deciding), lit(deciding)).otherwise(inner.clone())?,
-            None => inner.clone(),
-        });
-        // With no safe term, the first is all that can guard the rest.
-        before.get_or_insert(inner);
+    let mut risky = risky.into_iter().map(|term| Ok(term.transform_down(guard)?.data)).collect::<Result<Vec<_>>>()?;
+    // With no safe term, the first is all that can guard the rest.
+    let first = safe.into_iter().reduce(join).unwrap_or_else(|| risky.remove(0));
+    let whole = match risky.into_iter().reduce(join) {
+        Some(rest) => in_order(first, operator, rest)?,
+        None => first,
+    };
+    Ok(Transformed::new(whole, true, TreeNodeRecursion::Jump))
+}
+
+/// `first AND rest` or `first OR rest`, with `rest` evaluated only where `first` does not decide.
+///
+/// Since `first` may be NULL, one of the two must stand twice. Were that the larger, nesting would double the whole at
+/// each level. A term that cannot fail has no such nesting in it.
+fn in_order(first: Expr, operator: Operator, rest: Expr) -> Result<Expr> {
+    let (deciding, join) = (operator == Operator::Or, |left, right| binary_expr(left, operator, right));
+    if !may_fail(&first) || terms(&first)? <= FEW_TERMS.max(terms(&rest)?) {
+        return Ok(join(first.clone(), case(first).when(lit(deciding), lit(deciding)).otherwise(rest)?));
     }
-    Ok(Transformed::new(terms.into_iter().reduce(join).unwrap_or_default(), true, TreeNodeRecursion::Jump))
+    let unknown = join(lit(ScalarValue::Boolean(None)), rest.clone());
+    case(first).when(lit(deciding), lit(deciding)).when(lit(!deciding), rest).otherwise(unknown)
+}
+
+fn terms(expr: &Expr) -> Result<usize> {
+    let mut terms = 0;
+    expr.apply(|_| {
+        terms += 1;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(terms)
 }

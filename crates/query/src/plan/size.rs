@@ -1,12 +1,12 @@
 //! Limits on a statement's shape. Its tree is cloned, walked and dropped on the stack, so one too deep would end the node.
 
 use crate::QueryError;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Query, Select, SetExpr, Statement, TableFactor, Visit, Visitor,
+    Expr, Function, GroupByExpr, Query, Select, SetExpr, Statement, TableFactor, Visit, Visitor, WindowSpec, WindowType,
 };
-use std::ops::ControlFlow;
+use std::{collections::HashSet, ops::ControlFlow};
 
 /// Of expressions and set operations together.
 pub(super) const MAX_DEPTH: usize = 500;
@@ -18,13 +18,19 @@ const MAX_PLAN_NODES: usize = 10_000;
 const MAX_COLUMNS: usize = 1664;
 /// Each batch of rows is copied for each of them, and a `CUBE` has two to the power of its columns.
 const MAX_GROUPING_SETS: usize = 256;
+/// Windows that differ in their partitions or order are a step each, and planning grows with the cube of those.
+const MAX_WINDOW_STEPS: usize = 32;
+/// About what an expression's node, or a step's column, takes in all the forms of a plan together.
+const TERM_BYTES: usize = 2 << 10;
+/// A plan with fewer is charged nothing: its turn bounds it.
+const FREE_TERMS: usize = 512;
 
 pub(super) fn check_statement(statement: &Statement) -> Result<(), QueryError> {
     match statement.visit(&mut Gauge::default()) {
         ControlFlow::Continue(()) => super::expansion::check_statement(statement),
         ControlFlow::Break(()) => Err(QueryError::Limit(format!(
-            "a statement may be {MAX_DEPTH} deep, name {MAX_RELATIONS} tables, and have {MAX_COLUMNS} columns \
-             and {MAX_GROUPING_SETS} grouping sets"
+            "a statement may be {MAX_DEPTH} deep, name {MAX_RELATIONS} tables, and have {MAX_COLUMNS} columns, \
+             {MAX_GROUPING_SETS} grouping sets and {MAX_WINDOW_STEPS} different windows"
         ))),
     }
 }
@@ -40,13 +46,40 @@ pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<(), QueryError> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     plan.apply_with_subqueries(super::expansion::check_step)?;
+    check_windows(plan, 0)?;
     Ok(())
+}
+
+fn check_windows(step: &LogicalPlan, above: usize) -> datafusion::common::Result<TreeNodeRecursion> {
+    let windows = above + usize::from(matches!(step, LogicalPlan::Window(_)));
+    if windows > MAX_WINDOW_STEPS {
+        return Err(QueryError::Limit(format!("rows may pass through {MAX_WINDOW_STEPS} different windows")).into());
+    }
+    step.apply_subqueries(|subquery| check_windows(subquery, 0))?;
+    step.apply_children(|input| check_windows(input, windows))
+}
+
+/// The memory to reserve for optimising and keeping `plan`.
+pub(crate) fn planning_bytes(plan: &LogicalPlan) -> Result<usize, QueryError> {
+    let mut terms = 0;
+    plan.apply_with_subqueries(|step| {
+        terms += step.schema().fields().len();
+        step.apply_expressions(|expr| {
+            expr.apply(|part| {
+                terms += usize::from(part.as_literal().is_none());
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    Ok(terms.saturating_sub(FREE_TERMS) * TERM_BYTES)
 }
 
 #[derive(Default)]
 struct Gauge {
     depth: usize,
     relations: usize,
+    /// For each query and `SELECT` that is open, its windows without their frames.
+    windows: Vec<HashSet<WindowType>>,
 }
 
 impl Gauge {
@@ -90,21 +123,29 @@ impl Visitor for Gauge {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        self.windows.push(HashSet::new());
         self.deepen(set_operations(query))
     }
 
     fn post_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        self.windows.pop();
         self.depth -= set_operations(query);
         ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        self.windows.push(HashSet::new());
         if select.projection.len() > MAX_COLUMNS {
             return ControlFlow::Break(());
         }
         let GroupByExpr::Expressions(keys, _) = &select.group_by else { return ControlFlow::Continue(()) };
         let sets = keys.iter().map(grouping_sets).fold(1, usize::saturating_mul);
         if sets > MAX_GROUPING_SETS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn post_visit_select(&mut self, _: &Select) -> ControlFlow<()> {
+        self.windows.pop();
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<()> {
@@ -117,6 +158,17 @@ impl Visitor for Gauge {
     }
 
     fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if let Expr::Function(Function { over: Some(window), .. }) = expr
+            && let Some(windows) = self.windows.last_mut()
+        {
+            windows.insert(match window.clone() {
+                WindowType::WindowSpec(spec) => WindowType::WindowSpec(WindowSpec { window_frame: None, ..spec }),
+                named => named,
+            });
+            if windows.len() > MAX_WINDOW_STEPS {
+                return ControlFlow::Break(());
+            }
+        }
         self.depth -= levels(expr);
         ControlFlow::Continue(())
     }

@@ -93,9 +93,11 @@ fn search(name: &str, mut args: Vec<Expr>) -> Expr {
     Exact::Search(search).call(args)
 }
 
-/// Readies the pattern of `~`.
-pub(super) fn keep_regex(pattern: &mut Expr) {
-    *pattern = Exact::Regex.call(vec![std::mem::take(pattern)]);
+/// `text ~ pattern` and its kin. DataFusion's own get NULL and backslashes wrong, and cannot be stopped within a batch.
+pub(super) fn regex_match(text: Expr, operator: Operator, pattern: Expr) -> Expr {
+    let flags = if matches!(operator, Operator::RegexIMatch | Operator::RegexNotIMatch) { "i" } else { "" };
+    let matches = Exact::Search(Search::Like).call(vec![text, pattern, lit(flags)]);
+    if matches!(operator, Operator::RegexNotMatch | Operator::RegexNotIMatch) { !matches } else { matches }
 }
 
 /// DataFusion knows no escape character but the backslash.

@@ -7,6 +7,11 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use datafusion::arrow::datatypes::DataType;
 use futures::TryStreamExt;
 use serde::Serialize;
+use std::time::Duration;
+
+/// How often an answer that has no memory to grow in looks again, and how many times. Answers that are being sent free some.
+const MEMORY_PAUSE: Duration = Duration::from_millis(50);
+const MEMORY_ATTEMPTS: usize = 40;
 
 impl Answer {
     /// The whole body of a reply to `POST /v1/sql`.
@@ -21,7 +26,7 @@ impl Answer {
         run_on(&self.threads.clone(), async move {
             let (columns, types) =
                 self.columns.fields().iter().map(|field| (&**field.name(), type_name(field.data_type()))).unzip();
-            let mut out = Vec::new();
+            let (mut out, mut memory) = (Vec::new(), self.memory.hold(0));
             write_value(&Head { bound: self.bound, columns, types }, &mut out);
             out.pop();
             out.extend(br#","rows":["#);
@@ -37,6 +42,7 @@ impl Answer {
                         return Err(QueryError::Limit(limit));
                     }
                 }
+                grow(&mut memory, out.len()).await?;
             }
             close(b']', &mut out);
             out.push(b'}');
@@ -44,6 +50,16 @@ impl Answer {
         })
         .await
     }
+}
+
+async fn grow(memory: &mut admission::Held, bytes: usize) -> Result<(), admission::Busy> {
+    for _ in 1..MEMORY_ATTEMPTS {
+        if memory.try_grow_to(bytes).is_ok() {
+            break;
+        }
+        tokio::time::sleep(MEMORY_PAUSE).await;
+    }
+    memory.try_grow_to(bytes)
 }
 
 fn write_value(value: &impl Serialize, out: &mut Vec<u8>) {

@@ -20,6 +20,7 @@ pub struct Answer {
     pub batches: BoxStream<'static, Result<RecordBatch, QueryError>>,
     pub(crate) threads: tokio::runtime::Handle,
     pub(crate) json_bytes: usize,
+    pub(crate) memory: admission::Account,
 }
 
 /// Any column as text: numbers in plain decimal, bytes in `0x` hex, times in RFC 3339, intervals as PostgreSQL

@@ -71,7 +71,7 @@ impl ScatterExec {
         let partitions = properties.partitioning.partition_count();
         let queues = match gather {
             Gather::AsDone => {
-                queues(shares(scan, &scan.pieces, &BTreeSet::new()), partitions, cluster.task_pieces, has_groups)
+                queues(shares(scan, &scan.pieces, &BTreeSet::new()), partitions, cluster.node.task_pieces, has_groups)
             }
             _ => (0..partitions).map(|nth| vec![assigned(scan, &scan.pieces_of(nth), &BTreeSet::new())]).collect(),
         };
@@ -101,7 +101,7 @@ impl ScatterExec {
 
     fn in_order(self: Arc<Self>, tasks: Vec<Task>) -> Batches {
         let stores = self.scan.source.view.nodes.iter().filter(|node| node.info.roles.store && node.health.up);
-        let depth = (stores.count() * self.cluster.threads / self.queues.len()).clamp(1, self.most_tasks());
+        let depth = (stores.count() * self.cluster.node.threads / self.queues.len()).clamp(1, self.most_tasks());
         let (mut size, mut tasks) =
             (if self.gather == Gather::UntilEnough { 1 } else { tasks.len() }, tasks.into_iter());
         let rounds = std::iter::from_fn(move || {
@@ -119,7 +119,7 @@ impl ScatterExec {
     fn run(self: Arc<Self>, Task { node, pieces }: Task) -> BoxFuture<'static, Result<Batches, QueryError>> {
         Box::pin(async move {
             let (cluster, source) = (&self.cluster, &self.scan.source);
-            let elsewhere = node.filter(|name| name != cluster.ledger.vitals().node());
+            let elsewhere = node.filter(|name| name != cluster.node.ledger.vitals().node());
             let Some(node) = elsewhere.and_then(|name| source.view.nodes.get(&name)) else {
                 return self.hold(cluster.clone().run_here(self.fragment.clone(), source.clone(), pieces).await?).await;
             };
@@ -139,7 +139,7 @@ impl ScatterExec {
     }
 
     fn start(self: &Arc<Self>, task: Task) -> impl Future<Output = Result<Batches, QueryError>> + use<> {
-        run_on(&self.cluster.workers, self.clone().run(task))
+        run_on(&self.cluster.node.workers, self.clone().run(task))
     }
 
     /// Waits until `batches` has ended, or has given as much as can be held.

@@ -28,13 +28,13 @@ impl Cluster {
         source: Source,
         pieces: Vec<Piece>,
     ) -> Batches {
-        produce_on(&self.workers.clone(), async move |sender| {
+        produce_on(&self.node.workers.clone(), async move |sender| {
             let start = |pieces: Vec<Piece>| {
                 let (cluster, fragment, source) = (self.clone(), fragment.clone(), source.clone());
-                run_on(&self.workers, async move { cluster.run_in_turn(&fragment, source, pieces).await })
+                run_on(&self.node.workers, async move { cluster.run_in_turn(&fragment, source, pieces).await })
             };
-            let parts: Vec<_> = pieces.chunks(self.task_pieces).map(<[Piece]>::to_vec).collect();
-            let parts = stream::iter(parts).map(start).buffer_unordered(TASKS_PER_THREAD * self.threads);
+            let parts: Vec<_> = pieces.chunks(self.node.task_pieces).map(<[Piece]>::to_vec).collect();
+            let parts = stream::iter(parts).map(start).buffer_unordered(TASKS_PER_THREAD * self.node.threads);
             let (mut batches, mut waiting) = (parts.try_flatten().fuse().boxed(), Vec::new());
             loop {
                 let next = batches.try_next().await?;

@@ -9,7 +9,10 @@ mod merge;
 mod shares;
 mod task;
 
+pub(crate) use task::RunFragment;
+
 use crate::{plan::finish::finished, tables::scan::ScanExec, threads::Threads};
+use admission::{Limits, Turns};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SessionState, TaskContext};
@@ -20,20 +23,19 @@ use datafusion::physical_plan::{ExecutionPlan, coop::CooperativeExec, filter::Fi
 use datafusion::physical_plan::{limit::LocalLimitExec, projection::ProjectionExec, sorts::sort::SortExec};
 use exec::{Gather, ScatterExec};
 use ledger::Ledger;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use store::Store;
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::runtime::Handle;
 
 /// One task computes while another waits for the disk, or for the node that sent it.
 const TASKS_PER_THREAD: usize = 2;
 
 /// This node's part in scattered scans, its own and others'.
-pub(crate) struct Cluster {
+#[derive(Clone)]
+pub(crate) struct Node {
     ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
     peers: net::Peers,
-    /// The functions that a fragment may name, and the memory that it may use.
-    context: Arc<TaskContext>,
     /// The node's own runtime, which has the sockets.
     pub home: Handle,
     workers: Handle,
@@ -41,7 +43,15 @@ pub(crate) struct Cluster {
     threads: usize,
     task_pieces: usize,
     /// Bounds the segments that are open for tasks, however many nodes send them.
-    turns: Semaphore,
+    turns: Turns,
+}
+
+/// That part, in one user's scans.
+pub(crate) struct Cluster {
+    pub node: Node,
+    user: String,
+    /// The functions that a fragment may name, and the memory that it may use.
+    context: Arc<TaskContext>,
 }
 
 /// Plans for all threads and all nodes.
@@ -62,32 +72,26 @@ impl Scattering {
     }
 }
 
-impl Cluster {
-    pub fn start(
+impl Node {
+    pub fn new(
         ledger: Arc<dyn Ledger>,
         store: Arc<dyn Store>,
         peers: net::Peers,
-        context: Arc<TaskContext>,
         workers: &Threads,
         task_pieces: usize,
-        routes: &mut net::Routes,
-    ) -> Arc<Self> {
-        let cluster = Arc::new(Self {
-            ledger,
-            store,
-            peers,
-            context,
-            home: Handle::current(),
-            workers: workers.handle.clone(),
-            threads: workers.count,
-            task_pieces,
-            turns: Semaphore::new(TASKS_PER_THREAD * workers.count),
-        });
-        let serving = cluster.clone();
-        routes.handle_stream(move |call| serving.clone().serve(call));
-        cluster
+    ) -> Self {
+        let (threads, tasks) = (workers.count, TASKS_PER_THREAD * workers.count);
+        let turns = Turns::new("tasks", Limits { least: tasks, most: tasks, queue: 0, patience: Duration::MAX });
+        let (home, workers) = (Handle::current(), workers.handle.clone());
+        Self { ledger, store, peers, home, workers, threads, task_pieces, turns }
     }
 
+    pub fn for_user(&self, user: &str, context: Arc<TaskContext>) -> Arc<Cluster> {
+        Arc::new(Cluster { node: self.clone(), user: user.into(), context })
+    }
+}
+
+impl Cluster {
     /// Replaces each fragment that leaves less than it reads. Whole rows travel more cheaply as the files they are in.
     fn scatter(self: &Arc<Self>, plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
         let replace = |node: Arc<dyn ExecutionPlan>| {

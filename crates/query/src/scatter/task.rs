@@ -21,14 +21,16 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(super) type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct RunFragment {
+pub(crate) struct RunFragment {
+    /// Whose turns and memory it takes.
+    pub user: String,
     fragment: Bytes,
     /// Each piece's blocks, and the hash of its segment's last block, which vouches for all before it.
     pieces: Vec<(Span, B256)>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Progress {
+pub(crate) enum Progress {
     Working,
     /// One batch, in Arrow's stream format.
     Rows(Bytes),
@@ -48,7 +50,7 @@ impl Cluster {
         source: Source,
         pieces: Vec<Piece>,
     ) -> Result<Batches, QueryError> {
-        if pieces.len() > self.task_pieces {
+        if pieces.len() > self.node.task_pieces {
             let plan = Codec { source: source.clone(), pieces: Arc::new([]) }.decode(&fragment, &self.context)?;
             if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
                 return Ok(self.run_merged(aggregate.clone(), fragment, source, pieces));
@@ -65,7 +67,7 @@ impl Cluster {
         source: Source,
         pieces: Vec<Piece>,
     ) -> Result<Batches, QueryError> {
-        let _turn = self.turns.acquire().await;
+        let _turn = self.node.turns.wait(&self.user).await;
         let plan = Codec { source, pieces: pieces.into() }.decode(fragment, &self.context)?;
         let mut batches = plan.execute(0, self.context.clone())?.fuse();
         Ok(stream::iter(batches.next().await).chain(batches).err_into().boxed())
@@ -73,20 +75,21 @@ impl Cluster {
 
     pub(super) fn run_at(&self, address: &str, fragment: Bytes, pieces: &[Piece]) -> Batches {
         let pieces = pieces.iter().map(|piece| (piece.span, piece.segment.summary.last_hash)).collect();
-        let replies = self.peers.stream(address, &RunFragment { fragment, pieces }, PATIENCE);
+        let replies =
+            self.node.peers.stream(address, &RunFragment { user: self.user.clone(), fragment, pieces }, PATIENCE);
         let replies = replies.map_err(|error| QueryError::Unavailable(error.to_string()));
         let batch = async |progress| match progress {
             Progress::Working => Ok(None),
             Progress::Rows(bytes) => Ok(StreamReader::try_new(&bytes[..], None)?.next().transpose()?),
             Progress::Failed(error) => Err(error),
         };
-        produce_on(&self.home, |sender| forward(replies, sender)).try_filter_map(batch).boxed()
+        produce_on(&self.node.home, |sender| forward(replies, sender)).try_filter_map(batch).boxed()
     }
 
     /// Any view will do that has the same blocks, so this one need not be confirmed.
-    pub(super) fn serve(self: Arc<Self>, call: RunFragment) -> impl Stream<Item = Progress> {
-        let rows = produce_on(&self.workers.clone(), async move |sender| {
-            let view = self.ledger.view();
+    pub(crate) fn serve(self: Arc<Self>, call: RunFragment) -> impl Stream<Item = Progress> {
+        let rows = produce_on(&self.node.workers.clone(), async move |sender| {
+            let view = self.node.ledger.view();
             let piece = |&(span, last_hash): &(Span, B256)| match view.log.segment_at(span.start) {
                 Some(segment) if segment.summary.last_hash == last_hash && segment.span().covers(span) => {
                     Ok(Piece { segment: segment.clone(), span })
@@ -95,7 +98,7 @@ impl Cluster {
             };
             let pieces = call.pieces.iter().map(piece).collect::<Result<_, _>>()?;
             let batches =
-                self.clone().run_here(call.fragment, Source { store: self.store.clone(), view }, pieces).await?;
+                self.clone().run_here(call.fragment, Source { store: self.node.store.clone(), view }, pieces).await?;
             forward(batches.map(|batch| encode(&batch?)), sender).await
         });
         stream::unfold(rows, async |mut rows| match tokio::time::timeout(PULSE, rows.next()).await {

@@ -2,7 +2,6 @@
 
 use crate::fixture::*;
 use corvid::Address;
-use futures::StreamExt;
 use futures::stream::BoxStream;
 use query::{Ask, Bound, Cells, Extra, HoldingsSource, List, Listed, Owner, Param, QueryError};
 use serde_json::json;
@@ -165,8 +164,8 @@ async fn an_endless_query_meets_the_time_limit() {
 async fn wide_queries_take_turns_and_dropping_one_frees_its_turn() {
     let one_at_once = |config: &mut query::Config| (config.wide_rows, config.wide_queries) = (10_000, 1);
     let cluster = Cluster::empty(None, one_at_once).await.filled().await;
-    let mut first = cluster.answer("select * from events", Ask::default()).await.unwrap();
-    first.batches.next().await.unwrap().unwrap();
+    let endless = "select sum(block % value) from events, generate_series(1, 9000000000000000000)";
+    let first = cluster.answer(endless, Ask::default()).await.unwrap();
     let mut second = Box::pin(cluster.rows("select count(data) > 0 from events"));
     tokio::select! {
         biased;

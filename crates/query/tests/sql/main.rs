@@ -9,6 +9,7 @@ mod hex;
 mod listed;
 mod located;
 mod numbers;
+mod overload;
 mod postgres;
 mod refusals;
 mod scalars;

@@ -38,6 +38,10 @@ impl Spool {
         while let Some(part) = parts.try_next().await? {
             let taken = u32::try_from(part.len()).ok().map(|bytes| self.room.clone().try_acquire_many_owned(bytes));
             room.push(taken.and_then(|taken| taken.ok()).ok_or_else(too_large)?);
+            if tokio::task::block_in_place(|| store::room_on_disk(&self.dir)).map_err(disk_failure)? < part.len() as u64
+            {
+                return Err(disk_failure(std::io::ErrorKind::StorageFull.into()));
+            }
             file.write_all(&part).await.map_err(disk_failure)?;
             length += part.len() as u64;
         }

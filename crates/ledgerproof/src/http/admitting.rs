@@ -1,0 +1,195 @@
+//! Admits requests: who may have one more open, when a question gets its turn, and what its answer is charged.
+//!
+//! A refusal for load is made from this node's own view of the ledger, before the body is read or any other node is
+//! asked. The turn is taken later, by [`Caller`], so that none is held while an upload or an election is waited for.
+
+use super::connections::{Connection, InUse};
+use super::error::{ApiError, Result};
+use super::request::{self, Caller};
+use crate::node::Node;
+use admission::{Budget, Busy, Held, Limits, Turn, Turns};
+use axum::body::{Body, HttpBody};
+use axum::extract::{Request, State};
+use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use http_body::{Frame, SizeHint};
+use ledger::{Ledger, User};
+use parking_lot::Mutex;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+/// Questions of one kind that may run at once for each core, however long they take and however short.
+const TURNS: (usize, usize) = (4, 64);
+/// A node with fewer cores is given the turns of this many: most of a question's time is spent on other nodes.
+const LEAST_CORES: usize = 4;
+/// Questions of one kind that may wait, however slowly the others end.
+const QUEUE: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(8);
+/// A reply is handed to its connection in parts of this size, so that a slow reader is seen to be reading.
+const PART_BYTES: usize = 256 << 10;
+/// What a streamed reply is charged, for the parts that are made ahead of its reader.
+const STREAM_BYTES: usize = 8 << 20;
+
+/// Kinds of question whose costs differ by orders of magnitude are measured apart.
+pub struct Admission {
+    funds: Turns,
+    wallets: Turns,
+    reports: Turns,
+    requests: Budget,
+}
+
+enum Kind<'a> {
+    Question(&'a Turns),
+    /// The engine has its own turns, and ends its own statements.
+    Sql,
+    /// Status and administration are never refused for the load of questions.
+    Other,
+}
+
+impl Admission {
+    /// One user may have requests open on two thirds of the `connections`.
+    pub fn new(cores: usize, connections: usize) -> Self {
+        let (least, most) = (TURNS.0 * cores.max(LEAST_CORES), TURNS.1 * cores.max(LEAST_CORES));
+        let turns = |what| Turns::new(what, Limits { least, most, queue: QUEUE, patience: PATIENCE });
+        Self {
+            funds: turns("questions about funds"),
+            wallets: turns("questions about wallets"),
+            reports: turns("requests for reports and proofs"),
+            requests: Budget::new("open requests", connections * 2 / 3),
+        }
+    }
+
+    fn kind(&self, uri: &axum::http::Uri) -> Kind<'_> {
+        let names_wallet = || uri.query().is_some_and(|query| query.split('&').any(|pair| pair.starts_with("wallet=")));
+        match uri.path() {
+            "/v1/sql" => Kind::Sql,
+            "/v1/holdings" | "/v1/statement" | "/v1/movements" | "/v1/unexplained" | "/v1/console/balances" => {
+                Kind::Question(if names_wallet() { &self.wallets } else { &self.funds })
+            }
+            "/v1/reconcile" | "/v1/certificate" | "/v1/proof/event" | "/v1/proof/link" => Kind::Question(&self.reports),
+            _ => Kind::Other,
+        }
+    }
+}
+
+/// What a request holds from when its user is known. It is among the request's extensions.
+#[derive(Clone, Default)]
+struct Pass(Arc<Mutex<Option<Admitted>>>);
+
+struct Admitted {
+    user: User,
+    in_use: InUse,
+    open: Held,
+    turn: Option<Turn>,
+}
+
+impl Pass {
+    /// Does nothing the second time.
+    fn admit(&self, node: &Node, parts: &Parts, user: &User) -> std::result::Result<(), Busy> {
+        let mut admitted = self.0.lock();
+        let Some(connection) = parts.extensions.get::<Arc<Connection>>().filter(|_| admitted.is_none()) else {
+            return Ok(());
+        };
+        let (in_use, kind) = (connection.use_for_user(), node.admission.kind(&parts.uri));
+        match kind {
+            Kind::Question(turns) => turns.check(&user.name)?,
+            Kind::Sql => node.engine.check_admission(&user.name)?,
+            Kind::Other => {}
+        }
+        let open = node.admission.requests.account(&user.name).try_hold(1)?;
+        *admitted = Some(Admitted { user: user.clone(), in_use, open, turn: None });
+        Ok(())
+    }
+}
+
+/// Waits for the question's turn, which lasts until its reply begins.
+pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
+    let Some(pass) = parts.extensions.get::<Pass>() else { return Ok(()) };
+    pass.admit(node, parts, user)?;
+    let Kind::Question(turns) = node.admission.kind(&parts.uri) else { return Ok(()) };
+    if pass.0.lock().as_ref().is_some_and(|admitted| admitted.turn.is_none()) {
+        let turn = turns.admit(&user.name).await?;
+        // An answer is charged once it is made, so none is begun while those before it fill the budget.
+        node.engine.memory(&user.name).try_hold(0)?;
+        pass.0.lock().as_mut().into_iter().zip([turn]).for_each(|(admitted, turn)| admitted.turn = Some(turn));
+    }
+    Ok(())
+}
+
+pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+    let ((mut parts, body), pass) = (request.into_parts(), Pass::default());
+    parts.extensions.get::<Arc<Connection>>().into_iter().for_each(|connection| connection.touch());
+    // A token that is newer than this node's view is admitted once it has been confirmed.
+    let user = Caller::identify(node.ledger.view(), &parts.headers).map(|caller| caller.user).ok();
+    if let Some(Err(busy)) = user.as_ref().map(|user| pass.admit(&node, &parts, user)) {
+        request::discard(body);
+        return ApiError::from(busy).into_response();
+    }
+    let is_question = matches!(node.admission.kind(&parts.uri), Kind::Question(_));
+    let revoked = async {
+        match user.filter(|_| is_question) {
+            Some(user) => admission::revocation(&*node.ledger, &user).await,
+            None => std::future::pending().await,
+        }
+    };
+    parts.extensions.insert(pass.clone());
+    let response = tokio::select! {
+        biased;
+        response = next.run(Request::from_parts(parts, body)) => response,
+        () = revoked => return ApiError::unauthorized("the token has been revoked").into_response(),
+    };
+    let Some(Admitted { user, in_use, open, .. }) = pass.0.lock().take() else { return response };
+    let bytes = response.body().size_hint().exact().map_or(STREAM_BYTES, |bytes| bytes as usize);
+    let unread = node.engine.memory(&user.name).hold(bytes);
+    let revocable = (is_question && response.status().is_success()).then_some((node, user));
+    response.map(|body| Body::new(Reply { body, rest: Bytes::new(), revocable, in_use, _held: [open, unread] }))
+}
+
+/// A reply's body, with what it holds until the client has read it.
+struct Reply {
+    body: Body,
+    /// Of the body's last frame.
+    rest: Bytes,
+    revocable: Option<(Arc<Node>, User)>,
+    in_use: InUse,
+    _held: [Held; 2],
+}
+
+impl HttpBody for Reply {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>> {
+        self.in_use.progress();
+        if self.revocable.as_ref().is_some_and(|(node, user)| !admission::is_current(&node.ledger.view(), user)) {
+            return Poll::Ready(Some(Err(axum::Error::new("the token has been revoked"))));
+        }
+        if self.rest.is_empty() {
+            match ready!(Pin::new(&mut self.body).poll_frame(context)).map(|frame| frame.map(Frame::into_data)) {
+                Some(Ok(Ok(data))) => self.rest = data,
+                Some(Ok(Err(trailers))) => return Poll::Ready(Some(Ok(trailers))),
+                Some(Err(error)) => return Poll::Ready(Some(Err(error))),
+                None => return Poll::Ready(None),
+            }
+        }
+        let part =
+            if self.rest.len() > PART_BYTES { self.rest.split_to(PART_BYTES) } else { std::mem::take(&mut self.rest) };
+        Poll::Ready(Some(Ok(Frame::data(part))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_empty() && self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let rest = self.rest.len() as u64;
+        self.body.size_hint().exact().map_or_else(SizeHint::new, |exact| SizeHint::with_exact(exact + rest))
+    }
+}

@@ -1,0 +1,170 @@
+//! Accepts HTTP connections, as many as the node has descriptors for, and closes those that serve nobody.
+
+use axum::{Extension, Router};
+use axum_server::accept::Accept;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tower_layer::Layer;
+
+/// How long a connection on which no valid token was ever sent is kept without a request.
+const STRANGER_IDLE_TIME: Duration = Duration::from_secs(30);
+/// How long any other is kept between requests, or while a reply is not read. It outlasts the longest query.
+const IDLE_TIME: Duration = Duration::from_secs(11 * 60);
+/// A connection that is this new may not have had its first request read yet, and is closed last.
+const NEW_TIME: Duration = Duration::from_secs(1);
+/// One in so many connections is closed when there is no room, so that the search for them is seldom made.
+const EVICTED_PART: usize = 16;
+/// What is buffered for one connection each way, and so the longest head of a request.
+const BUFFER_BYTES: usize = 128 << 10;
+/// After a failed accept, which usually means that the process is out of files.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Each request has its connection as an extension.
+pub struct Connection {
+    activity: Mutex<Activity>,
+    evicted: Notify,
+}
+
+#[derive(Clone, Copy)]
+struct Activity {
+    has_user: bool,
+    /// Requests of users, until their replies have been sent.
+    requests: usize,
+    /// Those among them whose replies have not begun. An upload or a check may take any time.
+    unanswered: usize,
+    last: Instant,
+}
+
+/// A user's request, which keeps its connection from being evicted until it is dropped.
+pub struct InUse {
+    connection: Arc<Connection>,
+    is_answered: bool,
+}
+
+impl Connection {
+    pub fn touch(&self) {
+        self.activity.lock().last = Instant::now();
+    }
+
+    pub fn use_for_user(self: &Arc<Self>) -> InUse {
+        let mut activity = self.activity.lock();
+        activity.has_user = true;
+        activity.requests += 1;
+        activity.unanswered += 1;
+        InUse { connection: self.clone(), is_answered: false }
+    }
+
+    async fn expire(&self) {
+        loop {
+            let Activity { has_user, unanswered, last, .. } = *self.activity.lock();
+            let last = if unanswered > 0 { Instant::now() } else { last };
+            let end = last + if has_user { IDLE_TIME } else { STRANGER_IDLE_TIME };
+            if Instant::now() >= end {
+                return;
+            }
+            tokio::time::sleep_until(end).await;
+        }
+    }
+}
+
+impl InUse {
+    /// The reply has begun, or more of it has been read.
+    pub fn progress(&mut self) {
+        let mut activity = self.connection.activity.lock();
+        activity.unanswered -= usize::from(!std::mem::replace(&mut self.is_answered, true));
+        activity.last = Instant::now();
+    }
+}
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        self.progress();
+        self.connection.activity.lock().requests -= 1;
+    }
+}
+
+/// Keeps at most `most` connections. It never returns.
+pub async fn serve(
+    router: Router,
+    listener: TcpListener,
+    tls: Option<rustls::ServerConfig>,
+    most: usize,
+) -> anyhow::Result<()> {
+    let tls = tls.map(|tls| RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls))));
+    let open = Arc::new(Mutex::new(HashMap::new()));
+    let mut number = 0u64;
+    loop {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "could not accept an HTTP connection");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+                continue;
+            }
+        };
+        if !make_room(&mut open.lock(), most) {
+            continue;
+        }
+        let activity = Mutex::new(Activity { has_user: false, requests: 0, unanswered: 0, last: Instant::now() });
+        let connection = Arc::new(Connection { activity, evicted: Notify::new() });
+        number += 1;
+        open.lock().insert(number, connection.clone());
+        let (open, router, tls) = (open.clone(), router.clone(), tls.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = attend(socket, tls, router, connection.clone()) => {}
+                () = connection.evicted.notified() => {}
+                () = connection.expire() => {}
+            }
+            open.lock().remove(&number);
+        });
+    }
+}
+
+/// Closes idle connections if need be: strangers' first, and the longest idle first. Returns whether there is room.
+fn make_room(open: &mut HashMap<u64, Arc<Connection>>, most: usize) -> bool {
+    if open.len() >= most {
+        let activities = open.iter().map(|(&number, connection)| (*connection.activity.lock(), number));
+        let mut idle: Vec<_> = activities.filter(|(activity, _)| activity.requests == 0).collect();
+        let is_new = |activity: &Activity| activity.last.elapsed() < NEW_TIME;
+        idle.sort_by_cached_key(|(activity, _)| (is_new(activity), activity.has_user, activity.last));
+        let evicted = idle.iter().take(most.div_ceil(EVICTED_PART)).filter_map(|(_, number)| open.remove(number));
+        evicted.for_each(|connection| connection.evicted.notify_one());
+    }
+    open.len() < most
+}
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+async fn attend(
+    socket: TcpStream,
+    tls: Option<RustlsAcceptor>,
+    router: Router,
+    connection: Arc<Connection>,
+) -> Result<(), Failure> {
+    socket.set_nodelay(true)?;
+    match tls {
+        Some(tls) => converse(tls.accept(socket, ()).await?.0, router, connection).await,
+        None => converse(socket, router, connection).await,
+    }
+}
+
+async fn converse(
+    socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    router: Router,
+    connection: Arc<Connection>,
+) -> Result<(), Failure> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(BUFFER_BYTES);
+    builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(Extension(connection).layer(router))).await
+}

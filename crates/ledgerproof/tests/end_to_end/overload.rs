@@ -1,0 +1,46 @@
+//! One analyst takes all that the limits allow, and the others still get right answers.
+
+use crate::world::{SMALL_CHAIN, THREE_NODES, World};
+use anyhow::Result;
+use clap::{Parser, ValueEnum};
+use futures::{StreamExt, stream::FuturesUnordered};
+use harness::bench::{history_oracle, overload};
+use harness::wait::{require, until};
+use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+use serde_json::{Value, json};
+
+#[derive(Parser)]
+struct Parsed {
+    #[command(flatten)]
+    options: overload::Options,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_analyst_can_take_a_node_with_few_descriptors_from_the_others() -> Result<()> {
+    let (_, most_files) = getrlimit(RLIMIT_NOFILE)?;
+    setrlimit(RLIMIT_NOFILE, most_files, most_files)?;
+    let mut world = World::new(&format!("{SMALL_CHAIN}accounts = 2000"), THREE_NODES).await?;
+    world.cluster.nodes[0].process.wrap(["prlimit", "--nofile=1000"].map(String::from).into());
+    world.cluster.start()?;
+    let (chain, cluster) = (&world.chain, &world.cluster);
+    cluster.certified(chain.history_end()).await?;
+    until("the index", || async { require(cluster.status().await?.index_backlog == 0, "there is a backlog") }).await?;
+    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 1)?;
+    let Parsed { options } = Parsed::parse_from("overload --seconds 1 --connections 1100 --json-mb 2".split(' '));
+    for &hog in overload::Hog::value_variants() {
+        cluster.watching(overload::beside(hog, &options, cluster, &oracle)).await?;
+    }
+
+    // Statements that never end fill the user's share of open requests, and then all others are refused.
+    let added = world.client().put("/v1/users/ann", &json!({"role": "analyst"})).await?.ok()?;
+    let (http, token) = (reqwest::Client::builder().no_proxy().build()?, added["token"].as_str().unwrap());
+    let endless = json!({"sql": "select max(value) from generate_series(1, 9000000000000000000)"});
+    let ask = |_| http.post(format!("{}/v1/sql", world.client().url())).bearer_auth(token).json(&endless).send();
+    let mut asked: FuturesUnordered<_> = (0..180).map(ask).collect();
+    let refusal = asked.next().await.unwrap()?;
+    assert_eq!((refusal.status().as_u16(), refusal.headers()["retry-after"].to_str()?), (503, "1"));
+    let refusal: Value = refusal.json().await?;
+    assert!(refusal["error"]["message"].as_str().unwrap().starts_with("this node is busy"), "{refusal}");
+    assert_eq!(world.client().rows("select 1").await?, json!([[1]]));
+    world.client().get("/readyz", &[]).await?.ok().map(drop)
+}

@@ -1,0 +1,85 @@
+//! Ends a statement at its time limit or when its user's token is revoked, and takes back the turn of one that is not
+//! being read.
+
+use crate::QueryError;
+use admission::{Account, Turn};
+use futures::{Stream, TryStreamExt};
+use ledger::{Ledger, User};
+use std::{pin::pin, sync::Arc, time::Duration};
+use tokio::sync::mpsc::Sender;
+use tokio::time::{Instant, timeout, timeout_at};
+
+/// A reader who takes nothing for this long is not waited for in a turn.
+const IDLE_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub(crate) struct Supervisor {
+    ledger: Arc<dyn Ledger>,
+    /// `None` for one that the ledger does not list, and so cannot revoke.
+    user: Option<User>,
+    time_limit: Duration,
+    deadline: Instant,
+}
+
+impl Supervisor {
+    /// The time limit counts from now.
+    pub fn start(ledger: Arc<dyn Ledger>, user: Option<User>, time_limit: Duration) -> Self {
+        Self { ledger, user, time_limit, deadline: Instant::now() + time_limit }
+    }
+
+    /// `work` must wait for another task to compute: one that does not yield could not be stopped from here.
+    pub async fn watch<T>(self, work: impl Future<Output = Result<T, QueryError>>) -> Result<T, QueryError> {
+        let revoked = async {
+            match &self.user {
+                Some(user) => admission::revocation(&*self.ledger, user).await,
+                None => std::future::pending().await,
+            }
+        };
+        let late = |_| QueryError::Limit(format!("the query ran for longer than its limit of {:?}", self.time_limit));
+        tokio::select! {
+            biased;
+            outcome = timeout_at(self.deadline, work) => outcome.map_err(late)?,
+            () = revoked => Err(QueryError::Forbidden("the token has been revoked".into())),
+        }
+    }
+}
+
+/// A running statement's turn, and what it pays in memory to stay open without one.
+pub(crate) struct Running {
+    pub turn: Turn,
+    pub memory: Account,
+    /// About what its scans and channels hold, which no step of a plan reserves.
+    pub idle_bytes: usize,
+}
+
+impl Running {
+    /// `None` once the reader has gone. A user who has no memory left for idle statements keeps them in turns.
+    pub async fn send<T>(mut self, item: T, sender: &Sender<T>) -> Option<Self> {
+        let mut room = pin!(sender.reserve());
+        let room = match timeout(IDLE_AFTER, &mut room).await {
+            Ok(room) => room,
+            Err(_) if let Ok(_idle) = self.memory.try_hold(self.idle_bytes) => {
+                let sent = async { room.await.map(|room| room.send(item)) };
+                let (turn, sent) = self.turn.give_way_during(sent).await;
+                self.turn = turn;
+                return sent.ok().map(|()| self);
+            }
+            Err(_) => room.await,
+        };
+        room.ok().map(|room| room.send(item)).map(|()| self)
+    }
+
+    /// Sends each item, up to the first error.
+    pub async fn forward<T>(
+        mut self,
+        items: impl Stream<Item = Result<T, QueryError>>,
+        sender: Sender<T>,
+    ) -> Result<(), QueryError> {
+        let mut items = pin!(items);
+        while let Some(item) = items.try_next().await? {
+            let Some(running) = self.send(item, &sender).await else { break };
+            self = running;
+        }
+        Ok(())
+    }
+}
