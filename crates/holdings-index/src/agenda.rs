@@ -1,6 +1,7 @@
 //! Keeps the list of jobs up to date at a cost that follows what changed, and not the length of history.
 
-use crate::schedule::{self, Job, versions};
+use crate::patching;
+use crate::schedule::{self, Job};
 use corvid::{Height, Span};
 use imbl::{OrdMap, ordmap::DiffItem};
 use ledger::{File, FundsVersion, Ledger, Loss, State, View};
@@ -17,7 +18,7 @@ struct Look {
     /// A copy shares its memory with the ledger's. A [`View`] would keep replaced files from being collected.
     state: State,
     oldest_to_patch: FundsVersion,
-    /// No work was owed for the blocks below this.
+    /// No segment or fold was owed for the blocks below this.
     done_below: Height,
 }
 
@@ -30,14 +31,22 @@ impl Agenda {
     pub fn look(&self) -> (View, Vec<Job>) {
         let mut last = self.last.lock();
         let view = self.ledger.view();
-        let (start, oldest_to_patch) = match last.take().filter(|last| versions(&last.state) == versions(&view)) {
-            Some(last) => (first_change(&last.state, &view).min(last.done_below), last.oldest_to_patch),
-            None => (0, schedule::oldest_to_patch(&view.funds)),
-        };
+        let before = last.take();
+        let known = before.as_ref().filter(|before| before.state.funds.version == view.funds.version);
+        let oldest_to_patch = known.map_or_else(|| schedule::oldest_to_patch(&view.funds), |it| it.oldest_to_patch);
+        let start = before.map_or(0, |before| {
+            let widest = if before.oldest_to_patch == oldest_to_patch { Vec::new() } else { patching::widest(&view) };
+            let outdated = widest.iter().find(|stretch| stretch.funds_end <= oldest_to_patch);
+            first_change(&before.state, &view)
+                .min(before.done_below)
+                .min(outdated.map_or(Height::MAX, |it| it.span.start))
+        });
         let owed = schedule::owed(&view, Span::new(start, Height::MAX), oldest_to_patch);
         let done_below = owed.iter().map(|job| job.task().span().start).fold(view.log.watermark_end(), Height::min);
         *last = Some(Look { state: State::clone(&view), oldest_to_patch, done_below });
-        (view, schedule::ready(owed))
+        // Patches go first, since a question may be waiting for one.
+        let jobs = [patching::owed(&view, oldest_to_patch), schedule::ready(owed)].concat();
+        (view, jobs)
     }
 }
 

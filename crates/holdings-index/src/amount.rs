@@ -40,6 +40,13 @@ impl Amount {
         if self.is_negative() { odd.wrapping_neg() } else { odd }
     }
 
+    /// `self + amount × factor`, wrapping. Unlike a digest, a checksum made of these stays the same when amounts are summed.
+    #[inline]
+    pub(crate) fn plus_product(self, amount: Amount, factor: u64) -> Self {
+        let product = amount.0.into_raw().wrapping_mul(Magnitude::from(factor));
+        Self(Wide::from_raw(self.0.into_raw().wrapping_add(product)))
+    }
+
     /// The amount of one transfer. That of a sum may not fit.
     pub fn as_word(&self) -> U256 {
         let [a, b, c, d, _] = self.0.into_limbs();

@@ -1,6 +1,7 @@
 //! The sets of wallets that the index keeps a history for.
 
 use crate::HoldingsError;
+use crate::posting::Share;
 use corvid::{Address, Height};
 use ledger::{Funds, FundsVersion, Ownership, index::Cohort};
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,24 @@ impl Name {
 
     pub fn lists_emitters(&self) -> bool {
         matches!(self, Name::Emitters | Name::UndecodedEmitters)
+    }
+
+    /// The postings that it can have.
+    pub fn share(&self) -> Share {
+        match self {
+            Name::Fund { .. } | Name::Wallet(_) => Share::All,
+            Name::Emitters => Share::Balances,
+            Name::UndecodedEmitters => Share::Counts,
+        }
+    }
+
+    /// The version that it dates from, if the index ever has it.
+    pub fn since(&self) -> Option<FundsVersion> {
+        match self {
+            Name::Fund { since, .. } => Some(*since),
+            Name::Wallet(_) => None,
+            Name::Emitters | Name::UndecodedEmitters => Some(FundsVersion(0)),
+        }
     }
 
     /// Whether a registry is new enough to have it.

@@ -3,15 +3,17 @@
 use crate::agenda::Agenda;
 use crate::definition::{Definition, Key, Name};
 use crate::gather::{Gatherer, Order};
-use crate::plan::Detail;
-use crate::schedule::{self, Job, versions};
-use crate::section;
+use crate::plan::{self, Detail};
+use crate::posting::Share;
+use crate::schedule::{self, FAN_IN, Job};
+use crate::section::{self, Piece};
 use crate::shard::Shard;
-use crate::{HoldingsError, file, index_segment, scan};
+use crate::{HoldingsError, file, index_segment, marks, patching, scan};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use imbl::OrdMap;
+use itertools::Itertools;
 use ledger::index::{Cohort, Index, IndexTask, IndexWork, Part};
 use ledger::{DecoderVersion, File, FundsVersion, Grant, Ledger, LedgerError, Refusal, Segment, Task, View, Work};
 use std::sync::Arc;
@@ -37,13 +39,15 @@ const MAX_REST: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
-enum JobError {
+pub(crate) enum JobError {
     #[error(transparent)]
     Ledger(#[from] LedgerError),
     #[error(transparent)]
     Index(#[from] HoldingsError),
     #[error(transparent)]
     Store(#[from] store::StoreError),
+    #[error(transparent)]
+    Malformed(#[from] section::Malformed),
     #[error(transparent)]
     Mismatch(#[from] crate::IndexMismatch),
 }
@@ -118,7 +122,7 @@ impl Folder {
     async fn attempt(&self, job: Job) -> (IndexTask, bool) {
         let result = async {
             let grant = Grant::acquire(&self.ledger, Some(Task::Index(job.task()))).await?;
-            let result = self.perform(&grant, job.task()).await;
+            let result = self.perform(&grant, job.clone()).await;
             grant.release().await;
             result
         };
@@ -130,23 +134,24 @@ impl Folder {
         (job.task(), true)
     }
 
-    /// Decides again what the leased span needs, since the view that chose it may have been behind.
-    async fn perform(&self, grant: &Grant, task: IndexTask) -> Result<(), JobError> {
+    /// Decides again what is needed, since the view that chose the job may have been behind.
+    async fn perform(&self, grant: &Grant, job: Job) -> Result<(), JobError> {
         let view = self.ledger.view();
         let scheduled = view.clone();
-        let job = blocking(move || schedule::job_of(&scheduled, task));
+        let job = blocking(move || match job {
+            // More imports may have come since. They are left to the next patch, or none would ever start.
+            Job::Patch { series, span } => patching::is_needed(&scheduled, series, span).then_some(job),
+            Job::Retire { .. } => Some(job),
+            _ => schedule::job_of(&scheduled, job.task()),
+        });
         let (files, work) = match job.await {
             None => return Ok(()),
             Some(Job::Segment(span)) => self.index_again(grant, &view, span).await?,
-            Some(Job::Base { level, span, cohort }) => {
-                let (files, part) = self.fold(grant, &view, span, cohort, Detail::SumsBelow(level)).await?;
-                (files, IndexWork::Base(part))
+            Some(Job::Fold { level, span, cohort, decoder }) => {
+                self.fold(grant, &view, (level, span), Part { cohort, decoder, files: Vec::new() }).await?
             }
-            Some(Job::Patch { level, span, cohort }) => {
-                let detail = if level == 0 { Detail::Legs } else { Detail::SumsBelow(level) };
-                let (files, part) = self.fold(grant, &view, span, cohort, detail).await?;
-                (files, IndexWork::Patch(part))
-            }
+            Some(Job::Patch { series, span }) => self.patch(grant, &view, series, span).await?,
+            Some(Job::Retire { .. }) => (Vec::new(), IndexWork::Retire),
         };
         Ok(grant.commit(files, Work::Index(work)).await?)
     }
@@ -161,25 +166,30 @@ impl Folder {
         Ok((files, IndexWork::Segment(indexed.entry(name))))
     }
 
+    /// In the order of their keys.
+    pub(crate) async fn members(&self, view: &View, cohort: &Cohort) -> Result<Vec<Arc<Definition>>, HoldingsError> {
+        let mut definitions = self.gatherer.define(view, Name::members(cohort, &view.funds).collect()).await?;
+        definitions.sort_unstable_by_key(|definition| definition.key);
+        Ok(definitions)
+    }
+
+    /// Fills `part` with files.
     async fn fold(
         &self,
         grant: &Grant,
         view: &View,
-        span: Span,
-        cohort: Cohort,
-        detail: Detail,
-    ) -> Result<(Vec<File>, Part), JobError> {
-        let mut definitions = self.gatherer.define(view, Name::members(&cohort, &view.funds).collect()).await?;
-        definitions.sort_unstable_by_key(|definition| definition.key);
-        let batch_size = definitions.len().div_ceil(1 + (input_bytes(view, span, detail) / self.batch_bytes) as usize);
-        let (mut files, mut part) = (Vec::new(), Part { cohort, decoder: view.decoders.active, files: Vec::new() });
+        (level, span): (usize, Span),
+        mut part: Part,
+    ) -> Result<(Vec<File>, IndexWork), JobError> {
+        let (definitions, mut files) = (self.members(view, &part.cohort).await?, Vec::new());
+        let batch_size = definitions.len().div_ceil(1 + (input_bytes(view, level, span) / self.batch_bytes) as usize);
         let (mut sections, mut rest) = (Vec::<(Key, Bytes)>::new(), &definitions[..]);
         while part.files.is_empty() || !rest.is_empty() {
             while !rest.is_empty()
                 && sections.iter().map(|(_, section)| section.len() as u64).sum::<u64>() < self.batch_bytes
             {
                 let batch = rest.split_off(..batch_size.min(rest.len())).expect("that many are left");
-                sections.extend(self.sections(view, batch, span, detail).await?);
+                sections.extend(self.sums(view, batch, (level, span), part.decoder).await?);
             }
             let name = grant.next_name();
             part.files.push((if part.files.is_empty() { 0 } else { sections[0].0 }, name));
@@ -188,32 +198,57 @@ impl Folder {
             files.extend(self.store.put(vec![(name, bytes.clone())], Priority::Bulk).await?);
             self.gatherer.holders.sections.keep(name, bytes)?;
         }
-        Ok((files, part))
+        Ok((files, IndexWork::Fold(part)))
     }
 
-    async fn sections(
+    async fn sums(
         &self,
         view: &View,
         batch: &[Arc<Definition>],
-        span: Span,
-        detail: Detail,
+        (level, span): (usize, Span),
+        decoder: Option<DecoderVersion>,
     ) -> Result<Vec<(Key, Bytes)>, HoldingsError> {
-        let (definitions, decoder) = (batch.to_vec(), view.decoders.active);
-        let pieces = self
-            .gatherer
-            .for_fold(Order { view: view.clone(), definitions, decoder, span, detail, shard: Shard::ALL })
-            .await?;
-        let sections = section::combine_each(pieces, move |pieces| detail.combine(pieces, span));
-        Ok(batch.iter().map(|definition| definition.key).zip(sections.await?).collect())
+        let (share, decoder) = decoder.map_or((Share::Balances, view.decoders.active), |it| (Share::All, it));
+        let (definitions, detail) = (batch.to_vec(), Detail::SumsBelow(level));
+        let order = Order { view: view.clone(), definitions, decoder, span, detail, shard: Shard::ALL, share };
+        let pieces = self.gatherer.for_fold(order.clone()).await?;
+        let mut sums = section::combine_each(pieces, move |pieces| section::sum(pieces, span)).await?;
+        for (sum, list) in sums.iter_mut().zip(batch).filter(|(_, it)| it.name.lists_emitters()) {
+            let mut earlier = Vec::new();
+            for span in spans_before(view, level, span) {
+                let order = Order { definitions: vec![list.clone()], span, detail: Detail::SUMS, ..order.clone() };
+                if plan::indexed_end(view, list.name.clone(), decoder, span) == span.end {
+                    earlier.extend(self.gatherer.for_fold(order).await?.remove(0));
+                }
+            }
+            if !earlier.is_empty() {
+                let own = Piece { section: sum.clone(), sources: span };
+                *sum = blocking(move || marks::without_earlier(own, earlier)).await?;
+            }
+        }
+        Ok(batch.iter().map(|definition| definition.key).zip(sums).collect())
     }
 }
 
+/// The folds whose emitters a new one of `span` leaves out, so that a node that starts reads most facts only once.
+///
+/// Reading them costs as much as the whole list, so only the first few folds of the lower levels do it.
+fn spans_before(view: &View, level: usize, span: Span) -> Vec<Span> {
+    let most = FAN_IN.pow(level as u32);
+    let before: Vec<Span> = view.index.levels[level].range(..span.start).take(most).map(|(_, it)| it.span).collect();
+    let join = |a: Span, b: Span| if a.end == b.start { Ok(Span::new(a.start, b.end)) } else { Err((a, b)) };
+    if before.len() < most { before.into_iter().coalesce(join).collect() } else { Vec::new() }
+}
+
 /// The size of the folds that a fold of `span` is made from. Segments' files are small enough to read all at once.
-fn input_bytes(view: &View, span: Span, detail: Detail) -> u64 {
-    let Detail::SumsBelow(level @ 1..) = detail else { return 0 };
-    let parts =
-        view.index.levels[level - 1].range(span.heights()).flat_map(|(_, fold)| fold.patch.iter().chain([&fold.base]));
-    parts.flat_map(Part::file_ids).filter_map(|id| view.files.get(id)).map(|file| file.bytes).sum()
+fn input_bytes(view: &View, level: usize, span: Span) -> u64 {
+    let Some(below) = level.checked_sub(1) else { return 0 };
+    let files = view.index.levels[below].range(span.heights()).flat_map(|(_, fold)| fold.part.file_ids());
+    files.filter_map(|id| view.files.get(id)).map(|file| file.bytes).sum()
+}
+
+fn versions(view: &View) -> (FundsVersion, DecoderVersion) {
+    (view.funds.version, view.decoders.active)
 }
 
 /// When a node last looked for work.

@@ -4,7 +4,8 @@ use crate::HoldingsError;
 use crate::cache::{Sections, weight};
 use crate::definition::{Definition, Key, Name};
 use crate::holders::{Extent, Holders, Read};
-use crate::plan::{Detail, Source};
+use crate::plan::{Detail, Source, Step};
+use crate::posting::Share;
 use crate::scan::{Lane, Scanner, Scanning};
 use crate::section::{self, Piece};
 use crate::shard::Shard;
@@ -85,11 +86,17 @@ pub struct Order {
     pub span: Span,
     pub detail: Detail,
     pub shard: Shard,
+    pub share: Share,
 }
 
 impl Order {
     fn whole(&self) -> Option<Whole> {
-        let last = self.view.log.segments_in(self.span).next_back().filter(|_| self.detail != Detail::Legs)?;
+        let last = self
+            .view
+            .log
+            .segments_in(self.span)
+            .next_back()
+            .filter(|_| self.detail != Detail::Legs && self.share == Share::All)?;
         Some((self.span, self.shard, last.events, self.decoder, self.view.index_edition))
     }
 
@@ -164,6 +171,7 @@ impl Gatherer {
             span,
             detail,
             shard: Shard::ALL,
+            share: Share::All,
         };
         Ok(self.for_question(order).await?.remove(0))
     }
@@ -171,15 +179,15 @@ impl Gatherer {
     /// The shards in which the order's one definition is best summed, going by its size in the first file.
     pub async fn shards(&self, order: &Order) -> Vec<Shard> {
         let definition = &order.definitions[0];
-        let first = plan_of(order, definition, order.span).next();
-        let Some(Ok((_, Source::File(file)))) = first else { return vec![Shard::ALL] };
+        let first = plan_of(order, definition, order.share, order.span).next();
+        let Some(Ok(Step { source: Source::File(file), .. })) = first else { return vec![Shard::ALL] };
         let file = order.view.files.get(file).expect("it was planned");
         let count =
             self.holders.sections.size(file, definition.key).await.unwrap_or(0).div_ceil(self.limits.shard_bytes);
         let is_indexed = || {
             let mut steps = Steps::new(1);
             steps.sketch(order, 0).is_ok() && {
-                let mut scanned = steps.open.iter().flat_map(|&(_, span)| order.view.log.segments_in(span));
+                let mut scanned = steps.open.iter().flat_map(|&(_, span, _)| order.view.log.segments_in(span));
                 scanned.nth(MOST_SEGMENTS_SCANNED_IN_SHARDS).is_none()
             }
         };
@@ -248,8 +256,8 @@ impl Gatherer {
             }
         }
         let hull = |a: Span, b: Span| Span::new(a.start.min(b.start), a.end.max(b.end));
-        let Some(open) = steps.open.iter().map(|&(_, span)| span).reduce(hull) else { return Ok(Some(steps)) };
-        let lacking = steps.open.iter().map(|&(nth, _)| nth).dedup().map(|nth| &order.definitions[nth]).collect_vec();
+        let Some(open) = steps.open.iter().map(|&(_, span, _)| span).reduce(hull) else { return Ok(Some(steps)) };
+        let lacking = steps.open.iter().map(|&(nth, ..)| nth).dedup().map(|nth| &order.definitions[nth]).collect_vec();
         let located = self.locate(&order.view, &lacking, open).await;
         let (order, most_awaited) = (order.clone(), if may_wait { self.long_pages(&order.view) } else { u64::MAX });
         blocking(move || steps.finish(&order, &located, most_awaited)).await
@@ -286,7 +294,8 @@ impl Gatherer {
 
     /// A question needs little of each file, so the holders sum that. Background work needs all of it, and only once.
     async fn fetch(&self, order: &Order, mut steps: Steps, lane: Lane) -> Result<Vec<Vec<Piece>>, HoldingsError> {
-        let listed = |(file, slots)| (order.view.files.get(file).expect("it was planned").clone(), slots);
+        let listed =
+            |((file, share), slots)| (order.view.files.get(file).expect("it was planned").clone(), share, slots);
         let read = Read {
             keys: order.definitions.iter().map(|definition| definition.key).collect(),
             files: std::mem::take(&mut steps.reads).into_iter().map(listed).collect(),

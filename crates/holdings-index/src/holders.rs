@@ -4,6 +4,7 @@ use crate::HoldingsError;
 use crate::cache::Sections;
 use crate::definition::Key;
 use crate::plan::Detail;
+use crate::posting::Share;
 use crate::section::{self, Piece};
 use crate::shard::Shard;
 use bytes::Bytes;
@@ -117,7 +118,7 @@ impl Extent {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Read {
     pub keys: Vec<Key>,
-    pub files: Vec<(File, Vec<Slot>)>,
+    pub files: Vec<(File, Share, Vec<Slot>)>,
     pub extent: Extent,
 }
 
@@ -135,12 +136,12 @@ pub struct Holders {
 struct Reading<'a>(&'a Holders, Read);
 
 impl Errand for Reading<'_> {
-    type Item = (File, Vec<Slot>);
+    type Item = (File, Share, Vec<Slot>);
     type Result = (Slot, Bytes);
     type Call = Read;
 
     /// A look-up starts with the writer, whose caches then serve the file. Sweeps need the disks of all its holders.
-    fn file<'a>(&'a self, (file, _): &'a Self::Item) -> Option<(&'a File, usize)> {
+    fn file<'a>(&'a self, (file, ..): &'a Self::Item) -> Option<(&'a File, usize)> {
         let first = match self.1.keys[..] {
             [key, _, ..] => key as usize % COPIES,
             _ => usize::from(self.1.extent.shard.first) % COPIES,
@@ -174,11 +175,13 @@ impl Holders {
 
     /// Brings the sections here as they are, from any copy.
     pub async fn read_here(&self, read: &Read) -> Result<Filled, HoldingsError> {
-        let read_file = async |file: &File, slots: &[Slot]| {
+        let read_file = async |file: &File, share: Share, slots: &[Slot]| {
             let keys: Vec<Key> = slots.iter().map(|&(nth, _)| read.keys[nth]).collect();
-            Ok(slots.iter().copied().zip(self.sections.read(file, &keys, read.extent.shard).await?).collect::<Filled>())
+            let sections = slots.iter().zip(self.sections.read(file, &keys, read.extent.shard).await?);
+            sections.map(|(&slot, section)| Ok((slot, section::select(section, share)?))).collect::<Found<_>>()
         };
-        let reads: Vec<_> = read.files.iter().map(|(file, slots)| read_file(file, slots).boxed()).collect();
+        let reads: Vec<_> =
+            read.files.iter().map(|(file, share, slots)| read_file(file, *share, slots).boxed()).collect();
         stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed().await
     }
 

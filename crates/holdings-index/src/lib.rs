@@ -1,12 +1,14 @@
 //! The index of funds' balances, built during ingest. The crate `holdings` makes answers from it.
 //!
 //! The index keeps *postings* (`posting`, `section`) for each fund's *definition*. `roster` makes them from transfers, and
-//! `indexing` writes them beside each segment. `schedule` and `folder` sum those files into levels of folds. To read it,
+//! `indexing` writes them beside each segment. `schedule` and `folder` sum those files into levels of folds, and
+//! `patching` and `patcher` add what came too late for them. To read it,
 //! `plan` picks a few files that cover the blocks once, `gather` has their `holders` sum them, and `scan` makes up from
 //! the stored events whatever no file has. So the index only ever makes an answer faster.
 
 pub mod agenda;
 mod amount;
+mod audit;
 pub mod cache;
 mod claims;
 pub mod definition;
@@ -18,6 +20,8 @@ pub mod gather;
 pub mod holders;
 mod indexing;
 mod marks;
+mod patcher;
+mod patching;
 pub mod plan;
 pub mod posting;
 mod roster;
@@ -26,8 +30,10 @@ mod schedule;
 pub mod section;
 pub mod shard;
 mod steps;
+mod tiles;
 
 pub use amount::{Amount, NotAnAmount};
+pub use audit::audit_above;
 pub use definition::Subject;
 pub use error::HoldingsError;
 pub use first_blocks::FirstBlocks;

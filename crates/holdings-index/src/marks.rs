@@ -3,7 +3,8 @@
 use crate::claims::Claims;
 use crate::first_blocks::{Fact, FirstBlocks};
 use crate::posting::{Kind, Posting};
-use crate::section::rank;
+use crate::section::{self, Malformed, Piece, SectionWriter, rank};
+use bytes::Bytes;
 use corvid::{Address, Height, token::Form};
 use itertools::Itertools;
 use ledger::DecoderVersion;
@@ -80,4 +81,20 @@ fn firsts(definition: u32, events: &[Emission<'_>], earlier: Option<Earlier<'_>>
     firsts.dedup_by_key(|&mut (contract, kind, form, _)| (contract, kind, form));
     let mark = |(contract, kind, form, at)| (contract, definition, Posting::one_event(kind, form, at, at));
     firsts.into_iter().map(mark).collect()
+}
+
+/// A list of emitters, without the facts that lists of earlier blocks have.
+pub fn without_earlier(list: Piece, mut earlier: Vec<Piece>) -> Result<Bytes, Malformed> {
+    let start = list.sources.start;
+    let mut writer = SectionWriter::new(start);
+    earlier.push(list);
+    section::merge(&earlier, |contract, postings| {
+        postings.sort_unstable();
+        postings.dedup_by_key(|posting| (posting.kind, posting.form));
+        postings.retain(|posting| posting.source >= start);
+        if !postings.is_empty() {
+            writer.push(contract, postings.iter().copied());
+        }
+    })?;
+    Ok(writer.finish())
 }

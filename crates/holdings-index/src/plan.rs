@@ -1,11 +1,13 @@
-//! Chooses the fewest files that hold a definition's postings over a span, each block exactly once.
+//! Chooses the fewest files that hold a definition's postings over a span, each posting exactly once.
 
 use crate::HoldingsError;
 use crate::definition::{Definition, Name, whole_registry};
+use crate::posting::Share;
 use crate::section::{self, Malformed, Piece};
 use bytes::Bytes;
 use corvid::{Height, Span};
-use ledger::index::{Cohort, Fold, LEVELS, Part};
+use ledger::index::{Cohort, LEVELS};
+use ledger::patch::{Patch, Tile};
 use ledger::{DecoderVersion, FileId, Loss, Segment, State};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -49,29 +51,38 @@ pub enum Source<'a> {
     Events(&'a Arc<Segment>),
 }
 
-/// Covers `span` in order, with files that count undecoded events under `decoder`.
+/// The postings of `share` from the blocks of `span` are to be taken from `source`.
+pub struct Step<'a> {
+    pub span: Span,
+    pub share: Share,
+    pub source: Source<'a>,
+}
+
+/// Covers `span` in order, for the postings of `share` with undecoded events counted under `decoder`.
+///
+/// A file of another version gives only [`Share::Balances`]. The caller then plans the counts of those blocks apart.
 pub fn plan<'a>(
     view: &'a State,
     definition: &'a Definition,
-    decoder: DecoderVersion,
+    (share, decoder): (Share, DecoderVersion),
     span: Span,
     detail: Detail,
-) -> impl Iterator<Item = Result<(Span, Source<'a>), HoldingsError>> {
-    let (planner, mut rest) = (Planner { view, definition, decoder }, span);
+) -> impl Iterator<Item = Result<Step<'a>, HoldingsError>> {
+    let (share, mut rest) = (share.within(definition.name.share()), span);
     std::iter::from_fn(move || {
         let start = Some(rest.start).filter(|_| !rest.is_empty())?;
-        let step = planner.sums(rest, detail).or_else(|| planner.legs(start));
-        rest.start = step.as_ref().map_or(rest.end, |&(end, _)| end.min(rest.end));
+        let step = Planner { view, definition, decoder, detail, share: share? }.step(rest);
+        rest.start = step.as_ref().map_or(rest.end, |step| step.span.end.min(rest.end));
         let hole = || HoldingsError::Unavailable(format!("block {start} is not stored"));
-        Some(step.map(|(_, source)| (Span::new(start, rest.start), source)).ok_or_else(hole))
+        Some(step.map(|step| Step { span: Span::new(start, rest.start), ..step }).ok_or_else(hole))
     })
 }
 
 /// The block up to which files have all of a list of emitters, from the start of `span`.
 pub fn indexed_end(view: &State, list: Name, decoder: DecoderVersion, span: Span) -> Height {
     let definition = Definition::new(list, &view.funds).expect("every registry has the lists");
-    let steps = plan(view, &definition, decoder, span, Detail::SUMS).map_while(Result::ok);
-    steps.take_while(|(_, source)| matches!(source, Source::File(_))).last().map_or(span.start, |(span, _)| span.end)
+    let steps = plan(view, &definition, (Share::All, decoder), span, Detail::SUMS).map_while(Result::ok);
+    steps.take_while(|step| matches!(step.source, Source::File(_))).last().map_or(span.start, |step| step.span.end)
 }
 
 /// Whether some copy of the file is listed, though perhaps on a node that is down.
@@ -83,48 +94,60 @@ struct Planner<'a> {
     view: &'a State,
     definition: &'a Definition,
     decoder: DecoderVersion,
+    detail: Detail,
+    share: Share,
 }
 
 impl<'a> Planner<'a> {
-    /// The widest fold that starts where `span` does and stays within it.
-    fn sums(&self, span: Span, detail: Detail) -> Option<(Height, Source<'a>)> {
-        let folds = self.view.index.levels[..detail.levels()].iter().rev().filter_map(|folds| folds.get(&span.start));
-        folds.filter(|fold| fold.span.end <= span.end).find_map(|fold| {
-            let file = self.file_of(&fold.base).or_else(|| self.patch_of(fold))?;
-            Some((fold.span.end, Source::File(file)))
+    /// Something that has the first block of `rest`.
+    fn step(&self, rest: Span) -> Option<Step<'a>> {
+        let furthest = |a: Option<Step<'a>>, b| a.into_iter().chain(b).max_by_key(|step| step.span.end);
+        let patch = self.patch_at(rest.start);
+        furthest(patch.and_then(|patch| self.sums_of(patch, rest)), self.fold(rest))
+            .or_else(|| furthest(patch.and_then(|patch| self.legs_of(patch, rest)), self.segment(rest.start)))
+    }
+
+    /// The widest fold that starts where `rest` does and stays within it.
+    fn fold(&self, rest: Span) -> Option<Step<'a>> {
+        let levels = self.view.index.levels[..self.detail.levels()].iter().rev();
+        levels.filter_map(|folds| folds.get(&rest.start)).filter(|fold| fold.span.end <= rest.end).find_map(|fold| {
+            let &(_, file) = fold.part.files.iter().rfind(|&&(lowest, _)| lowest <= self.definition.key)?;
+            self.usable(&fold.part.cohort, fold.part.decoder, Tile { span: fold.span, file })
         })
     }
 
-    /// Something that has every leg of `block`. The patches of the lowest level do, since no segment's file has them.
-    fn legs(&self, block: Height) -> Option<(Height, Source<'a>)> {
+    fn segment(&self, block: Height) -> Option<Step<'a>> {
         let segment = self.view.log.segment_at(block)?;
-        let own = segment
-            .index
-            .as_ref()
-            .and_then(|index| self.usable(&whole_registry(index.funds), index.decoder, index.file));
-        let patch = || {
-            let fold = self.view.index.fold_at(0, block)?;
-            Some((fold.span.end, Source::File(self.patch_of(fold)?)))
-        };
-        let own = own.map(|file| (segment.span().end, Source::File(file)));
         // A rewrite may have put a fold's border inside a segment. Stopping there lets the next step use the fold.
         let border = self.view.index.fold_at(0, block).map_or(Height::MAX, |fold| fold.span.end);
-        let (end, source) = own.or_else(patch).unwrap_or((segment.span().end, Source::Events(segment)));
-        Some((end.min(border), source))
+        let span = Span::new(block, segment.span().end.min(border));
+        let own = segment.index.as_ref().and_then(|index| {
+            self.usable(&whole_registry(index.funds), Some(index.decoder), Tile { span, file: index.file })
+        });
+        own.or(Some(Step { span, share: self.share, source: Source::Events(segment) }))
     }
 
-    fn patch_of(&self, fold: &Fold) -> Option<FileId> {
-        self.file_of(fold.patch.as_ref()?)
+    fn patch_at(&self, block: Height) -> Option<&'a Patch> {
+        let (patches, since) = (&self.view.index.patches, self.definition.name.since()?);
+        let recount = (self.share == Share::Counts).then(|| patches.at(Some(self.decoder), since, block));
+        recount.flatten().or_else(|| patches.at(None, since, block)).map(Arc::as_ref)
     }
 
-    fn file_of(&self, part: &Part) -> Option<FileId> {
-        let &(_, file) = part.files.iter().rfind(|&&(lowest, _)| lowest <= self.definition.key)?;
-        self.usable(&part.cohort, part.decoder, file)
+    fn sums_of(&self, patch: &Patch, rest: Span) -> Option<Step<'a>> {
+        let within = patch.sums.partition_point(|tile| (tile.span.start, tile.span.end) <= (rest.start, rest.end));
+        let tiles = patch.sums[..within].iter().rev().take_while(|tile| tile.span.start == rest.start);
+        let mut tiles = tiles.filter(|_| self.detail.levels() > 0);
+        tiles.find_map(|&tile| self.usable(&patch.cohort(), Some(patch.decoder), tile))
+    }
+
+    fn legs_of(&self, patch: &Patch, rest: Span) -> Option<Step<'a>> {
+        self.usable(&patch.cohort(), Some(patch.decoder), *patch.legs_in(rest).first()?)
     }
 
     /// A file whose holders are all down is passed over, since what it was made from may still be within reach.
-    fn usable(&self, cohort: &Cohort, decoder: DecoderVersion, id: FileId) -> Option<FileId> {
-        let covers = decoder == self.decoder && self.definition.name.is_in(cohort, &self.view.funds);
-        (covers && self.view.file_loss(id).is_none()).then_some(id)
+    fn usable(&self, cohort: &Cohort, decoder: Option<DecoderVersion>, tile: Tile) -> Option<Step<'a>> {
+        let share = self.share.within(if decoder == Some(self.decoder) { Share::All } else { Share::Balances })?;
+        let has_it = self.definition.name.is_in(cohort, &self.view.funds) && self.view.file_loss(tile.file).is_none();
+        has_it.then_some(Step { span: tile.span, share, source: Source::File(tile.file) })
     }
 }

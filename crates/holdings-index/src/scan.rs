@@ -7,6 +7,7 @@ use crate::cache::weight;
 use crate::definition::{Definition, Key, Name};
 use crate::holders::{self, Errand, Extent, Filled, Found, Slot};
 use crate::plan::Detail;
+use crate::posting::Share;
 use crate::roster::Roster;
 use crate::section::{self, Piece};
 use bytes::Bytes;
@@ -60,6 +61,7 @@ pub struct Target {
     pub events: FileId,
     /// Decides which events are undecoded.
     pub decoder: DecoderVersion,
+    pub share: Share,
     /// Whether sums over the whole span will do.
     pub summed: bool,
     pub pages: u64,
@@ -67,9 +69,9 @@ pub struct Target {
 
 impl Target {
     /// A page's legs are few, so they are kept apart, and serve a list of movements too.
-    pub fn new(segment: &Segment, span: Span, decoder: DecoderVersion, detail: Detail) -> Self {
+    pub fn new(segment: &Segment, span: Span, (share, decoder): (Share, DecoderVersion), detail: Detail) -> Self {
         let pages = (segment.summary.stored_events * span.len() / segment.span().len() / PAGE_EVENTS).max(1);
-        Self { span, events: segment.events, decoder, summed: detail != Detail::Legs && pages > 2, pages }
+        Self { span, events: segment.events, decoder, share, summed: detail != Detail::Legs && pages > 2, pages }
     }
 }
 
@@ -247,10 +249,10 @@ pub fn decoder(view: &State, version: DecoderVersion) -> Result<Arc<Decoder>, Ho
 }
 
 fn sections(roster: &Roster, target: Target, transfers: &Transfers) -> Result<Vec<Bytes>, HoldingsError> {
-    let sections = roster.sections(target.span, transfers, &roster.touches(transfers), None);
-    if !target.summed {
-        return Ok(sections);
-    }
-    let sum = |section| Ok(section::sum(&[Piece { section, sources: target.span }], target.span)?);
-    sections.into_iter().map(sum).collect()
+    let touches = if target.share == Share::Counts { Vec::new() } else { roster.touches(transfers) };
+    let finish = |section| {
+        let piece = Piece { section: section::select(section, target.share)?, sources: target.span };
+        Ok(if target.summed { section::sum(&[piece], target.span)? } else { piece.section })
+    };
+    roster.sections(target.span, transfers, &touches, None).into_iter().map(finish).collect()
 }

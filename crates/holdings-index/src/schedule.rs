@@ -1,18 +1,19 @@
 //! Works out from a view what the index still owes, and which node should do each piece.
 
-use crate::definition::whole_registry;
+use crate::patching::{self, Stretch};
 use crate::plan::survives;
 use corvid::{Height, Span, ends_on_checkpoint};
 use itertools::Itertools;
-use ledger::index::{Cohort, Fold, IndexTask, LEVELS, Part};
-use ledger::{DecoderVersion, Funds, FundsVersion, NodeName, Segment, State, Task};
+use ledger::index::{Cohort, Fold, IndexTask, LEVELS};
+use ledger::patch::Series;
+use ledger::{DecoderVersion, Funds, FundsVersion, NodeName, State, Task};
 use std::collections::BTreeSet;
 
 /// The spans that one fold sums. A look-up reads fewer than this many files from each level.
-const FAN_IN: usize = 8;
+pub const FAN_IN: usize = 8;
 
 /// Files that lack this many funds, and half of all, are written anew. A patch of them would be as large as the index,
-/// and every later import would write it again.
+/// and one node would have to make it.
 const TOO_MANY_TO_PATCH: usize = 64;
 
 /// Folds are planned past no more than this many ranges that nobody has leased. Only the tip's segments lie beyond.
@@ -21,28 +22,35 @@ const PENDING_PLANNED: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Job {
     Segment(Span),
-    Base { level: usize, span: Span, cohort: Cohort },
-    Patch { level: usize, span: Span, cohort: Cohort },
+    Fold { level: usize, span: Span, cohort: Cohort, decoder: Option<DecoderVersion> },
+    Patch { series: Series, span: Span },
+    Retire { series: Series, span: Span },
 }
 
 impl Job {
     pub fn task(&self) -> IndexTask {
         match *self {
             Job::Segment(span) => IndexTask::Segment(span),
-            Job::Base { level, span, .. } | Job::Patch { level, span, .. } => IndexTask::Fold { level, span },
+            Job::Fold { level, span, .. } => IndexTask::Fold { level, span },
+            Job::Patch { series, span } | Job::Retire { series, span } => IndexTask::Patch { series, span },
         }
     }
 
     /// The worker that wrote the job's first segment, which has some of its files. Failing that, any one worker.
+    ///
+    /// Patches are dealt round by their first version, which stays the same while a batch grows.
     pub fn owner<'a>(&self, view: &'a State) -> Option<&'a NodeName> {
-        let start = self.task().span().start;
+        let (start, turn) = match self.task() {
+            IndexTask::Patch { series, .. } => (None, series.first.0),
+            task => (Some(task.span().start), task.span().start / corvid::CHECKPOINT_INTERVAL),
+        };
         let works = |node: &&ledger::Node| node.info.roles.worker && node.health.up;
-        let events = view.log.segment_at(start).and_then(|segment| view.files.get(segment.events));
+        let events = start.and_then(|start| view.files.get(view.log.segment_at(start)?.events));
         let mut holders =
             events.into_iter().flat_map(|file| &file.copies).filter_map(|copy| view.nodes.get(&copy.node));
         let any = || {
             let workers = view.nodes.iter().filter(works).count();
-            view.nodes.iter().filter(works).nth((start / corvid::CHECKPOINT_INTERVAL) as usize % workers.max(1))
+            view.nodes.iter().filter(works).nth(turn as usize % workers.max(1))
         };
         holders.find(works).or_else(any).map(|node| &node.info.name)
     }
@@ -52,15 +60,16 @@ impl Job {
 ///
 /// This walks all of history. [`Holdings::backlog`](crate::Holdings::backlog) gives the same far more cheaply.
 pub fn backlog(view: &State) -> u64 {
-    ready(owed(view, Span::new(0, Height::MAX), oldest_to_patch(&view.funds))).len() as u64
+    let oldest = oldest_to_patch(&view.funds);
+    (ready(owed(view, Span::new(0, Height::MAX), oldest)).len() + patching::owed(view, oldest).len()) as u64
 }
 
-/// What `task` has to do now, if anything.
+/// What a task on a segment or a fold has to do now, if anything.
 pub fn job_of(view: &State, task: IndexTask) -> Option<Job> {
     ready(owed(view, task.span(), oldest_to_patch(&view.funds))).into_iter().find(|job| job.task() == task)
 }
 
-/// Every job that overlaps `within`, and perhaps others, lowest level first.
+/// Every job on a segment or a fold that overlaps `within`, and perhaps others, lowest level first.
 pub fn owed(view: &State, within: Span, oldest_to_patch: FundsVersion) -> Vec<Job> {
     let horizon = view.log.pending.keys().nth(PENDING_PLANNED).map_or(view.log.frontier, |&start| start);
     let leased = view.leases.iter().filter_map(|lease| match lease.task {
@@ -85,11 +94,6 @@ pub fn ready(mut jobs: Vec<Job>) -> Vec<Job> {
         is_ready
     });
     jobs
-}
-
-/// The versions that the index is kept up to date with.
-pub fn versions(view: &State) -> (FundsVersion, DecoderVersion) {
-    (view.funds.version, view.decoders.active)
 }
 
 /// The oldest version of the registry that lacks few enough of today's funds.
@@ -118,18 +122,12 @@ struct Place {
 }
 
 impl Schedule<'_> {
-    /// Replaces files that are lost, are of an older decoder, or lack most funds. Those that no fold can take yet are
-    /// replaced if they lack any.
+    /// Replaces files that are lost, or lack most funds.
     fn mend_segments(&mut self) {
         let view = self.view;
-        let end = self.horizon;
-        let folded_end = view.index.levels[0].get_max().map_or(0, |(_, fold)| fold.span.end);
-        let loose_start = self.cut(0, Span::new(folded_end, end)).last().map_or(folded_end, |next| next.span.end);
-        for segment in view.log.segments_in(self.within).take_while(|segment| segment.span().end <= end) {
-            let oldest = if segment.span().end <= loose_start { self.oldest_to_patch } else { view.funds.version };
+        for segment in view.log.segments_in(self.within).take_while(|segment| segment.span().end <= self.horizon) {
             let index = segment.index.as_ref().filter(|index| survives(view, index.file));
-            let is_current = index.is_some_and(|index| index.funds >= oldest && index.decoder == view.decoders.active);
-            if !is_current && survives(view, segment.events) {
+            if index.is_none_or(|index| index.funds < self.oldest_to_patch) && survives(view, segment.events) {
                 self.jobs.push(Job::Segment(segment.span()));
             }
         }
@@ -140,19 +138,19 @@ impl Schedule<'_> {
         let mut ends_before = folds.range(..self.within.start).rev().map(|(_, fold)| fold.span.end);
         let mut start = ends_before.find(|&end| end <= self.within.start).unwrap_or(0);
         for (_, fold) in folds.range(start..) {
-            self.add_bases(level, Span::new(start, fold.span.start));
+            self.add_folds(level, Span::new(start, fold.span.start));
             self.refresh(level, fold);
             start = fold.span.end;
             if start >= self.within.end {
                 return;
             }
         }
-        self.add_bases(level, Span::new(start, self.horizon));
+        self.add_folds(level, Span::new(start, self.horizon));
     }
 
-    fn add_bases(&mut self, level: usize, unfolded: Span) {
+    fn add_folds(&mut self, level: usize, unfolded: Span) {
         for next in self.cut(level, unfolded).into_iter().filter(|next| next.is_filled) {
-            self.add_base(level, next.span);
+            self.jobs.push(self.job(level, next.span));
         }
     }
 
@@ -204,34 +202,27 @@ impl Schedule<'_> {
         places
     }
 
-    /// A base of the lowest level takes only the funds that all of its segments' files have. A patch adds the rest.
-    fn base_cohort(&self, level: usize, span: Span) -> Cohort {
-        let mut cohort = whole_registry(self.view.funds.version);
-        if level == 0 {
-            let version = |segment: &Segment| segment.index.as_ref().map_or(FundsVersion(0), |index| index.funds);
-            let oldest = self.view.log.segments_in(span).map(|segment| version(segment)).min();
-            cohort.since.end = oldest.unwrap_or_default().next();
+    /// A fold takes only what all of its inputs have. So it never reads events, nor waits for a patch.
+    fn job(&self, level: usize, span: Span) -> Job {
+        let input = |block| Stretch::at(self.view, level.checked_sub(1), block).filter(|_| block < span.end);
+        let inputs = || std::iter::successors(input(span.start), |last| input(last.span.end));
+        let funds_end = inputs().map(|input| input.funds_end).min().unwrap_or_default();
+        let decoder = inputs().map(|input| input.decoder).all_equal_value().ok().flatten();
+        Job::Fold {
+            level,
+            span,
+            cohort: Cohort { at: self.view.funds.version, since: FundsVersion(0)..funds_end },
+            decoder,
         }
-        cohort
     }
 
-    fn add_base(&mut self, level: usize, span: Span) {
-        self.jobs.push(Job::Base { level, span, cohort: self.base_cohort(level, span) });
-    }
-
+    /// Makes a fold again if it is lost, or lacks most funds and its inputs no longer do.
     fn refresh(&mut self, level: usize, fold: &Fold) {
-        let version = self.view.funds.version;
-        let is_usable = |part: &Part| {
-            part.decoder == self.view.decoders.active && part.file_ids().all(|file| survives(self.view, file))
-        };
-        let since = fold.base.cohort.since.end..version.next();
-        let is_patched = fold.patch.as_ref().is_some_and(|patch| patch.cohort.at == version && is_usable(patch));
-        let is_outdated =
-            since.start <= self.oldest_to_patch && self.base_cohort(level, fold.span).since.end > since.start;
-        if is_outdated || !is_usable(&fold.base) {
-            self.add_base(level, fold.span);
-        } else if !since.is_empty() && !is_patched {
-            self.jobs.push(Job::Patch { level, span: fold.span, cohort: Cohort { at: version, since } });
-        }
+        let funds_end = fold.part.cohort.since.end;
+        let is_lost = !fold.part.file_ids().all(|file| survives(self.view, file));
+        let job = (is_lost || funds_end <= self.oldest_to_patch).then(|| self.job(level, fold.span));
+        self.jobs.extend(
+            job.filter(|job| is_lost || matches!(job, Job::Fold { cohort, .. } if cohort.since.end > funds_end)),
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! One definition's postings over some blocks, by token. Segments' files, folds and scans all use this form.
 
-use crate::posting::{Kind, Posting};
+use crate::posting::{Kind, Posting, Share};
 use crate::shard::{FINEST, Shard, finest_of};
 use crate::{Amount, HoldingsError};
 use bytes::Bytes;
@@ -147,6 +147,33 @@ pub fn cut(section: Bytes, shard: Shard) -> Result<Bytes, Malformed> {
             writer.push(token, postings.iter().copied());
         }
     })?;
+    Ok(writer.finish())
+}
+
+/// A section's postings of one share.
+pub fn select(section: Bytes, share: Share) -> Result<Bytes, Malformed> {
+    if share == Share::All || section.is_empty() {
+        return Ok(section);
+    }
+    let SectionHead { origin, len, .. } = SectionHead::read(&section)?;
+    let mut reader = SectionReader { rest: &section[len..], origin, sources: Span::new(0, Height::MAX) };
+    // A holder's counts stand under the zero address, which comes first. So the balances after it are copied as they are.
+    if share == Share::Balances && !reader.rest.starts_with(Address::ZERO.as_slice()) {
+        return Ok(section);
+    }
+    let (mut writer, mut postings) = (SectionWriter::new(origin), Vec::new());
+    while !reader.rest.is_empty() {
+        let token = address(reader.token()?);
+        reader.postings(&mut postings)?;
+        postings.retain(|posting| (posting.kind == Kind::Undecoded) == (share == Share::Counts));
+        if !postings.is_empty() {
+            writer.push(token, postings.drain(..));
+        }
+        if share == Share::Balances {
+            let first = if writer.bytes.is_empty() { &[] } else { &writer.bytes[untabled(origin, &[]).len()..] };
+            return Ok(of_tokens(origin, &[first, reader.rest].concat()));
+        }
+    }
     Ok(writer.finish())
 }
 

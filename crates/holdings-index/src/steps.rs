@@ -4,7 +4,8 @@ use crate::HoldingsError;
 use crate::definition::Definition;
 use crate::gather::Order;
 use crate::holders::Slot;
-use crate::plan::{Detail, Source, plan};
+use crate::plan::{Detail, Source, Step, plan};
+use crate::posting::Share;
 use crate::scan::{Job, Target};
 use crate::section::Piece;
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use corvid::Span;
 use foldhash::HashMap;
 use itertools::Itertools;
 use ledger::{FileId, State};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// Single legs are sought in more files than this only where the locator finds the wallets.
 const MOST_FILES_UNLOCATED: usize = 64;
@@ -24,13 +25,13 @@ const MOST_SPANS_IN_A_SEGMENT: usize = 8;
 pub struct Steps {
     /// What is in hand, for each definition.
     pub pieces: Vec<Vec<Piece>>,
-    pub reads: BTreeMap<FileId, Vec<Slot>>,
+    pub reads: BTreeMap<(FileId, Share), Vec<Slot>>,
     /// With the numbers of the definitions that need each.
     scans: HashMap<Target, Vec<usize>>,
     /// The pages of events in `scans`, roughly.
     pub pages: u64,
-    /// The blocks that are not planned yet, in order for each definition.
-    pub open: Vec<Slot>,
+    /// The blocks that are not planned yet, each with the number of its definition.
+    pub open: Vec<(usize, Span, Share)>,
 }
 
 impl Steps {
@@ -47,18 +48,23 @@ impl Steps {
 
     /// Plans what files cover. A stretch that none does is left open, and crossed in steps that double.
     pub fn sketch(&mut self, order: &Order, nth: usize) -> Result<(), HoldingsError> {
-        let (mut rest, mut files, mut open) = (order.span, Vec::new(), Vec::<Span>::new());
-        while let Some(step) = plan_of(order, &order.definitions[nth], rest).next() {
+        let share = order.share.within(order.definitions[nth].name.share());
+        share.map_or(Ok(()), |share| self.sketch_share(order, nth, share, order.span))
+    }
+
+    fn sketch_share(&mut self, order: &Order, nth: usize, share: Share, span: Span) -> Result<(), HoldingsError> {
+        let (mut rest, mut files, mut open) = (span, Vec::new(), Vec::<Span>::new());
+        while let Some(step) = plan_of(order, &order.definitions[nth], share, rest).next() {
             rest.start = match step? {
                 _ if order.detail == Detail::Legs && files.len() == MOST_FILES_UNLOCATED => {
-                    self.open.push((nth, order.span));
+                    self.open.push((nth, span, share));
                     return Ok(());
                 }
-                (sources, Source::File(file)) => {
-                    files.push((file, sources));
+                Step { span: sources, share, source: Source::File(file) } => {
+                    files.push((file, share, sources));
                     sources.end
                 }
-                (sources, Source::Events(_)) => {
+                Step { span: sources, source: Source::Events(_), .. } => {
                     let start = open.pop_if(|last| last.end == rest.start).map_or(rest.start, |last| last.start);
                     let end = rest.end.min(sources.end + (rest.start - start));
                     open.push(Span::new(start, end));
@@ -66,8 +72,16 @@ impl Steps {
                 }
             };
         }
-        files.into_iter().for_each(|(file, sources)| self.reads.entry(file).or_default().push((nth, sources)));
-        self.open.extend(open.into_iter().map(|span| (nth, span)));
+        self.open.extend(open.into_iter().map(|span| (nth, span, share)));
+        let mut uncounted = Vec::<Span>::new();
+        for (file, given, sources) in files {
+            self.reads.entry((file, given)).or_default().push((nth, sources));
+            if given != share {
+                let start = uncounted.pop_if(|last| last.end == sources.start).map_or(sources.start, |last| last.start);
+                uncounted.push(Span::new(start, sources.end));
+            }
+        }
+        uncounted.into_iter().try_for_each(|span| self.sketch_share(order, nth, Share::Counts, span))?;
         Ok(())
     }
 
@@ -77,34 +91,46 @@ impl Steps {
     pub fn finish(mut self, order: &Order, located: &[Span], most_awaited: u64) -> Result<Option<Self>, HoldingsError> {
         let (view, mut awaited) = (&order.view, 0);
         let located = coalesced(view, located);
-        for (nth, open) in std::mem::take(&mut self.open) {
+        for (nth, open, share) in std::mem::take(&mut self.open) {
             let (definition, mut last_file) = (&order.definitions[nth], None);
             let will_be_patched = order.decoder == view.decoders.active && definition.name.is_current(&view.funds);
             let within = located[located.partition_point(|it| it.end <= open.start)..].iter();
             let within = within.take_while(|it| it.start < open.end);
             let within = within.map(|it| Span::new(it.start.max(open.start), it.end.min(open.end)));
-            for step in within.flat_map(|span| plan_of(order, definition, span)) {
-                match step? {
-                    (sources, Source::File(file)) => {
-                        let slots = self.reads.entry(file).or_default();
-                        match slots.last_mut().filter(|_| last_file == Some(file)) {
-                            Some((_, earlier)) => earlier.end = sources.end,
-                            None => slots.push((nth, sources)),
+            // The counts that a file of another decoder lacks come after all else, so that one file's spans stay together.
+            // Each comes with whether only blocks with no event lie between it and the one before.
+            let mut unplanned: VecDeque<_> = within.map(|span| (span, share, true)).collect();
+            let mut was_uncounted = false;
+            while let Some((span, wanted, follows)) = unplanned.pop_front() {
+                last_file = last_file.filter(|_| follows);
+                for step in plan_of(order, definition, wanted, span) {
+                    let Step { span: sources, share, source } = step?;
+                    unplanned.extend((share != wanted).then_some((sources, Share::Counts, was_uncounted)));
+                    was_uncounted = share != wanted;
+                    match source {
+                        Source::File(file) => {
+                            let file = (file, share);
+                            let slots = self.reads.entry(file).or_default();
+                            match slots.last_mut().filter(|_| last_file == Some(file)) {
+                                Some((_, earlier)) => earlier.end = sources.end,
+                                None => slots.push((nth, sources)),
+                            }
+                            last_file = Some(file);
                         }
-                        last_file = Some(file);
+                        Source::Events(segment) => {
+                            let target = Target::new(segment, sources, (share, order.decoder), order.detail);
+                            let needers = self.scans.entry(target).or_default();
+                            needers.push(nth);
+                            let pages = if needers.len() == 1 { target.pages } else { 0 };
+                            self.pages += pages;
+                            awaited +=
+                                if will_be_patched && sources.end <= view.log.watermark_end() { pages } else { 0 };
+                            last_file = None;
+                        }
                     }
-                    (sources, Source::Events(segment)) => {
-                        let target = Target::new(segment, sources, order.decoder, order.detail);
-                        let needers = self.scans.entry(target).or_default();
-                        needers.push(nth);
-                        let pages = if needers.len() == 1 { target.pages } else { 0 };
-                        self.pages += pages;
-                        awaited += if will_be_patched && sources.end <= view.log.watermark_end() { pages } else { 0 };
-                        last_file = None;
+                    if awaited > most_awaited {
+                        return Ok(None);
                     }
-                }
-                if awaited > most_awaited {
-                    return Ok(None);
                 }
             }
         }
@@ -127,9 +153,10 @@ impl Steps {
 pub fn plan_of<'a>(
     order: &'a Order,
     definition: &'a Definition,
+    share: Share,
     span: Span,
-) -> impl Iterator<Item = Result<(Span, Source<'a>), HoldingsError>> {
-    plan(&order.view, definition, order.decoder, span, order.detail)
+) -> impl Iterator<Item = Result<Step<'a>, HoldingsError>> {
+    plan(&order.view, definition, (share, order.decoder), span, order.detail)
 }
 
 /// Joins the spans of each segment that has many.

@@ -18,7 +18,7 @@ use ledger::{DecoderVersion, IndexEdition, Node, State, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use store::{Patience, blocking};
 use tokio::task::JoinError;
 
@@ -171,13 +171,17 @@ impl Emitters {
 
     /// Reads what the index lists as soon as it does, so that no question has to: after a restart, as W moves, and
     /// before a new decoder takes over.
-    pub async fn warm_up(&self) {
+    pub async fn follow(&self, interval: Duration) {
         let ledger = &self.gatherer.remote.ledger;
         let mut view = ledger.view();
         while view.chain.is_none() || ledger.vitals().incarnation().0 == 0 {
             view = ledger.view_after(view.revision).await;
         }
-        self.catch_up(view).await;
+        drop(view);
+        loop {
+            self.catch_up(ledger.view()).await;
+            tokio::time::sleep(interval).await;
+        }
     }
 
     async fn catch_up(&self, view: View) {

@@ -8,6 +8,7 @@ use holdings_index::cache::weight;
 use holdings_index::definition::{Definition, Key, Name};
 use holdings_index::gather::{Gatherer, Order};
 use holdings_index::plan::Detail;
+use holdings_index::posting::Share;
 use holdings_index::section::{self, Piece};
 use holdings_index::shard::Shard;
 use itertools::Itertools;
@@ -197,8 +198,15 @@ impl Openings {
         Cut { decoder, shard, .. }: Cut,
         span: Span,
     ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
-        let order =
-            Order { view: view.clone(), definitions: definitions.to_vec(), decoder, span, detail: Detail::Net, shard };
+        let order = Order {
+            view: view.clone(),
+            definitions: definitions.to_vec(),
+            decoder,
+            span,
+            detail: Detail::Net,
+            shard,
+            share: Share::All,
+        };
         self.gatherer.for_question(order).boxed().await
     }
 }

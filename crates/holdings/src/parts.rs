@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdings_index::definition::Definition;
 use holdings_index::gather::Order;
 use holdings_index::plan::Detail;
+use holdings_index::posting::Share;
 use holdings_index::section::{self, Malformed, Piece};
 use holdings_index::shard::Shard;
 use std::ops::RangeInclusive;
@@ -168,7 +169,7 @@ impl Asked {
 
     fn order(&self, shard: Shard, span: Span, detail: Detail) -> Order {
         let AsOf { view, decoder, .. } = self.as_of.clone();
-        Order { view, definitions: vec![self.definition.clone()], decoder, span, detail, shard }
+        Order { view, definitions: vec![self.definition.clone()], decoder, span, detail, shard, share: Share::All }
     }
 
     /// What `make` makes of the pieces through the bound.

@@ -28,6 +28,8 @@ pub struct Config {
     pub look_up_silence: Duration,
     /// The same for a scan, which costs far more when it is made away from the segments.
     pub scan_silence: Duration,
+    /// How often a node that takes questions reads the new emitters unasked.
+    pub emitters_interval: Duration,
     pub limits: Limits,
 }
 
@@ -38,6 +40,7 @@ impl Default for Config {
             cache_bytes: 512 << 20,
             look_up_silence: Duration::from_millis(120),
             scan_silence: Duration::from_millis(1500),
+            emitters_interval: Duration::from_secs(1),
             limits: Limits::default(),
         }
     }
@@ -89,7 +92,7 @@ impl Holdings {
         });
         holdings.serve(routes, |this, pick: Pick| async move { pick.serve(&this.gatherer.remote, &*this.store).await });
         let this = holdings.clone();
-        tokio::spawn(async move { this.emitters.warm_up().await });
+        tokio::spawn(async move { this.emitters.follow(config.emitters_interval).await });
         holdings
     }
 

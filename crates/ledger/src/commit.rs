@@ -182,6 +182,7 @@ impl State {
         require!(!crosses(self.log.watermark_end()), "the rewrite of {span} crosses W");
         let replaced = self.log.remove_segments(span);
         segments.into_iter().try_for_each(|segment| self.log.insert_segment(segment))?;
+        self.collect_outcomes_again(span);
         Ok(files_of(&replaced))
     }
 
@@ -197,6 +198,7 @@ impl State {
             require!(decoding.events() == segment.summary.stored_events, "the outcomes at {start} miss some events");
             replaced.extend(Arc::make_mut(segment).decodings.insert(version, decoding).map(|old| old.outcomes));
         }
+        self.collect_outcomes_again(span);
         Ok(replaced)
     }
 

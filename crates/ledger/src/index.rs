@@ -3,9 +3,10 @@
 //!
 //! Each segment brings a file with the legs of every registered fund. Above those stand levels of folds, each the sum
 //! of a few spans from the level below. Folds cover only settled blocks, whose transfers never change, so they stay
-//! true when segments are rewritten or their borders move.
+//! true when segments are rewritten or their borders move. What came too late for those files is in `patch`.
 
 use crate::command::require;
+use crate::patch::{Patch, Patches, Series};
 use crate::{DecoderVersion, FileId, FundsVersion, IngestLog, Refusal};
 use corvid::{Height, Span};
 use imbl::OrdMap;
@@ -21,7 +22,7 @@ pub struct SegmentIndex {
     pub file: FileId,
     /// The registry whose wallets it covers.
     pub funds: FundsVersion,
-    /// The version under which it counts undecoded events. It answers for no other.
+    /// The version under which it counts undecoded events. Its balances hold for any.
     pub decoder: DecoderVersion,
 }
 
@@ -38,12 +39,12 @@ pub struct Cohort {
     pub since: Range<FundsVersion>,
 }
 
-/// One cohort's postings over a fold's span.
+/// A fold's sums. They are of only what all of its inputs have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     pub cohort: Cohort,
-    /// As in [`SegmentIndex`].
-    pub decoder: DecoderVersion,
+    /// As in [`SegmentIndex`]. If its inputs are of several versions, it has no counts of undecoded events.
+    pub decoder: Option<DecoderVersion>,
     /// Each under the lowest key that belongs in it, in order from 0.
     pub files: Vec<(u128, FileId)>,
 }
@@ -57,40 +58,39 @@ impl Part {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fold {
     pub span: Span,
-    pub base: Part,
-    /// The funds registered or corrected since the base, so that an import rewrites nothing of the others.
-    pub patch: Option<Part>,
-}
-
-impl Fold {
-    fn file_ids(&self) -> Vec<FileId> {
-        self.base.file_ids().chain(self.patch.iter().flat_map(Part::file_ids)).collect()
-    }
+    pub part: Part,
 }
 
 /// Background work on the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexTask {
-    /// Write a segment's own file again, because it is lost, lacks some funds or is of an older decoder.
+    /// Write a segment's own file again, because it is lost or lacks most funds.
     Segment(Span),
     Fold {
         level: usize,
+        span: Span,
+    },
+    Patch {
+        series: Series,
         span: Span,
     },
 }
 
 impl IndexTask {
     pub fn span(&self) -> Span {
-        let (IndexTask::Segment(span) | IndexTask::Fold { span, .. }) = self;
+        let (IndexTask::Segment(span) | IndexTask::Fold { span, .. } | IndexTask::Patch { span, .. }) = self;
         *span
     }
 
     pub(crate) fn excludes(&self, other: &IndexTask) -> bool {
-        let level = |task: &IndexTask| match task {
-            IndexTask::Segment(_) => None,
-            IndexTask::Fold { level, .. } => Some(*level),
-        };
-        level(self) == level(other) && self.span().overlaps(other.span())
+        match (*self, *other) {
+            (IndexTask::Segment(a), IndexTask::Segment(b)) => a.overlaps(b),
+            (IndexTask::Fold { level, span }, IndexTask::Fold { level: at, span: b }) => {
+                level == at && span.overlaps(b)
+            }
+            (IndexTask::Patch { series: a, .. }, IndexTask::Patch { series: b, .. }) => a.overlaps(b),
+            _ => false,
+        }
     }
 }
 
@@ -99,8 +99,11 @@ impl IndexTask {
 pub enum IndexWork {
     Segment(SegmentIndex),
     /// Makes the fold, or replaces the whole of one with the same span.
-    Base(Part),
-    Patch(Part),
+    Fold(Part),
+    /// It may end before its task does. It replaces the patches whose funds and blocks it has.
+    Patch(Box<Patch>),
+    /// Drops a series' patches, since the other files now have all that they do.
+    Retire,
 }
 
 impl IndexWork {
@@ -108,7 +111,9 @@ impl IndexWork {
     pub(crate) fn files(&self) -> Vec<FileId> {
         match self {
             IndexWork::Segment(index) => index.files().collect(),
-            IndexWork::Base(part) | IndexWork::Patch(part) => part.file_ids().collect(),
+            IndexWork::Fold(part) => part.file_ids().collect(),
+            IndexWork::Patch(patch) => patch.file_ids().collect(),
+            IndexWork::Retire => Vec::new(),
         }
     }
 }
@@ -117,6 +122,7 @@ impl IndexWork {
 pub struct Index {
     /// Each by first block. The folds of one level never overlap.
     pub levels: [OrdMap<Height, Arc<Fold>>; LEVELS],
+    pub patches: Patches,
 }
 
 impl Index {
@@ -140,39 +146,38 @@ impl Index {
                 let old = Arc::make_mut(segment.ok_or(Refusal::Taken)?).index.replace(index);
                 Ok(old.iter().flat_map(SegmentIndex::files).collect())
             }
-            (IndexTask::Fold { level: level @ 0..LEVELS, .. }, IndexWork::Base(base)) => {
-                check_shards(&base)?;
+            (IndexTask::Fold { level: level @ 0..LEVELS, .. }, IndexWork::Fold(part)) => {
+                check_shards(&part)?;
                 let folds = &mut self.levels[level];
                 let neighbour = folds.get_prev(&span.last()).map(|(_, fold)| fold.span);
                 if neighbour.is_some_and(|other| other != span && other.overlaps(span)) {
                     return Err(Refusal::Taken);
                 }
-                let old = folds.insert(span.start, Arc::new(Fold { span, base, patch: None }));
-                Ok(old.map_or(Vec::new(), |old| old.file_ids()))
+                let old = folds.insert(span.start, Arc::new(Fold { span, part }));
+                Ok(old.iter().flat_map(|old| old.part.file_ids()).collect())
             }
-            (IndexTask::Fold { level: level @ 0..LEVELS, .. }, IndexWork::Patch(patch)) => {
-                check_shards(&patch)?;
-                let fits = |fold: &Fold| fold.span == span && fold.base.cohort.since.end == patch.cohort.since.start;
-                let fold = self.levels[level].get_mut(&span.start).filter(|fold| fits(fold)).ok_or(Refusal::Taken)?;
-                let old = Arc::make_mut(fold).patch.replace(patch);
-                Ok(old.iter().flat_map(Part::file_ids).collect())
+            (IndexTask::Patch { series, .. }, IndexWork::Patch(patch)) => {
+                let is_leased = patch.series == series && patch.legs.iter().all(|tile| span.covers(tile.span));
+                require!(is_leased, "that patch is not leased");
+                self.patches.insert(*patch)
             }
+            (IndexTask::Patch { series, .. }, IndexWork::Retire) => Ok(self.patches.remove(|it| it.series == series)),
             _ => Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
         }
     }
 
-    /// Drops the folds that overlap `span`, and the doubted files of the segments there. Returns the files dropped.
+    /// Drops the folds and patches that overlap `span`, and the doubted files of the segments there. Returns the files dropped.
     pub(crate) fn discard(
         &mut self,
         span: Span,
         is_doubted: impl Fn(FileId) -> bool,
         log: &mut IngestLog,
     ) -> Vec<FileId> {
-        let mut dropped = Vec::new();
+        let mut dropped = self.patches.remove(|patch| patch.span().overlaps(span));
         for folds in &mut self.levels {
             for fold in folds.clone().values().filter(|fold| fold.span.overlaps(span)) {
                 folds.remove(&fold.span.start);
-                dropped.extend(fold.file_ids());
+                dropped.extend(fold.part.file_ids());
             }
         }
         let owners = log.segments_in(span).filter(|it| it.index.as_ref().is_some_and(|index| is_doubted(index.file)));

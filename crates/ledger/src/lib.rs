@@ -24,10 +24,12 @@ mod loss;
 pub mod merkle;
 mod nodes;
 mod overseer;
+pub mod patch;
 pub mod query_log;
 mod segment;
 mod state;
 pub mod stored;
+mod takeover;
 mod tokens;
 mod vitals;
 

@@ -50,6 +50,8 @@ pub struct State {
     results: OrdMap<u128, Result<Outcome, Refusal>>,
     result_order: Vector<u128>,
     pub index_edition: IndexEdition,
+    /// No segment below this block has outcomes of a version before the active one.
+    pub(crate) outcomes_collected_to: Height,
 }
 
 impl State {
@@ -170,19 +172,12 @@ impl State {
     /// Draws the consequences of a change: the frontier, W, and a new decoder's takeover.
     fn advance(&mut self) {
         self.log.settle_tip();
-        let newest = self.decoders.newest();
-        if self.decoders.active != newest {
-            let certified = Span::new(self.decoders.newest_decoded_to, self.log.watermark_end());
-            let undecoded = self.log.segments_in(certified).find(|segment| !segment.decodings.contains_key(&newest));
-            match undecoded {
-                Some(segment) => self.decoders.newest_decoded_to = segment.span().start,
-                None => self.decoders.active = newest,
-            }
-        }
+        self.take_over_if_ready();
         self.log.advance_watermark(self.decoders.active);
-        if self.decoders.active == newest {
+        if self.decoders.active == self.decoders.newest() {
             self.decoders.newest_decoded_to = self.log.watermark_end();
         }
+        self.collect_outcomes();
     }
 
     fn found(&mut self, cluster: u128, genesis: Genesis) -> Result<(), Refusal> {

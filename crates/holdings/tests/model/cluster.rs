@@ -112,8 +112,8 @@ async fn the_ledger_refuses_a_fold_over_a_hole_or_the_tip() {
         let grant = world.grant(Some(Task::Index(IndexTask::Fold { level: 0, span: Span::new(start, end) }))).await;
         let (name, cohort) = (grant.next_name(), Cohort { at: FundsVersion(0), since: Default::default() });
         let files = world.store.put(vec![(name, "sums".into())], Priority::Bulk).await.unwrap();
-        let base = Part { cohort, decoder: DecoderVersion(0), files: vec![(0, name)] };
-        let result = grant.commit(files, Work::Index(IndexWork::Base(base))).await;
+        let base = Part { cohort, decoder: Some(DecoderVersion(0)), files: vec![(0, name)] };
+        let result = grant.commit(files, Work::Index(IndexWork::Fold(base))).await;
         grant.release().await;
         result
     };
@@ -150,7 +150,7 @@ async fn a_fold_that_is_cut_into_several_files_answers_for_every_fund() {
     trial.import(&FUNDS);
     trial.world.backfill(70).await;
     trial.world.until_folded().await;
-    assert!(trial.world.view().index.levels[1][&0].base.files.len() > 2);
+    assert!(trial.world.view().index.levels[1][&0].part.files.len() > 2);
     let (as_of, transfers) = (trial.world.as_of(70 * 64 - 1, FundsVersion(1)), naive::transfers(&trial.world.blocks));
     for (name, stakes) in as_of.view.funds.iter(as_of.funds) {
         trial.check_subject(&as_of, &Subject::Fund(name.into()), &Naive::new(&stakes, &transfers)).await;

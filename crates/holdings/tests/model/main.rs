@@ -5,6 +5,7 @@ mod cluster;
 mod lagging;
 mod naive;
 mod rules;
+mod upkeep;
 mod world;
 
 use alloy_primitives::Address;
@@ -119,7 +120,8 @@ impl Trial {
         let view = self.world.view();
         let of_segments = view.log.segments.values().filter_map(|segment| Some(segment.index.as_ref()?.file));
         let folds = view.index.levels.iter().flat_map(|level| level.values());
-        let of_folds = folds.flat_map(|fold| fold.patch.iter().chain([&fold.base])).flat_map(|part| part.file_ids());
+        let of_patches = view.index.patches.iter().flat_map(|patch| patch.file_ids());
+        let of_folds = folds.flat_map(|fold| fold.part.file_ids()).chain(of_patches);
         let files: Vec<FileId> = if self.rng.random() { of_segments.collect() } else { of_folds.collect() };
         files.choose(&mut self.rng).into_iter().for_each(|&file| self.world.lose(file));
         // A view that still counts on the file may rightly fail.
@@ -318,7 +320,10 @@ impl Trial {
                 let share_up = *[0.3, 1.0].choose(&mut self.rng).unwrap();
                 FURTHER_STORES.iter().for_each(|name| self.world.set_up(name, self.rng.random_bool(share_up)));
             }
-            _ => self.world.until_folded().await,
+            _ => {
+                self.world.until_folded().await;
+                assert_eq!(self.world.audit_above().await, []);
+            }
         }
         self.world.backlog().await;
     }
@@ -351,6 +356,7 @@ async fn run_trial(seed: u64, layout: Layout) {
     }
     trial.world.until_folded().await;
     assert_eq!(trial.world.view().index.levels[1].len(), 2);
+    assert_eq!(trial.world.audit_above().await, []);
     trial.check().await;
 }
 
@@ -410,8 +416,13 @@ async fn an_added_abi_lowers_the_new_versions_counts_and_leaves_the_old_ones() {
         answer.warnings.undecoded.wallet_events
     };
     let before = count(&trial, 0).await;
+    let balances = |view: View| {
+        (view.index.levels.clone(), view.log.segments.values().map(|it| it.index.clone()).collect::<Vec<_>>())
+    };
+    let files = balances(trial.world.view());
     trial.add_abi().await;
     trial.world.until_folded().await;
+    assert!(balances(trial.world.view()) == files, "no balance is written again");
     trial.world.store.reads.store(0, Ordering::Relaxed);
     assert!(count(&trial, 1).await < before);
     assert!(trial.world.store.reads.load(Ordering::Relaxed) < 150, "the new version is not scanned");
@@ -433,11 +444,7 @@ async fn a_whole_registry_imported_late_reconciles_whether_or_not_folding_runs()
         trial.check_reconciliation(&as_of, &naive::transfers(&trial.world.blocks)).await;
         if folds {
             trial.world.until_folded().await;
-            let levels = trial.world.view().index.levels.clone();
-            assert!(
-                levels.iter().flat_map(|level| level.values()).all(|fold| fold.patch.is_none()),
-                "it is indexed anew"
-            );
+            assert_eq!(trial.world.view().index.patches.iter().count(), 0, "it is indexed anew");
             trial.check().await;
         }
     }
@@ -470,7 +477,7 @@ async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late
     trial.import(&FUNDS[..2]);
     trial.world.backfill(HISTORY / 64).await;
     trial.world.until_folded().await;
-    let bases = |view: ledger::View| view.index.levels[0].values().map(|fold| fold.base.clone()).collect::<Vec<_>>();
+    let bases = |view: ledger::View| view.index.levels[0].values().map(|fold| fold.part.clone()).collect::<Vec<_>>();
     let before = bases(trial.world.view());
     trial.import(&FUNDS[1..3]);
     trial.world.until_folded().await;

@@ -91,7 +91,12 @@ impl Layout {
             (Layout::Uneven, "e") => Duration::from_micros(1),
             _ => return usual,
         };
-        Config { look_up_silence: silence, scan_silence: silence, ..usual }
+        Config {
+            look_up_silence: silence,
+            scan_silence: silence,
+            emitters_interval: silence.max(usual.emitters_interval),
+            ..usual
+        }
     }
 }
 
@@ -379,6 +384,19 @@ impl World {
                 return counted;
             }
         }
+    }
+
+    /// The spans whose folds or patches fail the audit.
+    pub async fn audit_above(&self) -> Vec<Span> {
+        let (view, mut failed) = (self.view(), Vec::new());
+        let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
+        for segment in view.log.segments.values().filter(|it| view.file_loss(it.events).is_none()) {
+            let transfers = Reader::new(&*self.store, &view, segment).transfers(&decoder, segment.span(), None).await;
+            let transfers = (decoder.version(), Arc::new(transfers.unwrap()));
+            let verdict = holdings_index::audit_above(&*self.store, &view, segment.span(), transfers).await.unwrap();
+            failed.extend(verdict.err().map(|mismatch| mismatch.0));
+        }
+        failed
     }
 
     /// It waits for the locator too.

@@ -1,4 +1,4 @@
-//! A second node's check of each segment: records, anti-joins and index are recomputed from the stored bytes.
+//! A second node's check of each segment: records, anti-joins, index and folds are recomputed from the stored bytes.
 
 use super::Undone;
 use super::plan::{Chore, keeper};
@@ -206,14 +206,16 @@ impl Ingest {
             .and_then(|index| view.files.get(index.file))
             .filter(|it| it.loss(&view.nodes) != Some(Loss::Destroyed));
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
-        let seen = view.clone();
+        let (seen, span) = (view.clone(), segment.span());
         let checking = move || {
             let Verified { transfers, keys } = segment::verify(&segment, &records, &events, &outcomes)?;
             index
                 .map_or(Ok(()), |index| holdings_index::audit_segment(&seen, &segment, &index, decoder, &transfers))?;
-            Ok::<_, Undone>(keys)
+            Ok::<_, Undone>((keys, Arc::new(transfers)))
         };
-        let keys = self.cpu.computed(Class::Upkeep, checking).await?;
-        Ok(OptionFuture::from(self.locator.as_ref().map(|it| it.audit(&view, keys))).await.unwrap_or(Ok(()))?)
+        let (keys, transfers) = self.cpu.computed(Class::Upkeep, checking).await?;
+        // A wrong run may be why a patch is wrong, so it is looked for first.
+        OptionFuture::from(self.locator.as_ref().map(|it| it.audit(&view, keys))).await.unwrap_or(Ok(()))?;
+        Ok(holdings_index::audit_above(&*self.store, &view, span, (decoder, transfers)).await??)
     }
 }

@@ -48,7 +48,8 @@ async fn outcomes_are_made_from_stored_events_with_no_source() {
     }
     let after = rig.until("switched decoders", |view| view.decoders.active == view.decoders.newest()).await;
     let decodings = &after.log.segments[&0].decodings;
-    assert!(decodings[&after.decoders.active].decoded > decodings[&DecoderVersion(0)].decoded);
+    assert!(decodings[&after.decoders.active].decoded > before.log.segments[&0].decodings[&DecoderVersion(0)].decoded);
+    assert_eq!(decodings.len(), 1, "superseded outcomes are collected");
 }
 
 #[tokio::test]
@@ -95,9 +96,9 @@ async fn another_node_audits_every_segment_and_rewrites_one_that_fails() {
     // A fold is made from it.
     let grant = Grant::acquire(&ledger, Some(Task::Index(IndexTask::Fold { level: 0, span }))).await.unwrap();
     let (cohort, name) = (Cohort { at: index.funds, since: index.funds..index.funds.next() }, grant.next_name());
-    let base = Part { cohort, decoder: index.decoder, files: vec![(0, name)] };
+    let base = Part { cohort, decoder: Some(index.decoder), files: vec![(0, name)] };
     let files = rig.store.put(vec![(name, bytes)], Priority::Bulk).await.unwrap();
-    grant.commit(files, Work::Index(IndexWork::Base(base))).await.unwrap();
+    grant.commit(files, Work::Index(IndexWork::Fold(base))).await.unwrap();
     let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
     assert!(report.findings.iter().map(|finding| finding.blocks).eq([span]), "{report:?}");
     let after = rig.ledger.view();

@@ -1,8 +1,10 @@
 //! A new decoder version catches up beside the old one, and then takes over.
 
 use crate::fixture::{Fixture, assert_invalid, segments_of, span};
+use crate::index::patch;
 use corvid::Span;
-use ledger::{Abi, Command, DecoderVersion, Outcome, Refusal, Task, Work};
+use ledger::index::SegmentIndex;
+use ledger::{Abi, Command, DecoderVersion, FundsVersion, Outcome, Refusal, Task, Work};
 
 const NEW: DecoderVersion = DecoderVersion(1);
 
@@ -56,4 +58,32 @@ fn a_rewrite_cannot_undo_the_new_versions_progress() {
     segments_of(&mut work)[0].decodings.insert(NEW, holder.decoding(1280));
     ledger.commit(&holder, work).unwrap();
     assert_eq!(ledger.state.decoders.active, NEW);
+}
+
+#[test]
+fn a_takeover_waits_for_the_counts_of_a_long_history_and_then_collects_the_old_outcomes() {
+    const EVENTS: u64 = 200_000;
+    let mut ledger = with_new_abi();
+    let blocks = [span(0, 64), span(64, 128)];
+    let rewrite = |ledger: &mut Fixture, blocks: Span, has_new: bool| {
+        let holder = ledger.acquire(Task::Rewrite(blocks));
+        let mut segment = holder.segment(&ledger.branch, blocks);
+        (segment.summary.committed_events, segment.summary.stored_events) = (EVENTS, EVENTS);
+        segment.decodings = [(DecoderVersion(0), holder.decoding(EVENTS))].into();
+        segment.decodings.extend(has_new.then(|| (NEW, holder.decoding(EVENTS))));
+        segment.index = Some(SegmentIndex { file: holder.name(), funds: FundsVersion(0), decoder: DecoderVersion(0) });
+        ledger.commit(&holder, Work::Rewrite(vec![segment])).unwrap();
+    };
+    blocks.into_iter().for_each(|blocks| rewrite(&mut ledger, blocks, false));
+    blocks.into_iter().for_each(|blocks| _ = decode(&mut ledger, blocks, EVENTS).unwrap());
+    for blocks in blocks {
+        assert_eq!(ledger.state.decoders.active, DecoderVersion(0));
+        patch(&mut ledger, Some(NEW), [0, 1], blocks).unwrap();
+    }
+    assert_eq!(ledger.state.decoders.active, NEW);
+
+    // A rewrite that began before the takeover brings the old version again.
+    rewrite(&mut ledger, blocks[0], true);
+    assert!(ledger.state.log.segments.values().all(|segment| segment.decodings.keys().eq([&NEW])));
+    assert_eq!(ledger.state.files.all().len(), 2 * 4 + 2);
 }

@@ -205,7 +205,8 @@ impl Fixture {
         let ids: Vec<FileId> = match work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Index(IndexWork::Segment(index)) => vec![index.file],
-            Work::Index(IndexWork::Base(part)) => part.file_ids().collect(),
+            Work::Index(IndexWork::Fold(part)) => part.file_ids().collect(),
+            Work::Index(IndexWork::Patch(patch)) => patch.file_ids().collect(),
             Work::Locate(LocatorWork::Run(run)) => run.shards.clone(),
             Work::Locate(LocatorWork::Shard(file, _)) => vec![*file],
             Work::Copy { .. } => Vec::new(),

@@ -1,13 +1,14 @@
-//! Discarding the part of the holdings index that an audit has found wrong.
+//! Patches of the holdings index, and discarding the part of it that an audit has found wrong.
 
 use crate::fixture::{Fixture, Holder, assert_invalid, span};
 use corvid::Span;
 use ledger::index::{Cohort, IndexTask, IndexWork, Part, SegmentIndex};
-use ledger::{Command, DecoderVersion, FundsVersion, IndexEdition, Refusal, State, Task, Work};
+use ledger::patch::{Patch, Series, Tile};
+use ledger::{Command, DecoderVersion, FundsVersion, IndexEdition, Outcome, Refusal, State, Task, Work};
 
 fn base(holder: &Holder) -> Work {
     let cohort = Cohort { at: FundsVersion(0), since: FundsVersion(0)..FundsVersion(1) };
-    Work::Index(IndexWork::Base(Part { cohort, decoder: DecoderVersion(0), files: vec![(0, holder.name())] }))
+    Work::Index(IndexWork::Fold(Part { cohort, decoder: Some(DecoderVersion(0)), files: vec![(0, holder.name())] }))
 }
 
 fn lease_fold(fixture: &mut Fixture, level: usize, span: Span) -> Holder {
@@ -65,4 +66,40 @@ fn a_rewrite_keeps_the_folds_and_does_not_save_them_from_a_later_discard() {
 
     fixture.run(discard_second_segment(&before)).unwrap();
     assert_eq!((folds(&fixture.state), &*fixture.state.log.segments[&64]), (vec![span(128, 256)], &merged));
+}
+
+pub fn patch(
+    fixture: &mut Fixture,
+    recount: Option<DecoderVersion>,
+    since: [u64; 2],
+    span: Span,
+) -> Result<Outcome, Refusal> {
+    let series = Series { recount, first: FundsVersion(since[0]), end: FundsVersion(since[1]) };
+    let holder = fixture.acquire(Task::Index(IndexTask::Patch { series, span }));
+    let (legs, decoder) = (vec![Tile { span, file: holder.name() }], recount.unwrap_or_default());
+    let patch = Patch { series, at: series.end, decoder, legs, sums: Vec::new() };
+    let result = fixture.commit(&holder, Work::Index(IndexWork::Patch(Box::new(patch))));
+    fixture.run(Command::Revoke(holder.epoch)).unwrap();
+    result
+}
+
+#[test]
+fn a_patch_replaces_whole_patches_or_none_and_goes_with_a_discarded_segment() {
+    let mut fixture = folded();
+    let files = fixture.state.files.all().len();
+    for (since, blocks) in [([1, 2], span(0, 128)), ([1, 2], span(128, 192)), ([2, 4], span(0, 256))] {
+        patch(&mut fixture, None, since, blocks).unwrap();
+    }
+    let found =
+        |state: &State, since, block| state.index.patches.at(None, FundsVersion(since), block).map(|it| it.span());
+    let asked = [(0, 0), (1, 127), (1, 128), (1, 192), (3, 255), (4, 0)];
+    let expected = [None, Some(span(0, 128)), Some(span(128, 192)), None, Some(span(0, 256)), None];
+    assert_eq!(asked.map(|(since, block)| found(&fixture.state, since, block)), expected);
+    for (since, blocks) in [([1, 2], span(64, 192)), ([1, 3], span(0, 256)), ([1, 4], span(0, 192))] {
+        assert_eq!(patch(&mut fixture, None, since, blocks), Err(Refusal::Taken));
+    }
+    patch(&mut fixture, None, [1, 4], span(0, 256)).unwrap();
+    assert_eq!((fixture.state.index.patches.iter().count(), fixture.state.files.all().len()), (1, files + 1));
+    fixture.run(discard_second_segment(&fixture.state.clone())).unwrap();
+    assert_eq!(fixture.state.index.patches.iter().count(), 0);
 }

@@ -1,0 +1,203 @@
+//! Works out which patches the index owes. It looks at the patches and the widest folds, and never at all of history.
+
+use crate::plan::survives;
+use crate::schedule::{FAN_IN, Job};
+use corvid::{Height, Span};
+use itertools::Itertools;
+use ledger::index::{IndexTask, LEVELS};
+use ledger::patch::{Patch, Series};
+use ledger::{DecoderVersion, FundsVersion, State, Task};
+
+/// While this many patches are being made, further imports gather into one batch.
+const PATCHES_AT_ONCE: usize = 4;
+
+/// A merge writes no more than this.
+const MERGED_BYTES: u64 = 64 << 20;
+
+/// A smaller patch weighs as much as one of this size, so that the smallest are merged soon.
+const LEAST_BYTES: u64 = 64 << 10;
+
+/// A segment's file or a fold. A fold has only what every file below it has.
+#[derive(Clone, Copy)]
+pub struct Stretch {
+    pub span: Span,
+    /// It has the funds that date from before this version. That is none, if a segment has no file.
+    pub funds_end: FundsVersion,
+    pub decoder: Option<DecoderVersion>,
+}
+
+impl Stretch {
+    /// What has `block` at a level of folds, or below all of them.
+    pub fn at(view: &State, level: Option<usize>, block: Height) -> Option<Self> {
+        if let Some(level) = level {
+            let fold = view.index.fold_at(level, block)?;
+            return Some(Self { span: fold.span, funds_end: fold.part.cohort.since.end, decoder: fold.part.decoder });
+        }
+        let segment = view.log.segment_at(block)?;
+        let index = segment.index.as_ref();
+        let funds_end = index.map_or(FundsVersion(0), |index| index.funds.next());
+        Some(Self { span: segment.span(), funds_end, decoder: index.map(|index| index.decoder) })
+    }
+
+    /// All that have `block`, widest first.
+    fn all_at(view: &State, block: Height) -> impl Iterator<Item = Self> {
+        (0..LEVELS).rev().map(Some).chain([None]).filter_map(move |level| Self::at(view, level, block))
+    }
+
+    fn has(&self, recount: Option<DecoderVersion>, since: FundsVersion) -> bool {
+        since < self.funds_end && (recount.is_none() || recount == self.decoder)
+    }
+}
+
+/// The fewest stretches that cover the certified blocks.
+pub fn widest(view: &State) -> Vec<Stretch> {
+    let from = |block| Stretch::all_at(view, block).next().filter(|_| block < view.log.watermark_end());
+    std::iter::successors(from(0), |last| from(last.span.end)).collect()
+}
+
+/// Every job on patches that is under way or could start.
+pub fn owed(view: &State, oldest_to_patch: FundsVersion) -> Vec<Job> {
+    let patching = Patching { view, oldest_to_patch, widest: widest(view) };
+    let mut jobs = patching.jobs(None, view.funds.version.next());
+    // A patch of balances brings its own counts.
+    let unpatched = jobs.iter().filter_map(|job| match job {
+        Job::Patch { series, .. } => Some(series.first),
+        _ => None,
+    });
+    let end = unpatched.min().unwrap_or(view.funds.version.next());
+    let is_decoded = view.decoders.newest_decoded_to >= view.log.watermark_end();
+    for decoder in view.decoders.wanted().into_iter().filter(|&it| it == view.decoders.active || is_decoded) {
+        jobs.extend(patching.jobs(Some(decoder), end));
+    }
+    jobs
+}
+
+/// Whether a patch can be made, and another node has not just made it.
+pub fn is_needed(view: &State, series: Series, span: Span) -> bool {
+    let patches = &view.index.patches;
+    let is_made = patches.at(series.recount, series.first, span.start).is_some_and(|patch| {
+        patch.series == series && patch.span() == span && patch.file_ids().all(|file| survives(view, file))
+    });
+    !is_made && patches.have_room(series, span) && series.recount.is_none_or(|it| it >= view.decoders.active)
+}
+
+struct Patching<'a> {
+    view: &'a State,
+    oldest_to_patch: FundsVersion,
+    widest: Vec<Stretch>,
+}
+
+impl Patching<'_> {
+    /// New series are begun only for the versions below `end`.
+    fn jobs(&self, recount: Option<DecoderVersion>, end: FundsVersion) -> Vec<Job> {
+        let leased = self.view.leases.iter().filter_map(|lease| match lease.task {
+            Task::Index(IndexTask::Patch { series, span }) if series.recount == recount => Some((series, span)),
+            _ => None,
+        });
+        let (mut taken, mut jobs): (Vec<Series>, Vec<Job>) =
+            leased.map(|(series, span)| (series, Job::Patch { series, span })).unzip();
+        let has_room = taken.len() < PATCHES_AT_ONCE;
+
+        let is_free =
+            |patch: &&Patch| patch.series.recount == recount && !taken.iter().any(|it| it.overlaps(patch.series));
+        let patches: Vec<&Patch> = self.view.index.patches.iter().map(|patch| &**patch).filter(is_free).collect();
+        let mut whole = Vec::new();
+        for patches in patches.chunk_by(|a, b| a.series == b.series) {
+            taken.push(patches[0].series);
+            match self.mend(patches) {
+                Some(job) => jobs.push(job),
+                None => whole.push(patches),
+            }
+        }
+        jobs.extend(whole.chunk_by(|a, b| a[0].series.end == b[0].series.first).filter_map(|run| self.merge(run)));
+
+        taken.sort_unstable();
+        let starts = [FundsVersion(0)].into_iter().chain(taken.iter().map(|series| series.end));
+        let ends = taken.iter().map(|series| series.first.min(end)).chain([end]);
+        let gaps = starts.zip(ends).map(|(first, end)| Series { recount, first, end });
+        jobs.extend(gaps.filter(|_| has_room).filter_map(|gap| self.begin(gap)));
+        jobs
+    }
+
+    /// The first patch of those versions in `gap` that need one.
+    fn begin(&self, mut gap: Series) -> Option<Job> {
+        if gap.recount.is_none() {
+            let everywhere = self.widest.iter().map(|stretch| stretch.funds_end).min()?;
+            gap.first = gap.first.max(everywhere).max(self.oldest_to_patch.next());
+        }
+        let (start, last) = self.first_lack(gap)?;
+        let span = Span::new(start, self.view.log.watermark_end());
+        Some(Job::Patch { series: Series { end: last.next(), ..gap }, span })
+    }
+
+    /// What the patches of one series need, if anything.
+    fn mend(&self, patches: &[&Patch]) -> Option<Job> {
+        let series = patches[0].series;
+        if self.widest.iter().all(|stretch| stretch.has(series.recount, before(series.end))) {
+            return Some(Job::Retire { series, span: patches[0].span() });
+        }
+        if let Some(lost) = patches.iter().find(|patch| !patch.file_ids().all(|file| survives(self.view, file))) {
+            return Some(Job::Patch { series, span: lost.span() });
+        }
+        let (start, _) = self.first_lack(series)?;
+        let next = patches.iter().map(|patch| patch.span().start).find(|&next| next > start);
+        Some(Job::Patch { series, span: Span::new(start, next.unwrap_or(self.view.log.watermark_end())) })
+    }
+
+    /// Merges the newest of neighbouring series, if none of their patches is over half of the result. So a byte is written
+    /// again only when its patch doubles.
+    fn merge(&self, run: &[&[&Patch]]) -> Option<Job> {
+        let (mut count, mut bytes, mut largest, mut job) = (0, 0, 0, None);
+        let (end, mut span) = (run[run.len() - 1][0].series.end, run[run.len() - 1][0].span());
+        for patches in run.iter().rev() {
+            for patch in *patches {
+                let files = patch.file_ids().filter_map(|id| self.view.files.get(id));
+                let size = files.map(|file| file.bytes).sum::<u64>().max(LEAST_BYTES);
+                (count, bytes, largest) = (count + 1, bytes + size, size.max(largest));
+                span = Span::new(span.start.min(patch.span().start), span.end.max(patch.span().end));
+            }
+            if bytes > MERGED_BYTES {
+                break;
+            }
+            if count >= FAN_IN && largest * 2 <= bytes {
+                job = Some(Job::Patch { series: Series { end, ..patches[0].series }, span });
+            }
+        }
+        job
+    }
+
+    /// The first certified block at which some of the series' versions are in no file, and the last such version.
+    fn first_lack(&self, series: Series) -> Option<(Height, FundsVersion)> {
+        // Segments and folds lack the newest versions first. Only patches of balances may count some and not others.
+        let balances = self.view.index.patches.iter().map(|patch| patch.series).filter(|it| it.recount.is_none());
+        let borders = balances.filter(|_| series.recount.is_some()).flat_map(|it| [it.first, it.end]);
+        let ends = borders.chain([series.end]).filter(|&end| series.first < end && end <= series.end);
+        let lacks = ends.sorted_unstable().dedup().map(before);
+        let lacks = lacks.filter_map(|since| Some((self.first_without(series.recount, since)?, since)));
+        lacks.reduce(|(a, _), (b, last)| (a.min(b), last))
+    }
+
+    fn first_without(&self, recount: Option<DecoderVersion>, since: FundsVersion) -> Option<Height> {
+        let (patches, mut block) = (&self.view.index.patches, 0);
+        while block < self.view.log.watermark_end() {
+            let of_balances = || patches.at(None, since, block).filter(|patch| recount == Some(patch.decoder));
+            if let Some(patch) = patches.at(recount, since, block).or_else(of_balances) {
+                block = patch.span().end;
+                continue;
+            }
+            let has_it = |stretch: &Stretch| stretch.has(recount, since);
+            // Such a file is about to be written anew, with every fund.
+            let is_outdated = |stretch: &Stretch| stretch.funds_end <= self.oldest_to_patch;
+            match Stretch::all_at(self.view, block).find(|stretch| has_it(stretch) || is_outdated(stretch)) {
+                Some(stretch) if has_it(&stretch) => block = stretch.span.end,
+                Some(_) => return None,
+                None => return Some(block),
+            }
+        }
+        None
+    }
+}
+
+fn before(version: FundsVersion) -> FundsVersion {
+    FundsVersion(version.0 - 1)
+}

@@ -1,0 +1,109 @@
+//! What imports cost, and what the audit finds above a segment's own file.
+
+use crate::naive::{self, Naive};
+use crate::world::Layout;
+use crate::{FUNDS, Trial};
+use corvid::{Address, Span, U256};
+use holdings::Subject;
+use ledger::index::{IndexTask, IndexWork};
+use ledger::patch::{Patch, Tile};
+use ledger::{Command, Ownership, Task, Work};
+use segment::Transfers;
+use store::{Priority, Store};
+
+fn import_one(trial: &Trial, name: &str, wallets: &[Address]) {
+    let stakes = wallets.iter().map(|&wallet| Ownership { wallet, from_block: 0, to_block: None });
+    trial.world.ledger.apply(Command::ImportFunds([(name.to_owned(), stakes.collect())].into())).unwrap();
+}
+
+/// It leaves out the node with next to no memory, which cuts its files small.
+async fn folded(seed: u64, ranges: u64) -> Trial {
+    let mut trial = Trial::of_layout(seed, true, Layout::Patient).await;
+    trial.world.set_up("c", false);
+    let wallets = trial.wallets.clone();
+    import_one(&trial, "oak", &wallets);
+    trial.world.backfill(ranges).await;
+    trial.world.until_folded().await;
+    trial
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_writes_a_file_or_two_however_many_came_before() {
+    const IMPORTS: usize = 24;
+    let mut trial = folded(120, 70).await;
+    let before = trial.world.view();
+    for nth in 0..IMPORTS {
+        import_one(&trial, &format!("fund {}", nth % 20), &trial.wallets[nth..nth + 2]);
+        trial.world.until_folded().await;
+        assert!(trial.world.view().index.patches.iter().count() <= 8);
+    }
+    let after = trial.world.view();
+    assert!(after.index.levels == before.index.levels && after.log.segments == before.log.segments);
+    assert!(after.files.all().len() <= before.files.all().len() + 8);
+    assert!(
+        after.revision.0 - before.revision.0 <= 6 * IMPORTS as u64,
+        "{} commands",
+        after.revision.0 - before.revision.0
+    );
+
+    trial.world.backfill(10).await;
+    trial.world.until_folded().await;
+    assert_eq!(trial.world.view().index.patches, after.index.patches, "new segments have the funds themselves");
+    let (as_of, transfers) =
+        (trial.world.as_of(80 * 64 - 9, after.funds.version), naive::transfers(&trial.world.blocks));
+    for (name, stakes) in after.funds.iter(after.funds.version).step_by(5) {
+        trial.check_subject(&as_of, &Subject::Fund(name.into()), &Naive::new(&stakes, &transfers)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn patches_are_dropped_once_most_funds_have_changed_and_the_folds_have_them() {
+    let mut trial = folded(121, 20).await;
+    trial.import(&FUNDS[1..2]);
+    trial.world.until_folded().await;
+    assert_eq!(trial.world.view().index.patches.iter().count(), 1);
+    let names: Vec<String> = (0..70).map(|nth| format!("fund {nth}")).collect();
+    trial.import(&names.iter().map(String::as_str).collect::<Vec<_>>());
+    trial.world.until_folded().await;
+    assert_eq!(trial.world.view().index.patches.iter().count(), 0);
+    trial.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_finds_a_fold_of_a_wrong_file_that_has_been_replaced() {
+    let changes: [fn(&mut Transfers); 3] = [
+        |transfers| transfers.rows.iter_mut().for_each(|row| row.amount += U256::from(1)),
+        |transfers| transfers.undecoded.iter_mut().for_each(|event| event.parties = [None; 3]),
+        |transfers| transfers.undecoded[0].contract = Address::repeat_byte(7),
+    ];
+    for change in changes {
+        let mut trial = folded(122, 7).await;
+        let span = Span::new(64, 6 * 64);
+        trial.world.compact(span).await;
+        trial.world.misindex(span, change).await;
+        trial.world.backfill(6).await;
+        trial.world.until_folded().await;
+        assert_eq!(trial.world.audit_above().await, []);
+        trial.world.compact(span).await;
+        assert_eq!(trial.world.audit_above().await, [trial.world.view().index.levels[0][&0].span]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_finds_a_patch_that_lacks_a_funds_legs() {
+    let trial = folded(123, 4).await;
+    for (name, wallets) in [("yew", &trial.wallets[..]), ("ash", &trial.wallets[..1])] {
+        import_one(&trial, name, wallets);
+        trial.world.until_folded().await;
+    }
+    let (world, view) = (&trial.world, trial.world.view());
+    assert_eq!(world.audit_above().await, []);
+    let [yew, ash] = view.index.patches.iter().collect::<Vec<_>>()[..] else { panic!("each import has a patch") };
+    let grant = world.grant(Some(Task::Index(IndexTask::Patch { series: yew.series, span: yew.span() }))).await;
+    let (file, bytes) =
+        (grant.next_name(), world.store.read_all(view.files.get(ash.legs[0].file).unwrap()).await.unwrap());
+    let wrong = Patch { legs: vec![Tile { span: yew.span(), file }], sums: Vec::new(), ..Patch::clone(yew) };
+    let files = world.store.put(vec![(file, bytes)], Priority::Bulk).await.unwrap();
+    grant.commit(files, Work::Index(IndexWork::Patch(Box::new(wrong)))).await.unwrap();
+    assert_eq!(world.audit_above().await.len(), 4);
+}
