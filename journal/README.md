@@ -46,6 +46,8 @@ here compare designs as they stood then. The product's own are in [docs/performa
 
 - [locator](locator.md): finding the pages of any wallet or transaction, and merging an index that no node sees whole
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
+- [imports-and-recounts](imports-and-recounts.md): patches that cost by what an import changes, ABIs that pause nothing, and auditing sums
+- [index-costs](index-costs.md): what the marks cost on the main figure's clock, and what was cut
 - [holdings-at-scale](holdings-at-scale.md): folding ahead of W, and which nodes sum a question
 - [undecoded-counts](undecoded-counts.md): keeping counts of undecoded events repeatable as ABIs are added
 - [marks-and-rules](marks-and-rules.md): warnings that no ABI removes, and rules that cost nothing to change

@@ -1,0 +1,43 @@
+# What the index costs, with marks
+
+**Problem.** The index is on the clock of the main figure, with a budget of 80 ns and 8 bytes an event. It had been measured at 50 ns
+before marks were added, and with 20,000 contracts. `ingest`'s example `index_costs` now measures it with 200M accounts and a million
+contracts: 64 segments of 500,000 events, indexed by one worker, and two levels of folds. It leaves out storing and sending.
+
+| Each event, on a machine with twice as much work as cores | Before | After |
+|---|---|---|
+| Segments' files, CPU-ns | 238 | 113 |
+| Two levels of folds, CPU-ns | 28 | 35 |
+| Bytes: funds, in segments and folds | 4.9 | 4.9 |
+| Bytes: emitters | 3.4 | 3.4 |
+
+## The profile
+
+We had expected the emitters' hashing to lead. It was waiting for memory: nearly two thirds of the time went to single cache misses.
+
+| Share, before | Cause | Now |
+|---|---|---|
+| 23% | Looking a wallet up. The table was built for accounts in address order, but names and parties come in any, and accounts now do too | A Bloom filter of 2 bytes a claim first, and the survivors loaded together |
+| 22% | The worker's memory of emitters: a lock and a miss for each | A table of our own, probed 64 facts at a time |
+| 19% | Merging rows with other events by block, and a set to drop a segment's repeats | Gone: the table says what is first, in any order |
+
+A table of our own was the last resort. No map that we know lets a caller load many places before it uses any. It also keeps a contract's
+facts side by side, so a row of an answer takes two probes in place of up to six. A lossy table of 8-byte entries would have been smaller, but
+by our estimate one full backfill in 100,000 would have lost a mark to a collision.
+
+What is left has no hot spot. The two look-ups are about a third, and the rest is sorting, writing and reading back the funds' postings.
+
+## Bytes
+
+Emitters barely shrink in a fold, since each is listed about once already. So each level repeated them, and a node that started read most
+facts once for each of the widest folds: by our estimate 30M entries for 5M facts. Two things were changed:
+
+- Undecoded emitters are now left out too if the worker has seen them earlier, under the same decoder version.
+- A fold leaves out what the earlier folds of its level list. That costs a read of the whole list, so only the first 8 folds of 64 segments
+  do it, the first 64 of 512, and so on. The example does not include it, and it has not been measured on the full chain.
+
+## Keeping up with W
+
+The keeper answered each request for news with a pass over all its facts. It now keeps its last additions at hand. Nodes read the lists
+every second unasked, and a long history a wide fold at a time, three at once. A keeper that has just been chosen reads only the blocks that
+it is asked about, and the rest in the background. None of this has been timed with 100 nodes.
