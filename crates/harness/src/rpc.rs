@@ -60,6 +60,9 @@ impl Log {
     }
 }
 
+/// The error of a reply that would be too large.
+const LIMIT_EXCEEDED: i64 = -32005;
+
 #[derive(Deserialize)]
 struct Reply<T> {
     result: Option<T>,
@@ -111,7 +114,14 @@ impl Rpc {
         let filter =
             json!({"fromBlock": format!("{:#x}", heights.start()), "toBlock": format!("{:#x}", heights.end())});
         let reply = self.post("rpc", &call("eth_getLogs", json!([filter]))).await?;
-        let mut logs = tokio::task::spawn_blocking(move || parse::<Reply<Vec<Log>>>(&reply)).await??.into_result()?;
+        let reply = tokio::task::spawn_blocking(move || parse::<Reply<Vec<Log>>>(&reply)).await??;
+        let (first, last) = heights.into_inner();
+        if first < last && reply.error.as_ref().is_some_and(|error| error["code"] == LIMIT_EXCEEDED) {
+            let mut logs = Box::pin(self.logs(first..=first.midpoint(last))).await?;
+            logs.extend(Box::pin(self.logs(first.midpoint(last) + 1..=last)).await?);
+            return Ok(logs);
+        }
+        let mut logs = reply.into_result()?;
         let same_tx = |a: &Log, b: &Log| (a.block_number, a.transaction_index) == (b.block_number, b.transaction_index);
         for transaction in logs.chunk_by_mut(same_tx) {
             transaction.iter_mut().zip(0..).for_each(|(log, index)| log.event_index = index);
