@@ -141,14 +141,16 @@ impl Backfill {
     }
 
     /// Fetches and seals the first part of `span`: streamed while the source has been faultless, and else buffered.
-    async fn fetch_and_seal(&self, span: Span) -> SealedBatch {
+    async fn fetch_and_seal(&self, mut span: Span) -> SealedBatch {
         let ingest = &self.ingest;
         let must_buffer = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < BUFFERING_TIME);
         let is_whole_windows = ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end);
         let has_gaps = ingest.ledger.view().log.gaps.range(span.heights()).next().is_some();
         if !must_buffer && is_whole_windows && !has_gaps {
-            if let Some(batch) = streamed::fetch_and_seal(ingest, span).await {
-                return batch;
+            match streamed::fetch_and_seal(ingest, span).await {
+                Ok(batch) => return batch,
+                // A gap is reported with its batch, which therefore ends soon after it.
+                Err(next) => span.end = span.end.min(window_of(next).end),
             }
             *self.last_fault.lock() = Some(Instant::now());
         }

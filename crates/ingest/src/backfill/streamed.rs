@@ -19,8 +19,10 @@ use store::Priority;
 const SAMPLE_BYTES: usize = 1 << 20;
 
 /// Fetches and seals the first windows of `span`, which consists of whole ones.
-pub(super) async fn fetch_and_seal(ingest: &Arc<Ingest>, span: Span) -> Option<SealedBatch> {
-    let intake = Intake {
+///
+/// After a fault it gives the block that was to come next. The fault is no later than that.
+pub(super) async fn fetch_and_seal(ingest: &Arc<Ingest>, span: Span) -> Result<SealedBatch, Height> {
+    let mut intake = Intake {
         ingest: ingest.clone(),
         span,
         next: span.start,
@@ -31,9 +33,10 @@ pub(super) async fn fetch_and_seal(ingest: &Arc<Ingest>, span: Span) -> Option<S
         signed_bytes: 0,
     };
     let job = async move {
-        let intake = intake.run().await?;
+        intake.run().await.ok_or(intake.next)?;
         tracing::debug!(from = span.start, bytes = intake.bytes, "fetched");
-        intake.seal()
+        let next = intake.next;
+        intake.seal().ok_or(next)
     };
     ingest.cpu.driven(Class::Backfill, job).await
 }
@@ -55,7 +58,7 @@ struct Intake {
 
 impl Intake {
     /// Reads one reply after another, each from where the last broke off or was left for being slow.
-    async fn run(mut self) -> Option<Self> {
+    async fn run(&mut self) -> Option<()> {
         let ingest = self.ingest.clone();
         let source = &ingest.source;
         let mut round = source.round(1);
@@ -84,7 +87,7 @@ impl Intake {
                         // Finding the reply's end frees its connection for another request.
                         reply.next().await;
                     }
-                    return Some(self);
+                    return Some(());
                 }
                 if source.paces.is_slow(bytes, took) && source.has_other_than(endpoint) {
                     tracing::debug!(endpoint, "left a slow reply");

@@ -13,9 +13,9 @@ use crate::source::SourceError;
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
 use branch::Branch;
 use corvid::wire::{Frame, Request};
-use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
-use futures::future::{Either, join_all, select};
-use futures::{StreamExt, stream};
+use corvid::{CHECKPOINT_INTERVAL, Height, Span, VerifiedBlock, ends_on_checkpoint};
+use futures::future::{Either, OptionFuture, join_all, select, try_join};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use ledger::{Gap, Grant, IngestLog, Segment, State, Task, Work};
 use std::pin::pin;
 use std::sync::Arc;
@@ -64,6 +64,14 @@ fn is_free(view: &State) -> bool {
 fn first_unusable(view: &State) -> Option<Height> {
     let is_usable = |it: &Segment| view.segment_loss(it).is_none() && it.decodings.contains_key(&view.decoders.active);
     view.log.segments.range(view.log.frontier..).find(|(_, segment)| !is_usable(segment)).map(|(&start, _)| start)
+}
+
+/// The blocks of one commit.
+struct Fetched {
+    /// None crosses a checkpoint.
+    runs: Vec<Run>,
+    /// The reports on each faulty block.
+    faulty: Vec<Vec<Gap>>,
 }
 
 struct Owner {
@@ -158,7 +166,9 @@ impl Owner {
         Ok(())
     }
 
-    /// Brings the log nearer to `branch` in one commit, and tells whether that stored any block.
+    /// Brings the log nearer to `branch`, and tells whether that stored any block.
+    ///
+    /// If the blocks take several commits, those of the next are fetched while one is sealed and stored.
     async fn step(
         &self,
         log: &IngestLog,
@@ -171,12 +181,35 @@ impl Owner {
         let listed = |height| log.gaps.get(&height).filter(|_| stays(height));
         let is_stored = |height| stays(height) && log.segment_at(height).is_some();
         let is_wanted = |block: &Named| !is_stored(block.height) && (retries || listed(block.height).is_none());
-        let (runs, mut faulty) = self.fetch(log, branch.blocks().filter(is_wanted).collect()).await;
+        let wanted: Vec<Named> = branch.blocks().filter(is_wanted).collect();
+        let obtaining = stream::iter(wanted).map(|block| obtain(&self.ingest.source, block, Priority::Tip));
+        let mut obtaining = obtaining.buffered(BLOCKS_AT_ONCE).fuse();
+        let stored = branch.span().heights().rfind(|&height| is_stored(height));
+        let (mut next, mut rollback_from, mut has_stored) =
+            (Some(self.fetch(&mut obtaining).await), rollback_from, false);
+        while let Some(fetched) = next {
+            let goes_on = fetched.faulty.is_empty() && !obtaining.is_done();
+            let fetching = OptionFuture::from(goes_on.then(|| self.fetch(&mut obtaining)));
+            let committing = self.commit(fetched, rollback_from.take(), stored, listed);
+            let is_stored;
+            (is_stored, next) = try_join(committing, fetching.map(Ok)).await?;
+            has_stored |= is_stored;
+        }
+        Ok(has_stored)
+    }
+
+    /// Tells whether it stored any block. `stored` is the highest that stays, and `listed` gives the reports that do.
+    async fn commit<'a>(
+        &self,
+        Fetched { runs, mut faulty }: Fetched,
+        rollback_from: Option<Height>,
+        stored: Option<Height>,
+        listed: impl Fn(Height) -> Option<&'a Vec<Gap>>,
+    ) -> Result<bool, Unpublished> {
         let (packed, unsealed) = self.ingest.pack_runs(Class::Tip, runs, 1).await;
         faulty.extend(unsealed.into_iter().map(|gap| vec![gap]));
 
         // A block that nobody serves has most likely been orphaned, unless a later one stands on it.
-        let stored = branch.span().heights().rfind(|&height| is_stored(height));
         let highest = stored.max(packed.last().map(|it| it.summary.span().last()));
         let mut gaps = Vec::new();
         for found in faulty {
@@ -201,11 +234,9 @@ impl Owner {
         Ok(!packed.is_empty())
     }
 
-    /// As many of `wanted` as fit in memory, in runs that cross no checkpoint, and the reports on each faulty one.
-    async fn fetch(&self, log: &IngestLog, wanted: Vec<Named>) -> (Vec<Run>, Vec<Vec<Gap>>) {
+    /// As many blocks as fit in memory.
+    async fn fetch(&self, obtaining: &mut (impl Stream<Item = Result<VerifiedBlock, Vec<Gap>>> + Unpin)) -> Fetched {
         let (mut runs, mut faulty, mut bytes) = (Vec::<Run>::new(), Vec::new(), 0);
-        let obtaining = stream::iter(wanted).map(|block| obtain(&self.ingest.source, block, Priority::Tip));
-        let mut obtaining = obtaining.buffered(BLOCKS_AT_ONCE);
         while bytes < self.ingest.sizes.segment_bytes / 4
             && let Some(result) = obtaining.next().await
         {
@@ -215,9 +246,10 @@ impl Owner {
                 runs.push(Run::default());
             }
             let run = runs.last_mut().expect("one was just added");
-            run.checkpoints.extend(log.checkpoints.get(&block.header.height));
+            let checkpoint = self.ingest.ledger.view().log.checkpoints.get(&block.header.height).copied();
+            run.checkpoints.extend(checkpoint.filter(|checkpoint| checkpoint.hash == block.hash()));
             run.blocks.push(block);
         }
-        (runs, faulty)
+        Fetched { runs, faulty }
     }
 }

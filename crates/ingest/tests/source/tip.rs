@@ -1,9 +1,15 @@
 //! The unsettled blocks.
 
 use crate::rig::{HISTORY, Rig, reported};
+use corvid::wire::{Frame, Request};
 use corvid::{Height, Span};
+use futures::stream::BoxStream;
+use ingest::{Endpoint, SourceError};
 use ledger::{Command, GapKind, Ledger, State};
 use serde_json::json;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use store::Priority;
 
 /// The stored blocks above W that are not the canonical chain's.
 fn orphans(rig: &Rig, view: &State) -> u64 {
@@ -95,4 +101,32 @@ async fn a_revoked_tip_is_taken_again_and_settled_blocks_are_compacted_with_thei
     let view = rig.certifies(window.end).await;
     let reader = segment::Reader::new(&*rig.store, &view, view.log.segment_at(window.last()).unwrap());
     assert_eq!(reader.record(window.last()).await.unwrap().checkpoint, Some(rig.sim.checkpoint(window.last())));
+}
+
+/// Counts the requests for unsettled blocks.
+struct Counting(Arc<dyn Endpoint>, AtomicUsize);
+
+impl Endpoint for Counting {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
+        self.1.fetch_add(matches!(request, Request::Blocks { span, .. } if span.start >= HISTORY).into(), Relaxed);
+        self.0.request(request, priority)
+    }
+}
+
+#[tokio::test]
+async fn an_owner_that_catches_up_in_many_commits_fetches_each_block_once() {
+    let mut rig = Rig::new(1, "block_time_ms = 3_600_000\ntip_events = [200, 300]").await;
+    rig.sizes.segment_bytes = 256 << 10;
+    let mut parts = rig.parts(rig.ledger.clone());
+    let counting = Arc::new(Counting(parts.endpoints.remove(0), AtomicUsize::new(0)));
+    parts.endpoints.push(counting.clone());
+    Rig::run(parts);
+    let view = rig.until("caught up", |view| view.log.linked_end() == HISTORY + 30).await;
+    assert!(view.log.segments.range(HISTORY..).count() >= 10);
+    // A busy machine may let a few requests time out.
+    assert!((30..50).contains(&counting.1.load(Relaxed)), "{:?}", counting.1);
 }
