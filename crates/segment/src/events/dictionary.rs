@@ -7,77 +7,64 @@ use std::hint::select_unpredictable;
 
 const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// The size of a table of addresses, which must stay in the cache beside the page.
-const SLOT_BITS: u32 = 15;
-
-/// Remembers one address for each value of a short hash, so it neither probes nor branches. Two that collide only
-/// repeat an entry.
+/// Remembers one address for each value of a short hash, so it neither probes nor branches. Another with the same hash
+/// only gets an entry for each use.
 pub struct Addresses {
-    /// The latest entry with each hash, counted from `base`.
-    slots: Box<[u16; 1 << SLOT_BITS]>,
-    /// It moves on only in a page with more entries than a slot can tell apart.
-    base: u32,
+    /// The page's, in order.
+    uses: Vec<[u8; 20]>,
+    /// The first use with each hash. Each is written before it is read, so they are never cleared.
+    slots: Box<[u16; 1 << u16::BITS]>,
     /// Changes with each page, so that two busy addresses do not collide in all of them.
     salt: u64,
-    /// The first `len` count.
     entries: Vec<[u8; 20]>,
-    len: u32,
     ids: Vec<u32>,
-    /// Addresses that have no ID yet. A loop that does nothing else has the most look-ups under way at once.
-    pending: Vec<[u8; 20]>,
 }
 
 impl Addresses {
     pub fn new() -> Self {
-        let slots = vec![0; 1 << SLOT_BITS].try_into().expect("it has that length");
-        Self { slots, base: 0, salt: 0, entries: Vec::new(), len: 0, ids: Vec::new(), pending: Vec::new() }
+        let slots = vec![0; 1 << u16::BITS].try_into().expect("it has that length");
+        Self { uses: Vec::new(), slots, salt: 0, entries: Vec::new(), ids: Vec::new() }
     }
 
     #[inline(always)]
     pub fn push(&mut self, address: &[u8; 20]) {
-        self.pending.push(*address);
+        self.uses.push(*address);
     }
 
-    /// Gives IDs to the addresses that were pushed.
-    pub fn flush(&mut self) {
+    /// Takes the page's addresses. No loop here reads what it writes, which would make each step wait for the one before.
+    pub fn take(&mut self) -> Values<'_> {
         let parts = |it: &[u8; 20]| {
             let (whole, rest) = it.as_chunks();
             let last = u32::from_le_bytes(rest.as_chunks().0[0]);
             (u64::from_le_bytes(whole[0]), u64::from_le_bytes(whole[1]), u64::from(last))
         };
-        self.entries.resize(self.entries.len().max(self.len as usize + self.pending.len()), [0; 20]);
-        for batch in self.pending.chunks(1 << 12) {
-            if (self.len - self.base) as usize + batch.len() > u16::MAX.into() {
-                self.base = self.len;
-                self.slots.fill(0);
-            }
-            let (base, salt, slots, entries) =
-                (self.base, self.salt, &mut *self.slots, &mut self.entries[self.base as usize..]);
-            let (mut len, start) = ((self.len - base) as u16, self.ids.len());
-            self.ids.resize(start + batch.len(), 0);
-            for (address, out) in batch.iter().zip(&mut self.ids[start..]) {
-                let (first, second, last) = parts(address);
-                let hash = (first ^ second.rotate_left(29) ^ last ^ salt).wrapping_mul(MIX) >> (u64::BITS - SLOT_BITS);
-                let slot = &mut slots[hash as usize];
-                let known = parts(&entries[usize::from(*slot)]);
-                let is_known = (*slot < len) & ((known.0 ^ first) | (known.1 ^ second) | (known.2 ^ last) == 0);
-                let id = select_unpredictable(is_known, *slot, len);
-                entries[usize::from(len)] = *address;
-                (*slot, len, *out) = (id, len.wrapping_add((!is_known).into()), base.wrapping_add(id.into()));
-            }
-            self.len = base + u32::from(len);
-        }
-        self.pending.clear();
-    }
-
-    pub fn values(&self) -> Values<'_> {
-        Values::Ids(&self.ids, 20, self.entries[..self.len as usize].as_flattened())
-    }
-
-    pub fn clear(&mut self) {
-        (self.base, self.len, self.salt) = (0, 0, self.salt.wrapping_add(MIX));
-        self.slots.fill(0);
+        let salt = self.salt;
+        let hash = |(first, second, last): (u64, u64, u64)| {
+            ((first ^ second.rotate_left(29) ^ last ^ salt).wrapping_mul(MIX) >> (u64::BITS - u16::BITS)) as u16
+        };
+        self.entries.resize(self.entries.len().max(self.uses.len()), [0; 20]);
         self.ids.clear();
+        let (slots, entries, mut len) = (&mut *self.slots, &mut self.entries[..], 0u32);
+        for uses in self.uses.chunks(1 << u16::BITS) {
+            // For each use: its hash, and then the first use of its address; and the ID that it has if it is that.
+            let (mut firsts, mut ranks) = (vec![0; uses.len()], vec![0; uses.len()]);
+            for (nth, (address, first)) in uses.iter().zip(&mut firsts).enumerate().rev() {
+                *first = hash(parts(address));
+                slots[usize::from(*first)] = nth as u16;
+            }
+            for (nth, ((address, first), rank)) in uses.iter().zip(&mut firsts).zip(&mut ranks).enumerate() {
+                let earliest = slots[usize::from(*first)];
+                let (own, other) = (parts(address), parts(&uses[usize::from(earliest)]));
+                let is_same = (own.0 ^ other.0) | (own.1 ^ other.1) | (own.2 ^ other.2) == 0;
+                (*first, *rank) = (select_unpredictable(is_same, earliest, nth as u16), len);
+                entries[len as usize] = *address;
+                len = len.wrapping_add((*first == nth as u16).into());
+            }
+            self.ids.extend(firsts.iter().map(|&first| ranks[usize::from(first)]));
+        }
+        self.uses.clear();
+        self.salt = salt.wrapping_add(MIX);
+        Values::Ids(&self.ids, 20, self.entries[..len as usize].as_flattened())
     }
 }
 

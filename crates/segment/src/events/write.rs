@@ -75,8 +75,6 @@ impl EventsWriter {
             }
             self.push_event(&event);
         }
-        self.contracts.flush();
-        self.addresses.flush();
         let sum: u64 = counts.iter().map(|&count| u64::from(count)).sum();
         (is_placed && (self.shapes.len() - before) as u64 == sum).then_some(())
     }
@@ -137,19 +135,17 @@ impl EventsWriter {
                 Values::Fixed(WORD, self.tx_hashes.as_flattened()),
                 Values::Small(&self.tx_count),
                 Values::Small(&self.tx_events),
-                self.contracts.values(),
+                self.contracts.take(),
                 self.shapes.values(),
                 Values::Small(&self.forms),
                 Values::Blob(&self.trimmed[..self.trimmed_len]),
-                self.addresses.values(),
+                self.addresses.take(),
             ],
         );
         (self.span, self.chain_bytes, self.trimmed_len) = (Span::new(0, 0), 0, 0);
         [&mut self.tx_count, &mut self.tx_events, &mut self.forms].into_iter().for_each(Vec::clear);
         self.tx_hashes.clear();
-        self.contracts.clear();
         self.shapes.clear();
-        self.addresses.clear();
         Some(page)
     }
 
