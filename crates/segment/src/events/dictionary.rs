@@ -7,13 +7,16 @@ use std::hint::select_unpredictable;
 
 const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// Remembers one address for each value of a short hash, so it neither probes nor branches. Another with the same hash
-/// only gets an entry for each use.
+/// The size of a table of addresses, which must stay in the cache beside them.
+const SLOT_BITS: u32 = 15;
+
+/// Remembers one address for each value of a short hash, so it neither probes nor branches. Two that collide only
+/// repeat an entry.
 pub struct Addresses {
-    /// The page's, in order.
+    /// The page's, in order. They are looked up together, since the table would not stay in the cache between blocks.
     uses: Vec<[u8; 20]>,
-    /// The first use with each hash. Each is written before it is read, so they are never cleared.
-    slots: Box<[u16; 1 << u16::BITS]>,
+    /// The latest entry with each hash.
+    slots: Box<[u16; 1 << SLOT_BITS]>,
     /// Changes with each page, so that two busy addresses do not collide in all of them.
     salt: u64,
     entries: Vec<[u8; 20]>,
@@ -22,7 +25,7 @@ pub struct Addresses {
 
 impl Addresses {
     pub fn new() -> Self {
-        let slots = vec![0; 1 << u16::BITS].try_into().expect("it has that length");
+        let slots = vec![0; 1 << SLOT_BITS].try_into().expect("it has that length");
         Self { uses: Vec::new(), slots, salt: 0, entries: Vec::new(), ids: Vec::new() }
     }
 
@@ -31,40 +34,35 @@ impl Addresses {
         self.uses.push(*address);
     }
 
-    /// Takes the page's addresses. No loop here reads what it writes, which would make each step wait for the one before.
+    /// Takes the page's addresses.
     pub fn take(&mut self) -> Values<'_> {
         let parts = |it: &[u8; 20]| {
             let (whole, rest) = it.as_chunks();
             let last = u32::from_le_bytes(rest.as_chunks().0[0]);
             (u64::from_le_bytes(whole[0]), u64::from_le_bytes(whole[1]), u64::from(last))
         };
-        let salt = self.salt;
-        let hash = |(first, second, last): (u64, u64, u64)| {
-            ((first ^ second.rotate_left(29) ^ last ^ salt).wrapping_mul(MIX) >> (u64::BITS - u16::BITS)) as u16
-        };
         self.entries.resize(self.entries.len().max(self.uses.len()), [0; 20]);
-        self.ids.clear();
-        let (slots, entries, mut len) = (&mut *self.slots, &mut self.entries[..], 0u32);
-        for uses in self.uses.chunks(1 << u16::BITS) {
-            // For each use: its hash, and then the first use of its address; and the ID that it has if it is that.
-            let (mut firsts, mut ranks) = (vec![0; uses.len()], vec![0; uses.len()]);
-            for (nth, (address, first)) in uses.iter().zip(&mut firsts).enumerate().rev() {
-                *first = hash(parts(address));
-                slots[usize::from(*first)] = nth as u16;
+        self.ids.resize(self.uses.len(), 0);
+        let (salt, slots, mut base) = (self.salt, &mut *self.slots, 0u32);
+        // A huge page starts afresh before it has more entries than a slot can tell apart.
+        for (uses, ids) in self.uses.chunks(u16::MAX.into()).zip(self.ids.chunks_mut(u16::MAX.into())) {
+            let (entries, mut len) = (&mut self.entries[base as usize..], 0u16);
+            slots.fill(0);
+            for (address, out) in uses.iter().zip(ids) {
+                let (first, second, last) = parts(address);
+                let hash = (first ^ second.rotate_left(29) ^ last ^ salt).wrapping_mul(MIX) >> (u64::BITS - SLOT_BITS);
+                let slot = &mut slots[hash as usize];
+                let known = parts(&entries[usize::from(*slot)]);
+                let is_known = (*slot < len) & ((known.0 ^ first) | (known.1 ^ second) | (known.2 ^ last) == 0);
+                let id = select_unpredictable(is_known, *slot, len);
+                entries[usize::from(len)] = *address;
+                (*slot, len, *out) = (id, len.wrapping_add((!is_known).into()), base.wrapping_add(id.into()));
             }
-            for (nth, ((address, first), rank)) in uses.iter().zip(&mut firsts).zip(&mut ranks).enumerate() {
-                let earliest = slots[usize::from(*first)];
-                let (own, other) = (parts(address), parts(&uses[usize::from(earliest)]));
-                let is_same = (own.0 ^ other.0) | (own.1 ^ other.1) | (own.2 ^ other.2) == 0;
-                (*first, *rank) = (select_unpredictable(is_same, earliest, nth as u16), len);
-                entries[len as usize] = *address;
-                len = len.wrapping_add((*first == nth as u16).into());
-            }
-            self.ids.extend(firsts.iter().map(|&first| ranks[usize::from(first)]));
+            base += u32::from(len);
         }
         self.uses.clear();
         self.salt = salt.wrapping_add(MIX);
-        Values::Ids(&self.ids, 20, self.entries[..len as usize].as_flattened())
+        Values::Ids(&self.ids, 20, self.entries[..base as usize].as_flattened())
     }
 }
 
