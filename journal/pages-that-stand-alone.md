@@ -48,6 +48,8 @@ They were built together, so times are shares of profiles, against BLAKE3's in t
 |---|---|
 | Dictionaries for each page, unsorted | No sort, and a read-back that stays in the cache. It costs about 5.7 bytes |
 | Looking a block's addresses up in one loop, in a 64 KiB table that is cleared for each page | Writing went from 2.6 times the hash to 1.2. The first try looked each up as it was parsed, in 256 KiB that were never cleared, and waited for every slot. The small table costs 0.04 bytes |
+| Looking them up for a whole page, not a block | From 0.4 times the hash to 0.27. In a cluster it had taken 1.3, with most samples on the load of a slot: we think that the table left the cache between blocks. That was not measured again |
+| Two passes that find each address's first use, so that no loop reads what it writes | Nothing, and it cost 0.2 bytes, or 1.2 in huge blocks. It is in the history, just before the line above |
 | Outcomes by shape | Four events in five are never decoded. Decoding and the anti-join took 100 to 135 ns, and now take about 15 to 35 |
 | Outcomes without positions | 0.8 bytes. The decoder's rows are paired with the events by position before they are stored |
 | Decoding from the block that was unpacked for its hash | About 3% of sealing. We expected 8%: most of the second unpacking was mispredicted branches, which only moved |
@@ -58,12 +60,12 @@ They were built together, so times are shares of profiles, against BLAKE3's in t
 
 ## Where the time and bytes are now
 
-As shares of sealing, with the floor for a quiet machine on which all of format 1's took 504 ns:
+Shares of one profile of sealing. They are scaled to 235 ns, about what a less disturbed run takes, and set against the estimated floor:
 
 | Stage | Share | At 235 ns | Floor |
 |---|---|---|---|
 | Parsing and splitting, with the bodies' first touch from memory | 24% | 56 | 26 |
-| Dictionaries | 10% | 23 | 41, estimated too high |
+| Dictionaries, before the last change to them | 10% | 23 | 41, estimated too high |
 | Writing pages | 4% | 10 | 3 |
 | Reading back | 22% | 52 | 15 |
 | Content hash | 25% | 58 | 39 |

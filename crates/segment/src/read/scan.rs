@@ -117,6 +117,7 @@ pub fn scan(
             Rows::Decoded(table) => Some((scan.decoder.clone(), Keep::Table(table))),
         };
         let sieves = wanted.iter().filter_map(Sieve::of).collect();
+        let wanted: Vec<_> = wanted.iter().filter(|it| !it.is_exact_by_id()).cloned().collect();
         let query = Query { span, keep, needs: scan.needs(), sieves, is_limited: scan.is_limited };
         let (mut search, mut few) = (Search::start(reader, query).await?, Vec::new());
         while let Some(step) = search.next().await? {

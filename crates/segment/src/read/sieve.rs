@@ -68,6 +68,13 @@ pub(crate) struct Sieve {
 /// Each of a sieve's columns in which some entries pass, with a flag for each entry.
 pub struct Hits(Vec<(usize, Vec<bool>)>);
 
+impl Wanted {
+    /// Whether its sieve passes no other event, so that no value need be unpacked to check.
+    pub fn is_exact_by_id(&self) -> bool {
+        self.sources.iter().all(|source| matches!(source, Source::Contract | Source::TxHash))
+    }
+}
+
 impl Sieve {
     /// Gives `None` if dictionaries cannot tell.
     pub fn of(Wanted { sources, values }: &Wanted) -> Option<Self> {
