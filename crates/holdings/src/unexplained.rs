@@ -9,7 +9,6 @@ use corvid::{Address, Height, Position, Span, body::Event};
 use futures::{FutureExt, StreamExt, stream};
 use holdings_index::definition::{Definition, end_of};
 use holdings_index::posting::{Kind, Posting};
-use holdings_index::scan;
 use itertools::Itertools;
 use segment::Reader;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,9 +38,9 @@ impl Holdings {
             (None, Some(token)) => (None, self.places_of(as_of, &tokens, token, cursor.from_block).await),
             (None, None) => return Err(HoldingsError::Invalid("name a fund, a wallet or a token".into())),
         };
-        let (decoder, bound) = (scan::decoder(&as_of.view, as_of.decoder)?, as_of.block);
+        let bound = as_of.block;
         let read = |(span, contracts): Place| {
-            let (tokens, definition, decoder) = (tokens.clone(), definition.clone(), &decoder);
+            let (tokens, definition) = (tokens.clone(), definition.clone());
             let (segment, contracts) = (as_of.view.log.segment_at(span.start), Arc::<[_]>::from(contracts));
             let sought = contracts.clone();
             let pick = move |position: Position, event: &Event<'_>| {
@@ -54,7 +53,7 @@ impl Holdings {
             async move {
                 let segment = segment.ok_or_else(|| HoldingsError::Unavailable(format!("{span} is not stored")))?;
                 let reader = Reader::new(&*self.store, &as_of.view, segment);
-                Ok::<_, HoldingsError>(reader.events_of(decoder, span, &contracts, wanted, pick).await?)
+                Ok::<_, HoldingsError>(reader.events_of(span, &contracts, wanted, pick).await?)
             }
             .boxed()
         };

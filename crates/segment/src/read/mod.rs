@@ -132,7 +132,6 @@ impl<'a> Reader<'a> {
     /// What `pick` makes of the events that `contracts` emitted in `span`, in chain order. It stops soon after `enough`.
     pub async fn events_of<T: Send + 'static>(
         self,
-        _: &Arc<Decoder>,
         span: Span,
         contracts: &[Address],
         enough: usize,
