@@ -17,6 +17,8 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [consensus](consensus.md): who runs Raft, how 400 other nodes follow, and how fast a leader is replaced
 - [restart-rule](restart-rule.md): keeping a member with an older disk from losing acknowledged writes
 - [older-disks](older-disks.md): several older disks at once, finding what they lost without a hash chain, and syncs that say "no room"
+- [reads-by-voters](reads-by-voters.md): confirming reads while the leader is silent
+- [catalogue-at-scale](catalogue-at-scale.md): fewer segments, no walks, and mirrors that keep their state
 - [calls-between-nodes](calls-between-nodes.md): heartbeats and large uploads on one port
 
 ## Ingest

@@ -160,11 +160,11 @@ fn time_snapshot(cluster: &Cluster) {
     let encoding = time(|| bytes = postcard::to_stdvec(&*view).unwrap());
     let saving = time(|| net::durable::write(&cluster.dir(0).with_extension("snapshot"), &bytes).unwrap());
     println!("a snapshot: {} MB, encoded in {encoding:.1?}, synced in {saving:.1?}", bytes.len() / 1_000_000);
+    let decode = |copies| (0..copies).map(|_| postcard::from_bytes(&bytes).unwrap()).collect::<Vec<ledger::State>>();
     // The first copies reuse memory that was freed.
-    let mut copies: Vec<ledger::State> = (0..2).map(|_| postcard::from_bytes(&bytes).unwrap()).collect();
-    let before = resident_bytes();
-    let decoding = time(|| copies.push(postcard::from_bytes(&bytes).unwrap()));
-    println!("a state: {} MiB, decoded in {decoding:.1?}", resident_bytes().saturating_sub(before) >> 20);
+    let (_first, before, started) = (decode(8), resident_bytes(), Instant::now());
+    let (_next, decoding) = (decode(8), started.elapsed() / 8);
+    println!("a state: {} MiB, decoded in {decoding:.1?}", (resident_bytes().saturating_sub(before) / 8) >> 20);
 }
 
 fn time_faults(cluster: &mut Cluster, mirror: usize) {
