@@ -3,6 +3,7 @@
 use crate::fixture::{ALICE, BOB, Cluster, EDGE, blocks, provisional};
 use corvid::{Address, B256};
 use query::Ask;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// Each query, and whether it needs only a few of the 16 segments.
 fn queries() -> Vec<(String, bool)> {
@@ -62,4 +63,15 @@ async fn a_join_with_a_funds_wallets_reads_only_their_pages() {
     let expected = (cluster.rows(sql).await, segments_read(&cluster, sql).await);
     let cluster = cluster.located().await;
     assert_eq!((cluster.rows(sql).await, segments_read(&cluster, sql).await, expected.1), (expected.0, 2, 16));
+}
+
+#[tokio::test]
+async fn holders_probe_their_own_runs_and_silent_ones_are_gone_round() {
+    let cluster = Cluster::new().await.located().await;
+    let holders = &cluster.nodes[1..];
+    let sql = |wallet| format!("select count(*) from transfers where sender = '{wallet}' or recipient = '{wallet}'");
+    let expected = cluster.rows(&sql(ALICE)).await;
+    assert!(holders.iter().any(|node| node.disk.reads.load(SeqCst) > 0));
+    let _stalled = (holders[0].disk.stall.write().await, holders[1].disk.stall.write().await);
+    assert_eq!((cluster.rows(&sql(BOB)).await, segments_read(&cluster, &sql(BOB)).await), (expected, 2));
 }
