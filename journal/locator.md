@@ -69,10 +69,30 @@ checkpoints are indexed from memory with no code of their own.
 Keeping the tip's keys from before the checkpoint would shorten the time for which its 64 blocks are scanned. That is the time of one
 compaction in every 128 s, so it was not built.
 
+## In the product
+
+90ef19e, three nodes on one busy machine, the default profile, one run each. Every answer was checked.
+
+| | |
+|---|---|
+| Building, in the profile of `harness backfill --events 40000000` | 28 ns an event, without making the fingerprints or storing the copies |
+| The three runs of 20M events | 95.8 MB, or 4.8 bytes an event |
+
+| `harness wallets` | 2M events | 20M events |
+|---|---|---|
+| A transaction by hash: median; CPU; read | 4.8 ms; 5.3 ms; 0.5 MB | 6.7 ms; 6.2 ms; 0.5 MB |
+| A wallet's last 100 transfers | 17 ms; 32 ms; 15 MB | 29 ms; 43 ms; 21 MB |
+
+The wallets differ between the two, and have 20 to 300 transfers.
+
+SQL needed two changes beside the look-up, made together and not timed apart. A scan read its pieces one after another, which suits
+segments, and would make a hundred located pages wait for a hundred round trips: it now reads 16 short pieces at once. And such a scan
+counted as wide from about 80 pages, and so queued behind sweeps: a located page now counts for less, and a `LIMIT` for no more pages than rows.
+
 ## What is still weak
 
 - A look-up finds all of a key's pages before any is read. The last few rows of a wallet or token that is on 100,000 to 500,000 pages
   pay for all of them, where a scan from the end would stop early.
 - One lost shard discards its whole run.
 - The audit samples large runs. An exact check would need the pages as they were when the run was built.
-- Nothing here was measured on separate machines, from a cold disk, or at ten times the history.
+- Nothing here was measured on separate machines, from a cold disk, or beyond 40M real events.

@@ -27,6 +27,9 @@ const SEGMENTS_PER_LOOK: usize = 64;
 /// So many segments without a run mean that more runs are coming, and merging waits for those.
 const MANY_UNINDEXED: usize = 256;
 
+/// For how many quiet periods after backfill merging also waits for the holdings index to catch up.
+const QUIET_PERIODS_FOR_HOLDINGS: u32 = 6;
+
 impl Locator {
     pub(crate) async fn keep_up(self: Arc<Self>) {
         while self.ledger.vitals().incarnation().0 == 0 {
@@ -113,7 +116,7 @@ impl Locator {
     /// The first worker begins merges, and discards the runs that are lost.
     async fn plan(&self) {
         let (mut last_busy, mut stranded) = (Instant::now(), BTreeMap::new());
-        let mut last_search = Instant::now();
+        let (mut last_search, mut last_folding) = (last_busy, last_busy);
         loop {
             let (view, started) = (self.ledger.view(), Instant::now());
             let mut changes = Vec::new();
@@ -128,7 +131,11 @@ impl Locator {
                 if is_backfilling(&view) || unindexed(&view).nth(MANY_UNINDEXED).is_some() {
                     last_busy = started;
                 }
-                let is_quiet = last_busy.elapsed() >= self.config.quiet;
+                let is_folding = view.leases.iter().any(|lease| matches!(lease.task, Task::Index(_)));
+                if is_folding && last_busy.elapsed() < QUIET_PERIODS_FOR_HOLDINGS * self.config.quiet {
+                    last_folding = started;
+                }
+                let is_quiet = last_busy.max(last_folding).elapsed() >= self.config.quiet;
                 let least = if is_quiet { 0 } else { MOST_INPUTS };
                 if is_quiet || view.locator.by_id.len() >= 2 * MOST_INPUTS {
                     changes.extend(schedule::next_merge(&view, least, self.config.run_entries));
