@@ -26,6 +26,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [backfill-ranges](backfill-ranges.md): cutting history into ranges from estimates that may be wrong
 - [source-cost](source-cost.md): what compression and hashing cost when fetching
 - [backfill-cost](backfill-cost.md): why a whole cluster spent more than the sum of its stages
+- [copy-cost](copy-cost.md): threads of their own for copies and fetching, and what did not help
 - [sealing-cost](sealing-cost.md): why an idle machine was slower, and four ways to build a dictionary
 - [idle-cores](idle-cores.md): what a large cluster waited for, and sharing ranges among unequal endpoints
 - [tip](tip.md): following forks with one step that keeps no memory

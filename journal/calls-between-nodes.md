@@ -43,7 +43,7 @@ A read may stay on the async thread only if it cannot wait for a disk, or a hung
 promise that: `RESOLVE_CACHED` for the name and `RWF_NOWAIT` for the bytes. Anything else, a wrong hash included, takes the long
 way. On an idle node that saves about a quarter of a remote read's 200 µs.
 
-Threads of their own for uploads would have needed connections to move between runtimes. We did not build that.
+Threads of their own for uploads would have needed connections to move between runtimes. We built that [later](copy-cost.md).
 
 ## A preference that did nothing
 

@@ -23,8 +23,8 @@ makes one look-up for each word, trims the padding of those that are new, and le
 It opens to the same row-wise bytes, so the source still does none of the indexer's work: we did not consider sending
 columns or dictionaries that sealing could keep.
 
-The request is zstd's with `?packed` after it. A 0.1.0 endpoint ignores the query and each chunk names its codec, so neither
-side negotiates or falls back. A block that a fault has bent out of shape cannot be packed, and its chunk goes plain.
+The request was at first zstd's with `?packed` after it, which a 0.1.0 endpoint ignored. Nothing asked for LZ4 or zstd any more, so they
+and that name were deleted. Each chunk names its codec, so neither side negotiates. A block that a fault has bent out of shape cannot be packed, and its chunk goes plain.
 
 ### Inside it
 

@@ -34,3 +34,15 @@ A node that was stopped for 5 s woke to find its time-outs expired, and told the
 that only on the real cluster, since the simulation has no HTTP. A time-out that fires late now starts again.
 
 On a three-node cluster with 200 ms blocks, another node owned the tip 1.8 s after its owner was stopped.
+
+## A faster chain
+
+One run had shown a lag of 18 s, with stored blocks dropped and fetched again. We could make that happen only far beyond the brief: 30,000 events every 100 ms, with five nodes and two
+sources on four cores of an overloaded machine. The lag reached 110 s. An owner that is two checkpoints behind loses its blocks to backfill, and each new owner began with the same
+backlog while the last one finished its step. The sources were starved too. With 2 s blocks, two checkpoints are over four minutes.
+
+At ten times the brief's rate (`scenarios/long/fast-tip.toml`: 20,000 to 60,000 events every 2 s), on the same busy machine, the lag was 0.06 s with the owner paused and 0.04 s with it killed, before any change.
+That is one checkpoint each, and the fault came some seconds before it, so it shows that the tip keeps up and not how long a takeover takes.
+
+Reading the step showed a real waste. It asked for eight blocks at a time, and dropped those in flight when 36 MB had come. With blocks of 6 MB that is more than it kept. A step now keeps its
+requests across commits, and fetches the next commit's blocks while one is sealed and stored. A test counts the requests. We did not time it.

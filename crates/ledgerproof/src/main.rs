@@ -90,6 +90,9 @@ fn become_server() -> anyhow::Result<()> {
     use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
     use tracing_subscriber::EnvFilter;
     const OPEN_FILES: u64 = 65_536;
+    // Freed memory is kept for the next segment, which would otherwise fault it in again. See journal/copy-cost.md.
+    const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
     tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter).with_writer(std::io::stderr).init();
     let (soft, hard) = getrlimit(RLIMIT_NOFILE)?;
