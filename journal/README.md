@@ -52,6 +52,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [imports-and-recounts](imports-and-recounts.md): patches that cost by what an import changes, ABIs that pause nothing, and auditing sums
 - [index-costs](index-costs.md): what the marks cost on the main figure's clock, and what was cut
 - [holdings-at-scale](holdings-at-scale.md): folding ahead of W, and which nodes sum a question
+- [answers-by-size](answers-by-size.md): any wallet by its located pages, giants in shards of tokens, and books from disk
 - [undecoded-counts](undecoded-counts.md): keeping counts of undecoded events repeatable as ABIs are added
 - [marks-and-rules](marks-and-rules.md): warnings that no ABI removes, and rules that cost nothing to change
 - [reading-files](reading-files.md): unknown columns, units and totals, without guessing

@@ -11,6 +11,9 @@ pub enum HoldingsError {
     /// Change the request.
     #[error("{0}")]
     Invalid(String),
+    /// Ask for less.
+    #[error("{0}")]
+    Limit(String),
     /// Ask again shortly. The work goes on in the background.
     #[error("{0} is not ready yet: its history is being read from the stored events, so ask again in a few seconds")]
     NotReady(String),
@@ -25,6 +28,7 @@ impl HoldingsError {
         match self {
             HoldingsError::UnknownFund { .. } => "unknown_fund",
             HoldingsError::Invalid(_) => "invalid",
+            HoldingsError::Limit(_) => "limit",
             HoldingsError::NotReady(_) => "not_ready",
             HoldingsError::Unavailable(_) => "unavailable",
         }

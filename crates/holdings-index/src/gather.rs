@@ -70,7 +70,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { long_scan_pages: 1024, shard_bytes: 1 << 20 }
+        Self { long_scan_pages: 2048, shard_bytes: 1 << 20 }
     }
 }
 

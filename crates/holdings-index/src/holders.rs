@@ -23,7 +23,7 @@ const READS_AT_ONCE: usize = 32;
 const CALLS_AT_ONCE: usize = 128;
 
 /// The most pages of events that one call reads: about 32 segments. It bounds a reply, and the work lost with a node.
-const PAGES_PER_CALL: u64 = 2048;
+const PAGES_PER_CALL: u64 = 4096;
 
 pub type Found<T> = Result<Vec<T>, HoldingsError>;
 

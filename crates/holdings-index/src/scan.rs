@@ -24,7 +24,7 @@ use store::{Store, blocking};
 use tokio::sync::Semaphore;
 
 /// The events in a page, roughly. Scans are weighed in pages.
-const PAGE_EVENTS: u64 = 8192;
+const PAGE_EVENTS: u64 = 4096;
 
 /// How long a holder waits to learn of a new fund or segment. A large import takes a while to reach every node, and the
 /// caller would otherwise fetch whole segments.

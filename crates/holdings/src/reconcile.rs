@@ -21,6 +21,9 @@ const FUNDS_PER_BATCH: usize = 24;
 /// Batches under way at once: one for each keeper, within these limits on this node's memory.
 const BATCHES_AT_ONCE: RangeInclusive<usize> = 8..=64;
 
+/// Each break is held in memory, twice over by the time that it is sent.
+const MAX_BREAKS: usize = 2_000_000;
+
 /// A client's own record of what each fund holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Books {
@@ -73,7 +76,17 @@ impl Holdings {
         };
         let batches: Vec<_> = self.batches(as_of, definitions, books).await.into_iter().map(compare_batch).collect();
         let width = keepers::of_index(&as_of.view).len().clamp(*BATCHES_AT_ONCE.start(), *BATCHES_AT_ONCE.end());
-        let compared = stream::iter(batches).buffer_unordered(width).try_concat().boxed().await?;
+        let (mut batches, mut compared, mut breaks) = (stream::iter(batches).buffer_unordered(width).boxed(), Vec::new(), 0);
+        while let Some(batch) = batches.try_next().await? {
+            breaks += batch.iter().map(|(_, part)| part.breaks.len()).sum::<usize>();
+            if breaks > MAX_BREAKS {
+                return Err(HoldingsError::Limit(format!(
+                    "there are over {MAX_BREAKS} breaks: check that the books are of block {}, or compare fewer funds",
+                    as_of.block
+                )));
+            }
+            compared.extend(batch);
+        }
         Ok(blocking(move || report(funds, compared, not_in_books)).await)
     }
 

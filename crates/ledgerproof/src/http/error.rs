@@ -126,6 +126,7 @@ impl From<HoldingsError> for ApiError {
         let status = match error {
             HoldingsError::UnknownFund { .. } => StatusCode::NOT_FOUND,
             HoldingsError::Invalid(_) => StatusCode::BAD_REQUEST,
+            HoldingsError::Limit(_) => StatusCode::UNPROCESSABLE_ENTITY,
             HoldingsError::NotReady(_) | HoldingsError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, error.code(), error)
