@@ -40,6 +40,10 @@ time. For 1,000 rows of a fund with one in every six segments, that is over 400 
 the window is now cut to the rows wanted, at the fund's mean rate. A burst cannot make it large: the more a fund has in all, the shorter
 the window. That leaves four round trips: the sums, the locator, the legs and the rows.
 
+The first version took the sums again for each window, to aim at the rows still lacking. Chains grow busier, so the mean rate is too high
+for a fund's early years, and each window closed only part of the gap: 6.5 CPU-seconds for one page of a fund with 30,000 tokens, in a
+test build. Now the sums are taken once, and a window that falls short is followed by one twice as wide.
+
 ## Giants
 
 A giant's section is tens of MB in each of some 30 files, and was merged on one thread of one node. Sections are in token order, so a range

@@ -22,8 +22,18 @@ pub struct Legs<'a> {
     tokens: &'a Tokens,
     shard: Shard,
     horizon: u64,
+    survey: Survey,
     /// The end of the blocks walked so far.
     pub end: Height,
+}
+
+/// How the blocks before `end` are cut into windows.
+#[derive(Clone, Copy, Default)]
+struct Survey {
+    end: Height,
+    /// Of the next window. Each is twice as wide as the last, which fell short.
+    width: u64,
+    most_width: u64,
 }
 
 impl<'a> Legs<'a> {
@@ -31,7 +41,7 @@ impl<'a> Legs<'a> {
     pub fn new(asked: &'a Asked, tokens: &'a Tokens, start: Height, only: Option<Address>) -> Self {
         let shard = only.map_or(Shard::ALL, |token| asked.shard_of(&token));
         let horizon = if shard == Shard::ALL && asked.shards.len() > 1 { FIRST_HORIZON } else { u64::MAX };
-        Self { asked, tokens, shard, horizon, end: start }
+        Self { asked, tokens, shard, horizon, survey: Survey::default(), end: start }
     }
 
     /// The pieces of the next window, which is cut to have about `count` wanted postings. `None` once the bound is passed.
@@ -40,12 +50,26 @@ impl<'a> Legs<'a> {
         count: usize,
         is_wanted: impl Fn(Address, &Posting) -> bool + Send + 'static,
     ) -> Result<Option<Vec<Piece>>, HoldingsError> {
-        let rest = Span::new(self.end, self.end.saturating_add(self.horizon).min(self.asked.as_of.block + 1));
-        if rest.is_empty() {
+        if self.end > self.asked.as_of.block {
             return Ok(None);
         }
+        if self.end >= self.survey.end {
+            self.look_ahead(count, is_wanted).await?;
+        }
+        let Survey { end, width, most_width } = self.survey;
+        let window = Span::new(self.end, self.end.saturating_add(width.min(most_width)).min(end));
+        (self.end, self.survey.width) = (window.end, width.saturating_mul(2));
+        self.asked.gather(self.shard, window, Detail::Legs).await.map(Some)
+    }
+
+    /// Sums keep their first block and their count. So a quiet start is crossed in one step, and the mean rate is known.
+    async fn look_ahead(
+        &mut self,
+        count: usize,
+        is_wanted: impl Fn(Address, &Posting) -> bool + Send + 'static,
+    ) -> Result<(), HoldingsError> {
+        let rest = Span::new(self.end, self.end.saturating_add(self.horizon).min(self.asked.as_of.block + 1));
         self.horizon = self.horizon.saturating_mul(HORIZON_GROWTH);
-        // Sums keep their first block and their count. So a quiet stretch is crossed in one step, and the rate is known.
         let (ahead, tokens) = (self.asked.gather(self.shard, rest, Detail::SUMS).await?, self.tokens.clone());
         let survey = blocking(move || {
             let (mut first, mut wanted, mut all) = (rest.end, 0u64, 0u64);
@@ -61,8 +85,10 @@ impl<'a> Legs<'a> {
         });
         let (first, wanted, all) = survey.await?;
         let blocks_for = |count: u64, of: u64| (rest.end - first).saturating_mul(count).div_ceil(of.max(1));
-        let width = blocks_for(count as u64 / 4 * 5 + 4, wanted).min(blocks_for(WINDOW_POSTINGS, all));
-        self.end = first.saturating_add(width).min(rest.end);
-        self.asked.gather(self.shard, Span::new(first, self.end), Detail::Legs).await.map(Some)
+        let (width, most_width) = (blocks_for(count as u64 / 4 * 5 + 4, wanted), blocks_for(WINDOW_POSTINGS, all));
+        // Where few of the postings are wanted, another look may cross many windows.
+        let end = if width > most_width { rest.end.min(first + most_width) } else { rest.end };
+        (self.end, self.survey) = (first, Survey { end, width, most_width });
+        Ok(())
     }
 }

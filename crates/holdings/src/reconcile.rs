@@ -76,7 +76,8 @@ impl Holdings {
         };
         let batches: Vec<_> = self.batches(as_of, definitions, books).await.into_iter().map(compare_batch).collect();
         let width = keepers::of_index(&as_of.view).len().clamp(*BATCHES_AT_ONCE.start(), *BATCHES_AT_ONCE.end());
-        let (mut batches, mut compared, mut breaks) = (stream::iter(batches).buffer_unordered(width).boxed(), Vec::new(), 0);
+        let (mut batches, mut compared, mut breaks) =
+            (stream::iter(batches).buffer_unordered(width).boxed(), Vec::new(), 0);
         while let Some(batch) = batches.try_next().await? {
             breaks += batch.iter().map(|(_, part)| part.breaks.len()).sum::<usize>();
             if breaks > MAX_BREAKS {
