@@ -22,7 +22,7 @@ pub use answer::*;
 pub use cursor::{Cursor, MAX_PAGE_ROWS};
 pub use holdings_index::gather::Limits;
 pub use holdings_index::{Amount, HoldingsError, NotAnAmount, Subject};
-pub use parts::Parts;
+pub use parts::{MOST_PARTS_AHEAD, Parts};
 pub use question::AsOf;
 pub use reconcile::Books;
 pub use service::{Config, Holdings};

@@ -18,7 +18,8 @@ use std::sync::Arc;
 
 /// The shards of one answer that are under way at once: one for each keeper, within these limits. They bound its memory,
 /// and where this node does the keepers' work, its share of the cores.
-const SHARDS_AT_ONCE: RangeInclusive<usize> = 4..=32;
+const SHARDS_AT_ONCE: RangeInclusive<usize> = 4..=MOST_PARTS_AHEAD;
+pub const MOST_PARTS_AHEAD: usize = 32;
 
 /// Some rows of an answer, as the caller rendered them, and their share of its warnings. They come in token order.
 pub type Parts<T> = BoxStream<'static, Result<(T, Warnings), HoldingsError>>;

@@ -64,12 +64,12 @@ impl Call {
 
 /// Reads a file to send, and no more of an oversized one than shows that it is.
 pub fn read_upload(path: &Path) -> Result<Vec<u8>> {
-    let (file, mib) = (crate::setup::read_start(path, MAX_BODY_BYTES + 1)?, MAX_BODY_BYTES >> 20);
-    ensure!(
-        file.len() <= MAX_BODY_BYTES,
-        "{} is too large: a request may have up to {mib} MiB [limit]",
-        path.display()
-    );
+    read_up_to(path, MAX_BODY_BYTES)
+}
+
+pub fn read_up_to(path: &Path, most: usize) -> Result<Vec<u8>> {
+    let (file, mib) = (crate::setup::read_start(path, most + 1)?, most >> 20);
+    ensure!(file.len() <= most, "{} is too large: a request may have up to {mib} MiB [limit]", path.display());
     Ok(file)
 }
 

@@ -1,6 +1,7 @@
 //! Sends a funds, tokens or books file, with what the user says of it.
 
-use super::client::{Call, read_upload};
+use super::client::{Call, read_up_to, read_upload};
+use crate::http::{MAX_BODY_BYTES, MAX_BOOKS_BYTES};
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use import::{Options, Unit};
@@ -17,7 +18,7 @@ pub struct BooksOptions {
 }
 
 pub fn upload(path: &str, file: &Path, options: &Options) -> Result<Call> {
-    let call = Call::post(path, read_upload(file)?);
+    let call = Call::post(path, read_up_to(file, if path == "reconcile" { MAX_BOOKS_BYTES } else { MAX_BODY_BYTES })?);
     Ok(call.with("ignore_columns", ignored(options)).with("sheet", options.sheet.as_ref()))
 }
 

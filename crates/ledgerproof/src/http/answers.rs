@@ -1,6 +1,7 @@
 //! Analysts' questions. Every answer names its bound, and is noted in the query log before it is sent.
 
 use super::App;
+use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::export::Export;
 use super::files::{FileParams, WithFileParams, dated};
@@ -69,7 +70,11 @@ fn stamped(bound: &Bound, body: impl Serialize) -> Result<(Stamp, Response)> {
 
 /// How the query log names a request that came with a file.
 pub fn with_file(request: impl std::fmt::Display, file: &[u8]) -> String {
-    format!("{request} (file with SHA-256 {:x})", corvid::B256::new(block_in_place(|| Sha256::digest(file)).into()))
+    with_sha256(request, corvid::B256::new(block_in_place(|| Sha256::digest(file)).into()))
+}
+
+fn with_sha256(request: impl std::fmt::Display, sha256: corvid::B256) -> String {
+    format!("{request} (file with SHA-256 {sha256:x})")
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -144,7 +149,10 @@ async fn sql(
     let answering = async {
         let ask = Ask { at, provisional: provisional.unwrap_or(false), ..Ask::default() };
         let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
-        let (ask, books) = match books.map(|file| books_options.books(&caller, ask, None, &file)).transpose()? {
+        let (ask, books) = match books
+            .map(|file| books_options.books(&caller, ask, None, import::Input::Memory(&file)))
+            .transpose()?
+        {
             Some(file) => (dated(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?)),
             None => (ask, None),
         };
@@ -229,7 +237,15 @@ async fn get_holdings(
                 if !is_paged {
                     let (stamp, rows) =
                         (bound.stamp(), node.holdings.holdings_in_parts(&as_of, &subject, parts::render));
-                    let reply = parts::reply(stamp, "holdings", rows.await?, version, &node.export_spool).await?;
+                    let reply = parts::reply(
+                        stamp,
+                        "holdings",
+                        rows.await?,
+                        version,
+                        &node.export_spool,
+                        node.engine.memory(&caller.user.name),
+                    )
+                    .await?;
                     return Ok((stamp, JSON, reply));
                 }
                 (bound, Cursor::first_of_holdings(&as_of, subject))
@@ -265,7 +281,19 @@ async fn statement(
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
         let (stamp, from_block) = (bound.stamp(), question.first_block(&node, &caller).await?);
         let lines = node.holdings.statement_in_parts(&as_of(&bound), &subject, from_block, parts::render).await?;
-        Ok((stamp, JSON, parts::reply(Head { stamp, from_block }, "lines", lines, version, &node.export_spool).await?))
+        Ok((
+            stamp,
+            JSON,
+            parts::reply(
+                Head { stamp, from_block },
+                "lines",
+                lines,
+                version,
+                &node.export_spool,
+                node.engine.memory(&caller.user.name),
+            )
+            .await?,
+        ))
     })
     .await
 }
@@ -318,11 +346,13 @@ async fn reconcile(
     State(node): App,
     uri: Uri,
     WithFileParams(question, params): WithFileParams<Question>,
-    Upload(caller, file): Upload<Caller>,
+    upload: BooksUpload,
 ) -> Result<Response> {
     question.check_takes(&[])?;
-    logged(&node, &caller, with_file(uri, &file), async {
-        let (bound, result) = question.reconcile(&node, &caller, question.books(&caller, &params, &file)?).await?;
+    let caller = &upload.caller;
+    logged(&node, caller, with_sha256(uri, upload.sha256), async {
+        let (bound, result) =
+            question.reconcile(&node, caller, question.books(caller, &params, upload.input())?).await?;
         block_in_place(|| stamped(&bound, result))
     })
     .await

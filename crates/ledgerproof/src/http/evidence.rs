@@ -145,7 +145,7 @@ async fn certify_books(
         let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {
             return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
         };
-        let read = question.books(&caller, &params, &file)?;
+        let read = question.books(&caller, &params, import::Input::Memory(&file))?;
         let books = read.books.clone();
         let (bound, result) = question.reconcile(&node, &caller, read).await?;
         let report = block_in_place(|| report::of_reconciliation(&bound, &file, books, result));

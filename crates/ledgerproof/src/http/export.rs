@@ -6,7 +6,7 @@
 
 mod spool;
 
-pub use spool::Spool;
+pub use spool::{Spool, Spooled};
 
 use super::error::{ApiError, Result};
 use axum::body::Body;

@@ -6,7 +6,7 @@ use crate::node::Node;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{Uri, request::Parts};
 use holdings::HoldingsError;
-use import::{BooksFile, Lists, Unit};
+use import::{BooksFile, Input, Lists, Unit};
 use query::{Ask, At, Bound};
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::task::block_in_place;
@@ -68,14 +68,14 @@ impl FileParams {
 
     /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one. Each fund
     /// that remains is registered, and the caller may see it.
-    pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: &[u8]) -> Result<BooksFile> {
+    pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: Input) -> Result<BooksFile> {
         let view = &caller.view;
         let version = ask.funds_version.unwrap_or(view.funds.version);
         let registered = view.funds.names(version).map(|(name, _)| name);
         let funds: Vec<&str> = registered.filter(|name| caller.user.may_see(name)).collect();
         let tokens_version = ask.tokens_version.unwrap_or(view.tokens.version);
         let lists = Lists { funds: &funds, tokens: &view.tokens, tokens_version };
-        let mut file = block_in_place(|| import::books(file, &self.options(), self.unit, lists))?;
+        let mut file = block_in_place(|| import::books_from(file, &self.options(), self.unit, lists))?;
         if let Some(fund) = fund {
             let balances = file.books.funds.remove(fund);
             if balances.is_none() && funds.contains(&fund) {

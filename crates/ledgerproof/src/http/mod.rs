@@ -3,6 +3,7 @@
 mod admin;
 mod admitting;
 mod answers;
+mod books;
 mod connections;
 mod console;
 mod error;
@@ -35,6 +36,9 @@ use utoipa_axum::routes;
 
 /// The largest request body: room for books or funds of a million rows.
 pub const MAX_BODY_BYTES: usize = 128 << 20;
+
+/// The same for the books of a reconciliation, which are not held in memory.
+pub const MAX_BOOKS_BYTES: usize = 1 << 30;
 
 type App = State<Arc<Node>>;
 

@@ -5,10 +5,11 @@
 use super::answers::Reply;
 use super::error::{ApiError, Result};
 use super::export::{Export, Spool};
+use admission::Account;
 use axum::http::Version;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdings::{Parts, Warnings};
+use holdings::{MOST_PARTS_AHEAD, Parts, Warnings};
 use serde::Serialize;
 
 /// About what a row takes, so that a part's buffer seldom has to grow.
@@ -28,6 +29,7 @@ pub async fn reply(
     mut parts: Parts<Vec<u8>>,
     version: Version,
     spool: &Spool,
+    memory: Account,
 ) -> Result<Reply> {
     let mut start = serde_json::to_vec(&head).expect("a bound is plain data");
     start.pop();
@@ -39,7 +41,8 @@ pub async fn reply(
         start.extend(joiner.end());
         return Ok(Reply::Whole(start.into()));
     };
-    let parts = stream::iter([Ok(second)]).chain(parts);
+    let ahead = memory.try_hold(second.0.len() * MOST_PARTS_AHEAD)?;
+    let parts = stream::iter([Ok(second)]).chain(parts).inspect(move |_| _ = &ahead);
     let rest = stream::try_unfold(Some((parts, joiner)), async |state| {
         let Some((mut parts, mut joiner)) = state else { return Ok::<_, ApiError>(None) };
         Ok(Some(match parts.try_next().await? {
@@ -92,7 +95,8 @@ mod tests {
             Ok((render(rows.ok_or(HoldingsError::Unavailable("a node died".into()))?), warnings))
         };
         let (parts, spool) = (stream::iter(parts).map(part).boxed(), Spool::new(std::env::temp_dir()));
-        let body = match reply(json!({"block": 7}), "rows", parts, Version::HTTP_11, &spool).await {
+        let memory = admission::Budget::new("memory", 1 << 30).account("ann");
+        let body = match reply(json!({"block": 7}), "rows", parts, Version::HTTP_11, &spool, memory).await {
             Ok(Reply::Whole(body)) => body,
             Ok(Reply::Export(export)) => export.send("application/json", drop).into_body(),
             Err(_) => return (Vec::new(), false),

@@ -7,7 +7,7 @@ use crate::node::Node;
 use crate::sql_holdings::as_of;
 use corvid::{Address, Height};
 use holdings::{Cursor, Reconciliation, Subject};
-use import::{BooksFile, UnitCheck};
+use import::{BooksFile, Input, UnitCheck};
 use ledger::Pin;
 use query::{Ask, At, Bound};
 use serde::Deserialize;
@@ -88,7 +88,7 @@ impl Question {
     }
 
     /// The books in `file` of the fund that is asked about, or else of all.
-    pub fn books(&self, caller: &Caller, params: &FileParams, file: &[u8]) -> Result<BooksFile> {
+    pub fn books(&self, caller: &Caller, params: &FileParams, file: Input) -> Result<BooksFile> {
         params.books(caller, self.ask(None), self.fund.as_deref(), file)
     }
 

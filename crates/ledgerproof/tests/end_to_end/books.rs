@@ -141,7 +141,21 @@ async fn pages_filters_and_sql_agree_with_whole_answers() -> Result<()> {
          where t.amount = m.amount"
     );
     assert_eq!(sql(&moved).await?, json!([["in", "2500000000"]]));
+    assert_refused(sql("select * from movements('Oak I') where block <= 99999999").await, "past_watermark");
     assert_eq!(sql("select count(*) from movements('Oak I', 100)").await?, json!([[0]]));
     assert_refused(sql("select * from fund_balances('Oak I', '2999-01-01Z')").await, "past_watermark");
+    Ok(())
+}
+
+/// Most of the file is a column of notes, which keeps the test quick.
+#[tokio::test(flavor = "multi_thread")]
+async fn books_that_are_larger_than_any_other_request_are_reconciled() -> Result<()> {
+    let (world, note) = (oak().await?, "n".repeat(2000));
+    let zeros: String = (1..=70_000).map(|nth| format!("Oak I,{nth:#042x},0,{note}\n")).collect();
+    let file =
+        world.turn.site.write("books.csv", &format!("fund,token,amount,note\n{zeros}Oak I,CASH,2500000000,\n"))?;
+    assert!(std::fs::metadata(&file)?.len() > 128 << 20);
+    let reply = cli(&world.cluster.manifest, &["reconcile", text(&file), "--ignore-columns", "note"]).await?;
+    assert_eq!((&reply["matched"], &reply["breaks"]), (&json!(70_001), &json!([])));
     Ok(())
 }

@@ -11,6 +11,7 @@ mod origins;
 mod reach;
 
 use crate::QueryError;
+use crate::tables::index::IndexTable;
 use crate::tables::{chain::ChainTable, series::Series};
 use conditions::Place;
 use corvid::{Height, Millis};
@@ -134,7 +135,7 @@ impl Walk<'_> {
         } else if let Some(rows) = table.downcast_ref::<CteWorkTable>() {
             let known = self.working.iter().rfind(|(name, _)| name == rows.name());
             return Ok(known.map_or_else(|| vec![vec![Origin::Generated]; fields.len()], |(_, known)| known.clone()));
-        } else if table.downcast_ref::<ChainTable>().is_none() {
+        } else if table.downcast_ref::<ChainTable>().is_none() && table.downcast_ref::<IndexTable>().is_none() {
             return Ok(vec![vec![Origin::Data]; fields.len()]);
         }
         let plain = |axis| Origin::Plain { scan: self.scans.len(), axis, steps: vec![], is_of_row: true };

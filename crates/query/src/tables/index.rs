@@ -23,12 +23,15 @@ use std::sync::Arc;
 use tokio::runtime::Handle;
 
 /// Each wallet is a look-up in the events, so a call may ask for no more than this, times its moments.
-const MAX_WALLET_LOOK_UPS: usize = 10_000;
+const MAX_WALLET_LOOK_UPS: usize = 1000;
 const MAX_MOMENTS: usize = 400;
 
 /// A table is read in this many partitions, each with this many lists under way.
 const PARTITIONS: usize = 4;
 const LISTS_AT_ONCE: usize = 8;
+
+/// What the functions give, but for `holdings`. Its `block` may no more be limited past W than that of the chain's tables.
+pub(crate) type IndexTable = StreamingTable;
 
 /// Whose rows are wanted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -189,7 +192,7 @@ impl TableFunctionImpl for IndexFunction {
         let fields = call.fields();
         if self.function != Function::Holdings {
             let part = |nth| Arc::new(Partition { call: call.clone(), schema: schema(&fields), nth }) as _;
-            return Ok(Arc::new(StreamingTable::try_new(schema(&fields), (0..PARTITIONS).map(part).collect())?));
+            return Ok(Arc::new(IndexTable::try_new(schema(&fields), (0..PARTITIONS).map(part).collect())?));
         }
         // It is made while the query is planned, so that its size is known, and it can narrow the scans that it is joined to.
         Ok(lazy(&fields, move || {

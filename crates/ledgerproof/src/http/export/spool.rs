@@ -1,15 +1,15 @@
-//! Holds whole files on disk until they are sent. They have no name, so none outlives its request or the process.
+//! Holds whole files on disk until they are sent or read. They have no name, so none outlives its request or the process.
 
 use super::Parts;
 use crate::http::error::{ApiError, Result};
-use bytes::BytesMut;
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::{Bytes, BytesMut};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// The disk that all of a node's waiting files may take.
 const SPOOL_BYTES: usize = 16 << 30;
@@ -25,13 +25,20 @@ pub struct Spool {
     room: Arc<Semaphore>,
 }
 
+/// A file that keeps its room until it is dropped.
+pub struct Spooled {
+    pub file: std::fs::File,
+    pub length: u64,
+    room: Vec<OwnedSemaphorePermit>,
+}
+
 impl Spool {
     pub fn new(dir: PathBuf) -> Self {
         Self { dir, room: Arc::new(Semaphore::new(SPOOL_BYTES)) }
     }
 
-    /// Reads `parts` to their end, and gives the same bytes again, with their number.
-    pub(super) async fn hold(&self, mut parts: Parts) -> Result<(Parts, u64)> {
+    /// Reads `parts` to their end.
+    pub async fn write(&self, mut parts: impl Stream<Item = Result<Bytes>> + Unpin) -> Result<Spooled> {
         let file = tokio::task::block_in_place(|| tempfile::tempfile_in(&self.dir));
         let mut file = File::from_std(file.map_err(disk_failure)?);
         let (mut room, mut length) = (Vec::new(), 0);
@@ -47,6 +54,13 @@ impl Spool {
         }
         file.flush().await.map_err(disk_failure)?;
         file.rewind().await.map_err(disk_failure)?;
+        Ok(Spooled { file: file.into_std().await, length, room })
+    }
+
+    /// Reads `parts` to their end, and gives the same bytes again, with their number.
+    pub(super) async fn hold(&self, parts: Parts) -> Result<(Parts, u64)> {
+        let Spooled { file, length, room } = self.write(parts).await?;
+        let mut file = File::from_std(file);
 
         // In a task, because a reply's body is not polled while its client reads nothing.
         let (sender, mut receiver) = mpsc::channel(1);
@@ -83,7 +97,6 @@ fn too_large() -> ApiError {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bytes::Bytes;
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_file_past_the_room_is_refused_and_gives_back_what_it_took() {
