@@ -20,6 +20,9 @@ What was built keeps the planner as a black box. A stretch with no file is cross
 probes, and at most as much again is left open by mistake. Only the located parts of what is open are planned, and those may still
 turn out to have files. Lists of single legs go the same way once they would read over 64 files.
 
+Located pages of one segment were first joined if there were over eight, since one search of its dictionaries was cheaper. Pages that stand
+alone ended that.
+
 ## Scanning once
 
 A wallet used to be sent to a keeper, which kept the sum of its whole history. That is a call more for every look-up, and serves only

@@ -179,7 +179,7 @@ impl Gatherer {
     /// The shards in which the order's one definition is best summed, going by its size in the first file.
     pub async fn shards(&self, order: &Order) -> Vec<Shard> {
         let definition = &order.definitions[0];
-        let first = plan_of(order, definition, order.share, order.span).next();
+        let first = plan_of(order, definition, Share::Balances, order.span).next();
         let Some(Ok(Step { source: Source::File(file), .. })) = first else { return vec![Shard::ALL] };
         let file = order.view.files.get(file).expect("it was planned");
         let count =

@@ -12,14 +12,11 @@ use bytes::Bytes;
 use corvid::Span;
 use foldhash::HashMap;
 use itertools::Itertools;
-use ledger::{FileId, State};
+use ledger::FileId;
 use std::collections::{BTreeMap, VecDeque};
 
 /// Single legs are sought in more files than this only where the locator finds the wallets.
 const MOST_FILES_UNLOCATED: usize = 64;
-
-/// If a segment has more located spans than this, one search of its dictionaries is cheaper than a read of each.
-const MOST_SPANS_IN_A_SEGMENT: usize = 8;
 
 /// How an order is to be filled.
 pub struct Steps {
@@ -90,7 +87,6 @@ impl Steps {
     /// It gives up, with `None`, once more than `most_awaited` certified pages of current funds are to be scanned.
     pub fn finish(mut self, order: &Order, located: &[Span], most_awaited: u64) -> Result<Option<Self>, HoldingsError> {
         let (view, mut awaited) = (&order.view, 0);
-        let located = coalesced(view, located);
         for (nth, open, share) in std::mem::take(&mut self.open) {
             let (definition, mut last_file) = (&order.definitions[nth], None);
             let will_be_patched = order.decoder == view.decoders.active && definition.name.is_current(&view.funds);
@@ -157,18 +153,4 @@ pub fn plan_of<'a>(
     span: Span,
 ) -> impl Iterator<Item = Result<Step<'a>, HoldingsError>> {
     plan(&order.view, definition, (share, order.decoder), span, order.detail)
-}
-
-/// Joins the spans of each segment that has many.
-fn coalesced(view: &State, mut rest: &[Span]) -> Vec<Span> {
-    let mut spans = Vec::with_capacity(rest.len());
-    while let Some(first) = rest.first() {
-        let end = view.log.segment_at(first.start).map_or(first.end, |segment| segment.span().end);
-        let within = rest.split_off(..rest.iter().take_while(|it| it.start < end).count().max(1)).unwrap_or_default();
-        match within {
-            [.., last] if within.len() > MOST_SPANS_IN_A_SEGMENT => spans.push(Span::new(first.start, last.end)),
-            _ => spans.extend(within),
-        }
-    }
-    spans
 }

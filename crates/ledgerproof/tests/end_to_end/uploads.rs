@@ -74,8 +74,10 @@ async fn oversized_input_gets_a_short_refusal_that_names_the_limit() -> Result<(
     let abi = world.turn.site.write("abi.json", &event)?;
     assert_refused(cli(admin, &["abi", "add", text(&abi)]).await, "1 MiB [limit]");
     let books = world.turn.site.dir.join("books.csv");
+    std::fs::File::create(&books)?.set_len(1025 * MIB as u64)?;
+    assert_refused(cli(admin, &["reconcile", text(&books)]).await, "books.csv is too large");
     std::fs::File::create(&books)?.set_len(bytes)?;
-    for command in [&["reconcile"][..], &["funds", "import"], &["sql", "SELECT 1", "--books"]] {
+    for command in [&["funds", "import"][..], &["sql", "SELECT 1", "--books"]] {
         assert_refused(cli(admin, &[command, &[text(&books)]].concat()).await, "books.csv is too large");
     }
     let error = cli(admin, &["holdings", &"a".repeat(70_000)]).await.expect_err("it fits in no URL").to_string();
