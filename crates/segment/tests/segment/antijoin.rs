@@ -1,7 +1,7 @@
 //! Decoders that go wrong in each way, and the position that the anti-join names.
 
-use crate::chain::{FIRST_BLOCK, Log, TRANSFER, account, blocks, decoder, log, word};
-use corvid::{Height, Position, body::Event};
+use crate::chain::{FIRST_BLOCK, Log, SIMULATED, TRANSFER, account, blocks, decoder, log, word};
+use corvid::{Height, Position, VerifiedBlock, body::Event};
 use segment::{Decode, Decoder, Discrepancy, Failure, Outcome, Row, SealError, redecode, seal};
 use std::sync::Arc;
 
@@ -80,4 +80,30 @@ fn decoded_rows_are_rechecked() {
     assert_eq!(caught(1, |rows| rows[2].outcome = Outcome::TRANSFER), (Discrepancy::WronglyDecoded, 1, 2, 0));
     assert_eq!(caught(1, |rows| rows[0].outcome = Outcome::Decoded(1)), (Discrepancy::WronglyDecoded, 1, 0, 0));
     assert_eq!(caught(1, |rows| rows[0].outcome = Outcome::Decoded(999)), (Discrepancy::WronglyDecoded, 1, 0, 0));
+}
+
+/// The anti-join trusts a shape just where decoding does, so this compares with a decoder that is given every event.
+fn check_by_shape(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) {
+    let one_by_one = Arc::new(Faulty(decoder.clone(), 0, |_: &mut Vec<Row>| ()));
+    let by_shape = seal(blocks, &[], std::slice::from_ref(decoder)).unwrap();
+    assert!(by_shape.outcomes[0].file == seal(blocks, &[], &[one_by_one]).unwrap().outcomes[0].file);
+}
+
+#[test]
+fn outcomes_by_shape_are_those_of_each_event() {
+    check_by_shape(&SIMULATED.blocks, &SIMULATED.decoder);
+    let words = [word(0), word(1), word(2), word(1 << 40), account(1), [0xff; 32]];
+    let kinds = ["address", "bool", "uint8", "int64", "uint256"];
+    for (kind, indexed) in kinds.into_iter().flat_map(|kind| (0..=3).map(move |indexed| (kind, indexed))) {
+        let input = |nth| format!(r#"{{"name":"f{nth}","type":"{kind}","indexed":{}}}"#, nth < indexed);
+        let abi = format!(
+            r#"[{{"type":"event","name":"E","anonymous":false,"inputs":[{}]}}]"#,
+            [0, 1, 2].map(input).join(",")
+        );
+        let event = |nth: usize| {
+            let fields = [nth, nth / 6, nth / 36].map(|it| words[it % 6]);
+            log(&format!("E({kind},{kind},{kind})"), &fields[..indexed], &fields[indexed..])
+        };
+        check_by_shape(&blocks(&[vec![(0..216).map(event).collect()]]), &decoder(&[&abi]).unwrap());
+    }
 }
