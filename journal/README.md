@@ -65,6 +65,7 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [session-time-zone](session-time-zone.md): writing a session's time zone into its plan
 - [supported-sql](supported-sql.md): one table of what is supported, and everything else refused
 - [trusting-less](trusting-less.md): taking whole classes of wrong answer out of the SQL optimiser
+- [admission](admission.md): turns by measured cost, one memory budget, and stopping work that does not yield
 - [query-memory](query-memory.md): keeping one query from taking a node's memory
 - [scan-cost](scan-cost.md): what a SQL scan spends on each event
 - [postgres-protocol](postgres-protocol.md): the server, its catalogue, and a transaction's bound

@@ -47,6 +47,7 @@ pub struct QueryLog {
     /// The node's runtime. Connections to other nodes are shared, so they must belong to it.
     home: Handle,
     spool: Arc<Spool>,
+    hedges: store::Hedges,
     collecting: Mutex<()>,
     compacting: Mutex<()>,
 }
@@ -61,7 +62,16 @@ impl QueryLog {
     ) -> Result<Arc<Self>> {
         let (collecting, compacting) = Default::default();
         let spool = Spool::open(dir)?;
-        let log = Arc::new(Self { ledger, store, peers, home: Handle::current(), spool, collecting, compacting });
+        let log = Arc::new(Self {
+            ledger,
+            store,
+            peers,
+            home: Handle::current(),
+            spool,
+            hedges: store::Hedges::after(replicate::HEDGE_DELAY),
+            collecting,
+            compacting,
+        });
         log.serve_appends(routes);
         log.serve_collectors(routes);
         Ok(log)

@@ -2,10 +2,9 @@
 
 use crate::entry::{Entry, line};
 use crate::{QueryLog, takes_entries};
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::stream::{FuturesUnordered, StreamExt};
 use ledger::query_log::Spool;
 use ledger::{NodeName, State};
 use net::{Call, Routes};
@@ -24,7 +23,7 @@ pub(crate) const COPIES: usize = 2;
 const NEIGHBOURS: usize = 4;
 
 /// Silence after which the next node is asked as well.
-const HEDGE_DELAY: Duration = Duration::from_millis(20);
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(20);
 
 /// How long an answer waits for the spools.
 pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,7 +52,7 @@ impl QueryLog {
         let here = self.append_here(&line);
         self.home.spawn(async move {
             let written = timeout(WRITE_TIMEOUT, log.replicate(line, here)).await;
-            written.unwrap_or_else(|_| Err(anyhow::anyhow!("fewer than two nodes wrote the query log in time")))
+            written.unwrap_or_else(|_| Err(anyhow!("fewer than two nodes wrote the query log in time")))
         })
     }
 
@@ -86,20 +85,11 @@ impl QueryLog {
             self.peers.call(address, append, WRITE_TIMEOUT).await.map_err(|error| error.to_string()).flatten()
         });
         let here = here.map(|appended| self.confirm(appended).left_future());
-        let mut appends = here.into_iter().chain(there.map(FutureExt::right_future)).collect::<Vec<_>>().into_iter();
-        let mut under_way: FuturesUnordered<_> = appends.by_ref().take(COPIES).collect();
-        let (mut copies, mut failures) = (0, Vec::new());
-        while copies < COPIES && !under_way.is_empty() {
-            match timeout(HEDGE_DELAY, under_way.select_next_some()).await {
-                Ok(Ok(())) => copies += 1,
-                failure_or_silence => {
-                    failures.extend(failure_or_silence.ok().and_then(Result::err));
-                    under_way.extend(appends.next());
-                }
-            }
-        }
-        ensure!(copies == COPIES, "fewer than two nodes can write the query log: {}", failures.join("; "));
-        Ok(())
+        let appends = here.into_iter().chain(there.map(FutureExt::right_future)).collect();
+        let copies = self.hedges.race(appends, COPIES, |time| time).await;
+        copies
+            .map(drop)
+            .map_err(|failures| anyhow!("fewer than two nodes can write the query log: {}", failures.join("; ")))
     }
 }
 

@@ -9,6 +9,7 @@ mod changes;
 mod chunks;
 mod collect;
 mod disk;
+mod hedging;
 mod interface;
 mod load;
 mod memory;
@@ -25,6 +26,7 @@ mod threads;
 
 pub use chunks::{CHUNK_BYTES, file_hash};
 pub use disk::room_on_disk;
+pub use hedging::Hedges;
 pub use interface::{Priority, Store, StoreError};
 pub use memory::MemoryStore;
 pub use net::durable;

@@ -1,6 +1,7 @@
 //! A node's store: what its parts share, and how they start.
 
 use crate::disk::{Disk, Stored, blames_the_disk};
+use crate::hedging::Hedges;
 use crate::load::Meter;
 use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
 use crate::{blocking, lower_priority};
@@ -41,7 +42,8 @@ pub struct Config {
 pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> io::Result<Arc<dyn Store>> {
     Disk::prepare(&config.dir)?;
     let (meter, listed, suspects) = Default::default();
-    let node = Arc::new(Local { config, ledger, peers, meter, listed, disk: SetOnce::new(), suspects });
+    let read_hedges = Hedges::after(crate::read::HEDGE_AFTER);
+    let node = Arc::new(Local { config, ledger, peers, read_hedges, meter, listed, disk: SetOnce::new(), suspects });
     let bulk_threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_BULK_THREAD);
     let bulk_threads = Threads::new("bulk-copies", bulk_threads, || lower_priority(BULK_NICENESS))?;
     let tip_thread = Threads::new("tip-copies", 1, || {})?;
@@ -83,6 +85,7 @@ pub(crate) struct Local {
     pub config: Config,
     pub ledger: Arc<dyn Ledger>,
     pub peers: Peers,
+    pub read_hedges: Hedges,
     pub meter: Meter,
     /// The copies that the ledger lists on this node, as collection last saw them.
     pub listed: Mutex<OrdMap<CopyName, Stored>>,

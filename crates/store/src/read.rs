@@ -5,18 +5,18 @@ use crate::disk::Stored;
 use crate::node::Local;
 use crate::{StoreError, chunks, interface::check_range};
 use bytes::Bytes;
-use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use futures::stream::{self, StreamExt, TryStreamExt};
 use ledger::{File, NodeName};
 use std::{ops::Range, time::Duration};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
 /// The wait before another copy is tried beside one that has not answered, plus a microsecond for every
 /// [`HEDGE_BYTES_PER_MICROSECOND`].
-const HEDGE_AFTER: Duration = Duration::from_millis(100);
+pub(crate) const HEDGE_AFTER: Duration = Duration::from_millis(100);
 const HEDGE_BYTES_PER_MICROSECOND: u64 = 40;
 
-/// How long the last copy is waited for, beyond a few times that.
-const LAST_WAIT: Duration = Duration::from_secs(10);
+/// How long a copy is waited for, beyond a few times that.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// Pieces of a long read that are asked for at once, to cover the round trip.
 const PIECES_IN_FLIGHT: usize = 4;
@@ -33,30 +33,26 @@ impl Local {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let hedge = HEDGE_AFTER + Duration::from_micros((range.end - range.start) / HEDGE_BYTES_PER_MICROSECOND);
-        let sources = self.sources(file);
-        let (mut running, mut causes) = (FuturesUnordered::new(), Vec::new());
-        for (nth, source) in sources.iter().enumerate() {
-            let range = range.clone();
-            running.push(async move { (source, self.read_from(source, range).await) });
-            let is_last = nth + 1 == sources.len();
-            let deadline = Instant::now() + if is_last { LAST_WAIT + hedge * 8 } else { hedge };
-            while let Ok(Some((answered, result))) = timeout_at(deadline, running.next()).await {
-                match result {
-                    Ok(bytes) => {
-                        let overtaken = sources.iter().take_while(|earlier| earlier.node != answered.node);
-                        let remote = overtaken.filter(|earlier| earlier.node != *self.name());
-                        remote.for_each(|earlier| self.suspect(&earlier.node));
-                        return Ok(bytes);
-                    }
-                    Err(cause) => causes.push(format!("{}: {cause}", answered.node)),
-                }
-                if !is_last {
-                    break;
-                }
+        let transfer = Duration::from_micros((range.end - range.start) / HEDGE_BYTES_PER_MICROSECOND);
+        let (sources, limit) = (self.sources(file), LONGEST_WAIT + (HEDGE_AFTER + transfer) * 8);
+        let attempt = |nth: usize| {
+            let (source, range) = (&sources[nth], range.clone());
+            async move {
+                let read =
+                    timeout(limit, self.read_from(source, range)).await.unwrap_or_else(|_| Err("no answer".into()));
+                read.map(|bytes| (nth, bytes)).map_err(|cause| format!("{}: {cause}", source.node))
             }
-        }
-        causes.extend((!running.is_empty()).then(|| format!("{} did not answer", running.len())));
+        };
+        let attempts = (0..sources.len()).map(attempt).collect();
+        let mut causes = match self.read_hedges.race(attempts, 1, |time| time.saturating_sub(transfer)).await {
+            Ok(mut first) => {
+                let (nth, bytes) = first.remove(0);
+                let overtaken = sources[..nth].iter().filter(|earlier| earlier.node != *self.name());
+                overtaken.for_each(|earlier| self.suspect(&earlier.node));
+                return Ok(bytes);
+            }
+            Err(causes) => causes,
+        };
         causes.extend(sources.is_empty().then(|| "every copy is lost".to_owned()));
         Err(StoreError::Unreadable { file: file.id, cause: causes.join("; ") })
     }
@@ -84,7 +80,7 @@ impl Local {
             return self.read_here(source.copy, range).await;
         }
         let fetch = |range| async move {
-            let reply = self.peers.call(&source.address, &Read { copy: source.copy, range }, LAST_WAIT).await;
+            let reply = self.peers.call(&source.address, &Read { copy: source.copy, range }, LONGEST_WAIT).await;
             reply.map_err(|error| error.to_string())?
         };
         let length = range.end - range.start;

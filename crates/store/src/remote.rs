@@ -1,10 +1,10 @@
 //! Has another node do a piece of work, and finds another way if that node fails or is slow.
 
-use futures::future::{Either, select};
+use crate::Hedges;
+use futures::FutureExt;
 use ledger::{Ledger, Node, NodeName, State, View};
 use net::Pulse;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// How long a node may take over one call, even if it shows that it is working.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -24,40 +24,6 @@ pub struct Behind;
 pub enum Patience {
     LookUp,
     Scan,
-}
-
-/// Work of one kind that is being done twice.
-struct Hedges {
-    least_silence: Duration,
-    under_way: AtomicU32,
-}
-
-/// Counts as under way until it is dropped.
-struct Hedge<'a>(&'a Hedges);
-
-impl Hedges {
-    fn after(least_silence: Duration) -> Self {
-        Self { least_silence, under_way: AtomicU32::new(0) }
-    }
-
-    /// Waits out the silence.
-    ///
-    /// Each hedge under way lengthens the wait. Around one stalled node they end at once, so it stays short. In an
-    /// overloaded cluster all nodes seem silent, and hedging every call would multiply the load.
-    async fn begin(&self, silence: impl Fn() -> Duration) -> Hedge<'_> {
-        let least = self.least_silence;
-        while let Some(left) = (least * (1 + self.under_way.load(Relaxed))).checked_sub(silence()) {
-            tokio::time::sleep(left.min(least).max(Duration::from_millis(1))).await;
-        }
-        self.under_way.fetch_add(1, Relaxed);
-        Hedge(self)
-    }
-}
-
-impl Drop for Hedge<'_> {
-    fn drop(&mut self) {
-        self.0.under_way.fetch_sub(1, Relaxed);
-    }
 }
 
 #[derive(Clone)]
@@ -93,15 +59,10 @@ impl Remote {
     {
         let Some(node) = node.filter(|node| node.info.name != *self.here()) else { return otherwise.await };
         let pulse = Pulse::default();
-        let falls_silent = pin!(self.hedges[patience as usize].begin(|| pulse.silence()));
-        match select(pin!(self.call(node, call(), &pulse)), falls_silent).await {
-            Either::Left((Some(answer), _)) => answer,
-            Either::Left((None, _)) => otherwise.await,
-            Either::Right((_hedge, reply)) => match select(reply, pin!(otherwise)).await {
-                Either::Left((Some(answer), _)) | Either::Right((answer, _)) => answer,
-                Either::Left((None, otherwise)) => otherwise.await,
-            },
-        }
+        let there = self.call(node, call(), &pulse).map(|reply| reply.ok_or(())).left_future();
+        let attempts = vec![there, otherwise.map(Ok).right_future()];
+        let first = self.hedges[patience as usize].race(attempts, 1, |_| pulse.silence()).await;
+        first.expect("the other way always ends the race").remove(0)
     }
 
     /// `None` if the work is still to be done.
@@ -128,24 +89,5 @@ impl Remote {
             view
         };
         tokio::time::timeout(limit, caught_up).await.map_err(|_| Behind)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tokio::time::Instant;
-
-    #[tokio::test(start_paused = true)]
-    async fn each_hedge_under_way_makes_the_next_wait_longer() {
-        let hedges = Hedges::after(Duration::from_secs(1));
-        let begin = async || {
-            let asked = Instant::now();
-            (hedges.begin(|| asked.elapsed()).await, asked.elapsed().as_secs())
-        };
-        let (first, second) = (begin().await, begin().await);
-        assert_eq!([first.1, second.1, begin().await.1], [1, 2, 3]);
-        drop((first, second));
-        assert_eq!(begin().await.1, 1);
     }
 }

@@ -78,6 +78,8 @@ enum Failure {
     Final(anyhow::Error),
     /// Another node may answer, and this one may within the time given.
     Passing(anyhow::Error, Duration),
+    /// Another node may answer, and this one is not to be asked again before the time given.
+    Busy(anyhow::Error, Duration),
 }
 
 impl Client {
@@ -111,7 +113,7 @@ impl Client {
     pub async fn send(&self, call: &Call) -> Result<Response> {
         let started = Instant::now();
         loop {
-            let (mut errors, mut patience) = (Vec::new(), Duration::ZERO);
+            let (mut errors, mut patience, mut pause) = (Vec::new(), Duration::ZERO, RETRY_PAUSE);
             let mut probes: FuturesUnordered<_> = (self.urls.iter().zip(0..))
                 .map(async |(url, nth)| {
                     if nth > 0 {
@@ -132,13 +134,17 @@ impl Client {
                         errors.push(format!("{}: {error}", url.authority()));
                         patience = patience.max(wait);
                     }
+                    Err(Failure::Busy(error, retry_after)) => {
+                        errors.push(format!("{}: {error}", url.authority()));
+                        (patience, pause) = (patience.max(UNAVAILABLE_PATIENCE), pause.max(retry_after));
+                    }
                 }
             }
             if started.elapsed() >= patience {
                 let advice = self.advice.iter().filter(|_| patience.is_zero()).flat_map(|advice| ["\n", advice]);
                 bail!("no node could answer\n  {}{}", errors.join("\n  "), advice.collect::<String>());
             }
-            tokio::time::sleep(RETRY_PAUSE).await;
+            tokio::time::sleep(pause).await;
         }
     }
 
@@ -160,12 +166,19 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
+        let retry_after = response
+            .headers()
+            .get(reqwest::header::RETRY_AFTER)
+            .and_then(|seconds| seconds.to_str().ok()?.parse().ok());
         let body: Value = response.json().await.unwrap_or_default();
         let [code, message] = ["code", "message"].map(|field| body["error"][field].as_str());
         let error =
             code.zip(message).map_or_else(|| anyhow!("{status}"), |(code, message)| anyhow!("{message} [{code}]"));
         Err(match (status, code) {
             (_, Some("not_ready")) => Failure::Passing(error, NOT_READY_PATIENCE),
+            (StatusCode::SERVICE_UNAVAILABLE, _) if let Some(seconds) = retry_after => {
+                Failure::Busy(error, Duration::from_secs(seconds).min(UNAVAILABLE_PATIENCE))
+            }
             (StatusCode::SERVICE_UNAVAILABLE, _) => Failure::Passing(error, UNAVAILABLE_PATIENCE),
             _ => Failure::Final(error),
         })

@@ -26,8 +26,8 @@ use std::time::Duration;
 const TURNS: (usize, usize) = (4, 64);
 /// A node with fewer cores is given the turns of this many: most of a question's time is spent on other nodes.
 const LEAST_CORES: usize = 4;
-/// Questions of one kind that may wait, however slowly the others end.
-const QUEUE: usize = 64;
+/// Questions of one kind that may wait, however slowly the others end. More would only wait out their patience.
+const QUEUE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(8);
 /// A reply is handed to its connection in parts of this size, so that a slow reader is seen to be reading.
 const PART_BYTES: usize = 256 << 10;
