@@ -2,7 +2,7 @@
 
 use crate::naive::{self, Naive};
 use crate::world::Layout;
-use crate::{FUNDS, Trial};
+use crate::{FUNDS, Trial, ready};
 use corvid::{Address, Span, U256};
 use holdings::Subject;
 use ledger::index::{IndexTask, IndexWork};
@@ -106,4 +106,26 @@ async fn the_audit_finds_a_patch_that_lacks_a_funds_legs() {
     let files = world.store.put(vec![(file, bytes)], Priority::Bulk).await.unwrap();
     grant.commit(files, Work::Index(IndexWork::Patch(Box::new(wrong)))).await.unwrap();
     assert_eq!(world.audit_above().await.len(), 4);
+}
+
+/// The recount has all blocks. Some in the middle have counts of their own, and are planned together with lost files.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_event_that_a_recount_and_a_newer_file_both_have_is_counted_once() {
+    let trial = folded(124, 16).await;
+    trial.add_abi().await;
+    trial.world.until_folded().await;
+    trial.world.compact(Span::new(9 * 64, 14 * 64)).await;
+    let (view, span) = (trial.world.view(), Span::new(0, 16 * 64));
+    let mut leases = Vec::new();
+    for task in [IndexTask::Segment(span), IndexTask::Fold { level: 0, span }] {
+        leases.push(trial.world.grant(Some(Task::Index(task))).await);
+    }
+    let of_segments = view.log.segments.values().take(8).map(|segment| segment.index.as_ref().unwrap().file);
+    let of_folds = view.index.levels[0].values().flat_map(|fold| fold.part.file_ids());
+    of_segments.chain(of_folds).for_each(|file| trial.world.lose(file));
+
+    let (as_of, node) = (trial.world.as_of(span.last(), view.funds.version), &trial.world.nodes[0]);
+    let statement = ready(async || node.statement(&as_of, &Subject::Fund("oak".into()), 0).await).await;
+    let (_, stakes) = view.funds.get("oak", as_of.funds).unwrap();
+    assert_eq!(statement.warnings.undecoded.wallet_events, trial.skipped(&as_of).naming(&stakes));
 }

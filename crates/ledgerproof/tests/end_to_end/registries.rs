@@ -153,3 +153,26 @@ async fn a_certificate_is_replayed_under_the_rules_that_it_lists() -> Result<()>
     }
     Ok(())
 }
+
+/// History is long enough that the takeover waits for the recount, and the tip moves meanwhile.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_abi_that_explains_nothing_takes_over_and_changes_no_answer() -> Result<()> {
+    let world = World::certified(&SMALL_CHAIN.replace("60_000", "300_000")).await?;
+    let (admin, site) = (&world.cluster.manifest, &world.turn.site);
+    let late = site.write("late.csv", &format!("fund,wallet,from_block,to_block\nlate,{},0,\n", address(0)))?;
+    cli(admin, &["funds", "import", text(&late)]).await?;
+    let ask = || cli(admin, &["holdings", "late", "--at=1200"]);
+    let before = until("the late fund", ask).await?;
+    let abi = site.write("idle.json", r#"[{"type": "event", "name": "NeverEmitted", "inputs": []}]"#)?;
+    let version = cli(admin, &["abi", "add", text(&abi)]).await?["decoder_version"].take();
+    let after = until("the ABI to take over", || async {
+        let answer = ask().await?;
+        ensure!(answer["decoder_version"] == version, "it has not");
+        Ok(answer)
+    });
+    let after = after.await?;
+    assert!(before["undecoded"]["tokens"].as_u64() > Some(0), "{}", before["undecoded"]);
+    assert_eq!((&after["holdings"], &after["undecoded"]), (&before["holdings"], &before["undecoded"]));
+    assert_eq!(cli(admin, &["check"]).await?["clean"], true);
+    Ok(())
+}
