@@ -11,6 +11,10 @@ contracts: 64 segments of 500,000 events, indexed by one worker, and two levels 
 | Bytes: funds, in segments and folds | 4.9 | 4.9 |
 | Bytes: emitters | 3.4 | 3.4 |
 
+Those two runs were minutes apart, so the folds' row shows the noise. Side by side on 16 segments, with page-local dictionaries in the
+second, segments' files took 187 and 106 ns, and one level of folds 16 in both. **Both budgets are missed** as measured. An idle machine will
+be quicker, and a worker with 220 segments behind it lists fewer emitters, but the full chain has two more levels of folds.
+
 ## The profile
 
 We had expected the emitters' hashing to lead. It was waiting for memory: nearly two thirds of the time went to single cache misses.
@@ -32,7 +36,8 @@ What is left has no hot spot. The two look-ups are about a third, and the rest i
 Emitters barely shrink in a fold, since each is listed about once already. So each level repeated them, and a node that started read most
 facts once for each of the widest folds: by our estimate 30M entries for 5M facts. Two things were changed:
 
-- Undecoded emitters are now left out too if the worker has seen them earlier, under the same decoder version.
+- Undecoded emitters are now left out too if the worker has seen them earlier, under the same decoder version. Segments' files then
+  had 1.13 bytes of emitters in place of 1.26, and the last eight 0.76 in place of 1.00. The folds lost that again, as two lists repeat addresses.
 - A fold leaves out what the earlier folds of its level list. That costs a read of the whole list, so only the first 8 folds of 64 segments
   do it, the first 64 of 512, and so on. The example does not include it, and it has not been measured on the full chain.
 
