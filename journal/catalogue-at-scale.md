@@ -33,7 +33,12 @@ history a range is one or two checkpoints, just like the tip's. So the ledger no
 given, and the larger limit holds only above that. My first version applied the larger limit on bytes everywhere, and the test of
 a window too large to hold caught it joining that window's pieces.
 
-A merge used to hold all its raw blocks. It now decodes one part at a time into the sealer. Its peak was not measured.
+A merge used to hold all its raw blocks. It now decodes one part at a time into the sealer. On three real nodes, eight checkpoints of
+4,000 events a block became one events file of 81 MB, and that node's peak memory rose from 304 to 637 MiB (a test build, one run).
+
+That merge took 25 s, at niceness 15 on the overloaded machine, and a worker plans again only when its chores have ended. With a
+checkpoint every 6 s, the tip's single blocks piled up meanwhile. The chain's 128 s leave room, but a fast tip on busy cores does not. Nor
+does a tip that keeps falling behind: these merges wait until backfill has been idle for 30 s.
 
 ## No walks
 
@@ -72,11 +77,18 @@ request to every writer.
 | A mirror's request, p50; a follower's | 21 ms; 6.4 ms | 15 ms; 8.4 ms |
 | Total restart | 2.9 s | 3.5 s |
 
-The restart shows no gain. In one process it is 105 states being decoded on the same busy cores, wherever the bytes come from. What
+In a run with 20 mirrors, 19 went on from their files, and one took a snapshot. The restart
+shows no gain. In one process it is 105 states being decoded on the same busy cores, wherever the bytes come from. What
 the saved states spare is 43 MB for each mirror over the members' links, and that needs separate machines to show.
 
 ## Size
 
-Names of nodes were allocated once for each copy, and are now shared: twelve allocations fewer for each segment. Nothing else was
-shrunk. About 450 of a segment's 620 encoded bytes are hashes and a signature, so no encoding gains much. In memory, by the types' sizes,
+Names of nodes were allocated once for each copy, and are now shared: twelve allocations fewer for each segment. That gained less than I
+expected: 44 MiB against 46 at 20,000 segments, so about 160 MiB at 70,000. Nothing else was shrunk. About 450 of a segment's 620 encoded bytes are hashes and a signature, so no encoding gains much. In memory, by the types' sizes,
 the next gains are the map of decodings (over 500 bytes for one entry) and half-empty nodes in the map of files.
+
+## On real processes
+
+`harness ageing --segment-blocks 64` was tried only in small: 1,000 segments of thin blocks, 11 processes of a test build, four rounds of
+4 s. The worst lag was 172 ms, the median node had 126 MiB and used 3 to 5% of a core under a tip of 25 blocks a second, and the query
+nodes answered 2.5 s after every node was killed. It has not been run for an hour, or with 70,000 segments.
