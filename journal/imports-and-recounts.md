@@ -38,6 +38,19 @@ two funds' rewriting. Taking in each merged patch would cost a pass over all fol
 | Files written, and ledger entries, for each import | 9 or more, and 19 or more | About 1, and at most 6 |
 | Segments' files and folds changed | Every fold | None |
 
+`harness onboarding --events 10000000` at `a70324d`: three nodes, 300 imports and corrections in 30 s, a giant, an ABI, 300 questions a second
+and a killed node. It is one run, on a machine with over twice as much other work as cores, and no question failed.
+
+| | Median | p99 | Worst |
+|---|---|---|---|
+| An import, until its right answer | 0.11 s | | 3.4 s |
+| The giant | | | 1.2 s |
+| Other funds | 12 ms | 58 ms | 728 ms |
+| Unregistered wallets | 65 ms | 2.0 s | 3.2 s |
+
+A few commits earlier, a build with debug assertions took 30 s at the median. With only two imports it was saturated too, by the questions
+about wallets. An import's first question and its patch still read the same pages, each for itself.
+
 ## ABIs
 
 | Option | Why not |
