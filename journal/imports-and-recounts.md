@@ -62,7 +62,7 @@ about wallets. An import's first question and its patch still read the same page
 A *recount* is a patch with only counts, so it needed no new job. The planner says of each file whether it gives all, or only balances,
 and the counts of those blocks are planned apart. Until an ABI is added, a look-up reads what it did. After one, it reads a few tiles more.
 
-That brought one wrong count, which the model test found in one run of several: 185 for 182. Neighbouring reads of one file are joined
+That brought one wrong count, which the model test found with one of its seeds: 185 for 182. Neighbouring reads of one file are joined
 across the blocks between them, which is sound where those have no event. But a recount also covers segments that were since rewritten with
 counts of their own, and joining across those counted them twice. A test now builds that case.
 
