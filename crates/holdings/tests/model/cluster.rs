@@ -8,7 +8,6 @@ use holdings::{Amount, AsOf, HoldingsError, Subject};
 use ledger::index::{Cohort, IndexTask, IndexWork, Part};
 use ledger::{Command, DecoderVersion, FundsVersion, Ownership, Refusal, Task, Work};
 use rand::seq::SliceRandom;
-use std::sync::atomic::Ordering;
 use store::{Priority, Store};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -60,10 +59,16 @@ async fn an_unregistered_wallet_is_scanned_once_whichever_nodes_are_asked() {
     trial.world.backfill(40).await;
     trial.world.until_folded().await;
     let (as_of, wallet) = (trial.world.as_of(40 * 64 - 1, FundsVersion(0)), trial.wallets[0]);
+    // Each node probes the locator for itself.
+    let has_read_segments = || {
+        let read = std::mem::take(&mut *trial.world.store.files_read.lock());
+        as_of.view.log.segments.values().any(|segment| segment.files().any(|file| read.contains(&file)))
+    };
+    has_read_segments();
     let first = holdings_of(&trial.world.nodes[0], &as_of, &Subject::Wallet(wallet)).await;
-    trial.world.store.reads.store(0, Ordering::Relaxed);
+    assert!(has_read_segments());
     assert_eq!(holdings_of(&trial.world.nodes[1], &as_of, &Subject::Wallet(wallet)).await, first);
-    assert_eq!(trial.world.store.reads.load(Ordering::Relaxed), 0);
+    assert!(!has_read_segments());
 }
 
 /// Reads are held back, so each question finds the undecoded events of the ones before it still being read.

@@ -30,6 +30,7 @@ const STORE: Roles = Roles { ledger: false, worker: false, store: true, query: f
 pub struct CountingStore {
     store: Arc<MemoryStore>,
     pub reads: AtomicUsize,
+    pub files_read: parking_lot::Mutex<std::collections::BTreeSet<ledger::FileId>>,
     /// Reads wait while a test holds this for writing.
     pub gate: tokio::sync::RwLock<()>,
     /// With it, each file is listed on three of its nodes at random.
@@ -55,6 +56,7 @@ impl Store for CountingStore {
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
         drop(self.gate.read().await);
         self.reads.fetch_add(1, Ordering::Relaxed);
+        self.files_read.lock().insert(file.id);
         self.store.read(file, range).await
     }
 }
@@ -162,6 +164,7 @@ impl World {
         let store = Arc::new(CountingStore {
             store: MemoryStore::new(ledger.clone()),
             reads: AtomicUsize::new(0),
+            files_read: Default::default(),
             gate: Default::default(),
             scatters_over: (layout == Layout::Uneven).then(|| ledger.clone()),
         });
