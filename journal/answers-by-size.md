@@ -4,7 +4,7 @@
 search of all 22,000 segments: 0.66 s alone, and 27 s when twelve came at once. A page of a median fund's movements took 1.3 s for
 79 rows. And a few funds hold 983,000 tokens each: their holdings took 4 s, all funds' took 45 s, and their books were refused.
 
-The timings below were taken while the machine ran at five times its cores, so only counts, bytes and CPU mean anything.
+The timings below were taken while the machine ran at two to five times its cores, so only counts, bytes and CPU mean anything.
 
 ## Planning by what the locator finds
 
@@ -76,8 +76,23 @@ last line break. One with any is parsed twice, since only a parser knows which b
 reader, but takes unsafe code and stays on one thread. Parsing during the upload would need the fund list of a view from before it ended.
 The balances, 72 bytes a line, still have to be in memory, since rows come in any order. They are charged to the user as the lines arrive.
 
+## Measured
+
+`harness wallets`, three nodes on one machine, one run each. The wallets have 20 to 300 transfers, and every answer was checked.
+
+| A wallet's holdings | 4M events | 40M events |
+|---|---|---|
+| p50, ms | 17.8 | 17.7 |
+| CPU-ms of all nodes, with the background's | 29 | 55 |
+| MB read | 15.2 | 18.5 |
+| 100 different ones a second: p50, p99, ms | 25, 106 | 27, 537 |
+
+With the stored format before pages stood alone, the same look-up read 92 MB at 10M events.
+
 ## Left undone
 
+- A remembered answer of 31,000 rows costs 3 µs a row, and 65% of that is probes of the list of emitters, one at a time. Most ask whether a
+  contract that named one of the wallets is a token. JSON is about 4%. Probing in batches should overlap the cache misses, and was not tried.
 - A giant's page of movements still sums the whole fund, for its opening balances and its warnings.
 - Certificates are built and verified whole in memory, so that of a reconciliation keeps the limit of 128 MiB.
 - SQL's functions take no filter from `WHERE`, and all their rows pass through the node that is asked.

@@ -58,7 +58,8 @@ async fn an_unregistered_wallet_is_scanned_once_whichever_nodes_are_asked() {
     let mut trial = Trial::of_layout(109, true, Layout::Patient).await;
     trial.world.backfill(40).await;
     trial.world.until_folded().await;
-    let (as_of, wallet) = (trial.world.as_of(40 * 64 - 1, FundsVersion(0)), trial.wallets[0]);
+    let (as_of, wallet) =
+        (trial.world.as_of(40 * 64 - 1, FundsVersion(0)), naive::transfers(&trial.world.blocks)[0].recipient);
     // Each node probes the locator for itself.
     let has_read_segments = || {
         let read = std::mem::take(&mut *trial.world.store.files_read.lock());

@@ -65,7 +65,7 @@ impl Store for CountingStore {
 pub enum Layout {
     /// The first three nodes hold every file, and all nodes have the same view.
     Even,
-    /// The same, and no work is begun twice however slow the machine, so that reads can be counted.
+    /// The same, and no work is begun twice however slow the machine, or forgotten, so that reads can be counted.
     Patient,
     /// Files are scattered over all nodes. Most see the ledger late: they do their share, but take no questions. One
     /// begins every call's work twice. Some segments come with no file of the index, or with one of earlier versions.
@@ -87,7 +87,7 @@ impl Layout {
         };
         let usual = Config { folds, limits, ..Config::default() };
         // One node has next to no memory, so it forgets everything, sums its scans as they come and cuts its folds small.
-        let usual = if node == "c" { Config { cache_bytes: 4096, ..usual } } else { usual };
+        let usual = if node == "c" && self != Layout::Patient { Config { cache_bytes: 4096, ..usual } } else { usual };
         let silence = match (self, node) {
             (Layout::Patient, _) => Duration::from_secs(3600),
             (Layout::Uneven, "e") => Duration::from_micros(1),
@@ -402,10 +402,11 @@ impl World {
         failed
     }
 
-    /// It waits for the locator too.
+    /// It waits for the locator too, unless a range is missing: the locator waits for that.
     pub async fn until_folded(&self) {
+        let unlocated = |view: View| view.log.watermark_end() == view.log.frontier && locator::backlog(&view) > 0;
         let folded = async {
-            while self.backlog().await + locator::backlog(&self.view()) > 0 {
+            while self.backlog().await > 0 || unlocated(self.view()) {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
