@@ -49,6 +49,18 @@ The wallets showed a wrong guess. A queue could always hold 64, which at three a
 took 9 s, and those at the back were refused late. It is 16 now, which was not measured again. The first 2 s of a flood still count as
 a burst, and that part is still refused late.
 
+One more run was of a release build that still had the 64, with three nodes on one core of the same busy machine, in 20 s phases.
+
+| | Capacity | Offered | Right | Median refusal | No reply |
+|---|---|---|---|---|---|
+| Wallets | 53/s | 533/s | 67/s | 19 ms | 0 |
+| Small funds | 2,725/s | 32,890/s | 103/s | 1,144 ms | 251,284 |
+
+Costly questions keep their capacity; more than 100% is noise. **Very cheap ones still collapse.** One core cannot even refuse 33,000 a
+second, and an open-loop client opens a connection for each reply that is late. It was not profiled. The likely cause is that accepting and
+refusing share a runtime with admitted work, whose every step then waits behind thousands of connections. The next thing to try is
+connections on threads of a lower priority, with admitted handlers moved to the node's own.
+
 ## Work that does not yield
 
 Dropping a task stops it at its next `await`, and planning or a regular expression has none. Each task now has a scope within its
