@@ -1,7 +1,7 @@
 //! What a raw event says of token balances. No ABI enters into it, so adding one changes no balance and no mark.
 
 use crate::body::Event;
-use crate::word::{WORD, Word};
+use crate::word::Word;
 use alloy_primitives::keccak256;
 use std::sync::LazyLock;
 
@@ -104,14 +104,14 @@ impl<'a> Event<'a> {
 
     /// The addresses that it names, some perhaps twice.
     ///
-    /// A topic names one if it is padded with zeros, and so does a word of the data unless it is below 2^96, where
-    /// nearly all amounts are and no address that has a key. The first two words after a transfer's signature are its
-    /// parties, whatever their padding.
+    /// A topic names one if it is padded with zeros, as an anonymous event's first may be. So does a word of the data
+    /// unless it is below 2^96, where nearly all amounts are and no address that has a key. The first two words after a
+    /// transfer's signature are its parties, whatever their padding.
     pub fn names(&self) -> impl Iterator<Item = &'a Address> + use<'a> {
-        let (topic0, topics) = self.topics.split_first().unwrap_or((&[0; WORD], &[]));
-        let parties = if *topic0 == TRANSFER { 2 } else { 0 };
+        let topics = self.topics;
+        let parties = if topics.first() == Some(&TRANSFER) { 1..3 } else { 0..0 };
         let words = topics.iter().chain(self.data.as_chunks().0).enumerate();
-        words.filter_map(move |(nth, word)| match nth < parties {
+        words.filter_map(move |(nth, word)| match parties.contains(&nth) {
             true => word.last_chunk(),
             false => padded(word).filter(|address| nth < topics.len() || address[..8] != [0; 8]),
         })
@@ -175,6 +175,7 @@ mod tests {
         let names = |topics: &[Word], data: &[Word]| event(topics, data.as_flattened()).names().count();
         assert_eq!(names(&[DEPOSIT, one, small], &[one, small, dirty]), 3);
         assert_eq!(names(&[TRANSFER], &[small, dirty, dirty]), 2);
+        assert_eq!((names(&[one], &[small]), names(&[dirty], &[]), names(&[], &[small])), (1, 0, 0));
         assert_eq!(event(&[TRANSFER, dirty], &[]).names().collect::<Vec<_>>(), [&ONE]);
     }
 }

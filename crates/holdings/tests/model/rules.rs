@@ -42,8 +42,8 @@ fn random_events(rng: &mut StdRng) -> String {
         dirty[3] = 1;
         let kind = match nth {
             7 => rng.random_range(0..2),
-            8 | 9 => rng.random_range(7..11),
-            _ => rng.random_range(0..11),
+            8 | 9 => rng.random_range(7..12),
+            _ => rng.random_range(0..12),
         };
         let (topics, data) = match kind {
             0 => (vec![transfer(), from, to], vec![value]),
@@ -56,6 +56,7 @@ fn random_events(rng: &mut StdRng) -> String {
             7 => (vec![unknown, from], vec![to]),
             8 => (vec![unknown], [vec![value; 40], vec![to]].concat()),
             9 => (vec![unknown, dirty], vec![]),
+            10 => (vec![from], vec![value]),
             _ => (vec![topic("Rebase(uint256)")], vec![value]),
         };
         let (block, data) = (rng.random_range(0..HISTORY), hex::encode_prefixed(data.concat()));
@@ -113,7 +114,8 @@ impl Reading {
                         || (is_address(&word) && (nth < indexed || word.bit_len() > 96))
                 };
                 let names = words.into_iter().enumerate().filter(is_name).map(|(_, word)| address(word));
-                reading.unexplained.push((position, token, names.collect()));
+                let first = signature.map(|it| U256::from_be_bytes(it.0)).filter(is_address).map(address);
+                reading.unexplained.push((position, token, names.chain(first).collect()));
             }
         }
         reading

@@ -55,7 +55,8 @@ impl Shape {
 
     /// Whether such an event can name an address above 2^128 that is not stored as one, other than as an amount.
     pub(crate) fn may_hide_a_name(&self) -> bool {
-        self.words() > ADDRESS_SLOTS || (self.topic0 == TRANSFER && self.addresses & 0b11 != 0b11)
+        let starts_with_one = self.topics > 0 && self.topic0[..12] == [0; 12];
+        starts_with_one || self.words() > ADDRESS_SLOTS || (self.topic0 == TRANSFER && self.addresses & 0b11 != 0b11)
     }
 
     #[inline]

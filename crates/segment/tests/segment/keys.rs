@@ -45,6 +45,7 @@ fn names_that_are_in_no_dictionary_are_keys() {
     let late = Log { data: [vec![word(0); 40], vec![chain::account(4)]].concat().concat(), ..Log::default() };
     for log in [
         late,
+        Log { topics: vec![chain::account(6)], ..Log::default() },
         log(TRANSFER, &[dirty, word(1)], &[word(5)]),
         log(TRANSFER, &[word(1), word(2)], &[middling]),
         log(TRANSFER, &[word(1), word(2)], &[chain::account(5)]),
