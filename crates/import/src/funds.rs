@@ -3,7 +3,7 @@
 use crate::header::Column;
 use crate::names::{Names, as_typed, plain};
 use crate::table::read_rows;
-use crate::{ImportError, Options, cell};
+use crate::{ImportError, Options, TitleLines, cell};
 use foldhash::HashMap;
 use ledger::{Funds, Ownership};
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ pub fn funds(
     bytes: &[u8],
     options: &Options,
     registry: &Funds,
-) -> Result<BTreeMap<String, Vec<Ownership>>, ImportError> {
+) -> Result<(BTreeMap<String, Vec<Ownership>>, TitleLines), ImportError> {
     let registered: Names<()> = registry.names(registry.version).map(|(name, _)| (name, ())).collect();
     let mut spellings = BTreeMap::new();
     // Taken as two funds, two spellings would each silently lack the other's wallets.
@@ -39,7 +39,7 @@ pub fn funds(
         }
     };
     let mut by_written = HashMap::<String, (String, Vec<Ownership>)>::default();
-    read_rows(bytes, options, &COLUMNS, |_, [fund, wallet, from, to]| {
+    let titles = read_rows(bytes, options, &COLUMNS, |_, [fund, wallet, from, to]| {
         if !by_written.contains_key(fund.text) {
             by_written.insert(fund.text.to_owned(), (name_of(fund.parse(cell::name)?)?, Vec::new()));
         }
@@ -57,5 +57,5 @@ pub fn funds(
     for (fund, wallets) in BTreeMap::from_iter(by_written).into_values() {
         funds.entry(fund).or_default().extend(wallets);
     }
-    Ok(funds)
+    Ok((funds, titles))
 }

@@ -2,7 +2,7 @@
 
 use crate::cell::{self, quoted};
 use crate::table::{Row, Rows};
-use crate::{ImportError, Options};
+use crate::{ImportError, Options, TitleLines};
 
 /// Rows that may stand above the header: titles, notes and blanks.
 const MAX_TITLE_ROWS: usize = 50;
@@ -50,6 +50,7 @@ pub struct Header<const N: usize> {
     pub unknown: Vec<usize>,
     /// The number of places up to the last that has a heading.
     pub width: usize,
+    pub titles: TitleLines,
 }
 
 impl<const N: usize> Header<N> {
@@ -64,7 +65,10 @@ impl<const N: usize> Header<N> {
             let mut unknown: Vec<usize> = (0..width).filter(|place| !is_ignored(place)).collect();
             let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));
             if columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required) {
-                let header = Self { row, places, unknown, width };
+                let filled =
+                    titles.iter().filter(|title: &&Row| title.cells.iter().any(|cell| !cell.trim().is_empty()));
+                let header =
+                    Self { row, places, unknown, width, titles: TitleLines(filled.map(|title| title.line).collect()) };
                 return header.check(columns, &titles).map(|()| Some(header));
             }
             titles.push(std::mem::take(&mut row));

@@ -37,7 +37,7 @@ impl Input<'_> {
         options: &Options,
         columns: &[Column; N],
         mut readers: Vec<impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String> + Send>,
-    ) -> Result<(), ImportError> {
+    ) -> Result<crate::TitleLines, ImportError> {
         let (file, len) = match self {
             Input::Memory(bytes) => return read_rows(bytes, options, columns, &mut readers[0]),
             Input::Disk(file, len) => (file, len),

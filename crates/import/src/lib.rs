@@ -33,6 +33,17 @@ pub struct Options {
     pub sheet: Option<String>,
 }
 
+/// The lines above a file's header that hold anything. They are not read, though one may say `Amounts in thousands`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TitleLines(pub Vec<u64>);
+
+impl TitleLines {
+    /// Their numbers, with commas between, if there are any.
+    pub fn listed(&self) -> Option<String> {
+        (!self.0.is_empty()).then(|| self.0.iter().map(u64::to_string).collect::<Vec<_>>().join(", "))
+    }
+}
+
 /// Why a file was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{}{cause}", line.map(|line| format!("line {line}: ")).unwrap_or_default())]

@@ -5,7 +5,7 @@ use crate::header::{Column, Header};
 use crate::number::is_digits;
 use crate::text::Text;
 use crate::workbook::Workbook;
-use crate::{ImportError, Options};
+use crate::{ImportError, Options, TitleLines};
 use csv::StringRecord;
 use std::collections::BTreeSet;
 
@@ -43,7 +43,7 @@ pub fn read_rows<const N: usize>(
     options: &Options,
     columns: &[Column; N],
     each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
-) -> Result<(), ImportError> {
+) -> Result<TitleLines, ImportError> {
     if bytes.starts_with(ZIP_SIGNATURE) {
         let mut workbook = Workbook::open(bytes)?;
         let (sheet, header) = workbook.table(columns, options)?;
@@ -68,7 +68,7 @@ fn read_below<const N: usize>(
     header: &Header<N>,
     columns: &[Column; N],
     each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
-) -> Result<(), ImportError> {
+) -> Result<TitleLines, ImportError> {
     let mut seen = Seen::default();
     seen.read(rows, header, columns, each)?;
     seen.check(header, columns)
@@ -117,12 +117,12 @@ impl Seen {
         Ok(())
     }
 
-    pub fn check<const N: usize>(self, header: &Header<N>, columns: &[Column; N]) -> Result<(), ImportError> {
+    pub fn check<const N: usize>(self, header: &Header<N>, columns: &[Column; N]) -> Result<TitleLines, ImportError> {
         let filled: Vec<usize> = self.filled.into_iter().collect();
         match () {
             _ if !self.has_rows => Err(ImportError::at(header.row.line, "there are no rows below the header")),
             _ if !filled.is_empty() => Err(header.refuse(&filled, columns)),
-            _ => Ok(()),
+            _ => Ok(header.titles.clone()),
         }
     }
 }

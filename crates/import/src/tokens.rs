@@ -4,7 +4,7 @@ use crate::cell::{self, Cell};
 use crate::header::{Column, same_words};
 use crate::names::as_typed;
 use crate::table::read_rows;
-use crate::{ImportError, Options};
+use crate::{ImportError, Options, TitleLines};
 use corvid::Address;
 use ledger::{Token, TokenRule, Tokens};
 use std::collections::BTreeMap;
@@ -25,9 +25,13 @@ const RULES: [(&str, TokenRule); 5] = [
 ];
 
 /// Reads a file for [`ledger::Command::ImportTokens`]. A token keeps its rule in `list` unless the file gives another.
-pub fn tokens(bytes: &[u8], options: &Options, list: &Tokens) -> Result<Vec<(Address, Token)>, ImportError> {
+pub fn tokens(
+    bytes: &[u8],
+    options: &Options,
+    list: &Tokens,
+) -> Result<(Vec<(Address, Token)>, TitleLines), ImportError> {
     let mut tokens = BTreeMap::new();
-    read_rows(bytes, options, &COLUMNS, |_, [token, symbol, decimals, rule]| {
+    let titles = read_rows(bytes, options, &COLUMNS, |_, [token, symbol, decimals, rule]| {
         let address = token.parse(cell::address)?;
         let listed = list.get(&address, list.version).map(|token| token.rule).unwrap_or_default();
         let symbol = as_typed(symbol.parse(cell::name)?);
@@ -37,7 +41,7 @@ pub fn tokens(bytes: &[u8], options: &Options, list: &Tokens) -> Result<Vec<(Add
             _ => Ok(()),
         }
     })?;
-    Ok(tokens.into_iter().collect())
+    Ok((tokens.into_iter().collect(), titles))
 }
 
 fn rule_of(cell: Cell, listed: TokenRule) -> Result<TokenRule, String> {

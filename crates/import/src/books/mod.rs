@@ -46,6 +46,7 @@ pub struct BooksFile {
     pub as_of: Option<String>,
     /// The unit that the amounts were taken to be in, if the user did not state it.
     pub assumed_unit: Option<Unit>,
+    pub titles: crate::TitleLines,
 }
 
 /// A file that can be read any number of times.
@@ -57,7 +58,7 @@ struct File<'a> {
 
 impl File<'_> {
     fn read(self, each: impl FnMut(u64, [Cell<'_>; 7]) -> Result<(), String> + Send) -> Result<(), ImportError> {
-        self.input.read(self.options, &COLUMNS, vec![each])
+        self.input.read(self.options, &COLUMNS, vec![each]).map(drop)
     }
 }
 
@@ -80,7 +81,7 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let file = File { input, options };
     let shared = Shared { amounts: Amounts::new(file, unit), wallets: Mutex::default(), as_of: OnceLock::new() };
     let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, lists)).collect();
-    input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
+    let titles = input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
     let (mut totals, mut funds) = (Vec::new(), BTreeMap::<String, Vec<Vec<Balance>>>::new());
     for reader in readers {
         totals.extend(reader.totals);
@@ -102,7 +103,7 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     sums.sort_by_key(|sum| sum.as_ref().err().map(|error| error.line));
     let books = Books { funds: sums.into_iter().collect::<Result<_, _>>()? };
     let assumed_unit = shared.amounts.assumed_unit();
-    Ok(BooksFile { books, as_of: shared.as_of.into_inner().filter(|as_of| !as_of.is_empty()), assumed_unit })
+    Ok(BooksFile { books, as_of: shared.as_of.into_inner().filter(|as_of| !as_of.is_empty()), assumed_unit, titles })
 }
 
 /// What all readers of a file must agree on.

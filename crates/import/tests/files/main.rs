@@ -48,7 +48,7 @@ fn books(file: impl AsRef<[u8]>) -> Result<BooksFile, ImportError> {
 }
 
 fn funds_with(file: impl AsRef<[u8]>, options: &Options) -> Result<BTreeMap<String, Vec<Ownership>>, ImportError> {
-    import::funds(file.as_ref(), options, &Funds::default())
+    import::funds(file.as_ref(), options, &Funds::default()).map(|(funds, _)| funds)
 }
 
 fn funds(file: impl AsRef<[u8]>) -> Result<BTreeMap<String, Vec<Ownership>>, ImportError> {

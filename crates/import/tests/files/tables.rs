@@ -130,7 +130,8 @@ fn a_registered_fund_is_corrected_only_under_its_own_spelling() {
     let mut registry = ledger::Funds::default();
     registry.import(funds(file("Oak I")).unwrap());
     registry.import([("Ash\u{a0}I".into(), Vec::new())].into());
-    let read = |name: &str| import::funds(file(name).as_bytes(), &Options::default(), &registry);
+    let read =
+        |name: &str| import::funds(file(name).as_bytes(), &Options::default(), &registry).map(|(funds, _)| funds);
     assert_refused(read("OAK  I"), 2, "registered as \"Oak I\"");
     for (written, name) in [
         ("Oak I", "Oak I"),
@@ -203,7 +204,7 @@ fn an_address_in_mixed_case_must_pass_its_checksum() {
 fn a_token_loses_its_rule_only_when_the_file_says_so() {
     let mut list = token_list();
     list.import([(GOLD, Token { rule: TokenRule::Wrapped, ..token("GOLD", 18) })]);
-    let read = |file: String| import::tokens(file.as_bytes(), &Options::default(), &list);
+    let read = |file: String| import::tokens(file.as_bytes(), &Options::default(), &list).map(|(tokens, _)| tokens);
     let rules = |file: String| read(file).unwrap().into_iter().map(|(_, token)| token.rule).collect::<Vec<_>>();
     let both = |cash: &str, gold: &str| format!("token,symbol,decimals,rule\n{CASH},C,6,{cash}\n{GOLD},G,18,{gold}");
     let without = format!("Contract Address,Ticker,Decimals\n{CASH},C,6\n{GOLD},G,18");
@@ -213,4 +214,11 @@ fn a_token_loses_its_rule_only_when_the_file_says_so() {
     assert_eq!(rules(both("wrapped", "Wrapped")), [TokenRule::Wrapped; 2]);
     assert_refused(read(both("", "")), 3, "write standard to remove it");
     assert_refused(read(both("rebasing", "wrapped")), 2, "is none of");
+}
+
+#[test]
+fn title_rows_are_listed_and_blank_ones_are_not() {
+    let titled = format!("As of block 60\n,,\n\n,Amounts in thousands\nfund,token,amount\nA,{WALLET},1\n");
+    assert_eq!(books(titled).unwrap().titles.listed().as_deref(), Some("1, 4"));
+    assert_eq!(books(format!("\nfund,token,amount\nA,{WALLET},1\n")).unwrap().titles.listed(), None);
 }

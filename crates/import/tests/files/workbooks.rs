@@ -56,7 +56,7 @@ fn a_workbook_equals_its_csv() {
 |<c t="s"><v>0</v></c>|CASH|<c><f>2*3</f><v>6</v></c>
 |Yew|GOLD|1200000000000000000001
 |Total||#1.2E+21"#;
-    assert_eq!(books(of(rows)), books("fund,token,amount\nYew,CASH,6\nYew,GOLD,1200000000000000000001"));
+    assert_eq!(books(of(rows)), books("Quarter end\nfund,token,amount\nYew,CASH,6\nYew,GOLD,1200000000000000000001"));
     assert_eq!(amounts(books(of(rows))), ["6", "1200000000000000000001"]);
     let expected = funds(format!("fund,wallet,from_block,to_block\n7,{WALLET},,9")).unwrap();
     assert_eq!(funds(of(&format!("fund|wallet|from_block|to_block\n#7|{WALLET}||#9"))), Ok(expected));

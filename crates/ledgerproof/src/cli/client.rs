@@ -1,6 +1,6 @@
 //! Calls whichever of several nodes can answer.
 
-use crate::http::MAX_BODY_BYTES;
+use crate::http::{MAX_BODY_BYTES, SKIPPED_LINES};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
@@ -164,6 +164,10 @@ impl Client {
         })?;
         let status = response.status();
         if status.is_success() {
+            crate::setup::note_titles(
+                "the file",
+                response.headers().get(SKIPPED_LINES).and_then(|it| it.to_str().ok()),
+            );
             return Ok(response);
         }
         let retry_after = response

@@ -4,7 +4,7 @@ use super::App;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::export::Export;
-use super::files::{FileParams, WithFileParams, dated};
+use super::files::{FileParams, WithFileParams, dated, with_titles};
 use super::parts;
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Upload, parse_json};
@@ -146,6 +146,7 @@ async fn sql(
         _ => return Err(ApiError::invalid("give one books file, as `books` or as `books_base64`")),
     };
     let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
+    let mut titles = import::TitleLines::default();
     let answering = async {
         let ask = Ask { at, provisional: provisional.unwrap_or(false), ..Ask::default() };
         let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
@@ -153,7 +154,10 @@ async fn sql(
             .map(|file| books_options.books(&caller, ask, None, import::Input::Memory(&file)))
             .transpose()?
         {
-            Some(file) => (dated(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?)),
+            Some(file) => {
+                titles = file.titles.clone();
+                (dated(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?))
+            }
             None => (ask, None),
         };
         let answer = node.engine.sql(caller.view.clone(), &sql, ask, &caller.user, books.into_iter().collect()).await?;
@@ -166,7 +170,7 @@ async fn sql(
         let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
         Ok::<_, ApiError>((stamp, content_type, Reply::Export(export)))
     };
-    sent(&node, &caller, request, answering).await
+    sent(&node, &caller, request, answering).await.map(|reply| with_titles(&titles, reply))
 }
 
 /// Like [`logged`], for an answer that may still be under way when its first bytes are sent.
@@ -351,9 +355,10 @@ async fn reconcile(
     question.check_takes(&[])?;
     let caller = &upload.caller;
     logged(&node, caller, with_sha256(uri, upload.sha256), async {
-        let (bound, result) =
-            question.reconcile(&node, caller, question.books(caller, &params, upload.input())?).await?;
-        block_in_place(|| stamped(&bound, result))
+        let read = question.books(caller, &params, upload.input())?;
+        let titles = read.titles.clone();
+        let (bound, result) = question.reconcile(&node, caller, read).await?;
+        block_in_place(|| stamped(&bound, result)).map(|(stamp, reply)| (stamp, with_titles(&titles, reply)))
     })
     .await
 }

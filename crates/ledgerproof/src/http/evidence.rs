@@ -6,7 +6,7 @@ mod report;
 use super::App;
 use super::answers::{logged, with_file};
 use super::error::{ApiError, Result};
-use super::files::{FileParams, WithFileParams};
+use super::files::{FileParams, WithFileParams, with_titles};
 use super::question::Question;
 use super::request::{Caller, Params, Upload};
 use crate::node::Node;
@@ -146,10 +146,11 @@ async fn certify_books(
             return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
         };
         let read = question.books(&caller, &params, import::Input::Memory(&file))?;
-        let books = read.books.clone();
+        let (books, titles) = (read.books.clone(), read.titles.clone());
         let (bound, result) = question.reconcile(&node, &caller, read).await?;
         let report = block_in_place(|| report::of_reconciliation(&bound, &file, books, result));
-        notary.issue(&*node.store, &bound, Content::Report(report.into()), form).await
+        let (stamp, reply) = notary.issue(&*node.store, &bound, Content::Report(report.into()), form).await?;
+        Ok((stamp, with_titles(&titles, reply)))
     })
     .await
 }

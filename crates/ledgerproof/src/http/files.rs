@@ -5,8 +5,9 @@ use super::request::Caller;
 use crate::node::Node;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{Uri, request::Parts};
+use axum::response::{IntoResponse, Response};
 use holdings::HoldingsError;
-use import::{BooksFile, Input, Lists, Unit};
+use import::{BooksFile, Input, Lists, TitleLines, Unit};
 use query::{Ask, At, Bound};
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::task::block_in_place;
@@ -94,6 +95,11 @@ impl FileParams {
         }
         Ok(file)
     }
+}
+
+/// A reply that says which lines of the request's file were not read.
+pub fn with_titles(titles: &TitleLines, reply: impl IntoResponse) -> Response {
+    (titles.listed().map(|lines| [(super::SKIPPED_LINES, lines)]), reply).into_response()
 }
 
 /// Bounds a question by the `as_of` of its books. If it has a bound of its own, they must come to the same block.

@@ -36,6 +36,8 @@ use utoipa_axum::routes;
 
 /// The largest request body: room for books or funds of a million rows.
 pub const MAX_BODY_BYTES: usize = 128 << 20;
+/// The header of a reply that lists the title rows of the file that was sent.
+pub const SKIPPED_LINES: &str = "skipped-lines";
 
 /// The same for the books of a reconciliation, which are not held in memory.
 pub const MAX_BOOKS_BYTES: usize = 1 << 30;

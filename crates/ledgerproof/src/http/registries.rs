@@ -4,11 +4,12 @@ use super::App;
 use super::admin::change;
 use super::answers::with_file;
 use super::error::{ApiError, Result};
-use super::files::FileParams;
+use super::files::{FileParams, with_titles};
 use super::request::{Admin, Caller, NoParams, Params, Upload};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
+use axum::response::Response;
 use ledger::{Abi, Command, Outcome};
 use segment::Decoder;
 use serde::{Deserialize, Serialize};
@@ -65,14 +66,14 @@ async fn import_funds(
     State(node): App,
     Params(params): Params<FileParams>,
     Upload(admin, file): Upload<Admin>,
-) -> Result<Json<FundsImported>> {
+) -> Result<Response> {
     let options = params.of_list()?;
-    let import = block_in_place(|| import::funds(&file, &options, &admin.0.view.funds))?;
+    let (import, titles) = block_in_place(|| import::funds(&file, &options, &admin.0.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
     let outcome =
         change(&node, &admin, with_file(params.noted_on("import funds"), &file), Command::ImportFunds(import)).await?;
     let Outcome::Funds(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
-    Ok(Json(FundsImported { funds_version: version.0, funds, wallets }))
+    Ok(with_titles(&titles, Json(FundsImported { funds_version: version.0, funds, wallets })))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -91,15 +92,15 @@ async fn import_tokens(
     State(node): App,
     Params(params): Params<FileParams>,
     Upload(admin, file): Upload<Admin>,
-) -> Result<Json<TokensImported>> {
+) -> Result<Response> {
     let options = params.of_list()?;
-    let import = block_in_place(|| import::tokens(&file, &options, &admin.0.view.tokens))?;
+    let (import, titles) = block_in_place(|| import::tokens(&file, &options, &admin.0.view.tokens))?;
     let tokens = import.len();
     let outcome =
         change(&node, &admin, with_file(params.noted_on("import tokens"), &file), Command::ImportTokens(import))
             .await?;
     let Outcome::Tokens(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
-    Ok(Json(TokensImported { tokens_version: version.0, tokens }))
+    Ok(with_titles(&titles, Json(TokensImported { tokens_version: version.0, tokens })))
 }
 
 #[derive(Serialize, ToSchema)]

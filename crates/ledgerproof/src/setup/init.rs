@@ -45,11 +45,15 @@ impl Registries {
         genesis.access.rotate_key(B256::new(rand::random()));
         if let Some(path) = &self.funds {
             let funds = import::funds(&read(path)?, &self.files, &genesis.funds);
-            genesis.funds.import(funds.with_context(|| path.display().to_string())?);
+            let (funds, titles) = funds.with_context(|| path.display().to_string())?;
+            super::note_titles(path.display(), titles.listed().as_deref());
+            genesis.funds.import(funds);
         }
         if let Some(path) = &self.tokens {
             let tokens = import::tokens(&read(path)?, &self.files, &genesis.tokens);
-            genesis.tokens.import(tokens.with_context(|| path.display().to_string())?);
+            let (tokens, titles) = tokens.with_context(|| path.display().to_string())?;
+            super::note_titles(path.display(), titles.listed().as_deref());
+            genesis.tokens.import(tokens);
         }
         for path in &self.abis {
             let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();

@@ -125,3 +125,10 @@ pub fn read_start(path: &Path, bytes: usize) -> Result<Vec<u8>> {
 pub fn new_token() -> String {
     format!("lp_{:x}", B256::new(rand::random()))
 }
+
+/// Tells the user which lines of a file were taken for titles.
+pub fn note_titles(file: impl std::fmt::Display, lines: Option<&str>) {
+    if let Some(lines) = lines {
+        eprintln!("note: these lines of {file} stand above its header, and were not read: {lines}");
+    }
+}

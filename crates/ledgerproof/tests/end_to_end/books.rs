@@ -90,6 +90,20 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
     let (books, out) = (world.turn.site.dir.join("books"), world.turn.site.dir.join("certificate.json"));
     assert_refused(cli(admin, &["reconcile", text(&books), "--unit", "base"]).await, "Breaks: 1.");
     assert_refused(cli(admin, &["reconcile", text(&books), "--fund", other]).await, "no row of the fund");
+    let titled = format!("Amounts in thousands\n\nAs of block 60\nfund,token,amount\nOak I,{CASH},2500000000");
+    let (titled, list) = (world.turn.site.write("titled.csv", &titled)?, format!("a\n\nb\nfund,wallet\nElm,{WALLET}"));
+    let list = world.turn.site.write("titled-list.csv", &list)?;
+    for command in [
+        &["reconcile", text(&titled)][..],
+        &["certify", "--out", text(&out), "--books", text(&titled)],
+        &["sql", "select * from books", "--books", text(&titled)],
+        &["funds", "import", text(&list)],
+    ] {
+        let mut product = std::process::Command::new(&world.turn.site.binary);
+        let output = product.args(command).args(["--url", world.client().url(), "--token", &admin.token]).output()?;
+        let notes = String::from_utf8(output.stderr)?;
+        assert!(output.status.success() && notes.contains("were not read: 1, 3"), "{command:?}: {notes}");
+    }
     let certify = ["certify", other, "--books", text(&books), "--out", text(&out)];
     assert_refused(cli(admin, &certify).await, "no row of the fund");
     Ok(())
