@@ -68,5 +68,18 @@ So 14 harmless questions that ran now need one more condition. The BI queries we
 The rule is shorter to state, but the code is about twice as long: the old check never had to know what an outer join or a
 recursion does. What no longer grows is the list of spellings.
 
-Still answered, by design: `block <= (select max(block) + 99999 from blocks)`, which cannot be told from "within an hour of the
-approval"; and a calendar that meets the chain through `UNION ALL` and `GROUP BY`, with no comparison.
+## Unions, row numbers and moved data
+
+A second check found five more spellings. Two had been left open on purpose, as not to be told from honest questions.
+
+- **A union is a comparison.** Judging it only under `GROUP BY` was the first idea, but a window or the client can add the rows up too.
+  So it is always judged, and NULL and text with no digit are exempt, for rows such as `Total`.
+- **Data that constants raise is untraced.** The other option was to refuse only what is past W whatever the data says, such as
+  `a.block + 3000` with W at 511. That loses no honest question, but on a chain of millions of blocks it catches nearly nothing, and
+  misses `max(block) + 1000`. So "within an hour of the approval" now needs a plain upper limit: its last hour is indeed cut short.
+  Two plain forms are evaluated at W and compared, which keeps `a.block + 1` and equal scalings of both sides.
+- **Row numbers from the start stand for their table.** As `Untraced` they would have passed for data, and let a calendar of
+  `day + row_number()` through, so they have an origin of their own. Numbers by partition or from the newest row are left alone.
+
+Still answered, by design: distances such as `b.block - a.block = 3000` or `block - from_block < 3000`, and an inner join on
+`a.block = b.block - 3000`, which reads as a look back from each row of `b`.

@@ -141,7 +141,7 @@ impl Session {
         let Planned { logical, mut physical, is_explained, memory } = planned;
         let is_wide = work(&physical) >= engine.config.wide_rows;
         let lane = if is_wide { &engine.wide } else { &engine.quick };
-        let mut columns = shown(logical.schema().as_arrow());
+        let mut columns = shown(&crate::plan::numerics::results(&logical));
         let unspread = (!is_wide && !is_explained).then(|| logical.clone());
         if is_wide {
             drop(turn);

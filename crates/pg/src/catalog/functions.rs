@@ -27,8 +27,8 @@ pub fn definition(name: &str) -> Option<String> {
         "quote_ident" => {
             let reserved = RESERVED_FOR_COLUMN_ALIAS.iter().chain(RESERVED_FOR_TABLE_ALIAS);
             let reserved = reserved.map(|word| format!("{word:?}|").to_lowercase()).collect::<String>();
-            let is_odd = format!("(?s)^({reserved}[^a-z_].*|.*[^a-z0-9_].*|)$");
-            return Some(format!(r#"regexp_replace(replace($1, '"', '""'), '{is_odd}', '"\1"')"#));
+            let is_odd = format!("(?s)^(?:{reserved}[^a-z_].*|.*[^a-z0-9_].*|)$");
+            return Some(format!(r#"regexp_replace(replace($1, '"', '""'), '{is_odd}', '"\&"')"#));
         }
         // The caller supplies these.
         "current_schemas" | "pg_backend_pid" | "set_config" => "$1",

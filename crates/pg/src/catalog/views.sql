@@ -31,7 +31,7 @@ SELECT type_oid AS oid, type_name AS typname, 11 AS typnamespace, 10 AS typowner
 FROM pg_catalog.base_types;
 
 CREATE VIEW pg_catalog.pg_database AS
-SELECT 16383 AS oid, 'ledgerproof' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate, 'C' AS datctype,
+SELECT 16383 AS oid, 'ledgerproof' AS datname, 10 AS datdba, 6 AS encoding, 'C.UTF-8' AS datcollate, 'C.UTF-8' AS datctype,
     false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 0 AS datlastsysoid, 1663 AS dattablespace,
     NULL AS datacl;
 

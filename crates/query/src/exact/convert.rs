@@ -6,7 +6,8 @@ use crate::{QueryError, error::invalid};
 use alloy_primitives::hex;
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive, num_bigint::BigInt, num_bigint::Sign};
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, PrimitiveArray, StringBuilder, new_null_array,
+    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, PrimitiveArray, StringArray, StringBuilder,
+    new_null_array,
 };
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int64Type};
@@ -128,6 +129,16 @@ fn to_text(array: &ArrayRef) -> Result<ArrayRef, QueryError> {
         texts.append_option(bytes.and(str::from_utf8(&text).ok()));
     }
     Ok(Arc::new(texts.finish()))
+}
+
+/// The text of numbers, with zeros up to `places`.
+pub(super) fn with_places(numbers: &ArrayRef, places: usize) -> Result<ArrayRef, QueryError> {
+    let padded = |text: &str| {
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        format!("{whole}.{fraction:0<places$}")
+    };
+    let texts = convert(numbers, &DataType::Utf8)?;
+    Ok(Arc::new(texts.as_string::<i32>().iter().map(|text| text.map(padded)).collect::<StringArray>()))
 }
 
 fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {

@@ -1,8 +1,9 @@
 //! The exact kernels as DataFusion functions.
 
 use super::arithmetic::Operation;
-use super::convert::convert;
+use super::convert::{convert, with_places};
 use super::float;
+use super::letters::Case;
 use super::pattern::{self, with_backslashes};
 use super::regex::Search;
 use super::time::Clock;
@@ -29,6 +30,9 @@ pub(crate) enum Exact {
     /// A `LIKE` pattern with this escape character, as one with a backslash.
     Pattern(char),
     Search(Search),
+    Case(Case),
+    /// See [`with_places`].
+    Places(u16),
     /// See [`pattern::parts`].
     Part,
     /// Its argument, unless that is too large.
@@ -89,6 +93,10 @@ impl ScalarUDFImpl for Exact {
             Self::Pattern(_) => "pattern",
             Self::Search(_) => "search",
             Self::Part => "part",
+            Self::Case(Case::Lower) => "lower",
+            Self::Case(Case::Upper) => "upper",
+            Self::Case(Case::Initials) => "initcap",
+            Self::Places(_) => "places",
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
             Self::Only => "only",
@@ -114,7 +122,7 @@ impl ScalarUDFImpl for Exact {
             Self::Apply(operation) => operation.result_type(args),
             Self::Cast(to) => to.clone(),
             Self::Time(clock) => clock.result_type(&args[0]),
-            Self::Pattern(_) | Self::Part => DataType::Utf8,
+            Self::Pattern(_) | Self::Part | Self::Case(_) | Self::Places(_) => DataType::Utf8,
             Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
             Self::Only if let DataType::List(item) = &args[0] => item.data_type().clone(),
@@ -148,6 +156,8 @@ impl ScalarUDFImpl for Exact {
             Self::Time(clock) => clock.apply(&args)?,
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,
             Self::Search(search) => search.apply(&args, rows)?,
+            Self::Case(case) => case.apply(&args[0])?,
+            Self::Places(places) => with_places(&args[0], usize::from(*places))?,
             Self::Part => pattern::parts(&args, rows)?,
             Self::Limited(size) => size.check(&args[0], is_constant, call.number_rows).map(|()| args[0].clone())?,
             Self::Varying if is_constant => {

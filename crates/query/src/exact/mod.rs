@@ -7,6 +7,7 @@ pub(crate) mod distinct;
 mod float;
 pub(crate) mod function;
 pub(crate) mod interval;
+pub(crate) mod letters;
 pub(crate) mod number;
 mod pattern;
 pub(crate) mod percentile;

@@ -1,9 +1,11 @@
-//! `LIKE` with another escape character than the backslash, which is the only one that Arrow knows, and `split_part`.
+//! `LIKE` with another escape character than the backslash, which is the only one that Arrow knows, `split_part`, and
+//! the groups of regular expressions.
 
 use super::convert::strict_cast;
 use crate::{QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
+use regex_automata::{dfa::onepass, util::syntax};
 use std::sync::Arc;
 
 /// `LIKE` patterns that use `escape`, as ones that use a backslash.
@@ -24,6 +26,37 @@ pub(crate) fn with_backslashes(patterns: &ArrayRef, escape: char) -> Result<Arra
     let patterns = strict_cast(patterns, &DataType::Utf8)?;
     let rewritten = patterns.as_string::<i32>().iter().map(|pattern| pattern.map(rewrite).transpose());
     Ok(Arc::new(rewritten.collect::<Result<StringArray, QueryError>>()?))
+}
+
+/// Refuses a regular expression, in Rust's syntax, whose groups could be filled otherwise than PostgreSQL fills them. That
+/// prefers the longer alternative to the earlier, and empties a group at each round of a repeat around it.
+pub(super) fn check_groups(source: &str, groups: usize, ignores_case: bool) -> Result<(), QueryError> {
+    let has_choice = ["|", ")?", ")*", ")+", "){"].iter().any(|mark| source.contains(mark));
+    let syntax = syntax::Config::new().dot_matches_new_line(true).case_insensitive(ignores_case);
+    let is_ambiguous = || onepass::Builder::new().syntax(syntax).build(source).is_err();
+    if groups > 0 && has_choice && (repeats_inner_group(source) || is_ambiguous()) {
+        return invalid!(
+            "the groups of this pattern could be filled in several ways: let the next character decide each choice, \
+             and put no group inside a repeated one, or write (?:...) for every group"
+        );
+    }
+    Ok(())
+}
+
+fn repeats_inner_group(source: &str) -> bool {
+    let (mut open, mut last_group, mut chars) = (Vec::new(), None, source.char_indices());
+    while let Some((at, next)) = chars.next() {
+        match next {
+            '\\' => _ = chars.next(),
+            '(' => {
+                open.push(at);
+                last_group = if source[at + 1..].starts_with('?') { last_group } else { Some(at) };
+            }
+            ')' if last_group > open.pop() && source[at + 1..].starts_with(['*', '+', '{']) => return true,
+            _ => {}
+        }
+    }
+    false
 }
 
 /// `split_part`, of which an argument with one value has it for all `rows`. For a negative count DataFusion's looks for

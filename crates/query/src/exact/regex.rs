@@ -124,9 +124,12 @@ impl<'b> Pattern<'b> {
         {
             return invalid!("the flag {flag} is not supported here");
         }
-        let Translation { source, is_greedy, is_lazy, .. } = Translation::of(written)?;
+        let Translation { source, is_greedy, is_lazy, groups } = Translation::of(written)?;
         if is_greedy && is_lazy && search != Search::Like {
             return invalid!("a pattern with *? or +? can have no greedy repeat and no |: use a class such as [^,]*");
+        }
+        if search != Search::Like {
+            super::pattern::check_groups(&source, groups, flags.contains('i'))?;
         }
         let build = |kind| -> Result<_, QueryError> {
             let syntax = syntax::Config::new().dot_matches_new_line(true).case_insensitive(flags.contains('i'));
@@ -200,7 +203,7 @@ impl Translation {
             let is_supported = match (next, is_in_class) {
                 ('\\', _) => {
                     taken = &rest[..rest.ceil_char_boundary(2)];
-                    written = escape(taken);
+                    written = super::letters::class(taken).or_else(|| escape(taken));
                     written.is_some()
                 }
                 ('[', false) => {
@@ -210,7 +213,8 @@ impl Translation {
                 }
                 ('[', true) if rest[1..].starts_with([':', '.', '=']) => {
                     taken = through(":]");
-                    CLASSES.split(' ').any(|name| taken == format!("[:{name}:]"))
+                    written = super::letters::class(taken);
+                    written.is_some()
                 }
                 ('[' | '&' | '~', true) => {
                     out.source.push('\\');
@@ -253,8 +257,6 @@ impl Translation {
     }
 }
 
-const CLASSES: &str = "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit";
-
 /// PostgreSQL's `\b` is a backspace, which few users expect, and its `\x` takes any number of digits.
 fn escape(written: &str) -> Option<&str> {
     Some(match written[1..].chars().next()? {
@@ -263,10 +265,8 @@ fn escape(written: &str) -> Option<&str> {
         'm' => r"\<",
         'M' => r"\>",
         'Z' => r"\z",
-        'd' => "[0-9]",
-        'D' => "[^0-9]",
         '<' | '>' => &written[1..],
-        other if "AsSwWafnrtvuU".contains(other) || !other.is_alphanumeric() => written,
+        other if "AafnrtvuU".contains(other) || !other.is_alphanumeric() => written,
         _ => return None,
     })
 }

@@ -24,8 +24,8 @@ impl Spread {
     /// The first is its name, and the others are aliases.
     pub fn names(self) -> &'static [&'static str] {
         match self {
-            Self::SampleVariance => &["var", "var_samp", "var_sample", "variance"],
-            Self::Variance => &["var_pop", "var_population"],
+            Self::SampleVariance => &["var", "var_samp", "variance"],
+            Self::Variance => &["var_pop"],
             Self::SampleDeviation => &["stddev", "stddev_samp"],
             Self::Deviation => &["stddev_pop"],
         }

@@ -17,6 +17,7 @@ use datafusion::common::{Result, ScalarValue, utils::SingleRowListArrayBuilder};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
 use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature};
+use datafusion::logical_expr::{Expr, WindowFunctionDefinition};
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
@@ -56,12 +57,10 @@ impl AggregateUDFImpl for Summing {
         &AS_GIVEN
     }
 
-    /// The spread of whole numbers is rounded to a float, which JSON has as a number.
     fn return_type(&self, args: &[DataType]) -> Result<DataType> {
         match args {
             [_] if *self == Self::SumOfInt4 => Ok(DataType::Int64),
             [arg] if is_whole(arg) && *self == Self::Sum => Ok(WHOLE),
-            [arg] if is_whole(arg) && matches!(self, Self::Spread(_)) => Ok(DataType::Float64),
             [arg] if *arg == NUMERIC || arg.is_integer() || arg.is_decimal() || arg.is_null() => Ok(NUMERIC),
             [arg] if arg.is_floating() => Ok(DataType::Float64),
             [DataType::Duration(_) | DataType::Interval(_)] if matches!(self, Self::Sum | Self::Average) => {
@@ -109,6 +108,19 @@ impl AggregateUDFImpl for Summing {
 }
 
 impl Summing {
+    /// The function and argument of `expr`, if it is a call of one of these.
+    pub fn of(expr: &Expr) -> Option<(Self, &Expr)> {
+        let (function, args) = match expr {
+            Expr::Alias(alias) => return Self::of(&alias.expr),
+            Expr::AggregateFunction(call) => (&call.func, &call.params.args),
+            Expr::WindowFunction(call) if let WindowFunctionDefinition::AggregateUDF(it) = &call.fun => {
+                (it, &call.params.args)
+            }
+            _ => return None,
+        };
+        Some((*function.inner().downcast_ref()?, args.first()?))
+    }
+
     fn output(self, args: &AccumulatorArgs) -> Output {
         Output { summing: self, data_type: args.return_field.data_type().clone() }
     }

@@ -4,7 +4,7 @@ use super::interval::{intervals, postgres_interval, scaled};
 use super::{convert::strict_cast, written::EPOCH, written::Written, zone::Zone, zone::instant_of};
 use crate::{QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringArray};
-use datafusion::arrow::compute::{kernels::cmp::eq, nullif, try_binary};
+use datafusion::arrow::compute::{kernels::cmp::eq, max, min, nullif, try_binary};
 use datafusion::arrow::datatypes::{
     DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalUnit, TimeUnit,
     TimestampMicrosecondType,
@@ -56,6 +56,8 @@ pub(crate) enum Clock {
     },
     /// A year, unless it is before 1. Arrow has a year 0, and so numbers earlier ones differently.
     Year,
+    /// Its argument. See [`in_common_era`].
+    CommonEra,
     /// The date of an instant in UTC.
     Day,
     /// The reading of a clock that text stands for in this `strftime` format.
@@ -79,7 +81,7 @@ impl Clock {
             Self::FromWall(_) | Self::ReadIn(_) | Self::Add { .. } | Self::Truncate { .. } => instant_type(),
             Self::Year => DataType::Int32,
             Self::Split | Self::Scale { .. } => INTERVAL,
-            Self::Unless => first.clone(),
+            Self::Unless | Self::CommonEra => first.clone(),
             Self::Length { .. } | Self::WithinMinute => DataType::Int64,
             Self::Text | Self::TextIn(_) => DataType::Utf8,
             Self::Read(written) => written.data_type(),
@@ -142,11 +144,24 @@ impl Clock {
                 let day = |micros: i64| micros.div_euclid(DAY_MICROS) as i32;
                 return Ok(Arc::new(values.as_primitive::<TimestampMicrosecondType>().unary::<_, Date32Type>(day)));
             }
-            Self::Text => return Ok(Arc::new(texts(values, &Zone::default())?)),
-            Self::TextIn(zone) => return Ok(Arc::new(texts(values, &Zone::new(zone)?)?)),
+            Self::CommonEra => return in_common_era(values).cloned(),
+            Self::Text => return Ok(Arc::new(texts(in_common_era(values)?, &Zone::default())?)),
+            Self::TextIn(zone) => return Ok(Arc::new(texts(in_common_era(values)?, &Zone::new(zone)?)?)),
         };
         strict_cast(&micros, &self.result_type(values.data_type()))
     }
+}
+
+/// Refuses a date or a time outside the years 1 to 9999. PostgreSQL numbers or writes the others in its own way.
+fn in_common_era(values: &ArrayRef) -> Result<&ArrayRef, QueryError> {
+    const DAYS: std::ops::Range<i64> = -719_162..2_932_897;
+    if matches!(values.data_type(), DataType::Date32 | DataType::Timestamp(..)) {
+        let micros = micros_of(values)?;
+        if [min(&micros), max(&micros)].into_iter().flatten().any(|end| !DAYS.contains(&end.div_euclid(DAY_MICROS))) {
+            return invalid!("a year before 1 or after 9999 cannot be extracted, or written as text");
+        }
+    }
+    Ok(values)
 }
 
 fn wall_micros(time: Timestamp, zone: &Zone) -> i64 {
@@ -169,6 +184,7 @@ pub(crate) fn added(micros: i64, interval: IntervalMonthDayNano, sign: i64, zone
 pub(crate) fn texts(values: &ArrayRef, zone: &Zone) -> Result<StringArray, QueryError> {
     match values.data_type() {
         DataType::Timestamp(_, own) => each_time(values, |time| Ok(postgres_time(time, own.as_ref().and(Some(zone))))),
+        DataType::Date32 => Ok(strict_cast(values, &DataType::Utf8)?.as_string().clone()),
         DataType::Time64(_) => {
             let since_midnight = strict_cast(values, &DataType::Time64(TimeUnit::Microsecond))?;
             each_time(&strict_cast(&since_midnight, &DataType::Int64)?, |time| Ok(time.strftime("%T%.f").to_string()))

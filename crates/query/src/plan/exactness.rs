@@ -9,7 +9,9 @@ use super::coercion::{is_constant, lower_hex_literals, with_types};
 use super::functions::Deferred;
 use super::lineage::Scope;
 use super::membership::{Place, as_result, with_unknowns};
-use super::{correlated, floats, guards, intervals, lists, logic, refusals, repeats, texts, times, widths, windows};
+use super::{
+    correlated, floats, guards, intervals, lists, logic, numerics, refusals, repeats, texts, times, widths, windows,
+};
 use crate::error::invalid;
 use crate::exact::{collecting::Collecting, is_hex, is_ours, time::INTERVAL};
 use crate::{memory::values::Size, supported};
@@ -61,7 +63,8 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     };
     let exact_whole = |expr: Expr| {
         let name = names.save(&expr);
-        Ok(expr.transform_up(exact_part)?.update_data(|expr| name.restore(expr)))
+        let exact = expr.transform_up(exact_part)?.data.transform_up(|part| Ok(numerics::with_places(part, &scope)))?;
+        Ok(Transformed::yes(name.restore(exact.data)))
     };
     // The parts of a grouping set are found by their names, and it cannot have one itself.
     let plan = plan.map_expressions(|expr| match expr {
@@ -118,7 +121,7 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
         intervals::check_keys(node, &schema)?;
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
-                intervals::check_ordered(ordered_by(expr), &schema)?;
+                intervals::check_ordered(expr, &schema)?;
                 if let Expr::WindowFunction(call) = expr {
                     windows::check_call(call, &schema)?;
                 }
@@ -136,22 +139,10 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     plan.apply_with_subqueries(check_node).map(drop)
 }
 
-/// The operands that `expr` puts in order.
-fn ordered_by(expr: &Expr) -> Vec<&Expr> {
-    let (name, args, keys) = match expr {
-        Expr::ScalarFunction(call) => (call.name(), &call.args, &[][..]),
-        Expr::AggregateFunction(call) => (call.func.name(), &call.params.args, &call.params.order_by[..]),
-        Expr::WindowFunction(call) => (call.fun.name(), &call.params.args, &call.params.order_by[..]),
-        _ => return Vec::new(),
-    };
-    let picks_one = matches!(name, "min" | "max" | "least" | "greatest");
-    args.iter().filter(|_| picks_one).chain(keys.iter().map(|key| &key.expr)).collect()
-}
-
 fn holds_ours(data_type: &DataType) -> bool {
     use DataType::*;
     match data_type {
-        List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => holds_ours(item.data_type()),
+        List(item) => holds_ours(item.data_type()),
         Struct(fields) => fields.iter().any(|field| holds_ours(field.data_type())),
         Dictionary(_, values) => holds_ours(values),
         other => is_ours(other),
@@ -196,6 +187,11 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             as_text(vec![&mut binary.left, &mut binary.right], schema)?;
             match binary.op {
                 Operator::StringConcat => return Ok(texts::limited(expr, Size::Result)),
+                Operator::ILikeMatch | Operator::NotILikeMatch => {
+                    binary.op =
+                        if binary.op == Operator::ILikeMatch { Operator::LikeMatch } else { Operator::NotLikeMatch };
+                    texts::lower_both([&mut binary.left, &mut binary.right]);
+                }
                 operator if is_regex(operator) => {
                     let [text, pattern] = [&mut binary.left, &mut binary.right].map(|side| std::mem::take(&mut **side));
                     return Ok(texts::regex_match(text, operator, pattern));
@@ -207,6 +203,9 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             as_text(vec![&mut like.expr, &mut like.pattern], schema)?;
             lower_hex_literals(&mut [&mut like.expr, &mut like.pattern], schema);
             texts::use_backslashes(like);
+            if std::mem::take(&mut like.case_insensitive) {
+                texts::lower_both([&mut like.expr, &mut like.pattern]);
+            }
         }
         Expr::Between(between) => {
             // Each limit meets the operand alone.

@@ -68,7 +68,7 @@ fn added_by(expr: &Expr, operands: &[usize]) -> usize {
         Expr::BinaryOp { left, .. } if is_row(left) => 1 + all,
         Expr::InList { expr, list, .. } if is_row(expr) => (1 + first) * list.len(),
         Expr::InSubquery { negated: true, .. } | Expr::AnyOp { .. } | Expr::AllOp { .. } => 1 + 4 * all,
-        Expr::Function(_) if matches!(name_of(expr).as_deref(), Some("coalesce" | "nvl" | "ifnull")) => {
+        Expr::Function(_) if name_of(expr).is_some_and(|name| name == "coalesce") => {
             1 + all - operands.last().unwrap_or(&0)
         }
         _ => 1,

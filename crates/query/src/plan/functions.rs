@@ -125,7 +125,7 @@ impl Deferred {
         };
         let are_exact = types.iter().any(is_exact) && types.iter().all(|arg| is_exact(arg) || arg.is_string());
         if let Some(operation) = self.operation().filter(|_| are_exact) {
-            return apply(operation, args, &types);
+            return Ok(apply(operation, args, &types));
         }
         match (self, &args[..]) {
             (Self::Numbered, [_, _]) => Ok(args.remove(0)),
@@ -182,15 +182,7 @@ fn operator_of(operation: Operation) -> Option<Operator> {
 }
 
 /// A quoted operand takes the type of the other, as in PostgreSQL, if it can.
-fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Result<Expr> {
-    let counts = match operation {
-        Operation::Round | Operation::Trunc => 1..=2,
-        Operation::Abs | Operation::Sign | Operation::Floor | Operation::Ceil => 1..=1,
-        _ => 2..=2,
-    };
-    if !counts.contains(&args.len()) {
-        return invalid!("{} does not take {} arguments", operation.name(), args.len());
-    }
+fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Expr {
     let operand = |(arg, data_type): (Expr, &DataType)| match &arg {
         Expr::Literal(value, _)
             if let Some(Some(Ok(whole))) = value.try_as_str().map(|text| text.map(str::parse::<i64>)) =>
@@ -200,7 +192,7 @@ fn apply(operation: Operation, args: Vec<Expr>, types: &[DataType]) -> Result<Ex
         _ if data_type.is_string() => Exact::Cast(NUMERIC).call(vec![arg]),
         _ => arg,
     };
-    Ok(Exact::Apply(operation).call(args.into_iter().zip(types).map(operand).collect()))
+    Exact::Apply(operation).call(args.into_iter().zip(types).map(operand).collect())
 }
 
 /// Converts the arguments that `function` would misread.

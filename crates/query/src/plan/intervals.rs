@@ -28,24 +28,27 @@ pub(super) fn order_by_length(keys: &mut [SortExpr], schema: &dyn ExprSchema) {
     }
 }
 
-/// Functions cannot order intervals by their length. Differences of times have a type that always does.
-pub(super) fn check_ordered<'a>(keys: impl IntoIterator<Item = &'a Expr>, schema: &dyn ExprSchema) -> Result<()> {
-    if keys.into_iter().any(|key| matches!(key.get_type(schema), Ok(Interval(_)))) {
+/// A difference of times that meets a quoted interval has become one, and functions cannot order those by their length.
+pub(super) fn check_ordered(call: &Expr, schema: &dyn ExprSchema) -> Result<()> {
+    let picks_one = matches!(call, Expr::ScalarFunction(call) if matches!(call.name(), "least" | "greatest"));
+    if picks_one && matches!(call.get_type(schema), Ok(Interval(_))) {
         return invalid!("these intervals cannot be ordered: use extract(epoch from ...)");
     }
     Ok(())
 }
 
+fn holds_interval(data_type: &DataType) -> bool {
+    matches!(data_type, Interval(_))
+        || matches!(data_type, DataType::Struct(row) if row.iter().any(|field| holds_interval(field.data_type())))
+}
+
 /// Refuses intervals as keys that rows are matched by, since `1 day` would not match `24 hours`.
 pub(super) fn check_keys(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
-    let is_interval = |key: &Expr| matches!(key.get_type(schema), Ok(Interval(_)));
+    let is_interval = |key: &Expr| key.get_type(schema).is_ok_and(|key| holds_interval(&key));
     let has_key = |part: &Expr| {
         Ok(match part {
             Expr::AggregateFunction(call) => call.params.distinct && call.params.args.iter().any(is_interval),
-            Expr::WindowFunction(call) => {
-                let distinct = call.params.args.iter().filter(|_| call.params.distinct);
-                distinct.chain(&call.params.partition_by).any(is_interval)
-            }
+            Expr::WindowFunction(call) => call.params.partition_by.iter().any(is_interval),
             _ => false,
         })
     };
@@ -56,7 +59,7 @@ pub(super) fn check_keys(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
         }
         LogicalPlan::Window(step) => in_calls(&step.window_expr),
         LogicalPlan::Distinct(Distinct::On(step)) => step.on_expr.iter().any(is_interval),
-        LogicalPlan::Distinct(_) => schema.fields().iter().any(|field| matches!(field.data_type(), Interval(_))),
+        LogicalPlan::Distinct(_) => schema.fields().iter().any(|field| holds_interval(field.data_type())),
         LogicalPlan::Join(join) => join.on.iter().any(|(left, _)| is_interval(left)),
         _ => false,
     };

@@ -3,7 +3,7 @@
 //! One walk up the plan gives each column its [`Origin`]s, and judges each comparison by those of its two sides. Where
 //! a plain form of the column meets constants, both are evaluated. Any other limit leaves its table *open*, and the
 //! query is refused unless a plain upper limit *closes* that table. What the walk does not know counts as untraced, so
-//! an oversight refuses a query and never answers one.
+//! an oversight refuses a query and never answers one. A union compares the values that it puts in one column.
 
 mod conditions;
 mod forms;
@@ -35,7 +35,7 @@ pub(crate) struct Horizon {
 
 /// `plan` must have its final types, so that the two sides of each comparison have the same.
 pub(crate) fn check(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Result<()> {
-    let mut walk = Walk { horizon, state, scans: Vec::new(), working: Vec::new(), origins: 0 };
+    let mut walk = Walk { horizon, state, scans: Vec::new(), working: Vec::new(), origins: 0, lists: 0 };
     walk.columns(plan, &[])?;
     walk.require_closed(0)
 }
@@ -57,6 +57,8 @@ struct Scope<'a> {
     /// The step's own come first, and then those of the enclosing queries.
     inputs: Vec<Input<'a>>,
     schema: DFSchema,
+    /// The query writes some of the rows out, and so can choose how many there are.
+    has_list: bool,
 }
 
 struct Walk<'a> {
@@ -67,6 +69,8 @@ struct Walk<'a> {
     /// The columns of each recursive CTE whose step is being walked.
     working: Vec<(String, Vec<Value>)>,
     origins: usize,
+    /// The steps so far whose rows come from no table.
+    lists: usize,
 }
 
 impl Walk<'_> {
@@ -78,11 +82,13 @@ impl Walk<'_> {
             LogicalPlan::Join(join) => return self.join(join, outer),
             _ => {}
         }
-        let (steps, first) = (plan.inputs(), self.scans.len());
+        let (steps, first, lists) = (plan.inputs(), self.scans.len(), self.lists);
+        self.lists += usize::from(steps.is_empty() || matches!(plan, LogicalPlan::Unnest(_)));
         let inputs = steps.iter().map(|step| self.columns(step, outer)).collect::<Result<Vec<_>>>()?;
         let beneath = first..self.scans.len();
         let own = steps.iter().zip(&inputs).map(|(step, columns)| (step.schema().as_ref(), &columns[..]));
-        let scope = &Scope { inputs: own.chain(outer.iter().copied()).collect(), schema: merge_schema(&steps) };
+        let (schema, has_list) = (merge_schema(&steps), self.lists > lists);
+        let scope = &Scope { inputs: own.chain(outer.iter().copied()).collect(), schema, has_list };
         let width = 0..plan.schema().fields().len();
         let columns = match plan {
             LogicalPlan::Filter(filter) => {
@@ -104,9 +110,9 @@ impl Walk<'_> {
             LogicalPlan::Values(step) => width
                 .map(|nth| self.list(step.values.iter().map(|row| &row[nth]), scope))
                 .collect::<Result<Vec<_>>>()?,
-            LogicalPlan::Union(_) => {
-                width.map(|nth| inputs.iter().flat_map(|columns| columns[nth].clone()).collect()).collect()
-            }
+            LogicalPlan::Union(_) => width
+                .map(|nth| self.union(&inputs.iter().map(|columns| &columns[nth]).collect::<Vec<_>>()))
+                .collect::<Result<Vec<_>>>()?,
             LogicalPlan::Unnest(step) => {
                 let items = |&source: &usize| inputs[0][source].iter().map(|origin| self.items(origin)).collect();
                 step.dependency_indices.iter().map(items).collect()
@@ -131,6 +137,7 @@ impl Walk<'_> {
     fn table(&mut self, scan: &TableScan) -> Result<Vec<Value>> {
         let (table, fields) = (source_as_provider(&scan.source)?, scan.projected_schema.fields());
         if let Some(series) = table.downcast_ref::<Series>() {
+            self.lists += 1;
             return Ok(vec![vec![Origin::Written { items: series.ends[..].into(), steps: vec![], is_series: true }]]);
         } else if let Some(rows) = table.downcast_ref::<CteWorkTable>() {
             let known = self.working.iter().rfind(|(name, _)| name == rows.name());
@@ -165,7 +172,8 @@ impl Walk<'_> {
         };
         let schema = merge_schema(&[&join.left, &join.right]);
         // The sides of a set operation may have the same names.
-        let [of_left, of_both] = [beside, within].map(|inputs| Scope { inputs, schema: schema.clone() });
+        let [of_left, of_both] =
+            [beside, within].map(|inputs| Scope { inputs, schema: schema.clone(), has_list: false });
         for (left, right) in &join.on {
             let (left, right) = (self.value(left, &of_left)?, self.value(right, &of_both)?);
             self.compare(&left, Operator::Eq, &right, Place::FILTER).map(|it| self.note(it, filtered.clone()))?;
@@ -221,7 +229,8 @@ impl Walk<'_> {
 
     /// Records what a condition says. It closes only the scans whose rows it removes.
     fn note(&mut self, limits: conditions::Limits, filtered: Range<usize>) {
-        limits.open.into_iter().for_each(|scan| self.scans[scan].is_open = true);
+        let sought = limits.behind.iter().filter(|(scan, other)| filtered.contains(scan) && !filtered.contains(other));
+        limits.open.iter().chain(sought.map(|(scan, _)| scan)).for_each(|&scan| self.scans[scan].is_open = true);
         limits.closed.range(filtered).for_each(|&scan| self.scans[scan].is_closed = true);
     }
 

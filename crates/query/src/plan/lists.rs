@@ -20,12 +20,7 @@ pub(super) fn spell_out(
         // Text compares with other types rightly only for equality.
         AnyOp { compare_op: BinaryOperator::Eq, right, .. }
         | AllOp { compare_op: BinaryOperator::NotEq, right, .. } => read_quoted(right)?,
-        Cast {
-            kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
-            expr: list,
-            data_type: ast::DataType::Array(ArrayElemTypeDef::SquareBracket(item_type, _)),
-            ..
-        } => {
+        Cast { expr: list, data_type: ast::DataType::Array(ArrayElemTypeDef::SquareBracket(item_type, _)), .. } => {
             read_quoted(list)?;
             let is_quoted = |item: &ast::Expr| quoted(item).is_some() || *item == ast::Expr::value(Value::Null);
             if let Array(ast::Array { elem, .. }) = &**list

@@ -31,6 +31,7 @@ mod membership;
 mod moves;
 pub(crate) mod names;
 pub(crate) mod narrowing;
+pub(crate) mod numerics;
 pub(crate) mod parameters;
 pub(crate) mod parsing;
 mod postponing;

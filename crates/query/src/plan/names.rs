@@ -59,7 +59,7 @@ pub(super) fn name_function(relation: &mut TableFactor) {
             *name = vec![Ident::new(function)].into();
             alias.as_mut().filter(|_| function == "generate_series")
         }
-        TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => alias.as_mut(),
+        TableFactor::UNNEST { alias, .. } => alias.as_mut(),
         _ => None,
     };
     if let Some(alias) = alias.filter(|alias| alias.columns.is_empty()) {
@@ -115,10 +115,7 @@ pub(super) fn name_of(expr: &Expr) -> Option<String> {
 
 /// Gives an alias to each computed or repeated column that has none.
 pub(crate) fn name_columns(items: &mut [SelectItem]) {
-    let is_star = |item: &SelectItem| match item {
-        SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => options.to_string().is_empty(),
-        _ => false,
-    };
+    let is_star = |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
     let stars: Vec<String> =
         items.iter().filter(|item| is_star(item)).map(|star| star.to_string().to_lowercase()).collect();
     let is_in_star = |column: &str| stars.iter().any(|star| column.starts_with(star.trim_end_matches('*')));

@@ -172,9 +172,7 @@ impl Preparer<'_> {
                 Expr::Interval(interval)
             }
             // The arguments of a table function are cast by DataFusion alone.
-            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type: INTERVAL, .. }
-                if is_quoted(&expr) =>
-            {
+            Expr::Cast { expr, data_type: INTERVAL, .. } if is_quoted(&expr) => {
                 self.rewrite(Expr::Interval(Interval {
                     value: expr,
                     leading_field: None,
@@ -188,6 +186,10 @@ impl Preparer<'_> {
                     && let [Some(time)] = super::names::arguments(call).collect::<Vec<_>>()[..] =>
             {
                 cast(time.clone(), DataType::Date)
+            }
+            // Unlike `extract`, it gives a float.
+            Expr::Function(_) if super::names::name_of(&expr).is_some_and(|name| name == "date_part") => {
+                cast(expr, DataType::DoublePrecision)
             }
             Expr::Cast { kind, expr, data_type, array, format } => {
                 let fitting = fitting(&data_type);

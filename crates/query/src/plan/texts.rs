@@ -1,7 +1,7 @@
 //! Operations on text: patterns and encodings as PostgreSQL reads them, and limits on the text and lists that may be built.
 
 use super::times::text_of;
-use crate::exact::{function::Exact, regex::Search};
+use crate::exact::{function::Exact, letters::Case, regex::Search};
 use crate::{error::invalid, memory::values::Size};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ExprSchema, Result};
@@ -61,6 +61,9 @@ pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprS
                 "a quoted number is a position in substr and a pattern in substring: leave out the quotes"
             );
         }
+        ("lower", [_]) => Exact::Case(Case::Lower).call(args),
+        ("upper", [_]) => Exact::Case(Case::Upper).call(args),
+        ("initcap", [_]) => Exact::Case(Case::Initials).call(args),
         // An empty list has no dimension.
         ("array_length", _) => nullif(cast(function.call(args), DataType::Int64), lit(0i64)),
         ("split_part", [_, _, _]) if types[..2].iter().all(DataType::is_string) && types[2].is_integer() => {
@@ -98,6 +101,11 @@ pub(super) fn regex_match(text: Expr, operator: Operator, pattern: Expr) -> Expr
     let flags = if matches!(operator, Operator::RegexIMatch | Operator::RegexNotIMatch) { "i" } else { "" };
     let matches = Exact::Search(Search::Like).call(vec![text, pattern, lit(flags)]);
     if matches!(operator, Operator::RegexNotMatch | Operator::RegexNotIMatch) { !matches } else { matches }
+}
+
+/// `ILIKE` is `LIKE` in lower case.
+pub(super) fn lower_both(operands: [&mut Expr; 2]) {
+    operands.into_iter().for_each(|it| *it = Exact::Case(Case::Lower).call(vec![std::mem::take(it)]));
 }
 
 /// DataFusion knows no escape character but the backslash.

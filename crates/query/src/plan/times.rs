@@ -35,10 +35,15 @@ pub(super) fn now() -> Expr {
     clock(Clock::FromWall("UTC".into()), datafusion::functions::datetime::expr_fn::now())
 }
 
+/// Its type tells it from a factor that the user wrote.
+pub(super) fn micros_per_second() -> Expr {
+    lit(1_000_000u32)
+}
+
 /// `to_timestamp` of a number. DataFusion's has no zone, and stops at the year 2262.
 pub(super) fn from_seconds(seconds: Expr) -> Expr {
     let micros =
-        Exact::Apply(Operation::Multiply).call(vec![Exact::Cast(NUMERIC).call(vec![seconds]), lit(1_000_000i64)]);
+        Exact::Apply(Operation::Multiply).call(vec![Exact::Cast(NUMERIC).call(vec![seconds]), micros_per_second()]);
     cast(Exact::Cast(Int64).call(vec![micros]), instant_type())
 }
 
@@ -67,7 +72,7 @@ pub(crate) fn converted(expr: Expr, from: &DataType, to: &DataType) -> Result<Ex
 
 /// Whether DataFusion would spell this type differently from PostgreSQL.
 fn has_own_text(data_type: &DataType) -> bool {
-    matches!(data_type, Timestamp(..) | Time64(_)) || is_span(data_type)
+    matches!(data_type, Date32 | Timestamp(..) | Time64(_)) || is_span(data_type)
 }
 
 /// Writes a time that is joined to text as its cast to text does.
@@ -146,12 +151,10 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
             match rest {
                 [] if *from == Date32 => truncated(as_type(1, &instant_type())?),
                 [] => truncated(args[1].clone()),
-                // Within a day PostgreSQL keeps the offset that the time had.
-                [zone] if ["day", "week", "month", "quarter", "year"].contains(&singular.unwrap_or(&unit)) => {
+                [zone, ..] => {
                     let moved = |time, from| in_zone(&[args[2].clone(), time], &[zone.clone(), from]);
                     moved(truncated(moved(as_type(1, &instant_type())?, instant_type())?), WALL_TIME)?
                 }
-                _ => return invalid!("with a zone, date_trunc takes day, week, month, quarter or year"),
             }
         }
         ("date_bin", [_, Timestamp(..) | Date32, ..]) => {
@@ -161,7 +164,7 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
         }
         ("to_char", _) => match (args.get(1).and_then(text_of), types) {
             (Some(format), [Timestamp(..) | Date32, _]) => {
-                function.call(vec![args[0].clone(), lit(formats::to_write(format)?)])
+                function.call(vec![clock(Clock::CommonEra, args[0].clone()), lit(formats::to_write(format)?)])
             }
             _ => return invalid!("to_char takes a time or a date, and a literal format"),
         },
@@ -204,17 +207,16 @@ fn part(function: &ScalarUDF, unit: &str, args: &[Expr], from: &DataType) -> Res
         true => clock(Clock::WithinMinute, time),
         false => function.call(vec![lit("microsecond"), time]),
     };
-    let is_of_span = ["year", "month", "day", "hour", "minute"].contains(&unit.trim_end_matches('s'));
-    Ok(match (unit, from) {
+    Ok(match (unit.trim_end_matches('s'), from) {
         ("epoch", _) if is_span(from) => over(clock(Clock::Length { is_compared: false }, time), 1_000_000),
         ("epoch", Timestamp(_, Some(_))) => over(cast(cast(time, instant_type()), Int64), 1_000_000),
         ("epoch", Timestamp(..) | Date32) => over(cast(cast(time, WALL_TIME), Int64), 1_000_000),
         ("epoch", Time64(_)) => over(cast(cast(time, Time64(TimeUnit::Microsecond)), Int64), 1_000_000),
-        ("s" | "sec" | "secs" | "second" | "seconds", _) => over(within_minute(time), 1_000_000),
-        ("ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecond" | "milliseconds", _) => {
-            over(within_minute(time), 1000)
+        ("second", _) => over(within_minute(time), 1_000_000),
+        ("millisecond", _) => over(within_minute(time), 1000),
+        ("year" | "isoyear", Timestamp(..) | Date32) => {
+            cast(function.call(vec![args[0].clone(), clock(Clock::CommonEra, time)]), WHOLE)
         }
-        _ if is_span(from) && !is_of_span => return invalid!("{unit:.20} cannot be extracted from an interval"),
         _ => cast(function.call(vec![args[0].clone(), time]), WHOLE),
     })
 }

@@ -158,7 +158,7 @@ impl Shared {
                 *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: name.clone() };
             }
             SelectItem::Wildcard(options) if self.has_outer_join => {
-                if self.star_is_unsafe || options.opt_replace.is_some() {
+                if self.star_is_unsafe {
                     return invalid!("* is not supported over these outer joins with USING: name the columns");
                 }
                 let replaced = |(name, expr): (&String, &Expr)| {

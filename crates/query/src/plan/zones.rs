@@ -96,9 +96,7 @@ fn localized(expr: &Expr, zone: &str, schema: &DFSchema) -> Result<Option<Expr>>
             Exact::Time(add).call(operands.map(Expr::clone).into())
         }
         (Expr::ScalarFunction(call), _) if call.name() == "current_date" => cast(wall(&now(), zone), Date32),
-        (Expr::ScalarFunction(call), _)
-            if call.name() == "current_time" || is_instant(expr) || call.args.iter().any(is_instant) =>
-        {
+        (Expr::ScalarFunction(call), _) if is_instant(expr) || call.args.iter().any(is_instant) => {
             return localized_call(call, zone);
         }
         (Expr::WindowFunction(call), _)
@@ -124,7 +122,7 @@ fn localized_call(call: &ScalarFunction, zone: &str) -> Result<Option<Expr>> {
         ("date_trunc", [unit, time]) => {
             let within_day = |micros| clock(Clock::Truncate { zone: zone.into(), micros }, time.clone());
             match unit_of(unit).as_deref() {
-                Some("microsecond" | "millisecond" | "second") => return Ok(None),
+                Some("second") => return Ok(None),
                 Some("minute") => within_day(60_000_000),
                 Some("hour") => within_day(3_600_000_000),
                 _ => clock(Clock::FromWall(zone.into()), call.func.call(vec![unit.clone(), wall(time, zone)])),

@@ -31,7 +31,10 @@ impl Answer {
             out.pop();
             out.extend(br#","rows":["#);
             while let Some(batch) = self.batches.try_next().await? {
-                let columns = batch.columns().iter().map(Cells::new).collect::<Result<Vec<_>, _>>()?;
+                let mut columns = batch.columns().iter().map(Cells::new).collect::<Result<Vec<_>, _>>()?;
+                for (cells, field) in columns.iter_mut().zip(self.columns.fields()) {
+                    cells.is_number = field.metadata().contains_key(crate::plan::numerics::JSON_NUMBER);
+                }
                 for row in 0..batch.num_rows() {
                     out.push(b'[');
                     columns.iter().for_each(|cells| cells.write(row, &mut out));
@@ -76,12 +79,13 @@ struct Cells {
     texts: StringArray,
     type_name: &'static str,
     is_whole: bool,
+    is_number: bool,
 }
 
 impl Cells {
     fn new(column: &ArrayRef) -> Result<Self, QueryError> {
         let is_whole = *column.data_type() == WHOLE;
-        Ok(Self { texts: text(column)?, type_name: type_name(column.data_type()), is_whole })
+        Ok(Self { texts: text(column)?, type_name: type_name(column.data_type()), is_whole, is_number: false })
     }
 
     /// Appends a value and a comma.
@@ -90,7 +94,7 @@ impl Cells {
         match self.type_name {
             _ if self.texts.is_null(row) => out.extend(b"null"),
             "bigint" | "boolean" | "json" => out.extend(text.as_bytes()),
-            "numeric" if self.is_whole && text.parse::<i64>().is_ok() => out.extend(text.as_bytes()),
+            "numeric" if self.is_number || self.is_whole && text.parse::<i64>().is_ok() => out.extend(text.as_bytes()),
             "double precision" if text.ends_with(|last: char| last.is_ascii_digit()) => out.extend(text.as_bytes()),
             "numeric" | "address" | "hash" | "bytea" => {
                 ["\"", text, "\""].iter().for_each(|part| out.extend(part.as_bytes()))

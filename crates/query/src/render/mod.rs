@@ -29,7 +29,7 @@ pub fn text(column: &ArrayRef) -> Result<StringArray, QueryError> {
     let text = match column.data_type() {
         ours if is_ours(ours) => convert(column, &DataType::Utf8)?,
         DataType::Dictionary(_, values) => return text(&crate::exact::convert::strict_cast(column, values)?),
-        DataType::Duration(_) | DataType::Interval(_) => return texts(column, &Zone::default()),
+        DataType::Time64(_) | DataType::Duration(_) | DataType::Interval(_) => return texts(column, &Zone::default()),
         nested if nested.is_nested() => return json::nested(column),
         _ => crate::exact::convert::strict_cast(column, &DataType::Utf8)?,
     };

@@ -223,7 +223,8 @@ async fn floats_are_converted_and_spelt_as_in_postgres() {
 #[tokio::test]
 async fn statistics_of_exact_numbers_are_exact() {
     let cases = over_edges(&[
-        ("select stddev(1000000000000000000 + block), var_samp(1700000000000000000 - 2 * block) from m", "1.0 4.0"),
+        ("select stddev(1000000000000000000 + block), var_samp(1700000000000000000 - 2 * block) from m", "1 4"),
+        ("select var_pop(block)::text, round(stddev_pop(block), 2) from m", "0.666666666666666666666666666667 0.82"),
         ("select variance(amount - block), stddev(amount - block), stddev_pop(amount) from m group by token", "1 1 0"),
         (
             "select var_pop(block * 1.0), stddev_pop(block / 1e20) * 1e20 from m",
@@ -299,6 +300,25 @@ async fn sums_of_small_integers_divide_as_integers() {
 }
 
 #[tokio::test]
+async fn a_quotient_whose_fraction_is_in_doubt_needs_a_cast() {
+    let series = "from (select sum(n) s from generate_series(1, 10) t(n)) t";
+    let recursive = |half| {
+        format!(
+            "with recursive r(m, half) as (select extract(month from date '2025-05-01') m, 0.0 half union all \
+             select m, {half} from r where half = 0) select max(half) from r"
+        )
+    };
+    let cases = [
+        (format!("select s / 4 {series}"), "!sum(...)::numeric"),
+        ("select (select sum(2 * n) from generate_series(1, 10) t(n)) / 4".into(), "!sum(...)::numeric"),
+        (format!("select s::numeric / 4, s::bigint / 4 {series}"), "13.75 13"),
+        (recursive("(m / 2)::numeric"), "!in a recursive CTE"),
+        (recursive("m::numeric / 2"), "2.5"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
 async fn a_share_that_postgres_would_cut_is_refused() {
     let ones = "sum(case when block > 12 then 1 else 0 end)";
     let cases = over_edges(&[
@@ -346,7 +366,7 @@ async fn totals_of_floats_do_not_depend_on_the_order_of_rows() {
 }
 
 /// Each value of a group of blocks, with whether JSON has it as a number.
-const TYPED: [(&str, bool); 34] = [
+const TYPED: [(&str, bool); 39] = [
     ("sum(block)", true),
     ("sum(1)", true),
     ("sum(3000000000)", true),
@@ -370,6 +390,11 @@ const TYPED: [(&str, bool); 34] = [
     ("sum(block) * 0.5::float + 0.25", true),
     ("sum(extract(day from time))", true),
     ("max(extract(hour from time)) + 1", true),
+    ("var_pop(block)", true),
+    ("2 * variance(block % 2) + count(*)", true),
+    ("round(stddev(block), 2)", false),
+    ("var_pop(block * 1.0)", false),
+    ("max(date_part('month', time)) / 8", true),
     ("sum(block) / 512", false),
     ("sum(block) * 0.5", false),
     ("avg(extract(hour from time) * 256)", false),

@@ -263,3 +263,48 @@ async fn regular_expressions_stop_before_they_fill_the_memory() {
     ];
     Cluster::new().await.expect(&cases).await;
 }
+
+#[tokio::test]
+async fn text_is_written_and_matched_as_in_postgres_or_refused() {
+    let cases = [
+        ("select upper('ßé'), lower('İΑΣ'), initcap('ßa éA'), 'ς' ilike 'σ', 'É' ~~* 'é'", "ßÉ iασ ßa Éa false true"),
+        (
+            r"select 'é' ~ '[[:alpha:]]', 'é' ~ '[^[:alpha:]]', '€' ~ '[[:punct:]]', chr(160) ~ '\s'",
+            "true false true false",
+        ),
+        ("select time '17:05:01.82'", "17:05:01.82"),
+        ("select round(1.5, 2) || '%', concat(2::numeric(9, 1)), round(-0.001, 2)::text", "1.50% 2.0 0.00"),
+        ("select share::text from (select trunc(max(block) / 10.0, 3) as share from blocks) t", "51.100"),
+        ("select round(date_part('month', date '2025-05-01') / 2)::text", "2"),
+        ("select extract(year from date '0001-01-01'), (date '9999-12-31')::text", "1 9999-12-31"),
+        ("select extract(year from date '0001-01-01' - 1)", "!year before 1"),
+        ("select to_char(date '0001-01-01' - 1, 'YYYY')", "!year before 1"),
+        ("select (date '9999-12-31' + 1)::text", "!after 9999"),
+        ("select (timestamp '0001-01-01' - interval '1 day') || ''", "!year before 1"),
+        (r"select regexp_match('in-12', '(in|out)-(\d+)'), substring('abab' from '(ab)+')", r#"["in","12"] ab"#),
+        ("select regexp_match('abcd', '(a|ab)(c|bcd|cd)(d*)')", "!several ways"),
+        ("select regexp_match('ab', '(a?(?:ab)?)(b?)')", "!several ways"),
+        ("select regexp_match('ab', '(?:(a)|b)+')", "!several ways"),
+        ("select count(distinct (1, x)) from (values (interval '1 day'), (interval '24 hours')) v(x)", "!intervals"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+#[ignore = "needs a PostgreSQL server"]
+async fn letters_have_the_case_and_the_classes_that_postgres_gives_them() {
+    use crate::postgres::{difference, our_answer, postgres_answers};
+    let classes = "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit".split(' ');
+    let patterns = classes.map(|name| format!("[[:{name}:]]")).chain([r"\w", r"[^\W]", r"\s", r"\S"].map(String::from));
+    let values = ["upper(c)", "lower(c)", "right(initcap(c || 'A'), 1)"].map(|it| format!("ascii({it})"));
+    // Later versions of Unicode have changed none of these.
+    let characters = "select i, chr(i::int) c from generate_series(1, 8383) t(i) \
+        where i < 400 or i between 452 and 500 or i between 880 and 1400 or i >= 7680";
+    let question = |value| format!("select i, {value} from ({characters}) t order by i");
+    let questions: Vec<_> = patterns.map(|it| format!("c ~ '{it}'")).chain(values).map(question).collect();
+    let (cluster, mut wrong) = (Cluster::new().await, Vec::new());
+    for (sql, theirs) in questions.iter().zip(postgres_answers(&questions)) {
+        wrong.extend(difference(sql, &our_answer(&cluster, sql, Default::default()).await.unwrap(), &theirs.unwrap()));
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}

@@ -187,9 +187,9 @@ async fn times_and_text_follow_postgres() {
         ("select extract(epoch from timestamp '2025-03-01 00:00:01.5' - timestamp '2025-03-01')", "1.5"),
         (
             "select extract(second from timestamp '2025-03-01 00:00:01.5'), date_part('epoch', date '1970-01-02')",
-            "1.5 86400",
+            "1.5 86400.0",
         ),
-        ("select extract(week from now() - timestamptz '2025-03-01')", "!cannot be extracted"),
+        ("select extract(week from now() - timestamptz '2025-03-01')", "!not supported for"),
         ("select count(*) from blocks where time > 1700000000", "!do not mix"),
         (
             "select to_char(timestamp '2025-03-01 14:05', 'YYYY-MM-DD HH24:MI'), to_char(date '2025-03-01', 'YYYY')",

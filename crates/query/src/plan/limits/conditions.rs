@@ -1,5 +1,6 @@
 //! What each comparison in a condition says of the tables of the chain.
 
+use super::forms::{is_additive, may_raise};
 use super::origins::{Origin, Value, blended, picked};
 use super::reach::Reach;
 use super::{Scope, Walk};
@@ -16,22 +17,29 @@ pub(super) struct Limits {
     pub open: BTreeSet<usize>,
     /// The condition holds for none of their rows past the horizon.
     pub closed: BTreeSet<usize>,
+    /// The first is moved back to meet the second. It is open if its rows are sought for those of the second.
+    pub behind: BTreeSet<(usize, usize)>,
 }
 
 impl Limits {
     fn and(mut self, other: Self) -> Self {
         self.closed.extend(other.closed);
         self.open.extend(other.open);
+        self.behind.extend(other.behind);
         self.open.retain(|scan| !self.closed.contains(scan));
         self
     }
 
     fn or(self, other: Self) -> Self {
-        Self { open: &self.open | &other.open, closed: &self.closed & &other.closed }
+        Self {
+            open: &self.open | &other.open,
+            closed: &self.closed & &other.closed,
+            behind: &self.behind | &other.behind,
+        }
     }
 
     fn opening(value: &Value) -> Self {
-        Self { open: value.iter().filter_map(Origin::scan).collect(), closed: BTreeSet::new() }
+        Self { open: value.iter().filter_map(Origin::scan).collect(), ..Self::default() }
     }
 }
 
@@ -125,6 +133,10 @@ impl Walk<'_> {
             return Ok(limits);
         }
         for (column, operator, limit) in [(left, operator, right), (right, operator.swap().unwrap_or(operator), left)] {
+            if limit.iter().any(Origin::is_listed) {
+                limits.open.extend(column.iter().filter_map(Origin::numbered_scan));
+            }
+            self.compare_positions(column, limit, &mut limits);
             if column.iter().all(|origin| origin.scan().is_none()) || limit.iter().all(Origin::is_read) {
                 continue;
             }
@@ -142,6 +154,33 @@ impl Walk<'_> {
             }
         }
         Ok(limits)
+    }
+
+    /// A position of one table limits another, and is moved so that it may lie past the horizon.
+    fn compare_positions(&self, column: &Value, limit: &Value, limits: &mut Limits) {
+        for other in limit {
+            let Origin::Plain { scan: other_scan, steps, .. } = other else { continue };
+            let is_raised = steps.iter().any(|step| may_raise(step));
+            for (origin, scan) in column.iter().filter_map(|origin| Some((origin, origin.scan()?))) {
+                let is_moved = matches!(origin, Origin::Plain { steps, is_of_row: true, .. }
+                    if steps.iter().any(|step| is_additive(step)));
+                if scan != *other_scan && (is_raised || is_moved) && self.may_lag(origin, other) {
+                    limits.open.extend(is_raised.then_some(scan));
+                    limits.behind.insert((scan, *other_scan));
+                }
+            }
+        }
+    }
+
+    /// The origins of a union's column. A calendar in it gives rows to periods as an outer join would.
+    pub(super) fn union(&mut self, sides: &[&Value]) -> Result<Value> {
+        for (nth, side) in sides.iter().enumerate().filter(|(_, side)| side.iter().any(|it| it.scan().is_some())) {
+            let others = sides[..nth].iter().chain(&sides[nth + 1..]).copied().flatten();
+            let listed = others.filter(|it| (it.is_listed() || it.is_generated()) && !self.is_label(it));
+            let limits = self.compare(side, Operator::Eq, &listed.cloned().collect(), Place::VALUE)?;
+            self.note(limits, 0..0);
+        }
+        Ok(sides.iter().copied().flatten().cloned().collect())
     }
 
     fn past(&self) -> QueryError {

@@ -1,8 +1,9 @@
 //! The plain forms of a block or a time, and its cyclic parts. What is not listed here is untraced.
 
 use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, time::Clock};
-use crate::plan::times::{text_of, unit_of};
+use crate::plan::times::{micros_per_second, text_of, unit_of};
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Cast, Expr, Operator, lit};
 
 /// Aggregates that give values of their first argument. A correlated lookup is planned as one of the last two.
@@ -69,7 +70,7 @@ pub(super) fn of(call: &Expr, nth: usize, from: &DataType) -> Form {
         },
         (Expr::ScalarFunction(call), None) => match (call.name(), &call.args[..], nth) {
             ("date_trunc" | "date_bin", _, 1) | ("coalesce" | "least" | "greatest", ..) => Ordered,
-            ("left" | "make_date" | "nullif" | "to_unixtime", _, 0) => Ordered,
+            ("left" | "make_date" | "nullif", _, 0) => Ordered,
             ("substr", [_, start, ..], 0) => ordered_if(*start == lit(1i64)),
             ("date_part", [part, _], 1) => match unit_of(part).unwrap_or_default().trim_end_matches('s') {
                 // A difference of times has no larger part than its days.
@@ -111,12 +112,47 @@ fn of_format(format: &str) -> Form {
 /// Whether the planner put this call around a value, which it leaves as it is.
 pub(super) fn is_wrapper(call: &Expr) -> bool {
     use Exact::*;
-    matches!(Exact::of(call), Some((Only | Nullable | Varying | Limited(_) | Finite, [_])))
+    matches!(Exact::of(call), Some((Only | Nullable | Varying | Limited(_) | Finite | Time(Clock::CommonEra), [_])))
+}
+
+/// The operation of a call that moves or scales a value, and its second operand.
+fn arithmetic(call: &Expr) -> Option<(Operation, &Expr)> {
+    use Operation::*;
+    match (call, Exact::of(call)) {
+        (_, Some((Exact::Apply(it @ (Add | Subtract | Multiply | Divide | Div | Power)), [_, by]))) => Some((*it, by)),
+        (_, Some((Exact::Time(Clock::Add { subtracts, .. }), [_, by]))) => {
+            Some((if *subtracts { Subtract } else { Add }, by))
+        }
+        (Expr::BinaryExpr(binary), _) => match binary.op {
+            Operator::Plus | Operator::BitwiseOr => Some((Add, &binary.right)),
+            Operator::Minus => Some((Subtract, &binary.right)),
+            Operator::Multiply => Some((Multiply, &binary.right)),
+            Operator::Divide => Some((Divide, &binary.right)),
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 pub(super) fn is_difference(call: &Expr) -> bool {
-    matches!(call, Expr::BinaryExpr(binary) if binary.op == Operator::Minus)
-        || matches!(Exact::of(call), Some((Exact::Apply(Operation::Subtract), _)))
+    matches!(arithmetic(call), Some((Operation::Subtract, _)))
+}
+
+pub(super) fn is_additive(call: &Expr) -> bool {
+    matches!(arithmetic(call), Some((Operation::Add | Operation::Subtract, _)))
+}
+
+/// Whether it is arithmetic that is not plainly a step down, nor the change of unit in `to_timestamp`.
+pub(super) fn may_raise(call: &Expr) -> bool {
+    let is_positive = |value: &ScalarValue| ScalarValue::new_zero(&value.data_type()).is_ok_and(|zero| *value > zero);
+    match arithmetic(call) {
+        Some((Operation::Subtract, by)) => !by.as_literal().is_some_and(is_positive),
+        Some((Operation::Divide | Operation::Div, by)) => {
+            !matches!(by.as_literal(), Some(ScalarValue::Int64(Some(1..))))
+        }
+        Some((_, by)) => *by != micros_per_second(),
+        None => false,
+    }
 }
 
 /// Whether a plain step takes no part out of a time.

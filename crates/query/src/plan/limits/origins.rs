@@ -6,7 +6,7 @@ use super::{Scope, Walk};
 use crate::plan::coercion::is_constant;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, WindowFunctionDefinition, col};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, col, expr::WindowFunction};
 use std::{collections::BTreeSet, rc::Rc};
 
 /// The most origins that are followed through one call. More are blended.
@@ -37,6 +37,10 @@ pub(super) enum Origin {
     Written { items: Rc<[Expr]>, steps: Steps, is_series: bool },
     /// Values that the query counts out, by recursion for instance, and whose end is not known.
     Generated,
+    /// The same, as the numbers of this scan's rows from its start. To limit them is to limit the scan.
+    Numbered(usize),
+    /// Something that is read, and that constants may have raised.
+    Raised,
     /// No position on the chain, and not known either: a cyclic part, a distance, a truth value.
     Derived,
     /// Any other column of a table, or a count of rows.
@@ -52,6 +56,18 @@ impl Origin {
         if let Self::Plain { scan, .. } | Self::Untraced(scan) = self { Some(*scan) } else { None }
     }
 
+    pub fn numbered_scan(&self) -> Option<usize> {
+        if let Self::Numbered(scan) = self { Some(*scan) } else { None }
+    }
+
+    pub fn is_listed(&self) -> bool {
+        matches!(self, Self::Written { .. })
+    }
+
+    pub fn is_generated(&self) -> bool {
+        matches!(self, Self::Generated | Self::Numbered(_) | Self::Written { is_series: true, .. })
+    }
+
     /// Whether it comes from a table.
     pub fn is_read(&self) -> bool {
         *self == Self::Data || self.scan().is_some()
@@ -61,7 +77,7 @@ impl Origin {
     fn through(&self, form: Form, step: &Rc<Expr>) -> Self {
         let mut next = self.clone();
         match (&mut next, form) {
-            (Self::Generated | Self::Derived | Self::Data, _) => {}
+            (Self::Generated | Self::Numbered(_) | Self::Raised | Self::Derived | Self::Data, _) => {}
             (Self::Written { steps, is_series: false, .. }, _)
             | (Self::Written { steps, .. } | Self::Plain { steps, .. }, Form::Ordered) => steps.push(step.clone()),
             (Self::Written { .. }, _) => return Self::Generated,
@@ -80,11 +96,20 @@ pub(super) fn blended<'a>(operands: impl IntoIterator<Item = &'a Value>) -> Valu
     let origins: Vec<_> = operands.into_iter().flatten().collect();
     let scans: BTreeSet<_> = origins.iter().filter_map(|origin| origin.scan()).collect();
     let mut value: Value = scans.into_iter().map(Origin::Untraced).collect();
-    if origins.iter().any(|origin| matches!(origin, Origin::Generated | Origin::Written { is_series: true, .. })) {
+    let numbered: BTreeSet<_> = origins.iter().filter_map(|origin| origin.numbered_scan()).collect();
+    let is_raised = |origin: &&Origin| match origin {
+        Origin::Plain { steps, .. } => steps.iter().any(|step| forms::is_additive(step) && forms::may_raise(step)),
+        other => **other == Origin::Raised,
+    };
+    if origins.iter().any(|origin| origin.is_generated()) {
         value.push(Origin::Generated);
+    } else if value.is_empty() && origins.contains(&&Origin::Data) {
+        value.push(Origin::Data);
     } else if value.is_empty() {
-        value.push(if origins.contains(&&Origin::Data) { Origin::Data } else { Origin::Derived });
+        value.push(if origins.iter().any(|origin| origin.is_listed()) { Origin::Raised } else { Origin::Derived });
     }
+    value.extend(numbered.into_iter().map(Origin::Numbered));
+    value.extend((origins.iter().any(is_raised) && !value.contains(&Origin::Raised)).then_some(Origin::Raised));
     value
 }
 
@@ -145,13 +170,7 @@ impl Walk<'_> {
                 self.values(call.params.order_by.iter().map(|key| &key.expr), scope)?;
                 self.total(call.func.name(), &call.params.args, call.params.filter.as_deref(), scope)?
             }
-            Expr::WindowFunction(call) => {
-                let keys = call.params.order_by.iter().map(|key| &key.expr);
-                self.values(keys.chain(&call.params.partition_by), scope)?;
-                let value = self.total(call.fun.name(), &call.params.args, call.params.filter.as_deref(), scope)?;
-                let is_rank = matches!(call.fun, WindowFunctionDefinition::WindowUDF(_)) && call.params.args.is_empty();
-                if is_rank { vec![Origin::Generated] } else { value }
-            }
+            Expr::WindowFunction(call) => self.window(call, scope)?,
             _ => self.call(expr, scope)?,
         };
         self.count(value.len()).map(|()| value)
@@ -183,6 +202,25 @@ impl Walk<'_> {
         self.list(results, scope)
     }
 
+    fn window(&mut self, call: &WindowFunction, scope: &Scope) -> Result<Value> {
+        let (name, params, frame) = (call.fun.name(), &call.params, &call.params.window_frame);
+        let keys = self.values(params.order_by.iter().map(|key| &key.expr), scope)?;
+        let parts = self.values(&params.partition_by, scope)?;
+        let mut value = self.total(name, &params.args, params.filter.as_deref(), scope)?;
+        if params.args.is_empty() {
+            value = vec![Origin::Generated];
+        }
+        let is_running = frame.start_bound.is_unbounded() && !frame.end_bound.is_unbounded();
+        let counts = name == "count" || name == "sum" && params.args.iter().all(is_constant);
+        let numbers_rows = matches!(name, "row_number" | "rank" | "dense_rank") || counts && is_running;
+        let first = keys.iter().zip(&params.order_by).find(|(key, _)| constant(key).is_none());
+        if let Some((key, order)) = first.filter(|_| numbers_rows && parts.iter().all(|it| constant(it).is_some())) {
+            let oldest_first = key.iter().filter(|origin| !self.is_newest_first(origin, order.asc));
+            value.extend(oldest_first.filter_map(Origin::scan).map(Origin::Numbered));
+        }
+        Ok(value)
+    }
+
     /// An aggregate or a window function.
     fn total(&mut self, name: &str, args: &[Expr], filter: Option<&Expr>, scope: &Scope) -> Result<Value> {
         if let Some(filter) = filter {
@@ -190,6 +228,7 @@ impl Walk<'_> {
         }
         let mut operands = self.values(args, scope)?;
         Ok(match name {
+            "count" if scope.has_list => vec![Origin::Data, Origin::Raised],
             "count" => vec![Origin::Data],
             "lag" | "lead" => with_default(operands.into_iter().step_by(2).collect()),
             _ if forms::PICKERS.contains(&name) && !operands.is_empty() => picked(operands.swap_remove(0)),
@@ -217,7 +256,15 @@ impl Walk<'_> {
         let varying: Vec<_> = (0..operands.len()).filter(|&nth| constant(&operands[nth]).is_none()).collect();
         let all = |is: fn(&Origin) -> bool| operands.iter().flatten().all(is);
         let is_choice = varying.len() > 1 || !all(|origin| matches!(origin, Origin::Written { .. }));
-        Ok(match (name, &varying[..]) {
+        // A plain position is followed instead, if it can be. One that is not may be scaled, as a period's key is.
+        let can_rise = |origin: &Origin| match origin {
+            Origin::Data => true,
+            Origin::Plain { .. } if varying.len() == 1 => false,
+            other => other.scan().is_some() && forms::is_additive(expr),
+        };
+        let has_constant = operands.iter().flatten().any(Origin::is_listed);
+        let is_raised = has_constant && operands.iter().flatten().any(can_rise) && forms::may_raise(&with_constants()?);
+        let mut value = match (name, &varying[..]) {
             _ if forms::is_wrapper(expr) => operands.concat(),
             _ if expr.is_volatile_node() => blended(&operands),
             ("coalesce", _) if is_choice => with_default(operands),
@@ -233,6 +280,8 @@ impl Walk<'_> {
                 vec![Origin::Derived]
             }
             _ => blended(&operands),
-        })
+        };
+        value.extend((is_raised && !value.contains(&Origin::Raised)).then_some(Origin::Raised));
+        Ok(value)
     }
 }

@@ -40,10 +40,7 @@ impl Walk<'_> {
         let mut constants = Constants { ends: Vec::new(), is_whole: true };
         for origin in limit.iter().filter(|origin| !origin.is_read()) {
             let ends = match origin {
-                Origin::Written { items, steps, .. } => {
-                    let items = items.iter().map(|item| self.fold(item)).collect::<Result<Vec<_>>>()?;
-                    self.after(steps, items).and_then(|items| ends(&items))
-                }
+                Origin::Written { items, steps, .. } => self.written(items, steps)?.and_then(|items| ends(&items)),
                 _ => None,
             };
             constants.is_whole &= ends.is_some();
@@ -72,6 +69,36 @@ impl Walk<'_> {
             }
         }
         if constants.is_whole { reach } else { Reach::Unknown }
+    }
+
+    /// Whether `column` may fall short of the value that `limit` has at the horizon, even one block after it.
+    pub(super) fn may_lag(&self, column: &Origin, limit: &Origin) -> bool {
+        let probe = |origin: &Origin| match origin {
+            Origin::Plain { axis, steps, .. } => self.probe(*axis, steps),
+            _ => None,
+        };
+        let Some(((_, next, falls), (last, _, limit_falls))) = probe(column).zip(probe(limit)) else { return true };
+        falls != limit_falls
+            || next.partial_cmp(&last).is_none_or(|order| if falls { order.is_gt() } else { order.is_lt() })
+    }
+
+    /// Whether `column` is shown to come earlier in this order the later it is on the chain.
+    pub(super) fn is_newest_first(&self, column: &Origin, is_ascending: bool) -> bool {
+        matches!(column, Origin::Plain { axis, steps, .. }
+            if self.probe(*axis, steps).is_some_and(|(.., falls)| falls == is_ascending))
+    }
+
+    /// NULL, or text with no digit such as `Total`, names no block and no period that ends.
+    pub(super) fn is_label(&self, origin: &Origin) -> bool {
+        let is_label = |value: &ScalarValue| {
+            value.is_null() || value.try_as_str().flatten().is_some_and(|text| !text.contains(char::is_numeric))
+        };
+        matches!(origin, Origin::Written { items, steps, .. }
+            if self.written(items, steps).ok().flatten().is_some_and(|values| values.iter().all(is_label)))
+    }
+
+    fn written(&self, items: &[Expr], steps: &Steps) -> Result<Option<Vec<ScalarValue>>> {
+        Ok(self.after(steps, items.iter().map(|item| self.fold(item)).collect::<Result<_>>()?))
     }
 
     /// A form's value at the horizon, the nearest to that which it takes later, and whether it falls.

@@ -56,6 +56,10 @@ with t as (select block, to_char(block_time, 'DD Mon YYYY') as day from transfer
 select count(*) from (select block from transfers union all select block from approvals) t where block::text like '1%' {|and block <= 400}
 with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2025-12-26') select d, count(block) from m left join blocks on time::date = d {|and time < '2025-12-27'} group by 1 order by 1
 with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2025-12-26'), t as (select time::date as d, count(*) as n from blocks {|where time < '2025-12-27'} group by 1) select d, n from m left join t using (d) order by 1
+select d, sum(n) from (select time::date as d, 1 as n from blocks where time < '2025-12-27' union all select d::date, 0 from generate_series(date '2025-12-01', date {'2025-12-30'|'2025-12-26'}, interval '1 day') t(d)) u group by d order by d
+select * from (select block, row_number() over (order by block) as n from blocks {|where block <= 511}) t where n = 300
+select count(*) from approvals a join transfers t on t.sender = a.owner and t.block_time between a.block_time and a.block_time + interval '1 hour' {|and t.block <= 511}
+select count(*) from transfers join funds on wallet = recipient and block < from_block + 100 {|and block <= 511}
 
 -- In the manner of Metabase
 SELECT CAST("public"."transfers"."block_time" AS date) AS "block_time", COUNT(*) AS "count" FROM "public"."transfers" WHERE ("public"."transfers"."block_time" >= timestamp with time zone '2025-12-23 00:00:00.000Z') AND ("public"."transfers"."block_time" < timestamp with time zone '2025-12-26 00:00:00.000Z') GROUP BY CAST("public"."transfers"."block_time" AS date) ORDER BY CAST("public"."transfers"."block_time" AS date) ASC

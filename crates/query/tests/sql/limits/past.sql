@@ -50,6 +50,34 @@ select count(*) from blocks join (select date '2025-11-30' as d union all select
 select name, count(block) from (values ('Q4', date '2025-10-01', date '2026-01-01')) q(name, first, next) left join blocks on time >= first and time < next group by name
 select y, m, count(block) from (values (2025, 11), (2026, 1)) p(y, m) left join blocks on time < make_date(y::int, m::int, 1) group by y, m
 select count(*) from blocks join (values ('2025-Q4'), ('2026-Q1')) q(label) on extract(year from time) || '-Q' || extract(quarter from time) = label
+select d, sum(n) from (select time::date as d, count(*) as n from blocks group by 1 union all select d::date, 0 from generate_series(date '2025-12-01', date '2026-01-31', interval '1 day') t(d)) u group by d
+select d, sum(n) from (values (date '2026-01-05', 0) union all select time::date, 1 from blocks) u(d, n) group by d
+select m, sum(n) from (select to_char(time, 'Mon YYYY') as m, 1 as n from blocks union all select 'Total', 0 union all select 'Jan 2026', 0) u group by m
+select y, m, sum(n) from (select extract(year from time) as y, extract(month from time) as m, 1 as n from blocks union all select 2026, m, 0 from generate_series(1, 12) t(m)) u group by y, m
+with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2026-01-20') select d, sum(n) from (select d, 0 as n from m union all select time::date, 1 from blocks) u group by d
+select b, sum(n) over (order by b) from (select block as b, 1 as n from blocks union select 600, 0) u
+
+-- Numbers of rows, and data that constants have moved
+select * from (select block, row_number() over (order by block) as n from blocks) t where n = 3000
+select * from (select block, dense_rank() over (partition by 1 > 0 order by time::date) as n from blocks) t where n - 1 <= 3000
+select * from (select block, rank() over (order by -block desc) as n from blocks) t where n in (5, 3000)
+select * from (select block, count(*) over (order by block) as n from blocks) t where n = 3000
+select * from (select block, sum(1) over (order by time) as n from blocks) t where n = 3000
+select count(*) from blocks where block < (select count(*) from generate_series(1, 3000))
+select count(*) from blocks where block < (select count(*) from generate_series(1, 3000), funds)
+select count(*) from blocks where block < (select count(*) * 1000 from funds)
+select count(*) from blocks where block < 3000 + 0 * tx_count
+select count(*) from blocks where block < tx_count - (-3000)
+select count(*) from blocks where block < tx_count / 0.001
+select count(*) from blocks, (values (3000), (4000)) v(n) where block < tx_count + n
+select count(*) from blocks where block < tx_count + (select sum(n) from (values (3000), (4000)) v(n))
+select count(*) from blocks where block < (select max(block) + 3000 from blocks)
+select count(*) from blocks where block < (select abs(min(block)) + 3000 from blocks)
+select count(*) from blocks a join blocks b on b.block = a.block + 3000
+select count(*) from blocks a join blocks b on b.block = a.block + 3000 + a.tx_count
+select count(*) from blocks a left join blocks b on b.time::date = (a.time + interval '1 year')::date
+select count(*) from blocks a left join blocks b on b.block - 3000 = a.block
+select count(*) from blocks a where not exists (select 1 from blocks b where b.block - 3000 = a.block)
 
 -- Text
 select count(*) from blocks where block::text = '600'

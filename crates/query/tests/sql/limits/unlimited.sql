@@ -34,7 +34,18 @@ select count(*) from transfers join funds on wallet = recipient where block - fr
 select count(*) from blocks where block > (select max(block) - 100 from blocks)
 select count(*) from blocks where time >= (select max(time) from blocks) - interval '1 day'
 select count(*) from blocks a join blocks b on b.block = a.block + 1 where b.time - a.time > interval '1 minute'
-select count(*) from approvals a join transfers t on t.sender = a.owner and t.block_time between a.block_time and a.block_time + interval '1 hour'
+select count(*) from approvals a join transfers t on t.sender = a.owner and a.block_time between t.block_time - interval '1 hour' and t.block_time
+select count(*) from blocks a left join blocks b on b.block = a.block - 100
+select count(*) from blocks where block < (select max(block) + 1 from blocks) and time > (select max(time) + interval '-1 day' from blocks)
+select count(*) from transfers join funds on wallet = recipient and block <= to_block - 1 and block_time < to_timestamp(from_block)
+select count(*) from (select time, lag(time) over (order by block) as before from blocks) t where time > before + interval '1 hour'
+with a as (select block, row_number() over (order by block) as n from blocks) select count(*) from a, a b where b.n = a.n + 1
+select * from (select block, row_number() over (order by block desc) as n from blocks) t where n <= 9999
+select * from (select block, row_number() over (partition by token order by block) as n from transfers) t where n = 1
+select * from (select count(*) over (order by block rows 9 preceding) as n from blocks) t where n < 9999
+select to_char(time, 'Mon YYYY'), count(*) from blocks group by 1 union all select 'Total', count(*) from blocks union all select null, 0
+select 'last', max(block) from blocks union all select 'rows', count(*) from events union all select 'twice', 2 * count(*) from funds
+with m as (select extract(year from time) * 100 + extract(month from time) as k from blocks group by 1) select * from m a join m b using (k)
 select count(*) from (select block - lag(block, 1, 0) over (order by block) as step from blocks) t where step > 9999
 select token from transfers group by token having max(block_time) - min(block_time) > interval '400 days'
 select max(block) + 1 = count(*) from blocks
