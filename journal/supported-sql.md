@@ -71,3 +71,14 @@ breaking ties would sort by every column.
   refused among the tokens.
 - **That the code would shrink.** The table and its two checks have 1,000 lines, and `crates/query/src` grew by as many.
   Most of `plan/` mends names, joins and subqueries, which all stay. Only a binder would remove it.
+
+## The differences that were left
+
+- **Locale.** `C` could be matched exactly, but would have changed `lower('É')` silently. So letter case and classes follow `C.UTF-8`,
+  and a test compares about 1,700 characters with PostgreSQL.
+- **Groups of a pattern.** Refusing every `|` beside a group would lose `(in|out)-(\d+)`. A pattern that a one-pass automaton accepts
+  can match in one way only, so that is the test. It also refused the catalogue's own `quote_ident`, which needed no group.
+- **Variances of integers** are `numeric`. No Arrow decimal holds them all, so the plan says which results JSON writes as numbers.
+- **`power` and the roundings of an integer** stay exact: as floats they would round `amount / power(10, decimals)`.
+- **The crate did not shrink.** A reading of most of `plan` and `exact` found about 60 lines that the table had made unreachable.
+  The rest mends constructs that are listed.
