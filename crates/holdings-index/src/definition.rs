@@ -29,9 +29,19 @@ pub enum Name {
     },
     Wallet(Address),
     /// Not a holder: its section says when each contract first showed itself a token, or emitted an irregular event.
-    Emitters,
+    /// There is one for each of [`EMITTER_SHARDS`].
+    Emitters(u8),
     /// The same for undecoded events. Unlike the other list, it depends on the decoder.
-    UndecodedEmitters,
+    UndecodedEmitters(u8),
+}
+
+/// The lists of emitters are cut by contract into this many parts, since one node cannot merge them as fast as a
+/// hundred write them.
+pub const EMITTER_SHARDS: u8 = 16;
+
+/// By the last byte, since many contracts are given addresses that start alike.
+pub fn emitter_shard(contract: &Address) -> u8 {
+    contract[19] % EMITTER_SHARDS
 }
 
 impl Name {
@@ -51,19 +61,20 @@ impl Name {
     /// The members of a cohort. The lists of emitters count as dating from version 0.
     pub fn members<'a>(cohort: &'a Cohort, funds: &'a Funds) -> impl Iterator<Item = Name> + 'a {
         let current = funds.names(cohort.at).map(|(name, since)| Name::Fund { name: name.to_owned(), since });
-        current.chain([Name::Emitters, Name::UndecodedEmitters]).filter(|name| name.is_in(cohort, funds))
+        let lists = (0..EMITTER_SHARDS).flat_map(|shard| [Name::Emitters(shard), Name::UndecodedEmitters(shard)]);
+        current.chain(lists).filter(|name| name.is_in(cohort, funds))
     }
 
     pub fn lists_emitters(&self) -> bool {
-        matches!(self, Name::Emitters | Name::UndecodedEmitters)
+        matches!(self, Name::Emitters(_) | Name::UndecodedEmitters(_))
     }
 
     /// The postings that it can have.
     pub fn share(&self) -> Share {
         match self {
             Name::Fund { .. } | Name::Wallet(_) => Share::All,
-            Name::Emitters => Share::Balances,
-            Name::UndecodedEmitters => Share::Counts,
+            Name::Emitters(_) => Share::Balances,
+            Name::UndecodedEmitters(_) => Share::Counts,
         }
     }
 
@@ -72,7 +83,7 @@ impl Name {
         match self {
             Name::Fund { since, .. } => Some(*since),
             Name::Wallet(_) => None,
-            Name::Emitters | Name::UndecodedEmitters => Some(FundsVersion(0)),
+            Name::Emitters(_) | Name::UndecodedEmitters(_) => Some(FundsVersion(0)),
         }
     }
 
@@ -90,7 +101,7 @@ impl Name {
         match self {
             Name::Fund { name, since } => cohort.since.contains(since) && funds.since(name, cohort.at) == Some(*since),
             Name::Wallet(_) => false,
-            Name::Emitters | Name::UndecodedEmitters => cohort.since.contains(&FundsVersion(0)),
+            Name::Emitters(_) | Name::UndecodedEmitters(_) => cohort.since.contains(&FundsVersion(0)),
         }
     }
 }
@@ -100,7 +111,7 @@ impl fmt::Display for Name {
         match self {
             Name::Fund { name, .. } => write!(f, "fund {name}"),
             Name::Wallet(wallet) => write!(f, "wallet {wallet:#x}"),
-            Name::Emitters | Name::UndecodedEmitters => f.write_str("the list of tokens' marks"),
+            Name::Emitters(_) | Name::UndecodedEmitters(_) => f.write_str("the list of tokens' marks"),
         }
     }
 }
@@ -124,13 +135,13 @@ impl Definition {
         let stakes = match &name {
             Name::Fund { name, since } => united(&funds.get(name, *since).filter(|(then, _)| then == since)?.1),
             Name::Wallet(wallet) => vec![Ownership { wallet: *wallet, from_block: 0, to_block: None }],
-            Name::Emitters | Name::UndecodedEmitters => Vec::new(),
+            Name::Emitters(_) | Name::UndecodedEmitters(_) => Vec::new(),
         };
         let (kind, title) = match &name {
             Name::Fund { name, .. } => (0, name.as_str()),
             Name::Wallet(_) => (1, ""),
-            Name::Emitters => (2, ""),
-            Name::UndecodedEmitters => (3, ""),
+            Name::Emitters(shard) => (2 + shard, ""),
+            Name::UndecodedEmitters(shard) => (2 + EMITTER_SHARDS + shard, ""),
         };
         let mut text = vec![kind];
         text.extend((title.len() as u64).to_le_bytes());

@@ -47,7 +47,7 @@ pub fn of_wallets(claims: &Claims, transfers: &Transfers) -> Vec<Mark> {
 }
 
 /// Each contract's first sign of being a token, and its first irregular event of each form.
-pub fn of_emitters(definition: u32, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<Mark> {
+pub fn of_emitters(transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<(Address, Posting)> {
     let mut first_rows = vec![Height::MAX; transfers.contracts.len()];
     transfers.rows.iter().rev().for_each(|row| first_rows[row.token as usize] = row.position.block);
     let tokens = transfers.contracts.iter().zip(first_rows).filter(|&(_, block)| block != Height::MAX);
@@ -57,20 +57,20 @@ pub fn of_emitters(definition: u32, transfers: &Transfers, earlier: Option<Earli
         events.extend(it.is_of_token.then_some((&it.contract, Kind::Token, Form::Other, it.position.block)));
         events.push((&it.contract, Kind::Irregular, it.form, it.position.block));
     }
-    firsts(definition, &events, earlier)
+    firsts(&events, earlier)
 }
 
 /// Each contract's first undecoded event.
-pub fn of_undecoded_emitters(definition: u32, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<Mark> {
+pub fn of_undecoded_emitters(transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<(Address, Posting)> {
     let events = transfers.undecoded.iter().map(|it| (&it.contract, Kind::Undecoded, Form::Other, it.position.block));
-    firsts(definition, &events.collect_vec(), earlier)
+    firsts(&events.collect_vec(), earlier)
 }
 
 type Emission<'a> = (&'a Address, Kind, Form, Height);
 
 /// Only the first in all of history matters, so those that `earlier` has from a lower block are left out: nine in ten on
 /// a long chain.
-fn firsts(definition: u32, events: &[Emission<'_>], earlier: Option<Earlier<'_>>) -> Vec<Mark> {
+fn firsts(events: &[Emission<'_>], earlier: Option<Earlier<'_>>) -> Vec<(Address, Posting)> {
     let none = FirstBlocks::default();
     let (known, decoder) = earlier.unwrap_or((&none, DecoderVersion(0)));
     let facts = events.iter().map(|&(contract, kind, form, block)| Fact::new(decoder, contract, kind, form, block));
@@ -79,7 +79,7 @@ fn firsts(definition: u32, events: &[Emission<'_>], earlier: Option<Earlier<'_>>
         places.map(|nth| events[nth]).map(|(it, kind, form, block)| (*it, kind, form, block)).collect_vec();
     firsts.sort_unstable_by_key(|&(contract, kind, form, block)| (rank(&contract), kind, form, block));
     firsts.dedup_by_key(|&mut (contract, kind, form, _)| (contract, kind, form));
-    let mark = |(contract, kind, form, at)| (contract, definition, Posting::one_event(kind, form, at, at));
+    let mark = |(contract, kind, form, at)| (contract, Posting::one_event(kind, form, at, at));
     firsts.into_iter().map(mark).collect()
 }
 

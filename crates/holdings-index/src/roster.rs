@@ -2,7 +2,7 @@
 
 use crate::Amount;
 use crate::claims::{Claim, Claims};
-use crate::definition::{Definition, Name};
+use crate::definition::{Definition, EMITTER_SHARDS, Name, emitter_shard};
 use crate::marks::{self, Earlier, Mark};
 use crate::posting::{Kind, Posting};
 use crate::section::{self, Malformed, Piece, SectionWriter, rank};
@@ -108,12 +108,15 @@ impl Roster {
 
     fn marks(&self, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<Mark> {
         let mut marks = marks::of_wallets(&self.claims, transfers);
-        if let Some(list) = self.number_of(&Name::Emitters) {
-            marks.extend(marks::of_emitters(list, transfers, earlier));
-        }
-        if let Some(list) = self.number_of(&Name::UndecodedEmitters) {
-            marks.extend(marks::of_undecoded_emitters(list, transfers, earlier));
-        }
+        let mut list = |name: fn(u8) -> Name, firsts: &dyn Fn() -> Vec<(Address, Posting)>| {
+            let shards = (0..EMITTER_SHARDS).map(|shard| self.number_of(&name(shard))).collect_vec();
+            let mark = |(contract, posting)| Some((contract, shards[usize::from(emitter_shard(&contract))]?, posting));
+            if shards.iter().any(Option::is_some) {
+                marks.extend(firsts().into_iter().filter_map(mark));
+            }
+        };
+        list(Name::Emitters, &|| marks::of_emitters(transfers, earlier));
+        list(Name::UndecodedEmitters, &|| marks::of_undecoded_emitters(transfers, earlier));
         marks
     }
 

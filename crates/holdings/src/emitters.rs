@@ -1,18 +1,19 @@
 //! Which contracts are tokens by a block, and which have emitted events that mark an answer, at a probe for each.
 //!
-//! Every file lists its emitters, and most are not new. So in a large cluster one keeper reads the lists, and tells the
-//! nodes that take questions only the news.
+//! Every file lists its emitters, and most are not new. So in a large cluster a keeper reads each shard of the lists, and
+//! tells the nodes that take questions only the news.
 
 use crate::{AsOf, HoldingsError, keepers};
 use corvid::{Address, Height, Span, token::Form};
 use futures::future::{self, BoxFuture, FutureExt, Shared};
 use futures::{StreamExt, TryStreamExt, stream};
-use holdings_index::definition::Name;
+use holdings_index::definition::{EMITTER_SHARDS, Name};
 use holdings_index::first_blocks::{Emitter, Fact, FirstBlocks};
-use holdings_index::gather::{Gatherer, PATIENCE};
+use holdings_index::gather::{Gatherer, Order, PATIENCE};
 use holdings_index::plan::{self, Detail};
-use holdings_index::posting::Kind;
+use holdings_index::posting::{Kind, Share};
 use holdings_index::section;
+use holdings_index::shard::Shard;
 use itertools::Itertools;
 use ledger::{DecoderVersion, IndexEdition, Node, State, View};
 use moka::{policy::EvictionPolicy, sync::Cache};
@@ -22,8 +23,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use store::{Patience, blocking};
 use tokio::task::JoinError;
 
-/// Lists kept in memory: that of tokens, and those of the active decoder, the next, and a few that questions name.
-const LISTS_KEPT: u64 = 6;
+/// Lists kept in memory: that of tokens, and those of the active decoder, the next, and a few that questions name. Each
+/// may be there whole and in shards.
+const LISTS_KEPT: u64 = 6 * (1 + EMITTER_SHARDS as u64);
 
 /// A list is read a fold of this level at a time, or a higher one, so that memory does not follow the length of history.
 const LEVEL_READ: usize = 2;
@@ -36,20 +38,36 @@ const FACTS_AT_ONCE: usize = 1 << 16;
 const RECENT_FACTS: usize = 1 << 18;
 const RECENT_READS: usize = 256;
 
+/// A list of emitters, or one shard of it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum List {
-    /// Tokens and irregular events, which no ABI changes.
-    Tokens,
-    Undecoded(DecoderVersion),
+struct List {
+    /// For undecoded events. Without one, it lists tokens and irregular events, which no ABI changes.
+    decoder: Option<DecoderVersion>,
+    shard: Option<u8>,
 }
 
 impl List {
+    fn whole(decoder: Option<DecoderVersion>) -> Self {
+        Self { decoder, shard: None }
+    }
+
+    fn shards(self) -> impl Iterator<Item = Self> {
+        let shards = self.shard.map_or(0..EMITTER_SHARDS, |shard| shard..shard + 1);
+        shards.map(move |shard| Self { shard: Some(shard), ..self })
+    }
+
+    /// That of its first shard.
     fn name(self) -> Name {
-        if self == List::Tokens { Name::Emitters } else { Name::UndecodedEmitters }
+        self.decoder.map_or(Name::Emitters as fn(u8) -> Name, |_| Name::UndecodedEmitters)(self.shard.unwrap_or(0))
     }
 
     fn decoder(self, view: &State) -> DecoderVersion {
-        if let List::Undecoded(decoder) = self { decoder } else { view.decoders.active }
+        self.decoder.unwrap_or(view.decoders.active)
+    }
+
+    /// A small cluster has none.
+    fn keeper(self, view: &State) -> Option<&Node> {
+        keepers::choose(keepers::of_index(view), self.decoder.is_some().into(), self.shard)
     }
 }
 
@@ -152,7 +170,7 @@ impl Emitters {
             let above = above_watermark.as_ref().map(|known| self.reader(view, list, known).read(provisional).boxed());
             Ok::<_, HoldingsError>(future::try_join(certified, future::try_join_all(above)).await?.0)
         };
-        let (tokens, undecoded) = futures::try_join!(list(List::Tokens), list(List::Undecoded(*decoder)))?;
+        let (tokens, undecoded) = futures::try_join!(list(List::whole(None)), list(List::whole(Some(*decoder))))?;
         Ok(Emitted { decoder: *decoder, tokens, undecoded, certified_end, above_watermark })
     }
 
@@ -186,18 +204,21 @@ impl Emitters {
 
     async fn catch_up(&self, view: View) {
         let here = self.gatherer.remote.here();
-        let is_keeper = keeper(&view).is_some_and(|node| node.info.name == *here);
-        if !is_keeper && !view.nodes.get(here).is_some_and(|node| node.info.roles.query) {
-            return;
-        }
-        for list in [List::Tokens].into_iter().chain(view.decoders.wanted().into_iter().map(List::Undecoded)) {
+        let wholes = [None].into_iter().chain(view.decoders.wanted().into_iter().map(Some)).map(List::whole);
+        let is_kept = |list: &List| list.keeper(&view).is_some_and(|node| node.info.name == *here);
+        let kept = wholes.clone().flat_map(List::shards).filter(is_kept);
+        let asked = wholes.filter(|_| view.nodes.get(here).is_some_and(|node| node.info.roles.query));
+        let read = |list: List| {
             let (known, decoder) = (self.known(&view, list), list.decoder(&view));
             let rest = Span::new(known.progress.lock().end, view.log.watermark_end());
-            let route = if decoder == view.decoders.active { Route::Keeper } else { Route::Files };
             let end = plan::indexed_end(&view, list.name(), decoder, rest);
-            if let Err(error) = self.reader(&view, list, &known).reach(end, end, route).await {
-                tracing::debug!(%error, "the list of emitters is left to the next question");
-            }
+            let route =
+                if list.shard.is_none() && decoder == view.decoders.active { Route::Keeper } else { Route::Files };
+            self.reader(&view, list, &known).reach(end, end, route)
+        };
+        let reads: Vec<_> = kept.chain(asked).map(read).collect();
+        if let Err(error) = future::try_join_all(reads).await {
+            tracing::debug!(%error, "the list of emitters is left to the next question");
         }
     }
 
@@ -210,8 +231,7 @@ impl Emitters {
     }
 
     async fn view_for(&self, list: List, edition: IndexEdition, end: Height) -> Result<View, HoldingsError> {
-        let decoder = if let List::Undecoded(decoder) = list { decoder } else { DecoderVersion(0) };
-        keepers::view_for(&self.gatherer.remote, end, decoder, edition).await
+        keepers::view_for(&self.gatherer.remote, end, list.decoder.unwrap_or_default(), edition).await
     }
 
     async fn known_through(
@@ -241,10 +261,6 @@ impl Emitters {
             .map_err(|_| HoldingsError::NotReady(list.name().to_string()))??;
         Ok(known)
     }
-}
-
-fn keeper(view: &State) -> Option<&Node> {
-    keepers::choose(keepers::of_index(view), 0, 0)
 }
 
 impl Known {
@@ -321,15 +337,21 @@ impl Reader {
         progress.extending.insert((furthest, task.map(ended).boxed().shared())).1.clone().boxed()
     }
 
-    /// A long history is too much for one reply, so a node that starts reads the files itself.
     async fn learn(&self, span: Span, route: Route) -> Result<(), HoldingsError> {
-        let Self { gatherer, view, list, .. } = self;
-        let is_long = view.index.levels[LEVEL_READ].range(span.heights()).next().is_some();
-        let keeper = keeper(view).filter(|_| route == Route::Keeper && !is_long);
+        if route == Route::Files || self.list.keeper(&self.view).is_none() {
+            return self.clone().read(span).await;
+        }
+        let shards = self.list.shards().map(|list| Self { list, ..self.clone() }.ask_keeper(span).boxed());
+        future::try_join_all(shards.collect_vec()).await.map(drop)
+    }
+
+    async fn ask_keeper(self, span: Span) -> Result<(), HoldingsError> {
+        let Self { gatherer, view, list, .. } = &self;
         let patience = if list.decoder(view) == view.decoders.active { Patience::LookUp } else { Patience::Scan };
         let here = async { self.clone().read(span).await.map(|()| Vec::new()) }.boxed();
         let call = || News { list: *list, span, edition: view.index_edition };
-        let (news, known) = (gatherer.remote.call_or(keeper, call, patience, here).await?, self.known.clone());
+        let (news, known) =
+            (gatherer.remote.call_or(list.keeper(view), call, patience, here).await?, self.known.clone());
         if !news.is_empty() {
             blocking(move || known.add(&news)).await;
         }
@@ -351,18 +373,23 @@ impl Reader {
 
     async fn read_part(&self, span: Span) -> Result<(), HoldingsError> {
         let (Self { gatherer, view, list, .. }, known) = (self, self.known.clone());
-        let (definition, decoder) = (gatherer.define(view, vec![list.name()]).await?.remove(0), list.decoder(view));
-        let pieces = gatherer.pieces(view, &definition, decoder, span, Detail::SUMS).await?;
+        let definitions = gatherer.define(view, list.shards().map(List::name).collect()).await?;
+        let (decoder, detail) = (list.decoder(view), Detail::SUMS);
+        let order =
+            Order { view: view.clone(), definitions, decoder, span, detail, shard: Shard::ALL, share: Share::All };
+        let shards = gatherer.for_question(order).await?;
         blocking(move || {
             let mut facts = Vec::new();
-            section::merge(&pieces, |contract, postings| {
-                postings.sort_unstable();
-                postings.dedup_by_key(|posting| (posting.kind, posting.form));
-                facts.extend(postings.iter().map(|it| Fact::new(decoder, &contract, it.kind, it.form, it.source)));
-                if facts.len() >= FACTS_AT_ONCE {
-                    known.add(&std::mem::take(&mut facts));
-                }
-            })?;
+            for pieces in shards {
+                section::merge(&pieces, |contract, postings| {
+                    postings.sort_unstable();
+                    postings.dedup_by_key(|posting| (posting.kind, posting.form));
+                    facts.extend(postings.iter().map(|it| Fact::new(decoder, &contract, it.kind, it.form, it.source)));
+                    if facts.len() >= FACTS_AT_ONCE {
+                        known.add(&std::mem::take(&mut facts));
+                    }
+                })?;
+            }
             known.add(&facts);
             Ok(())
         })
