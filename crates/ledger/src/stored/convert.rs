@@ -48,7 +48,7 @@ fn log(old: old::IngestLog, last_epoch: Epoch) -> IngestLog {
     let backfilled_end = old.segments.values().rev().find(is_from_backfill).map_or(0, |segment| segment.span().end);
     let pending_end = old.pending.get_max().map_or(0, |(_, pending)| pending.span.end);
     IngestLog {
-        released_until: Some(last_epoch),
+        released_until: (last_epoch.0 > 0).then_some(last_epoch),
         history_end: backfilled_end.max(pending_end),
         segments: values(old.segments, |old| Arc::new(segment(Arc::unwrap_or_clone(old)))),
         checkpoints: old.checkpoints,
