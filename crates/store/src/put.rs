@@ -101,7 +101,9 @@ impl Local {
         let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
         let lease = parcel.copies[0].name.epoch;
         let set = if is_large { self.choose_set(lease, parcel.size()).await } else { self.usual_set() };
-        let receipts = self.replicate(&parcel, &sums, &set).await?;
+        let mut receipts = self.replicate(&parcel, &sums, &set).await?;
+        // The writer's copy is listed first even if its disk was slow for a moment, and so was tried last.
+        receipts.sort_by_key(|(store, _)| store.info.name != *self.name());
         let file = |&Stored { name, hash, bytes, .. }| {
             let replica = |(store, incarnation): &(Node, Incarnation)| Replica {
                 node: store.info.name.clone(),
