@@ -37,11 +37,11 @@ here compare designs as they stood then. The product's own are in [docs/performa
 
 ## Storage
 
-- [segment-format](segment-format.md): the first layout of stored events, and where its bytes went
+- [segment-format](segment-format.md): the first layout of stored events, and where its bytes went. Replaced by the next
 - [pages-that-stand-alone](pages-that-stand-alone.md): the second, with dictionaries for each page, and the size of a page
 - [derived-tables](derived-tables.md): whether decoded tables are stored or built on reading
 - [storage](storage.md): writing, reading, collecting and repairing copies
-- [placement](placement.md): which stores get a file, between quick repair and few sets of holders
+- [placement](placement.md): which stores get a file, between quick repair and few sets of holders. Reversed by the next
 - [copy-sets](copy-sets.md): few fixed sets of holders, so that ten paused nodes seldom hide a file
 - [erasure-coding](erasure-coding.md): three copies against erasure coding
 
@@ -85,4 +85,5 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [against-0.1.0](against-0.1.0.md): against the first release, on shapes that were not tuned on
 - [many-machines](many-machines.md): faults on separate machines, scaling, and the full chain
 - [full-chain](full-chain.md): 11 billion events on 400 cores, and the curve from 8 nodes to 100
+- [eleven-billion-with-indexes](eleven-billion-with-indexes.md): the full chain again, with the locator and a million contracts, and why the speed goal is missed
 - [peers](peers.md): against cryo and Envio

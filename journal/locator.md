@@ -42,7 +42,7 @@ but a row has its real size. Stores share one process and call each other over T
 | 750 runs, as backfill leaves them | 750 | 50 | 22 | 6.8 ms | 19 ms |
 | Merged into one | 1 | 0.07 | 0.15 | 0.11 ms | 2.4 ms |
 
-So unmerged runs are good enough at once, at about 7 cores for 300 look-ups a second, and merging can wait until backfill is over. It
+So unmerged runs seemed good enough at once ([the full chain was slower](eleven-billion-with-indexes.md#what-the-questions-showed)), at about 7 cores for 300 look-ups a second, and merging can wait until backfill is over. It
 costs 19.5 ns an entry with 3 full runs and 100 with the 750 thin ones, and writes the index once more. A live tip adds about a dozen small runs.
 
 Three ways to merge were weighed, and only the last was built:
