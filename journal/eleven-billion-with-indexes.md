@@ -2,7 +2,7 @@
 
 **Problem.** The locator, the page-local format, the marks and the copy sets were each measured alone, on one busy machine and at a few
 tens of millions of events. The earlier full runs had 20,000 contracts of each kind, which hid whatever grows with the number of tokens.
-These are the first runs of all of it together. Each is one run, on virtual machines.
+These are the first runs of all of it together. Each figure is one run, on virtual machines.
 
 ## One machine
 
@@ -21,6 +21,10 @@ The goal was 1.5 times. Sealing did get some 150 ns cheaper, but the locator and
 most of that, and a quarter more bytes are hashed, encrypted, sent and synced three times. At 90ef19e the backfill threads took 870 ns an
 event, of which the kernel had 232, and the copies' threads 317. The run had 2.3M page faults, which led to the allocator.
 
+The gain did not hold on 32 cores and a new seed. In three alternating runs 5f9d8e7 had 0.89 times the median of 0.2.0, within its range, and took a third
+longer, outside it. [performance.md](../docs/performance.md#backfill-on-one-machine) has the runs. That host was noisy, and one disk took all three
+copies, so bytes count for more there. We did not profile it. With one run at 1.17 and three at 0.89, no gain per CPU-second is shown.
+
 ## 32 workers: one keeper was too few
 
 960M events, a million contracts, 32 workers of 4 cores, five members that neither work nor store.
@@ -37,7 +41,7 @@ since there the writers and the keeper slow down together.
 
 The lists are now cut into 16 sections by the contract's last byte, each with a keeper of its own. That was the only remedy tried.
 
-So between machines this version is slower than 0.2.0, though it is faster on one. A worker's cores went to backfill (28%), the tunnel (17%)
+So between machines too this version is slower than 0.2.0. A worker's cores went to backfill (28%), the tunnel (17%)
 and copies (12%), and were idle for 22%. We take the causes to be the added bytes and the [copy sets](copy-sets.md), which tie a writer to two
 partners and cost 7 to 15% in the model. They were not measured apart.
 
