@@ -1,7 +1,7 @@
 //! A cluster under a fast tip, imports, questions and restarts, sampled in rounds to show what grows with its age.
 
 use super::new_fund::FundsFile;
-use super::{BACKFILL_LIMIT, Setup, history_oracle, measure, sleep};
+use super::{BACKFILL_LIMIT, Setup, history_oracle, measure, sleep, until_indexed};
 use crate::chain::{Chain, Site};
 use crate::check::Latency;
 use crate::client::Client;
@@ -63,12 +63,8 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
 
 impl Run<'_> {
     async fn age(&self) -> Result<()> {
-        let (cluster, history_end) = (&self.cluster, self.chain.history_end());
-        let indexed = || async {
-            cluster.certified(history_end).await?;
-            require(cluster.status().await?.index_backlog == 0, "there is a backlog")
-        };
-        within(BACKFILL_LIMIT, "history to be indexed", indexed).await?;
+        let cluster = &self.cluster;
+        until_indexed(&self.chain, cluster).await?;
         let mut samples = Vec::new();
         for round in 0..self.options.rounds {
             let sample = self.round(round).await?;

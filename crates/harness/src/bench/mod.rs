@@ -84,16 +84,26 @@ impl Setup {
     /// A running cluster that has certified and indexed the history, and an oracle of about `marks` blocks.
     async fn indexed(&self, site: &Site, marks: u64) -> Result<(Chain, Cluster, Oracle)> {
         let (chain, cluster) = self.prepare(site)?;
-        let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, marks)?;
-        chain.start().await?;
-        cluster.start()?;
-        let indexed = || async {
-            cluster.certified(chain.history_end()).await?;
-            require(cluster.status().await?.index_backlog == 0, "there is a backlog")
-        };
-        within(BACKFILL_LIMIT, "history to be indexed", indexed).await?;
+        let oracle = start_and_index(&chain, &cluster, marks).await?;
         Ok((chain, cluster, oracle))
     }
+}
+
+/// Starts both, and waits until the history is certified and indexed. Gives an oracle of about `marks` blocks.
+async fn start_and_index(chain: &Chain, cluster: &Cluster, marks: u64) -> Result<Oracle> {
+    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, marks)?;
+    chain.start().await?;
+    cluster.start()?;
+    until_indexed(chain, cluster).await?;
+    Ok(oracle)
+}
+
+async fn until_indexed(chain: &Chain, cluster: &Cluster) -> Result<()> {
+    let indexed = || async {
+        cluster.certified(chain.history_end()).await?;
+        require(cluster.status().await?.index_backlog == 0, "there is a backlog")
+    };
+    within(BACKFILL_LIMIT, "history to be indexed", indexed).await
 }
 
 /// Runs a load until `until` is done, and gives its record. A wrong answer is an error.

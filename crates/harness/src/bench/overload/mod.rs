@@ -4,7 +4,7 @@ mod hogs;
 
 pub use hogs::Hog;
 
-use super::{BACKFILL_LIMIT, Setup, history_oracle, measure};
+use super::{Setup, measure, start_and_index};
 use crate::chain::Site;
 use crate::check::{Latency, check};
 use crate::client::Client;
@@ -13,7 +13,6 @@ use crate::load::{Kind, Plan, Target};
 use crate::oracle::Oracle;
 use crate::question::{Outcome, Question, Subject};
 use crate::record::{Entry, Exchange, Recorder, exchanges, now};
-use crate::wait::{require, within};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
@@ -60,14 +59,7 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
         let words = options.wrapper.iter().chain(&pinned).flat_map(|command| command.split_whitespace());
         node.process.wrap(words.map(String::from).collect());
     }
-    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 64)?;
-    chain.start().await?;
-    cluster.start()?;
-    let indexed = || async {
-        cluster.certified(chain.history_end()).await?;
-        require(cluster.status().await?.index_backlog == 0, "there is a backlog")
-    };
-    within(BACKFILL_LIMIT, "history to be indexed", indexed).await?;
+    let oracle = start_and_index(&chain, &cluster, 64).await?;
 
     let before = elections(&cluster);
     if options.times > 0.0 {
