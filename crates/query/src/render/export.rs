@@ -7,10 +7,10 @@ use bytes::Bytes;
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::error::DataFusionError;
-use datafusion::parquet::basic::{Compression, ZstdLevel};
-use datafusion::parquet::file::{metadata::KeyValue, properties::WriterProperties};
-use datafusion::parquet::{arrow::ArrowWriter, errors::ParquetError};
 use futures::{TryStreamExt, stream::BoxStream};
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::{metadata::KeyValue, properties::WriterProperties};
+use parquet::{arrow::ArrowWriter, errors::ParquetError};
 use std::{collections::HashSet, sync::Arc};
 
 /// The key of the bound, as JSON, in a Parquet file's metadata.

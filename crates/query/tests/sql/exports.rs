@@ -2,8 +2,8 @@
 
 use crate::fixture::*;
 use bytes::Bytes;
-use datafusion::parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use futures::{TryStreamExt, stream::BoxStream};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use query::{Ask, QueryError};
 
 async fn whole(parts: BoxStream<'static, Result<Bytes, QueryError>>) -> Result<Vec<u8>, QueryError> {
