@@ -36,7 +36,7 @@ impl Answer {
 
     /// Exact numbers, addresses and hashes are text: Parquet's readers have no decimal that holds 256 bits.
     pub fn parquet(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
-        let failed = |error: ParquetError| QueryError::from(DataFusionError::from(error));
+        let failed = |error: ParquetError| QueryError::from(DataFusionError::External(error.into()));
         produce_on(&self.threads.clone(), async move |sender| {
             let schema = Arc::new(parquet_schema(&self.columns));
             let bound = KeyValue::new(BOUND_KEY.into(), serde_json::to_string(&self.bound).ok());
