@@ -22,6 +22,9 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(5);
 /// The wait before a store that failed is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+/// The silence after which a store counts as stalled in a bulk write.
+pub(crate) const BULK_PATIENCE: Duration = Duration::from_millis(1500);
+
 /// A bulk write of this size is worth the calls that it takes to choose its stores.
 const LARGE_BYTES: u64 = 1 << 20;
 
@@ -41,7 +44,7 @@ impl Parcel {
     fn patience(&self) -> Duration {
         match self.priority {
             Priority::Tip => net::PULSE_INTERVAL * 4,
-            Priority::Bulk => Duration::from_millis(1500),
+            Priority::Bulk => BULK_PATIENCE,
         }
     }
 

@@ -5,6 +5,7 @@ use crate::disk::Disk;
 use crate::load::Load;
 use crate::node::Local;
 use crate::placement::{CopySet, copy_sets, includes, lot, names};
+use crate::put::BULK_PATIENCE;
 use futures::future::join_all;
 use ledger::{Command, Epoch, Node, NodeName, Nodes};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +19,9 @@ const SETS_ASKED: usize = 2;
 /// at a lower cost those crowd the links and lengthen the waits that they were to avoid.
 const DETOUR_COST: f64 = 4.0;
 
-/// How long a write waits for loads. It leaves time for a distant store, and is little beside the write itself.
+/// How long a write waits for the loads of other sets. It leaves time for a distant store, and is little beside the write.
+///
+/// The writer's own partners get [`BULK_PATIENCE`]: one that is merely busy must not cause a detour, which adds to the load.
 const SURVEY_PATIENCE: Duration = Duration::from_millis(200);
 
 /// How long the question stands, so that a slow handshake still ends in a connection for next time.
@@ -45,8 +48,12 @@ impl Local {
         let sets = self.fit_sets(&nodes, lease.0);
         let (own, others) = sets.split_at(sets.partition_point(|set| includes(set, self.name())));
         let choices: Vec<&CopySet> = own.iter().take(SETS_ASKED).chain(others.iter().take(SETS_ASKED)).collect();
+        let patience = |store: &Node| match own.iter().any(|set| includes(set, &store.info.name)) {
+            true => BULK_PATIENCE,
+            false => SURVEY_PATIENCE,
+        };
         let stores: BTreeMap<_, _> =
-            choices.iter().copied().flatten().map(|store| (&store.info.name, *store)).collect();
+            choices.iter().copied().flatten().map(|&store| (&store.info.name, (store, patience(store)))).collect();
         let loads = if choices.len() > 1 { self.ask(stores.into_values()).await } else { BTreeMap::new() };
         let cost = |set: &CopySet| {
             let of_store = |store| loads.get(store).and_then(|load: &Load| load.cost(bytes)).unwrap_or(UNFIT_COST);
@@ -68,10 +75,10 @@ impl Local {
         sets.into_iter().map(|(_, set)| set).collect()
     }
 
-    /// The loads of those that answer in time.
-    async fn ask(&self, stores: impl Iterator<Item = &Node>) -> BTreeMap<NodeName, Load> {
+    /// The loads of those that answer within their times.
+    async fn ask(&self, stores: impl Iterator<Item = (&Node, Duration)>) -> BTreeMap<NodeName, Load> {
         let (mut answers, mut own) = (Vec::new(), None);
-        for store in stores {
+        for (store, patience) in stores {
             let (peers, info) = (self.peers.clone(), store.info.clone());
             if info.name == *self.name() {
                 own = self.load().await.ok().map(|load| (info.name, load));
@@ -81,7 +88,7 @@ impl Local {
                 let load = peers.call(&info.address, &AskLoad, ASK_TIMEOUT).await.ok()?.ok()?;
                 Some((info.name, load))
             });
-            answers.push(timeout(SURVEY_PATIENCE, call));
+            answers.push(timeout(patience, call));
         }
         join_all(answers).await.into_iter().filter_map(|answer| answer.ok()?.ok()?).chain(own).collect()
     }

@@ -33,16 +33,20 @@ async fn every_file_goes_to_a_copy_set_even_while_a_store_of_its_writers_is_down
         if is_down {
             cluster.list_as_down("b1");
         }
-        // A busy machine may make a store late, and so bring in another.
-        let mut hits = 0;
         for size in [9, 1 << 20].repeat(6) {
             let file = put_bulk(&cluster, "a1", size).await;
-            hits +=
-                usize::from(expected.contains(&&*BTreeSet::from_iter(nodes_of(&file)).into_iter().collect::<String>()));
-            assert_eq!(zones_of(&file).len(), 3);
+            let holders = String::from_iter(BTreeSet::from_iter(nodes_of(&file)));
+            assert!(expected.contains(&&*holders), "{size} bytes went to {holders}");
         }
-        assert!(hits >= 8, "{hits} of 12 went to {expected:?}");
     }
+}
+
+#[tokio::test]
+async fn a_large_file_goes_to_a_whole_other_set_if_a_partner_is_silent() {
+    let mut cluster = Cluster::of(&["a1", "a2", "b1", "b2", "c1", "c2"]).await;
+    let _paused = cluster.pause("b1").await;
+    let file = put_bulk(&cluster, "a1", 1 << 20).await;
+    assert_eq!(BTreeSet::from_iter(nodes_of(&file)), BTreeSet::from(["a2", "b2", "c2"]));
 }
 
 #[tokio::test]
