@@ -146,8 +146,13 @@ impl Recorder {
     /// Waits for a node to certify the settled tip as it is now, then asks for everything through it: all rows'
     /// totals, the newest rows, and some funds' holdings.
     pub async fn audit(&self, client: &Client, source: &Rpc, funds: &[String]) -> Result<()> {
+        self.audit_listing(client, source, funds, corvid::CHECKPOINT_INTERVAL).await
+    }
+
+    /// The same, where the newest rows are those of the last block and of `blocks` before it.
+    pub async fn audit_listing(&self, client: &Client, source: &Rpc, funds: &[String], blocks: u64) -> Result<()> {
         let block = client.certified(source.settled().await?).await?;
-        let from = block.saturating_sub(corvid::CHECKPOINT_INTERVAL);
+        let from = block.saturating_sub(blocks);
         let whole = [Subject::EventCount { from: 0 }, Subject::TransferSum { from: 0 }, Subject::Blocks { from: 0 }];
         let holdings = funds.iter().map(|fund| Subject::Holdings { owner: fund.clone() });
         for subject in whole.into_iter().chain([Subject::Events { from }]).chain(holdings) {

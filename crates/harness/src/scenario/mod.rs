@@ -29,6 +29,9 @@ pub const RECORD_FILE: &str = "record.jsonl";
 /// How many funds each node is asked about at the end.
 const FUNDS_AUDITED: usize = 20;
 
+/// About how many of the newest events each node may be asked for at the end. They fit in one JSON answer.
+const EVENTS_AUDITED: u64 = 400_000;
+
 /// Further members of the ledger have no vote.
 const MAX_VOTERS: usize = 5;
 
@@ -136,7 +139,10 @@ async fn recovered(cluster: &Cluster, node: usize) -> Result<()> {
 async fn heal(chain: &Chain, cluster: &Cluster, recorder: &Recorder) -> Result<()> {
     let mut funds = chain.funds()?.names();
     funds.truncate(FUNDS_AUDITED);
-    let audits = join_all(cluster.clients.iter().map(|client| recorder.audit(client, chain.rpc(), &funds))).await;
+    let (_, block_events) = corvid_sim::Profile::load(&chain.profile)?.tip_events;
+    let blocks = (EVENTS_AUDITED / block_events.max(1)).min(corvid::CHECKPOINT_INTERVAL);
+    let audits = cluster.clients.iter().map(|client| recorder.audit_listing(client, chain.rpc(), &funds, blocks));
+    let audits = join_all(audits).await;
     audits.into_iter().collect::<Result<()>>()?;
     for node in 0..cluster.nodes.len() {
         until("full health", || recovered(cluster, node)).await?;
