@@ -2,18 +2,20 @@
 
 use crate::wait::until;
 use anyhow::{Context, Result, ensure};
-use reqwest::RequestBuilder;
+use reqwest::{RequestBuilder, header::CONTENT_LENGTH};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a client waits for an answer, unless told otherwise.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long a client waits for something that it polls, before it tries another node.
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+
+const UPLOAD_PART_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Client {
@@ -148,6 +150,16 @@ impl Client {
         self.send(self.http.post(format!("{}{path}", self.url)).query(query).body(file)).await.map(Unread::read)
     }
 
+    /// Also gives the moment at which the file's last part was handed to the connection.
+    pub async fn upload_timed(&self, path: &str, query: &[(&str, String)], file: &[u8]) -> Result<(Unread, Instant)> {
+        let (sender, last_part) = tokio::sync::watch::channel(Instant::now());
+        let parts: Vec<_> = file.chunks(UPLOAD_PART_BYTES).map(<[u8]>::to_vec).collect();
+        let parts = parts.into_iter().map(move |part| sender.send(Instant::now()).map(|()| part));
+        let request = self.http.post(format!("{}{path}", self.url)).query(query).header(CONTENT_LENGTH, file.len());
+        let reply = self.send(request.body(reqwest::Body::wrap_stream(futures::stream::iter(parts)))).await?;
+        Ok((reply, *last_part.borrow()))
+    }
+
     /// The rows of a query that is bounded by W.
     pub async fn rows(&self, sql: &str) -> Result<Value> {
         Ok(self.post("/v1/sql", &json!({"sql": sql})).await?.ok().context(sql.to_owned())?["rows"].take())
@@ -173,8 +185,13 @@ impl Client {
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Unread> {
-        let reply = request.bearer_auth(&self.token).timeout(self.timeout).send().await?;
-        Ok(Unread { status: reply.status().as_u16(), bytes: reply.bytes().await?.into() })
+        let mut reply = request.bearer_auth(&self.token).timeout(self.timeout).send().await?;
+        // Joining a giant's parts at the end would hold up the other questions on this thread.
+        let mut bytes = Vec::new();
+        while let Some(part) = reply.chunk().await? {
+            bytes.extend_from_slice(&part);
+        }
+        Ok(Unread { status: reply.status().as_u16(), bytes })
     }
 }
 

@@ -142,6 +142,11 @@ impl Question {
     }
 
     pub fn outcome(&self, reply: Result<Unread>) -> Outcome {
+        if let Self::Query { subject: Subject::Holdings { .. } | Subject::Wallet { .. }, .. } = self
+            && let Ok(Unread { status: 200, bytes }) = &reply
+        {
+            return read_holdings(bytes).map_or_else(|error| Outcome::Malformed(format!("{error:#}")), Outcome::Answer);
+        }
         match reply.map(Unread::read) {
             Err(error) => Outcome::Unanswered(error.root_cause().to_string()),
             Ok(reply) if reply.status != 200 => {
@@ -195,11 +200,7 @@ impl Subject {
     fn summarise(&self, body: &Value) -> Result<String> {
         let first = &body["rows"][0];
         Ok(match self {
-            Self::Holdings { .. } | Self::Wallet { .. } => {
-                let holding = |row: &Value| Ok((hex(&row["token"])?, text(&row["amount"])?.to_owned()));
-                let holdings = list(body, "holdings")?.iter().map(holding).collect::<Result<Vec<_>>>()?;
-                Digest::of_holdings(holdings.into_iter()).to_string()
-            }
+            Self::Holdings { .. } | Self::Wallet { .. } => unreachable!("holdings have their own reader"),
             Self::Events { .. }
             | Self::Transfers { .. }
             | Self::Blocks { .. }
@@ -212,6 +213,26 @@ impl Subject {
     }
 }
 
+/// It builds no tree of values, which for a million rows would take a second and a gigabyte.
+fn read_holdings(body: &[u8]) -> Result<Answer> {
+    #[derive(Deserialize)]
+    struct Body<'a> {
+        certified: bool,
+        block: u64,
+        block_hash: String,
+        #[serde(borrow)]
+        holdings: Vec<Holding<'a>>,
+    }
+    #[derive(Deserialize)]
+    struct Holding<'a> {
+        token: &'a str,
+        amount: &'a str,
+    }
+    let Body { certified, block, block_hash, holdings } = serde_json::from_slice(body)?;
+    let holdings = holdings.iter().map(|row| Ok((hex(row.token)?, row.amount))).collect::<Result<Vec<_>>>()?;
+    Ok(Answer { certified, block, block_hash, summary: Digest::of_holdings(holdings.into_iter()).to_string() })
+}
+
 pub(crate) fn describe_sum(count: impl std::fmt::Display, sum: impl std::fmt::Display) -> String {
     format!("{count} transfers of {sum} in all")
 }
@@ -222,7 +243,7 @@ fn digest_rows(rows: &[Value]) -> Result<Digest> {
         for cell in cells.as_array().context("a row is not an array")? {
             match cell {
                 Value::Null => row.null(),
-                Value::String(text) if text.starts_with("0x") => row.bytes(&hex(cell)?),
+                Value::String(text) if text.starts_with("0x") => row.bytes(&hex(text)?),
                 _ => row.number(&decimal(cell)?.parse::<UBig>()?.to_be_bytes()),
             };
         }
@@ -239,8 +260,7 @@ fn text(cell: &Value) -> Result<&str> {
     cell.as_str().with_context(|| format!("{cell} is not a string"))
 }
 
-fn hex(cell: &Value) -> Result<Vec<u8>> {
-    let text = text(cell)?;
+fn hex(text: &str) -> Result<Vec<u8>> {
     ensure!(text.starts_with("0x") && !text.bytes().any(|byte| byte.is_ascii_uppercase()), "{text} is not 0x hex");
     Ok(const_hex::decode(text)?)
 }

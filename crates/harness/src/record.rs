@@ -123,7 +123,9 @@ impl Recorder {
         let sent = now();
         let reply = question.send(client).await;
         let received = now();
-        let outcome = question.outcome(reply);
+        // On this thread, the time that it takes would be added to other questions' latency.
+        let read = tokio::task::spawn_blocking(move || (question.outcome(reply), question));
+        let (outcome, question) = read.await.expect("any reply has an outcome");
         let url = client.url().into();
         self.push(Entry::Exchange(Exchange { url, question, due, sent, received, outcome: outcome.clone() }));
         outcome

@@ -2,6 +2,7 @@
 
 pub mod ageing;
 pub mod backfill;
+mod breakdown;
 mod features;
 pub mod gap;
 pub mod new_fund;

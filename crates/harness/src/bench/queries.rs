@@ -1,15 +1,17 @@
 //! Holdings latency under an open-loop load, beside scans and ingest, and the reconciliation of all funds.
 
-use super::{Setup, measure};
+use super::{Setup, breakdown, measure};
 use crate::chain::Site;
-use crate::check::Latency;
+use crate::check::{Latency, check};
 use crate::client::Client;
 use crate::load::{Kind, Plan, Target};
 use crate::oracle::Oracle;
 use crate::question::{Question, Subject};
-use crate::record::exchanges;
+use crate::record::{Exchange, Recorder, exchanges, now};
 use anyhow::{Context, Result, ensure};
 use dashu_int::IBig;
+use rayon::prelude::*;
+use serde_json::Value;
 use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::time::Instant;
@@ -22,6 +24,14 @@ const RATE_STEP: f64 = 1.5;
 
 /// Questions a second about the largest fund, when it is measured alone.
 const LARGEST_FUND_RATE: f64 = 10.0;
+
+/// The largest fund is asked for at so many of the oracle's last blocks, one request at a time.
+const LARGEST_FUND_BLOCKS: usize = 3;
+
+const PAGE_ROWS: usize = 1000;
+
+/// The blocks at which one statement asks for all funds, as it would for a year's month ends.
+const MONTH_ENDS: usize = 12;
 
 /// One line of the books in this many is made wrong by one unit.
 const LINES_PER_BREAK: usize = 997;
@@ -42,12 +52,18 @@ pub struct Options {
     /// Skips the search for the highest rate.
     #[arg(long)]
     no_search: bool,
+    /// Runs only one phase, of this many seconds, and prints each second of it. It is for injecting faults from outside.
+    #[arg(long, value_name = "SECONDS")]
+    timeline: Option<u64>,
 }
 
 /// Builds a cluster, and measures it first warm, then after a restart of every node.
 pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let (chain, cluster, oracle) = options.setup.indexed(site, u64::MAX).await?;
     run_against(options, &cluster.clients, &oracle).await?;
+    if options.timeline.is_some() {
+        return Ok(());
+    }
     super::features::run(&site.binary, &cluster, &oracle).await?;
 
     cluster.kill()?;
@@ -67,14 +83,20 @@ pub async fn run_against(options: &Options, clients: &[Client], oracle: &Oracle)
     clients[0].certified(block).await?;
     println!("{} events, {} funds", oracle.events(block).unwrap_or(0), oracle.owners().len());
     let bench = Bench { options, clients, oracle };
+    if options.timeline.is_some() {
+        println!("the load starts at {:.3}, in Unix time", now());
+        return bench.phase("timeline", options.rate, oracle.owners()).await.map(drop);
+    }
     bench.phase("first questions", options.rate, oracle.owners()).await?;
     let mut holds = bench.phase("warm", options.rate, oracle.owners()).await?;
     let largest = oracle.largest_owner().context("the chain has no funds")?;
     let tokens = oracle.holdings(largest, block).map_or(0, Iterator::count);
+    one_at_a_time(clients, oracle, largest).await?;
     bench
         .phase(&format!("the largest fund, {largest}, of {tokens} tokens"), LARGEST_FUND_RATE, vec![largest.into()])
         .await?;
     reconcile(&clients[0], oracle).await?;
+    month_ends(&clients[clients.len() - 1], oracle).await?;
     if !options.no_search {
         let (mut rate, mut highest) = (options.rate, None);
         while holds {
@@ -104,16 +126,91 @@ impl Bench<'_> {
         // A new seed asks about new blocks, so no phase is served from an earlier one's cached answers.
         let plan = Plan { rate: rate + scans, mix, seed: rand::random(), ..Plan::default() };
         let target = Target { funds, ..Target::of_oracle(self.clients, self.oracle) };
-        let entries = measure(&plan, &target, self.oracle, super::sleep(self.options.seconds)).await?;
-        let latency = |of_holdings: bool| {
-            Latency::of(exchanges(&entries).filter(|exchange| match &exchange.question {
-                Question::Query { subject, .. } => matches!(subject, Subject::Holdings { .. }) == of_holdings,
-                _ => false,
-            }))
-        };
-        println!("{name}, {rate:.0}/s\n  holdings: {}\n  scans:    {}", latency(true), latency(false));
-        Ok(latency(true).quantile(0.99) <= LATENCY_LIMIT)
+        let (started, seconds) = (now(), self.options.timeline.unwrap_or(self.options.seconds));
+        let entries = measure(&plan, &target, self.oracle, super::sleep(seconds)).await?;
+        let queries = exchanges(&entries).filter(|it| matches!(it.question, Question::Query { .. }));
+        let (holdings, scans): (Vec<&Exchange>, Vec<_>) =
+            queries.partition(|it| matches!(it.question, Question::Query { subject: Subject::Holdings { .. }, .. }));
+        let latency = Latency::of(holdings.iter().copied());
+        println!("{name}, {rate:.0}/s\n  holdings: {latency}");
+        breakdown::by_size(&holdings, self.oracle);
+        breakdown::unanswered(holdings.iter().copied());
+        println!("  scans:    {}", Latency::of(scans.iter().copied()));
+        breakdown::unanswered(scans.into_iter());
+        if self.options.timeline.is_some() {
+            breakdown::by_second(&holdings, started);
+        }
+        Ok(latency.quantile(0.99) <= LATENCY_LIMIT)
     }
+}
+
+/// The oracle's last blocks, from the end of history back.
+fn last_marks(oracle: &Oracle, count: usize) -> Vec<u64> {
+    let grid = oracle.grid();
+    let before = |&mark: &u64| (mark / grid.every * grid.every).checked_sub(1);
+    std::iter::successors(Some(grid.through), before).take(count).collect()
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap_or_default().to_owned()
+}
+
+/// Times a fund's first page and its whole answer with nothing else asked, and the whole answer again on the same node.
+async fn one_at_a_time(clients: &[Client], oracle: &Oracle, fund: &str) -> Result<()> {
+    for (block, client) in last_marks(oracle, LARGEST_FUND_BLOCKS).into_iter().zip(clients.iter().cycle()) {
+        let expected = || oracle.holdings(fund, block).into_iter().flatten();
+        let query = [("fund", fund.to_owned()), ("at", block.to_string()), ("limit", PAGE_ROWS.to_string())];
+        let started = Instant::now();
+        let page = client.get_unread("/v1/holdings", &query).await?;
+        let (first_page, page) = (started.elapsed(), page.read().ok()?);
+        let rows = page["holdings"].as_array().context("a page has no `holdings`")?;
+        let rows = rows.iter().map(|row| (text(&row["token"]), text(&row["amount"])));
+        let first = expected().take(PAGE_ROWS).map(|(token, it)| (const_hex::encode_prefixed(token), it.to_string()));
+        ensure!(rows.eq(first), "the run is void: the first page of {fund} at block {block} is wrong");
+
+        let recorder = Recorder::default();
+        for _ in 0..2 {
+            recorder.ask(client, Question::at(Subject::Holdings { owner: fund.into() }, block)).await;
+        }
+        let entries = recorder.take();
+        check(&entries, oracle).verdict()?;
+        let whole: Vec<_> = exchanges(&entries).map(|it| Latency::of([it].into_iter()).quantile(1.0) * 1e3).collect();
+        println!(
+            "{fund} alone at block {block}: first page {first_page:.1?}, all {} rows {:.0} ms, and again {:.0} ms",
+            expected().count(),
+            whole[0],
+            whole[1]
+        );
+        breakdown::unanswered(exchanges(&entries));
+    }
+    Ok(())
+}
+
+/// Counts and sums all funds' balances at several blocks in one statement.
+async fn month_ends(client: &Client, oracle: &Oracle) -> Result<()> {
+    let (blocks, funds) = (last_marks(oracle, MONTH_ENDS), oracle.owners());
+    let totals = |&block: &u64| {
+        let balances = funds.iter().flat_map(|fund| oracle.holdings(fund, block).into_iter().flatten());
+        let (rows, sum) = balances.fold((0u64, IBig::ZERO), |(rows, sum), (_, balance)| (rows + 1, sum + balance));
+        (rows > 0).then(|| (Some(block), Some(rows), sum.to_string()))
+    };
+    let expected: Vec<_> = blocks.par_iter().filter_map(totals).collect();
+    let moments = blocks.iter().map(u64::to_string).collect::<Vec<_>>().join(", ");
+    let sql =
+        format!("SELECT block, count(*), sum(amount) FROM fund_balances(NULL, {moments}) GROUP BY 1 ORDER BY 1 DESC");
+    let (started, rows) = (Instant::now(), expected.iter().filter_map(|it| it.1).sum::<u64>());
+    let answer = client.rows(&sql).await;
+    let title = format!("all funds at {} blocks in one statement, {rows} rows", blocks.len());
+    match answer {
+        Ok(answer) => {
+            let found =
+                answer.as_array().into_iter().flatten().map(|it| (it[0].as_u64(), it[1].as_u64(), text(&it[2])));
+            ensure!(found.eq(expected), "the run is void: {sql} gave {answer}");
+            println!("{title}: {:.2?}", started.elapsed());
+        }
+        Err(error) => println!("{title}: no answer after {:.2?}: {error:#}", started.elapsed()),
+    }
+    Ok(())
 }
 
 /// Reconciles every fund against books with known breaks, which must all be found, and no others.
@@ -129,10 +226,9 @@ pub async fn reconcile(client: &Client, oracle: &Oracle) -> Result<()> {
         }
     }
     let started = Instant::now();
-    let reply = client.upload("/v1/reconcile", &[("at", block.to_string())], books.into()).await?.ok()?;
-    let seconds = started.elapsed().as_secs_f64();
+    let (reply, sent) = client.upload_timed("/v1/reconcile", &[("at", block.to_string())], books.as_bytes()).await?;
+    let (in_all, after_upload, reply) = (started.elapsed(), sent.elapsed(), reply.read().ok()?);
     let breaks = reply["breaks"].as_array().context("the reconciliation has no `breaks`")?;
-    let text = |value: &serde_json::Value| value.as_str().unwrap_or_default().to_owned();
     let found: BTreeSet<_> = breaks.iter().map(|each| (text(&each["fund"]), text(&each["token"]))).collect();
     ensure!(
         found == planted && breaks.len() == planted.len(),
@@ -140,6 +236,11 @@ pub async fn reconcile(client: &Client, oracle: &Oracle) -> Result<()> {
         breaks.len(),
         planted.len()
     );
-    println!("all funds reconciled in {seconds:.2} s: {lines} lines, the {} planted breaks found", planted.len());
+    println!(
+        "all funds reconciled {after_upload:.2?} after the upload, {in_all:.2?} in all: {lines} lines in {} MB, the {} planted \
+         breaks found",
+        books.len() / 1_000_000,
+        planted.len()
+    );
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Look-ups that no registry prepares for: any wallet's holdings and transfers, a transaction, and a page of movements.
 
-use super::{Setup, measure};
+use super::{Setup, breakdown, measure};
 use crate::chain::Site;
 use crate::check::{Latency, check};
 use crate::client::Client;
@@ -54,6 +54,7 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
         let (entries, after) = (recorder.take(), cost(cluster)?);
         check(&entries, oracle).verdict()?;
         println!("{name}, one at a time: {}", Latency::of(exchanges(&entries)));
+        breakdown::unanswered(exchanges(&entries));
         if let Some(((cpu, bytes), (cpu_before, bytes_before))) = after.zip(before) {
             println!(
                 "  each: {:.1} CPU-ms, {:.1} MB read",
@@ -69,6 +70,7 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
         let entries = measure(&plan, &target, oracle, super::sleep(options.seconds)).await?;
         let latency = Latency::of(exchanges(&entries).filter(|it| matches!(it.question, Question::Query { .. })));
         println!("different wallets, {rate:.0}/s: {latency}");
+        breakdown::unanswered(exchanges(&entries));
         let asked = entries.len() % wallets.len();
         wallets.rotate_left(asked);
     }

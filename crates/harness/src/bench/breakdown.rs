@@ -1,0 +1,64 @@
+//! Prints which of a phase's questions were slow or got no answer.
+
+use crate::check::Latency;
+use crate::oracle::Oracle;
+use crate::question::{Outcome, Question, Subject};
+use crate::record::{Exchange, Time};
+use rayon::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Answers are grouped by their rows: fewer than this, and then by powers of ten.
+const FEW_ROWS: usize = 1000;
+
+const REASONS_SHOWN: usize = 8;
+
+/// The latency of funds' holdings, by the rows that the right answer has.
+pub fn by_size(exchanges: &[&Exchange], oracle: &Oracle) {
+    fn asked(exchange: &Exchange) -> Option<(&str, u64)> {
+        match &exchange.question {
+            Question::Query { subject: Subject::Holdings { owner }, at, .. } => Some((owner, (*at)?)),
+            _ => None,
+        }
+    }
+    let different: BTreeSet<_> = exchanges.iter().filter_map(|it| asked(it)).collect();
+    let rows = |(fund, block)| Some(((fund, block), oracle.holdings(fund, block)?.count()));
+    let rows: BTreeMap<_, _> = different.into_par_iter().filter_map(rows).collect();
+    let limit = |it: &Exchange| Some(10usize.pow(rows.get(&asked(it)?)?.max(&(FEW_ROWS - 1)).ilog10() + 1));
+    for (limit, group) in grouped(exchanges.iter().copied(), limit) {
+        println!("    under {limit:>7} rows: {}", Latency::of(group.into_iter()));
+    }
+}
+
+/// The latency of the questions that were due in each second from `start`.
+pub fn by_second(exchanges: &[&Exchange], start: Time) {
+    for (second, group) in grouped(exchanges.iter().copied(), |it| Some((it.due - start) as u64)) {
+        println!("    second {second:>3}: {}", Latency::of(group.into_iter()));
+    }
+}
+
+/// The commonest reasons why questions got no answer.
+pub fn unanswered<'a>(exchanges: impl Iterator<Item = &'a Exchange>) {
+    let reason = |exchange: &Exchange| match &exchange.outcome {
+        Outcome::Refused { status, code, message } => Some(format!("HTTP {status} {code}: {message}")),
+        Outcome::Unanswered(cause) => Some(cause.clone()),
+        _ => None,
+    };
+    let mut reasons: Vec<_> = grouped(exchanges, reason).into_iter().collect();
+    reasons.sort_by_key(|(_, group)| std::cmp::Reverse(group.len()));
+    for (reason, group) in reasons.iter().take(REASONS_SHOWN) {
+        let longest = group.iter().map(|it| it.received - it.due).fold(0.0, f64::max);
+        println!("    {} got no answer, after up to {longest:.2} s: {reason}", group.len());
+    }
+    if reasons.len() > REASONS_SHOWN {
+        println!("    and there were {} rarer reasons", reasons.len() - REASONS_SHOWN);
+    }
+}
+
+fn grouped<'a, K: Ord>(
+    exchanges: impl Iterator<Item = &'a Exchange>,
+    key: impl Fn(&Exchange) -> Option<K>,
+) -> BTreeMap<K, Vec<&'a Exchange>> {
+    let mut groups = BTreeMap::<K, Vec<_>>::new();
+    exchanges.filter_map(|it| Some((key(it)?, it))).for_each(|(key, it)| groups.entry(key).or_default().push(it));
+    groups
+}
