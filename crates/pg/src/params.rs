@@ -117,7 +117,9 @@ pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
         }
         let Some(nth) = position(expr) else { return };
         parameters.resize(parameters.len().max(nth + 1), Parameter::default());
-        if let Some(data_type) = parameters[nth].kind.as_ref().and_then(needed_cast) {
+        // A small literal would be an `integer`.
+        let widened = |kind: &Type| (*kind == Type::INT8).then_some(ast::DataType::BigInt(None));
+        if let Some(data_type) = parameters[nth].kind.as_ref().and_then(|kind| needed_cast(kind).or(widened(kind))) {
             cast(expr, data_type);
         }
     });

@@ -1,12 +1,14 @@
 //! Plans and runs one user's statements at one bound.
 
 use crate::engine::{Lane, Share};
-use crate::plan::{exactness, finish::finished, limits, names, narrowing::narrow, parameters, size, syntax, zones};
+use crate::plan::{
+    exactness, finish::finished, limits, names, narrowing::narrow, parameters, size, syntax, ties, zones,
+};
 use crate::scatter::Scattering;
 use crate::supervision::{Running, Supervisor};
 use crate::tables::{Tables, index::Index, scan::work, series::SeriesPlanner};
 use crate::threads::{preemptible, produce_on, run_on};
-use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, Zone, error::invalid};
+use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, Stamp, Zone, error::invalid};
 use admission::{Held, Turn};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -30,6 +32,18 @@ type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
 pub enum Sql {
     Text(String),
     Parsed(Box<Statement>),
+}
+
+impl Sql {
+    fn statement(self) -> Result<Statement, QueryError> {
+        match self {
+            Self::Parsed(statement) => Ok(*statement),
+            Self::Text(text) => match <[Statement; 1]>::try_from(crate::parse(&text)?) {
+                Ok([statement]) => Ok(statement),
+                Err(all) => invalid!("one statement is needed, and {} were given", all.len()),
+            },
+        }
+    }
 }
 
 impl From<&str> for Sql {
@@ -57,6 +71,7 @@ struct Planned {
     /// With one partition: splitting a plan costs more than a point query does.
     physical: Arc<dyn ExecutionPlan>,
     is_explained: bool,
+    reads_clock: bool,
     memory: Held,
 }
 
@@ -123,7 +138,9 @@ impl Session {
     pub async fn describe(&self, sql: impl Into<Sql>) -> Result<Description, QueryError> {
         let (session, sql) = (self.clone(), sql.into());
         let describing = async move {
-            let (plan, _memory) = session.parse(sql, None).await?;
+            let statement = sql.statement()?;
+            crate::supported::syntax::check(&statement)?;
+            let (plan, _memory) = session.parse(statement, None).await?;
             let mut types = plan.get_parameter_types()?;
             let plan = session.coerce(exactness::make_exact(plan)?)?;
             parameters::complete(&plan, &mut types)?;
@@ -138,7 +155,7 @@ impl Session {
         let (engine, session, sql, supervisor) = (&self.engine, self.clone(), sql.into(), self.supervisor());
         let planning = async move { session.plan(sql, params).await };
         let (mut turn, planned) = self.in_turn(&engine.quick, &supervisor, planning).await?;
-        let Planned { logical, mut physical, is_explained, memory } = planned;
+        let Planned { logical, mut physical, is_explained, reads_clock, memory } = planned;
         let is_wide = work(&physical) >= engine.config.wide_rows;
         let lane = if is_wide { &engine.wide } else { &engine.quick };
         let mut columns = shown(&crate::plan::numerics::results(&logical));
@@ -167,7 +184,9 @@ impl Session {
             outer.watch(async move { run_on(&threads, work).await })
         });
         let (json_bytes, memory) = (engine.config.json_bytes, self.share.memory.clone());
-        Ok(Answer { bound: self.snapshot().stamp, columns, batches, threads, json_bytes, memory })
+        // The same question would get other rows later.
+        let bound = Stamp { certified: self.snapshot().stamp.certified && !reads_clock, ..self.snapshot().stamp };
+        Ok(Answer { bound, columns, batches, threads, json_bytes, memory })
     }
 
     fn supervisor(&self) -> Supervisor {
@@ -235,14 +254,11 @@ impl Session {
     }
 
     /// The plan, and the memory for it and for all that is made of it.
-    async fn parse(&self, sql: Sql, params: Option<&[Param]>) -> Result<(LogicalPlan, Held), QueryError> {
-        let mut statement = match sql {
-            Sql::Parsed(statement) => *statement,
-            Sql::Text(text) => match <[Statement; 1]>::try_from(crate::parse(&text)?) {
-                Ok([statement]) => statement,
-                Err(all) => return invalid!("one statement is needed, and {} were given", all.len()),
-            },
-        };
+    async fn parse(
+        &self,
+        mut statement: Statement,
+        params: Option<&[Param]>,
+    ) -> Result<(LogicalPlan, Held), QueryError> {
         syntax::prepare(&mut statement, params)?;
         let plan = self.state.statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
         size::check_plan(&plan)?;
@@ -262,7 +278,9 @@ impl Session {
     }
 
     async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
-        let (plan, memory) = self.parse(sql, Some(&params)).await?;
+        let statement = sql.statement()?;
+        let reads_clock = crate::supported::syntax::check(&statement)?.reads_clock;
+        let (plan, memory) = self.parse(statement, Some(&params)).await?;
         let plan = exactness::make_exact(plan)?;
         let plan = zones::localize(plan, &self.zone)?.data;
         let (plan, is_explained) = match self.coerce(plan)? {
@@ -273,9 +291,9 @@ impl Session {
         if let Some(horizon) = self.snapshot().horizon {
             limits::check(&plan, horizon, &self.state)?;
         }
-        let logical = self.state.optimizer().optimize(plan, &*self.state, |_, _| {})?;
+        let logical = self.state.optimizer().optimize(ties::broken(plan)?, &*self.state, |_, _| {})?;
         let physical = self.state.query_planner().create_physical_plan(&finished(&logical)?, &*self.state).await?;
-        Ok(Planned { logical, physical, is_explained, memory })
+        Ok(Planned { logical, physical, is_explained, reads_clock, memory })
     }
 
     /// Plans a wide query again, for all threads and all nodes.

@@ -223,7 +223,7 @@ test("SQL keeps 64-bit integers exact, and exports the answer on the screen", as
   await until("W has moved on", async () => (await demo.api("watermark")).block > Number(newest));
   assert.match((await user.download("Export CSV")).bytes.toString(), new RegExp(`9007199254740993,${newest},`));
   assert.equal((await user.download("Export Parquet")).bytes.toString("latin1", 0, 4), "PAR1");
-  await runSql("select count(*) from generate_series(1, 1000000000000) where value % 7 = 9");
+  await runSql("select count(*) from generate_series(1, 1000000000000) n where n % 7 = 9");
   await user.press("Cancel");
   await user.sees("The query was cancelled.");
   await runSql("select nothing from transfers");

@@ -34,7 +34,7 @@ async fn no_analyst_can_take_a_node_with_few_descriptors_from_the_others() -> Re
     // Statements that never end fill the user's share of open requests, and then all others are refused.
     let added = world.client().put("/v1/users/ann", &json!({"role": "analyst"})).await?.ok()?;
     let (http, token) = (reqwest::Client::builder().no_proxy().build()?, added["token"].as_str().unwrap());
-    let endless = json!({"sql": "select max(value) from generate_series(1, 9000000000000000000)"});
+    let endless = json!({"sql": "select max(n) from generate_series(1, 9000000000000000000) n"});
     let ask = |_| http.post(format!("{}/v1/sql", world.client().url())).bearer_auth(token).json(&endless).send();
     let mut asked: FuturesUnordered<_> = (0..180).map(ask).collect();
     let refusal = asked.next().await.unwrap()?;

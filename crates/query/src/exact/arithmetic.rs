@@ -172,6 +172,30 @@ impl Operation {
     }
 }
 
+pub(super) fn check_bits(integers: &ArrayRef, bits: u8) -> Result<(), QueryError> {
+    let (integers, end) = (strict_cast(integers, &DataType::Int64)?, 1i64 << (bits - 1));
+    if integers.as_primitive::<Int64Type>().iter().flatten().any(|integer| !(-end..end).contains(&integer)) {
+        return invalid!(
+            "a number does not fit in the {bits} bits that PostgreSQL gives it: cast an operand to bigint"
+        );
+    }
+    Ok(())
+}
+
+pub(super) fn check_untied(numbers: &ArrayRef) -> Result<(), QueryError> {
+    for bytes in numbers.as_binary::<i64>().iter().flatten() {
+        let number = Number::read(bytes)?;
+        let rounded = |mode| number.to_decimal().with_scale_round(0, mode);
+        if number.fraction == b"5" && rounded(RoundingMode::HalfUp) != rounded(RoundingMode::HalfEven) {
+            return invalid!(
+                "PostgreSQL makes a float of a power or a rounding of integers, and would round this half the other \
+                 way: write round(x::numeric, 0)"
+            );
+        }
+    }
+    Ok(())
+}
+
 fn small_whole(value: &BigDecimal, what: &str) -> Result<i64, QueryError> {
     match value.to_i64() {
         Some(whole) if value.is_integer() && whole.unsigned_abs() <= MAX_PLACES as u64 => Ok(whole),

@@ -1,6 +1,6 @@
 //! The exact kernels as DataFusion functions.
 
-use super::arithmetic::Operation;
+use super::arithmetic::{Operation, check_bits, check_untied};
 use super::convert::{convert, with_places};
 use super::float;
 use super::letters::Case;
@@ -33,6 +33,14 @@ pub(crate) enum Exact {
     Case(Case),
     /// See [`with_places`].
     Places(u16),
+    /// Its argument, a literal that was written with this many places.
+    Written(u16),
+    /// Its argument, an integer, unless that needs more bits than these.
+    Within(u8),
+    /// Its argument, an `integer` that PostgreSQL widens to `bigint` under one of its names.
+    EitherWidth,
+    /// Its argument, a number, unless that is a half which would be rounded the other way as a float.
+    Untied,
     /// See [`pattern::parts`].
     Part,
     /// Its argument, unless that is too large.
@@ -76,6 +84,15 @@ impl Exact {
         ScalarUDF::new_from_impl(self).call(args)
     }
 
+    /// Whether it gives its argument, or else fails.
+    pub fn keeps_value(&self) -> bool {
+        use Exact::*;
+        matches!(
+            self,
+            Written(_) | Within(_) | EitherWidth | Untied | Limited(_) | Hidden | Varying | Nullable | Finite
+        )
+    }
+
     /// The function and arguments of `expr`, if it is a call of one of these.
     pub fn of(expr: &Expr) -> Option<(&Self, &[Expr])> {
         let Expr::ScalarFunction(call) = expr else { return None };
@@ -97,6 +114,10 @@ impl ScalarUDFImpl for Exact {
             Self::Case(Case::Upper) => "upper",
             Self::Case(Case::Initials) => "initcap",
             Self::Places(_) => "places",
+            Self::Written(_) => "written",
+            Self::Within(_) => "within",
+            Self::EitherWidth => "either_width",
+            Self::Untied => "untied",
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
             Self::Only => "only",
@@ -127,16 +148,17 @@ impl ScalarUDFImpl for Exact {
             Self::NotNegative => DataType::Int64,
             Self::Only if let DataType::List(item) = &args[0] => item.data_type().clone(),
             Self::Only => return invalid!("{} is not a list", args[0]),
-            Self::Limited(_) | Self::Hidden | Self::Varying | Self::Nullable | Self::Finite | Self::RoundFloat => {
-                args[0].clone()
-            }
+            _ => args[0].clone(),
         })
     }
 
     /// Those that are put into a finished plan must not change what it says of NULL.
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|arg| arg.data_type().clone()).collect();
-        let keeps_nulls = matches!(self, Self::Limited(_) | Self::Time(Clock::Day));
+        let keeps_nulls = matches!(
+            self,
+            Self::Limited(_) | Self::Written(_) | Self::Within(_) | Self::EitherWidth | Self::Time(Clock::Day)
+        );
         let is_nullable = !keeps_nulls || call.arg_fields[0].is_nullable();
         Ok(Arc::new(Field::new(self.name(), self.return_type(&types)?, is_nullable)))
     }
@@ -163,7 +185,9 @@ impl ScalarUDFImpl for Exact {
             Self::Varying if is_constant => {
                 return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());
             }
-            Self::Hidden | Self::Varying | Self::Nullable => args[0].clone(),
+            Self::Hidden | Self::Varying | Self::Nullable | Self::Written(_) | Self::EitherWidth => args[0].clone(),
+            Self::Within(bits) => check_bits(&args[0], *bits).map(|()| args[0].clone())?,
+            Self::Untied => check_untied(&args[0]).map(|()| args[0].clone())?,
             Self::Only => only_items(&args[0])?,
             Self::NotNegative => {
                 let integers = convert(&args[0], &DataType::Int64)?;

@@ -36,6 +36,12 @@ impl Case {
     }
 }
 
+/// Whether it is a third form beside a pair of a capital and a small letter, as `ς` is beside `Σ` and `σ`.
+pub(super) fn is_rare_form(letter: char) -> bool {
+    let (small, capital) = (lower(letter), upper(letter));
+    ![small, capital].contains(&letter) || upper(small) != capital || lower(capital) != small
+}
+
 fn lower(letter: char) -> char {
     letter.to_lowercase().next().unwrap_or(letter)
 }

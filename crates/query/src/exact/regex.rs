@@ -10,7 +10,7 @@ use datafusion::arrow::array::{StringArray, StringBuilder};
 use datafusion::arrow::datatypes::DataType;
 use regex_automata::{Anchored, Input, MatchKind, meta::Regex, util::captures::Captures, util::syntax};
 use serde::{Deserialize, Serialize};
-use std::{cell::Cell, sync::Arc};
+use std::{cell::Cell, sync::Arc, sync::LazyLock};
 
 /// A search keeps the place of each group for each state of the pattern.
 const MAX_GROUPS: usize = 64;
@@ -102,6 +102,7 @@ impl Call {
                 Some((last, pattern)) if last == written => pattern,
                 _ => Pattern::new(written.0, written.1, self.search, &self.budget)?,
             };
+            pattern.check(self.text(0, row))?;
             let result = result(&compiled.insert((written, pattern)).1, row);
             self.budget.check().map(|()| result)
         };
@@ -114,6 +115,8 @@ struct Pattern<'a> {
     first: Regex,
     /// Finds the longest match from where `first` found one to start.
     longest: Option<Regex>,
+    has_edge: bool,
+    ignores_case: bool,
     budget: &'a Budget,
 }
 
@@ -124,7 +127,11 @@ impl<'b> Pattern<'b> {
         {
             return invalid!("the flag {flag} is not supported here");
         }
-        let Translation { source, is_greedy, is_lazy, groups } = Translation::of(written)?;
+        let Translation { source, is_greedy, is_lazy, has_edge, ignores_case, groups } = Translation::of(written)?;
+        let ignores_case = ignores_case || flags.contains('i');
+        if ignores_case && (written.contains("[:upper:]") || written.contains("[:lower:]")) {
+            return invalid!("a pattern that ignores case cannot have [:upper:] or [:lower:]: write [:alpha:]");
+        }
         if is_greedy && is_lazy && search != Search::Like {
             return invalid!("a pattern with *? or +? can have no greedy repeat and no |: use a class such as [^,]*");
         }
@@ -137,7 +144,23 @@ impl<'b> Pattern<'b> {
             built.map_or_else(|_| invalid!("'{written:.100}' is a wrong or unsupported regular expression"), Ok)
         };
         let longest = (is_greedy && search != Search::Like).then(|| build(MatchKind::All)).transpose()?;
-        Ok(Self { first: build(MatchKind::LeftmostFirst)?, longest, budget })
+        let pattern = Self { first: build(MatchKind::LeftmostFirst)?, longest, has_edge: false, ignores_case, budget };
+        pattern.check(written).map(|()| Self { has_edge, ..pattern })
+    }
+
+    /// Refuses the characters that Rust's patterns would treat in another way than PostgreSQL's.
+    fn check(&self, text: &str) -> Result<(), QueryError> {
+        static MARK: LazyLock<Regex> =
+            LazyLock::new(|| Regex::new(r"[\w--[\p{Alphabetic}\p{Nd}_]]").expect("the constant is a pattern"));
+        if text.is_ascii() {
+            Ok(())
+        } else if self.has_edge && MARK.is_match(text) {
+            invalid!(r"a word's edge is not supported in text with a combining mark: write (?:^|\W) or (?:\W|$)")
+        } else if let Some(rare) = text.chars().find(|&it| self.ignores_case && super::letters::is_rare_form(it)) {
+            invalid!("a pattern cannot ignore the case of {rare}: match lower(...) with its case")
+        } else {
+            Ok(())
+        }
     }
 
     fn matches(&self, text: &str) -> impl Iterator<Item = Captures> {
@@ -190,6 +213,8 @@ struct Translation {
     source: String,
     is_greedy: bool,
     is_lazy: bool,
+    has_edge: bool,
+    ignores_case: bool,
     groups: usize,
 }
 
@@ -204,6 +229,7 @@ impl Translation {
                 ('\\', _) => {
                     taken = &rest[..rest.ceil_char_boundary(2)];
                     written = super::letters::class(taken).or_else(|| escape(taken));
+                    out.has_edge |= taken.ends_with(['y', 'Y', 'm', 'M']);
                     written.is_some()
                 }
                 ('[', false) => {
@@ -226,6 +252,7 @@ impl Translation {
                 }
                 ('(', false) if rest.starts_with("(?") => {
                     taken = "(?";
+                    out.ignores_case |= rest[2..].trim_start_matches('s').starts_with('i');
                     rest[2..].trim_start_matches(['i', 's']).starts_with([':', ')'])
                 }
                 ('(', false) if out.groups == MAX_GROUPS => {

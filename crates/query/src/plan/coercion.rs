@@ -5,8 +5,9 @@ use super::times;
 use crate::error::invalid;
 use crate::exact::convert::{convert, is_possible};
 use crate::exact::function::Exact;
-use crate::exact::number::Number;
+use crate::exact::number::{self, Number};
 use crate::exact::{NUMERIC, WHOLE, is_hex, is_ours, is_whole, time::instant_type};
+use bigdecimal::BigDecimal;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{ExprSchema, Result, ScalarValue, TableReference};
@@ -21,7 +22,15 @@ pub(super) fn conversion(expr: Expr, to: &DataType, schema: &dyn ExprSchema) -> 
         _ if to.is_temporal() && !is_ours(&from) => times::converted(expr, &from, to),
         _ if from.is_string() && *to == DataType::Boolean => Ok(cast(expr, to.clone())),
         _ if !is_possible(&from, to) => invalid!("{from} cannot be cast to {to}"),
-        Expr::Literal(value, _) => Ok(lit(ScalarValue::try_from_array(&convert(&value.to_array()?, to)?, 0)?)),
+        Expr::Literal(value, _) if !(from.is_floating() && to.is_string()) => {
+            let converted = lit(ScalarValue::try_from_array(&convert(&value.to_array()?, to)?, 0)?);
+            let written = value.try_as_str().flatten().filter(|_| *to == NUMERIC).map(number::parse).transpose()?;
+            let places = |it: &BigDecimal| it.fractional_digit_count().max(0) as u16;
+            Ok(match written.filter(|it| places(it) > places(&it.normalized())) {
+                Some(written) => Exact::Written(places(&written)).call(vec![converted]),
+                None => converted,
+            })
+        }
         _ => Ok(Exact::Cast(to.clone()).call(vec![expr])),
     }
 }
@@ -123,6 +132,9 @@ pub(super) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Res
     let has_integer = types.iter().any(is_whole);
     times::compare(&mut exprs, &types)?;
     for expr in &mut exprs {
+        if let Some((Exact::Written(_), [value])) = Exact::of(expr) {
+            **expr = value.clone();
+        }
         match &**expr {
             // `block < 1e6` stays a comparison of integers, which a scan can use.
             Expr::Literal(ScalarValue::LargeBinary(Some(bytes)), _) if has_integer => {

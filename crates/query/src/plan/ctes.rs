@@ -1,12 +1,60 @@
 //! Where DataFusion would misread a `WITH`.
 
-use super::names::normalized;
-use crate::{QueryError, error::invalid};
-use datafusion::sql::sqlparser::ast::{Cte, Query, SetExpr, visit_relations};
+use super::names::{all_of, normalized};
+use super::{lineage, widths};
+use crate::exact::{NUMERIC, function::Exact, is_whole};
+use crate::{QueryError, error::invalid, type_name};
+use datafusion::arrow::datatypes::DataType::{Date32, Timestamp};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
+use datafusion::sql::sqlparser::ast::{Cte, Query, SetExpr, TableFactor, visit_relations};
 use std::ops::ControlFlow;
 
 pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
-    query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables).try_for_each(keep_clauses)
+    for cte in query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables) {
+        keep_clauses(cte)?;
+        // DataFusion casts the step's results to the first rows' types. In a subquery, they keep their own.
+        let is_recursive = times_named(cte, &cte.query) > 0;
+        if let (SetExpr::SetOperation { right, .. }, true) = (&mut *cte.query.body, is_recursive) {
+            let step = |subquery| TableFactor::Derived { lateral: false, subquery, alias: None, sample: None };
+            let mut subquery = all_of(None);
+            subquery.body.clone_from(right);
+            *right = all_of(Some(step(subquery))).body;
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a step whose results would lose something in the types of the first rows, as PostgreSQL does.
+pub(super) fn with_first_types(mut query: RecursiveQuery) -> datafusion::common::Result<LogicalPlan> {
+    let (first, step) = (query.static_term.schema(), query.recursive_term.clone());
+    for (to, from) in first.fields().iter().zip(step.inputs()[0].schema().fields()) {
+        let fits = match (from.data_type(), to.data_type()) {
+            (from, to) if from.is_null() || from == to => true,
+            (from, to) if is_whole(from) => *to == NUMERIC || to.is_numeric(),
+            (from, to) if from.is_string() => !to.is_numeric() || to.is_floating(),
+            (&NUMERIC, to) => to.is_floating(),
+            (Date32 | Timestamp(_, None), Timestamp(..)) => true,
+            (from, to) => type_name(from) == type_name(to),
+        };
+        if !fits {
+            let [from, to] = [from, to].map(|field| type_name(field.data_type()));
+            return invalid!(
+                "the step of {} gives {from} where its first rows have {to}: cast those to {from}",
+                query.name
+            );
+        }
+    }
+    let bounded = step.schema().iter().enumerate().map(|(nth, (table, field))| {
+        let is_int4 = field.data_type().is_integer() && widths::are_int4(lineage::of_output(&query.static_term, nth));
+        let column = Expr::from((table, field));
+        if is_int4 {
+            Exact::Within(32).call(vec![column]).alias_qualified(table.cloned(), field.name())
+        } else {
+            column
+        }
+    });
+    query.recursive_term = LogicalPlanBuilder::from(step.clone()).project(bounded.collect::<Vec<_>>())?.build()?.into();
+    Ok(LogicalPlan::RecursiveQuery(query))
 }
 
 fn times_named(cte: &Cte, query: &Query) -> usize {

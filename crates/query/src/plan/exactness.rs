@@ -58,12 +58,13 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
         let mut part = retyped(part, outer);
         supported::types::check(&part, &schema)?;
         widths::settle(&mut part, &scope, &schema)?;
-        let part = exact_expr(part, &schema)?;
+        numerics::check_halves(&mut part, &scope);
+        let part = widths::bounded(exact_expr(part, &schema)?, &scope, &schema);
         Ok(Transformed::yes(if has_results { as_result(part, &schema)? } else { part }))
     };
     let exact_whole = |expr: Expr| {
         let name = names.save(&expr);
-        let exact = expr.transform_up(exact_part)?.data.transform_up(|part| Ok(numerics::with_places(part, &scope)))?;
+        let exact = expr.transform_up(exact_part)?.data.transform_up(|part| numerics::with_places(part, &scope))?;
         Ok(Transformed::yes(name.restore(exact.data)))
     };
     // The parts of a grouping set are found by their names, and it cannot have one itself.
@@ -83,12 +84,14 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
         }
         LogicalPlan::Window(step) => windows::by_order(step)?,
         LogicalPlan::Limit(limit) => repeats::keep_order(limit),
+        LogicalPlan::RecursiveQuery(query) => super::ctes::with_first_types(query)?,
         LogicalPlan::Union(union) => exact_union(union)?,
         LogicalPlan::Filter(mut filter) => {
             filter.predicate = with_unknowns(filter.predicate, Place::Tested, &schema)?;
             correlated::on_columns(filter)?
         }
         LogicalPlan::Join(mut join) => {
+            widths::check_shared(&mut join)?;
             if repeats::is_set_operation(&join) {
                 // An address stays one, though it is compared with topics.
                 let types = chosen_types(&[join.left.clone(), join.right.clone()]);

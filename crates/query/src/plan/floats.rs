@@ -28,7 +28,7 @@ pub(super) fn keep_extremes_finite(call: &mut AggregateFunction, schema: &DFSche
 
 /// Spells an operand of `||`.
 pub(super) fn as_text(operand: &mut Expr, data_type: &DataType) {
-    if data_type.is_floating() {
+    if data_type.is_floating() || *data_type == crate::exact::WHOLE {
         *operand = Exact::Cast(Utf8).call(vec![std::mem::take(operand)]);
     }
 }

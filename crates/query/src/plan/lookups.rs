@@ -22,10 +22,12 @@ pub(super) fn aggregated(subquery: &mut Subquery) -> Result<Exact> {
                 LogicalPlan::Projection(kept) if kept.expr == [result.clone()] => &kept.input,
                 _ => &limit.input,
             };
-            match &**sorted {
-                LogicalPlan::Sort(sort) => (&sort.input, first_value(result, sort.expr.clone()), Exact::Nullable),
-                _ => (&limit.input, first_value(result, Vec::new()), Exact::Nullable),
-            }
+            let (rows, keys) = match &**sorted {
+                LogicalPlan::Sort(sort) => (&sort.input, sort.expr.clone()),
+                _ => (&limit.input, Vec::new()),
+            };
+            let keys = keys.into_iter().chain([result.clone().sort(true, false)]).collect();
+            (rows, first_value(result, keys), Exact::Nullable)
         }
         rows if is_aggregate(rows) => return Ok(Exact::Nullable),
         _ => (&subquery.subquery, array_agg(result), Exact::Only),

@@ -45,7 +45,8 @@ pub(super) fn as_result(part: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Exists(Exists { subquery, negated }) => {
             let rows = LogicalPlanBuilder::from(subquery.subquery.clone());
             let is_correlated = !subquery.subquery.all_out_ref_exprs().is_empty();
-            let is_found = has_rows(&subquery, if is_correlated { rows } else { rows.limit(0, Some(1))? })?;
+            let is_found =
+                has_rows(&subquery, if is_correlated { rows } else { rows.project([lit(true)])?.limit(0, Some(1))? })?;
             Ok(if negated { !is_found } else { is_found })
         }
         Expr::InSubquery(InSubquery { expr, subquery, negated }) if can_be_copied(&expr, &subquery)? => {

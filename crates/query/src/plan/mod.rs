@@ -44,6 +44,7 @@ mod sorting;
 pub(crate) mod stars;
 pub(crate) mod syntax;
 mod texts;
+pub(crate) mod ties;
 pub(crate) mod times;
 mod using;
 pub(crate) mod widths;

@@ -27,20 +27,29 @@ pub(super) fn hidden(name: &str, nth: usize) -> Ident {
     Ident::with_quote('"', format!("{name}{SEPARATOR}{nth}"))
 }
 
-/// A subquery or CTE, with each result under the name that a client would see, unless several have that name.
+/// A subquery or CTE, with each result under the name that a client would see. A name that several have means none.
 pub(super) fn revealed(relation: LogicalPlan) -> Result<LogicalPlan> {
-    let (schema, mut counts) = (relation.schema().clone(), HashMap::<_, usize>::new());
-    schema.fields().iter().for_each(|field| *counts.entry(shown(field.name())).or_default() += 1);
-    let is_hidden = |name: &str| shown(name) != name && counts[shown(name)] == 1;
-    if !schema.fields().iter().any(|field| is_hidden(field.name())) {
+    let schema = relation.schema().clone();
+    // DataFusion calls the second `k` of a subquery `k:1`.
+    let seen = |field: &FieldRef| match field.name().rsplit_once(':') {
+        Some((first, nth)) if nth.parse::<u16>().is_ok() && schema.has_column_with_unqualified_name(first) => {
+            shown(first).to_owned()
+        }
+        _ => shown(field.name()).to_owned(),
+    };
+    let mut counts = HashMap::<_, usize>::new();
+    schema.fields().iter().for_each(|field| *counts.entry(seen(field)).or_default() += 1);
+    let name = |(nth, name): (usize, String)| if counts[&name] == 1 { name } else { hidden(&name, nth).value };
+    let names: Vec<_> = schema.fields().iter().map(seen).enumerate().map(name).collect();
+    if schema.fields().iter().map(|field| field.name()).eq(&names) {
         return Ok(relation);
     }
     let renamed = |rows: LogicalPlan| {
-        let rename = |(column, field): (Column, &FieldRef)| match planned::Expr::from(column.clone()) {
-            result if is_hidden(field.name()) => result.alias_qualified(column.relation, shown(field.name())),
+        let rename = |(column, name): (Column, &String)| match planned::Expr::from(column.clone()) {
+            result if column.name != *name => result.alias_qualified(column.relation, name),
             result => result,
         };
-        let results: Vec<_> = rows.schema().columns().into_iter().zip(schema.fields()).map(rename).collect();
+        let results: Vec<_> = rows.schema().columns().into_iter().zip(&names).map(rename).collect();
         LogicalPlanBuilder::from(rows).project(results)
     };
     match &relation {
@@ -50,19 +59,24 @@ pub(super) fn revealed(relation: LogicalPlan) -> Result<LogicalPlan> {
     .build()
 }
 
-/// Reads a table function's name in any letter case. The alias of one that gives single values names its column too.
+/// Reads a table function's name in any letter case. One that gives single values names its column as itself.
 pub(super) fn name_function(relation: &mut TableFactor) {
-    let alias = match relation {
+    let (function, alias) = match relation {
         TableFactor::Table { name, alias, args: Some(_), .. } | TableFactor::Function { name, alias, .. } => {
             let path: Vec<_> = name.0.iter().filter_map(|part| part.as_ident().map(normalized)).collect();
             let [function] = path.strip_prefix(&["pg_catalog".into()]).unwrap_or(&path) else { return };
             *name = vec![Ident::new(function)].into();
-            alias.as_mut().filter(|_| function == "generate_series")
+            (function.clone(), alias)
         }
-        TableFactor::UNNEST { alias, .. } => alias.as_mut(),
-        _ => None,
+        TableFactor::UNNEST { alias, .. } => ("unnest".into(), alias),
+        _ => return,
     };
-    if let Some(alias) = alias.filter(|alias| alias.columns.is_empty()) {
+    if !["generate_series", "unnest"].contains(&&*function) {
+        return;
+    }
+    let alias =
+        alias.get_or_insert(TableAlias { explicit: true, name: Ident::new(function), columns: vec![], at: None });
+    if alias.columns.is_empty() {
         alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
     }
 }
@@ -74,18 +88,23 @@ pub(super) fn is_function(relation: &TableFactor) -> bool {
 /// Puts a table function in a subquery, under a name with this number. DataFusion's plans leave out its arguments, so it
 /// would run only one of two subqueries that differ in nothing else.
 pub(super) fn number_function(relation: &mut TableFactor, nth: usize) {
+    let (TableFactor::Table { name, alias, .. } | TableFactor::Function { name, alias, .. }) = relation else { return };
+    let named = |name| TableAlias { explicit: true, name, columns: Vec::new(), at: None };
+    let alias = alias.replace(named(hidden("rows", nth))).or_else(|| Some(named(Ident::new(name.to_string()))));
+    *relation = TableFactor::Derived { lateral: false, subquery: all_of(Some(relation.clone())), alias, sample: None };
+}
+
+/// `SELECT * FROM relation`.
+pub(super) fn all_of(relation: Option<TableFactor>) -> Box<Query> {
     static OUTLINE: LazyLock<Box<Query>> = LazyLock::new(|| {
         let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql("select * from t");
         parser.and_then(|mut parser| parser.parse_query()).expect("the constant parses")
     });
-    let (TableFactor::Table { name, alias, .. } | TableFactor::Function { name, alias, .. }) = relation else { return };
-    let named = |name| TableAlias { explicit: true, name, columns: Vec::new(), at: None };
-    let alias = alias.replace(named(hidden("rows", nth))).or_else(|| Some(named(Ident::new(name.to_string()))));
-    let mut subquery = OUTLINE.clone();
-    if let SetExpr::Select(select) = &mut *subquery.body {
-        select.from[0].relation = relation.clone();
+    let mut query = OUTLINE.clone();
+    if let (SetExpr::Select(select), Some(relation)) = (&mut *query.body, relation) {
+        select.from[0].relation = relation;
     }
-    *relation = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
+    query
 }
 
 /// The name that an identifier stands for: in lower case, unless it is quoted.

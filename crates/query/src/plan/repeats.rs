@@ -35,11 +35,14 @@ fn numbered(plan: &mut Arc<LogicalPlan>, keys: Vec<Expr>, side: &str) -> Result<
     Ok(datafusion::logical_expr::ident(name))
 }
 
-/// DataFusion drops the sort below an `OFFSET` that has no `LIMIT`, so it gets one that no table can reach.
+/// A limit that no table can reach.
+pub(super) const ALL_ROWS: usize = 1 << 50;
+
+/// DataFusion drops the sort below an `OFFSET` that has no `LIMIT`, so it gets one.
 pub(super) fn keep_order(mut limit: Limit) -> LogicalPlan {
     if limit.skip.is_some() && limit.fetch.as_ref().is_none_or(|rows| rows.as_literal().is_some_and(|it| it.is_null()))
     {
-        limit.fetch = Some(Box::new(lit(1i64 << 50)));
+        limit.fetch = Some(Box::new(lit(ALL_ROWS as i64)));
     }
     LogicalPlan::Limit(limit)
 }

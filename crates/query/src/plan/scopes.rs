@@ -63,7 +63,9 @@ impl ExprPlanner for BareNames {
     fn plan_binary_op(&self, expr: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         match &expr.left {
             _ if !matches!(&expr.op, BinaryOperator::Custom(name) if name == BARE) => Ok(PlannerResult::Original(expr)),
-            OuterReferenceColumn(_, column) if schema.has_column_with_unqualified_name(&column.name) => {
+            OuterReferenceColumn(_, column)
+                if schema.fields().iter().any(|it| super::names::shown(it.name()) == column.name) =>
+            {
                 invalid!("{} is ambiguous in this subquery: name its table", column.name)
             }
             _ => Ok(PlannerResult::Planned(expr.left)),

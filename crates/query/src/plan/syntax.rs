@@ -22,9 +22,8 @@ pub enum Param {
     List(Vec<Param>),
 }
 
-/// Refuses what is not supported, fills in `params` if they are given, and keeps every literal exact.
+/// For a statement that is supported: fills in `params` if they are given, and keeps every literal exact.
 pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
-    crate::supported::syntax::check(statement)?;
     statement
         .visit(&mut Preparer { params, enclosing: 0, numbers: HashMap::new() })
         .break_value()

@@ -24,7 +24,7 @@ const GROWERS: [&str; 9] = [
 fn is_cast_literal(expr: &Expr) -> bool {
     match (expr, Exact::of(expr)) {
         (Expr::Cast(cast), _) => is_cast_literal(&cast.expr),
-        (_, Some((Exact::Cast(_), [inner]))) => is_cast_literal(inner),
+        (_, Some((Exact::Cast(_) | Exact::Written(_), [inner]))) => is_cast_literal(inner),
         _ => expr.as_literal().is_some(),
     }
 }

@@ -1,18 +1,19 @@
 //! Tells PostgreSQL's `integer` from its `bigint`, which are one type here.
 //!
-//! Only `sum` shows the difference: that of `integer` is a `bigint`, and that of `bigint` a `numeric`.
+//! The `sum` of `integer` is a `bigint`, and that of `bigint` a `numeric`. Arithmetic on `integer` fails past 32 bits.
 
 use super::functions::Deferred;
-use super::lineage::{self, Scope, Source};
+use super::lineage::{self, Scope, Source, is_scan_of};
 use crate::error::invalid;
 use crate::exact::{WHOLE, arithmetic::Operation, function::Exact, is_whole, sum::Summing};
 use crate::tables::series::Series;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::catalog::{TableProvider, cte_worktable::CteWorkTable, default_table_source::source_as_provider};
+use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, Operator, WindowFunctionDefinition, utils::merge_schema,
+    Expr, ExprSchemable, Join, JoinConstraint, LogicalPlan, LogicalPlanBuilder, Operator, WindowFunctionDefinition,
+    utils::merge_schema,
 };
 use std::sync::Arc;
 
@@ -44,13 +45,13 @@ pub(super) fn settle(expr: &mut Expr, scope: &Scope, schema: &DFSchema) -> Resul
 fn check_quotient(operands: &[Expr], scope: &Scope, schema: &DFSchema) -> Result<()> {
     let types = operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
     let has = |is_found: &dyn Fn(&Source) -> bool| operands.iter().any(|it| is_made_of(it, scope, is_found));
-    let is_series = |source: &Source| matches!(source, Source::Computed(_, LogicalPlan::Projection(step)) if is_scan_of::<Series>(&step.input));
-    let is_sum_of_series = |source: &Source| match *source {
-        Source::Computed(total, step) => {
-            Summing::of(total).is_some_and(|it| is_made_of(it.1, &step.inputs(), &is_series))
-        }
-        Source::Given(..) => false,
+    let has_sum_of = |is_term: &dyn Fn(&Source) -> bool| {
+        has(&|source| {
+            matches!(*source, Source::Computed(total, step)
+                if Summing::of(total).is_some_and(|it| is_made_of(it.1, &step.inputs(), is_term)))
+        })
     };
+    let is_series = |source: &Source| matches!(source, Source::Computed(_, LogicalPlan::Projection(step)) if is_scan_of::<Series>(&step.input));
     let is_recursive_numeric = |source: &Source| {
         matches!(*source, Source::Given(step, nth)
             if is_scan_of::<CteWorkTable>(step) && *step.schema().field(nth).data_type() == WHOLE)
@@ -58,8 +59,9 @@ fn check_quotient(operands: &[Expr], scope: &Scope, schema: &DFSchema) -> Result
     // As in the share `sum(case ... then 1 end) / count(*)`.
     let names_sum =
         |part: &Expr| part.try_as_col().is_some_and(|it| it.relation.is_none() && it.name.starts_with("sum("));
-    if types.iter().all(DataType::is_integer)
-        && (operands.iter().any(|it| has_uncast(it, schema, &names_sum)) || has(&is_sum_of_series))
+    let is_cut = || operands.iter().any(|it| has_uncast(it, schema, &names_sum)) || has_sum_of(&is_series);
+    if types.iter().all(DataType::is_integer) && is_cut()
+        || types.iter().all(is_whole) && has_sum_of(&is_of_either_width)
     {
         return invalid!(
             "PostgreSQL would cut this quotient to an integer, since its sum is a bigint: \
@@ -74,9 +76,34 @@ fn check_quotient(operands: &[Expr], scope: &Scope, schema: &DFSchema) -> Result
     Ok(())
 }
 
-fn is_scan_of<T: TableProvider>(step: &LogicalPlan) -> bool {
-    matches!(step, LogicalPlan::TableScan(scan)
-        if source_as_provider(&scan.source).is_ok_and(|table| table.downcast_ref::<T>().is_some()))
+fn is_of_either_width(source: &Source) -> bool {
+    matches!(source, Source::Computed(Expr::Alias(alias), _) if matches!(Exact::of(&alias.expr), Some((Exact::EitherWidth, _))))
+}
+
+/// PostgreSQL gives the shared column of `USING` a type that holds both sides, and here it is one of the two.
+pub(super) fn check_shared(join: &mut Join) -> Result<()> {
+    for (left, right) in join.on.clone().iter().filter(|_| join.join_constraint == JoinConstraint::Using) {
+        let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
+        let [one, other] = types.each_ref().map(crate::type_name);
+        if one != other && types.iter().all(|it| it.is_numeric() || it.is_temporal() || *it == crate::NUMERIC) {
+            return invalid!("USING joins {one} with {other} here: cast one side, or write ON");
+        }
+        let (side, key) = match (is_int4(left, &[&join.left]), is_int4(right, &[&join.right])) {
+            _ if !types.iter().all(DataType::is_integer) => continue,
+            (true, false) => (&mut join.left, left),
+            (false, true) => (&mut join.right, right),
+            _ => continue,
+        };
+        let marked = |column: Column| match Expr::from(column.clone()) {
+            own if own == *key => Exact::EitherWidth.call(vec![own]).alias_qualified(column.relation, column.name),
+            other => other,
+        };
+        if side.all_out_ref_exprs().is_empty() {
+            let columns: Vec<_> = side.schema().columns().into_iter().map(marked).collect();
+            *side = LogicalPlanBuilder::from(side.clone()).project(columns)?.build()?.into();
+        }
+    }
+    Ok(())
 }
 
 /// Whether such a part is reached through whole numbers, and through no cast.
@@ -98,51 +125,44 @@ fn is_made_of(operand: &Expr, scope: &Scope, is_found: &dyn Fn(&Source) -> bool)
         is_found(source)
             || matches!(*source, Source::Computed(expr, step) if is_made_of(expr, &step.inputs(), is_found))
     };
-    let in_part = |part: &Expr| match part {
-        Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
-            lineage::of_column(column, scope).iter().any(is_within)
-        }
-        Expr::ScalarSubquery(value) => lineage::of_output(&value.subquery, 0).iter().any(is_within),
-        _ => false,
-    };
+    let in_part = |part: &Expr| lineage::of_value(part, scope).is_some_and(|sources| sources.iter().any(is_within));
     has_uncast(operand, &merge_schema(scope), &in_part)
+}
+
+/// Makes arithmetic fail where its result does not fit the type that PostgreSQL gives it.
+pub(super) fn bounded(expr: Expr, scope: &Scope, schema: &DFSchema) -> Expr {
+    use Operation::{Abs, Add, Divide, Multiply, Subtract};
+    let Some((Exact::Apply(Add | Subtract | Multiply | Divide | Abs), operands)) = Exact::of(&expr) else {
+        return expr;
+    };
+    let is_int2 = |operand: &Expr| {
+        matches!(Exact::of(operand), Some((Exact::Within(16), _)))
+            || matches!(operand.get_type(schema), Ok(DataType::Int16))
+    };
+    let bits = if operands.iter().all(is_int2) { 16 } else { 32 };
+    let is_narrow = matches!(expr.get_type(schema), Ok(DataType::Int64)) && is_int4(&expr, scope);
+    if is_narrow { Exact::Within(bits).call(vec![expr]) } else { expr }
 }
 
 /// Whether PostgreSQL holds this integer in 32 bits or fewer.
 pub(crate) fn is_int4(expr: &Expr, scope: &Scope) -> bool {
-    let all = |exprs: &[Expr]| exprs.iter().all(|expr| is_int4(expr, scope));
-    let of_call = |name: &str, args: &[Expr]| match name {
-        "coalesce" | "nullif" | "greatest" | "least" | "min" | "max" | "array_agg" | "make_array" => all(args),
-        "sorted_array_agg" => all(&args[args.len() - 1..]),
-        "mode" | "percentile_disc" | "lag" | "lead" | "first_value" | "last_value" | "nth_value" | "array_element" => {
-            args.first().is_some_and(|value| is_int4(value, scope))
-        }
-        "character_length" | "strpos" | "ascii" | "ntile" | "grouping" => true,
-        "octet_length" | "cardinality" | "array_length" => true,
-        _ => false,
-    };
+    const COUNTS: [&str; 8] =
+        ["character_length", "octet_length", "strpos", "ascii", "ntile", "grouping", "cardinality", "array_length"];
     match (expr, Exact::of(expr)) {
-        (_, Some((Exact::Apply(_) | Exact::Nullable | Exact::Only | Exact::Limited(_), args))) => all(args),
+        (_, Some((Exact::Within(_), _))) => true,
+        (_, Some((Exact::EitherWidth, _))) => false,
+        _ if let Some(choices) = lineage::choices(expr) => choices.into_iter().all(|it| is_int4(it, scope)),
+        _ if let Some(sources) = lineage::of_value(expr, scope) => are_int4(sources),
+        (_, Some((Exact::Apply(_), args))) => args.iter().all(|arg| is_int4(arg, scope)),
         (_, Some((Exact::Cast(to), _))) => is_narrow(to),
         (Expr::Cast(cast), _) => is_narrow(cast.field.data_type()),
         (Expr::Literal(ScalarValue::Int64(Some(value)), _), _) => i32::try_from(*value).is_ok(),
         (Expr::Literal(..), _) => true,
-        (Expr::Alias(alias), _) => is_int4(&alias.expr, scope),
-        (Expr::Case(case), _) => {
-            case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).all(|it| is_int4(it, scope))
-        }
         // The days between two dates, or an operation on bits.
         (Expr::BinaryExpr(binary), _) => {
             binary.op == Operator::Minus || is_int4(&binary.left, scope) && is_int4(&binary.right, scope)
         }
-        (Expr::Column(column) | Expr::OuterReferenceColumn(_, column), _) => {
-            are_int4(lineage::of_column(column, scope))
-        }
-        (Expr::ScalarSubquery(value), _) => are_int4(lineage::of_output(&value.subquery, 0)),
-        (Expr::ScalarFunction(call), _) => of_call(call.name(), &call.args),
-        (Expr::AggregateFunction(call), _) => of_call(call.func.name(), &call.params.args),
-        (Expr::WindowFunction(call), _) => of_call(call.fun.name(), &call.params.args),
-        _ => false,
+        _ => lineage::call_of(expr).is_some_and(|(name, _)| COUNTS.contains(&name)),
     }
 }
 
@@ -153,7 +173,7 @@ fn is_narrow(data_type: &DataType) -> bool {
     }
 }
 
-fn are_int4(sources: Vec<Source>) -> bool {
+pub(super) fn are_int4(sources: Vec<Source>) -> bool {
     let of_source = |source: &Source| match *source {
         // The planner casts each cell to the type of its column.
         Source::Computed(Expr::Cast(cell), LogicalPlan::Values(_))
@@ -162,9 +182,6 @@ fn are_int4(sources: Vec<Source>) -> bool {
             true
         }
         Source::Computed(expr, step) => is_int4(expr, &step.inputs()),
-        Source::Given(LogicalPlan::Unnest(step), index) => {
-            step.dependency_indices.get(index).is_some_and(|&list| are_int4(lineage::of_output(&step.input, list)))
-        }
         Source::Given(step, index) => is_narrow(step.schema().field(index).data_type()),
     };
     !sources.is_empty() && sources.iter().all(of_source)

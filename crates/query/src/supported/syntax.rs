@@ -3,7 +3,7 @@
 //! Clauses are taken apart with no `..`, so that one which a later parser adds has to be judged here before it compiles.
 
 use super::Form::{Aggregate, Construct, Function as Scalar, Operator, Rows, Type, Window};
-use super::{Modifier, refuse, row};
+use super::{Modifier, refuse, row, table::CLOCKS};
 use crate::plan::names::normalized;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::*;
@@ -11,11 +11,14 @@ use std::ops::ControlFlow;
 
 type Checked = Result<(), QueryError>;
 
-pub(crate) fn check(statement: &Statement) -> Checked {
-    statement.visit(&mut Gate).break_value().map_or(Ok(()), Err)
+pub(crate) fn check(statement: &Statement) -> Result<Gate, QueryError> {
+    let mut gate = Gate { reads_clock: false };
+    statement.visit(&mut gate).break_value().map_or(Ok(gate), Err)
 }
 
-struct Gate;
+pub(crate) struct Gate {
+    pub reads_clock: bool,
+}
 
 fn flow(checked: Checked) -> ControlFlow<QueryError> {
     checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
@@ -45,6 +48,7 @@ impl Visitor for Gate {
     }
 
     fn pre_visit_expr(&mut self, node: &Expr) -> ControlFlow<QueryError> {
+        self.reads_clock |= matches!(node, Expr::Function(call) if CLOCKS.contains(&&*function_name(&call.name)));
         flow(expression(node))
     }
 }

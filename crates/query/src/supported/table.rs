@@ -84,6 +84,9 @@ const TOTAL: &[Modifier] = &[Distinct, Filter, Over];
 
 type Names = &'static [&'static str];
 
+/// An answer that reads one of these is not certified.
+pub(super) const CLOCKS: Names = &["now", "current_timestamp", "current_date"];
+
 const fn plain(form: Form, names: Names, signatures: &'static [Signature]) -> Row {
     Row { form, names, signatures, modifiers: &[], needs: &[] }
 }
@@ -208,7 +211,7 @@ pub static TABLE: &[Row] = &[
     function(&["sha224", "sha256", "sha384", "sha512"], &[&[BYTES]]),
     function(&["encode"], &[&[BYTES, ENCODING]]),
     function(&["decode"], &[&[TEXT, HEX]]),
-    function(&["now", "current_timestamp", "current_date"], &[&[]]),
+    function(CLOCKS, &[&[]]),
     function(&["date"], &[&[MOMENT], &[TEXT]]),
     function(&["make_date"], &[&[INTEGER, INTEGER, INTEGER]]),
     function(&["extract", "date_part"], FIELDS),
@@ -270,5 +273,6 @@ pub(super) const INSTEAD: &[(Names, &str)] = &[
     (&["CONNECT BY"], "WITH RECURSIVE"),
     (&["TRY_CAST"], "CAST within a CASE"),
     (&["a hex literal"], "quotes, as in '0xff'"),
+    (&["user"], "current_user, or \"user\" for a column"),
     (&["<<"], "a product with a power of 2"),
 ];

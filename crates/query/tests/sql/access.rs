@@ -156,7 +156,7 @@ async fn deep_nesting_is_refused_or_answered_at_once() {
 #[tokio::test]
 async fn an_endless_query_meets_the_time_limit() {
     let cluster = Cluster::empty(None, |config| config.time_limit = Duration::from_millis(200)).await;
-    let endless = "select sum(value % 2) from generate_series(1, 9000000000000000000)";
+    let endless = "select sum(value % 2) from generate_series(1, 9000000000000000000) value";
     assert_eq!(cluster.outcome(endless, Ask::default()).await, "limit");
 }
 
@@ -164,7 +164,7 @@ async fn an_endless_query_meets_the_time_limit() {
 async fn wide_queries_take_turns_and_dropping_one_frees_its_turn() {
     let one_at_once = |config: &mut query::Config| (config.wide_rows, config.wide_queries) = (10_000, 1);
     let cluster = Cluster::empty(None, one_at_once).await.filled().await;
-    let endless = "select sum(block % value) from events, generate_series(1, 9000000000000000000)";
+    let endless = "select sum(block % value) from events, generate_series(1, 9000000000000000000) value";
     let first = cluster.answer(endless, Ask::default()).await.unwrap();
     let mut second = Box::pin(cluster.rows("select count(data) > 0 from events"));
     tokio::select! {

@@ -2,6 +2,7 @@
 
 mod access;
 mod bounds;
+mod differences;
 mod exports;
 mod fixture;
 mod generated;

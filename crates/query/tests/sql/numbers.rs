@@ -80,7 +80,7 @@ async fn arithmetic_is_exact_or_fails() {
         ("select block * 9223372036854775807 from m", "!64 bits"),
         ("select -(-9223372036854775807 - 1)", "!64 bits"),
         ("select abs(-9223372036854775807 - 1)", "!64 bits"),
-        ("select 2147483647::int + 1::int, 9223372036854775808 - 1", "2147483648 9223372036854775807"),
+        ("select 2147483647::bigint + 1::int, 9223372036854775808 - 1", "2147483648 9223372036854775807"),
         ("select row_number() over () - 2 from m", "-1"),
         ("select sum(block) / 2, count(*) / 2, sum(block) - 1 from m", "19.5 1 38"),
         ("select count(*) from generate_series(1, 2 * 3)", "6"),
@@ -133,7 +133,7 @@ async fn numbers_meet_other_types_without_loss() {
         ("select count(*) from e where amount = (select max(amount) from e) and amount > (select 1)", "3"),
         ("select count(*) from e where amount = any(array[0, MAX])", "4"),
         ("select count(*) from e a join e b using (amount)", "32"),
-        ("select count(*) from e join (select 0 as amount) z using (amount)", "1"),
+        ("select count(*) from e join (select 0.0 as amount) z using (amount)", "1"),
         ("select count(*) from e a where exists (select 1 from e b where b.amount = a.amount + 1)", "14"),
         ("select sum(case when block = 12 then 0 else amount end) + 0 from m", "2MAX"),
         (
@@ -157,7 +157,7 @@ async fn numbers_meet_other_types_without_loss() {
             "3MAX",
         ),
         ("select distinct amount % 3 from e order by amount % 3 desc", "2"),
-        ("select sum from (select sum(amount), sum(1) from m)", "3MAX"),
+        ("select sum from (select sum(amount), count(*) from m)", "3MAX"),
         ("select *, x from (select 1 as x)", "1 1"),
         (
             "select count(*) from (select case when block = 0 then 0 else amount end x from e) a where exists (select 1 from blocks where block = a.x)",
@@ -201,7 +201,7 @@ async fn floats_are_converted_and_spelt_as_in_postgres() {
         ("select floor((1.15::float * 100)::numeric), round((0.285::float * 100)::numeric)", "115 29"),
         ("select (block / 36::float)::numeric from m order by block", "0.333333333333333"),
         (
-            "select block::float::text, block::float || '%', concat(block * 1e14::float, block > 0) from m order by block",
+            "select block::float::text, block::float || '%', concat((block * 1e14)::float, block > 0) from m order by block",
             "12 12% 1.2e+15t",
         ),
         ("select 0.00001::float::text, 0.1::float::text, '-inf'::float::text", "1e-05 0.1 -Infinity"),
@@ -224,7 +224,10 @@ async fn floats_are_converted_and_spelt_as_in_postgres() {
 async fn statistics_of_exact_numbers_are_exact() {
     let cases = over_edges(&[
         ("select stddev(1000000000000000000 + block), var_samp(1700000000000000000 - 2 * block) from m", "1 4"),
-        ("select var_pop(block)::text, round(stddev_pop(block), 2) from m", "0.666666666666666666666666666667 0.82"),
+        (
+            "select round(var_pop(block), 30), round(stddev_pop(block), 2) from m",
+            "0.666666666666666666666666666667 0.82",
+        ),
         ("select variance(amount - block), stddev(amount - block), stddev_pop(amount) from m group by token", "1 1 0"),
         (
             "select var_pop(block * 1.0), stddev_pop(block / 1e20) * 1e20 from m",

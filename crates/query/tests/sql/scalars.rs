@@ -275,7 +275,7 @@ async fn text_is_written_and_matched_as_in_postgres_or_refused() {
         ("select time '17:05:01.82'", "17:05:01.82"),
         ("select round(1.5, 2) || '%', concat(2::numeric(9, 1)), round(-0.001, 2)::text", "1.50% 2.0 0.00"),
         ("select share::text from (select trunc(max(block) / 10.0, 3) as share from blocks) t", "51.100"),
-        ("select round(date_part('month', date '2025-05-01') / 2)::text", "2"),
+        ("select round(date_part('month', date '2025-05-01') / 2)", "2.0"),
         ("select extract(year from date '0001-01-01'), (date '9999-12-31')::text", "1 9999-12-31"),
         ("select extract(year from date '0001-01-01' - 1)", "!year before 1"),
         ("select to_char(date '0001-01-01' - 1, 'YYYY')", "!year before 1"),

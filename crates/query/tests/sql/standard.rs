@@ -330,7 +330,7 @@ async fn no_function_builds_without_limit() {
 async fn endless_work_over_few_rows_counts_as_wide_and_can_be_stopped() {
     let endless = [
         "select count(*) from blocks a, blocks b, blocks c, blocks d, blocks e where a.block + b.block + c.block + d.block <> e.block",
-        "select max(value) from generate_series(1, 9000000000000000000)",
+        "select max(value) from generate_series(1, 9000000000000000000) value",
         "with recursive r(x) as (select 1 union all select x from r) select max(x) from r",
     ];
     let no_turns = |config: &mut query::Config| {
@@ -344,7 +344,8 @@ async fn endless_work_over_few_rows_counts_as_wide_and_can_be_stopped() {
 #[tokio::test]
 async fn a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for() {
     let long = "(select string_agg(tx_hash, '' order by block) x from events where block < 300)";
-    let many = |column: &str, times| format!("select {} from generate_series(1, 9000)", vec![column; times].join(", "));
+    let many =
+        |column: &str, times| format!("select {} from generate_series(1, 9000) value", vec![column; times].join(", "));
     let cases = [
         (format!("select max(length(x || block)) from {long} t, events"), "!more memory"),
         (format!("select max(length(x)) from {long} t join events on length(x) % 1 = block % 1"), "!more memory"),
@@ -371,7 +372,7 @@ async fn a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for() {
 #[tokio::test]
 async fn sorts_and_aggregates_larger_than_memory_spill() {
     let small = |config: &mut query::Config| (config.memory_bytes, config.wide_rows) = (96 << 20, 0);
-    let rows = "(select tx_hash, data, block * 100 + value n from events, generate_series(1, 60)) t";
+    let rows = "(select tx_hash, data, block * 100 + value n from events, generate_series(1, 60) value) t";
     let events = events_in(corvid::Span::new(0, W + 1)) * 60;
     let cases = [
         (
@@ -386,7 +387,7 @@ async fn sorts_and_aggregates_larger_than_memory_spill() {
 #[tokio::test]
 async fn an_aggregate_ends_though_merging_what_it_spilled_takes_half_the_memory() {
     let small = |config: &mut query::Config| (config.memory_bytes, config.wide_rows) = (96 << 20, 0);
-    let rows = "(select tx_hash, data, block * 1000 + value n from events, generate_series(1, 80)) t";
+    let rows = "(select tx_hash, data, block * 1000 + value n from events, generate_series(1, 80) value) t";
     let sql = format!("select sum(c) from (select count(*) c from {rows} group by tx_hash, n, data) u");
     let events = events_in(corvid::Span::new(0, W + 1)) * 80;
     Cluster::empty(None, small).await.filled().await.expect(&[(sql, events.to_string())]).await;

@@ -110,7 +110,7 @@ const QUESTIONS: [&str; 17] = [
     "select count(*) from events where block_time::date = '$DAY'",
     "select count(*) from events where block_time::date <= '$DAY' and block_time::timestamp > '2025-01-01 03:00'",
     "select count(*) from blocks where date_trunc('day', time) in (select date '$DAY')",
-    "select count(*) from (select date_trunc('day', time) d from blocks) b join (values (date '$DAY')) v(d) using (d)",
+    "select count(*) from (select date_trunc('day', time) d from blocks) b join (values (date '$DAY')) v(d) on b.d = v.d",
     "select x::text from (select date '2025-06-01' x union select timestamptz '2025-06-01 03:00') u order by 1",
     "select x::text from (values (timestamptz '2025-06-01'), ('2025-12-01'), (date '2025-01-01')) v(x) order by 1",
     "select d::text from generate_series(date '2025-03-15', '2025-04-15'::timestamptz, '1 day') d order by d",

@@ -70,7 +70,8 @@ impl Hog {
                 (8, post(&format!("select count(*) from blocks where block < 10 and ({condition})"), "json"))
             }
             Self::UnreadJson => {
-                let sql = format!("select lpad(value::text, 995) from generate_series(1, {})", options.json_mb * 1000);
+                let sql =
+                    format!("select lpad(value::text, 995) from generate_series(1, {}) value", options.json_mb * 1000);
                 (50, post(&sql, "json"))
             }
             Self::WalletConnections => {

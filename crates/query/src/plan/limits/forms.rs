@@ -112,7 +112,7 @@ fn of_format(format: &str) -> Form {
 /// Whether the planner put this call around a value, which it leaves as it is.
 pub(super) fn is_wrapper(call: &Expr) -> bool {
     use Exact::*;
-    matches!(Exact::of(call), Some((Only | Nullable | Varying | Limited(_) | Finite | Time(Clock::CommonEra), [_])))
+    matches!(Exact::of(call), Some((function, [_])) if function.keeps_value() || matches!(function, Only | Time(Clock::CommonEra)))
 }
 
 /// The operation of a call that moves or scales a value, and its second operand.

@@ -41,7 +41,7 @@ pub(super) enum Origin {
     Numbered(usize),
     /// Something that is read, and that constants may have raised.
     Raised,
-    /// No position on the chain, and not known either: a cyclic part, a distance, a truth value.
+    /// No position on the chain, and not known either: a cyclic part, a distance in one scan, a truth value.
     Derived,
     /// Any other column of a table, or a count of rows.
     Data,
@@ -130,6 +130,11 @@ fn with_default(mut choices: Vec<Value>) -> Value {
         choices.retain(|choice| constant(choice).is_none());
     }
     picked(choices.concat())
+}
+
+fn is_of_one_scan(operands: &[Value]) -> bool {
+    let scans: BTreeSet<_> = operands.iter().flatten().map(Origin::scan).collect();
+    scans.len() == 1 && !scans.contains(&None)
 }
 
 fn constant(value: &Value) -> Option<&Expr> {
@@ -275,10 +280,8 @@ impl Walk<'_> {
                 let step = Rc::new(with_constants()?);
                 operands[nth].iter().map(|origin| origin.through(form, &step)).collect()
             }
-            // The distance between two positions, or from one that a table gives.
-            _ if forms::is_difference(expr) && all(Origin::is_read) && !all(|it| *it == Origin::Data) => {
-                vec![Origin::Derived]
-            }
+            // The distance between two positions of one scan, both of which are within the bound.
+            _ if forms::is_difference(expr) && is_of_one_scan(&operands) => vec![Origin::Derived],
             _ => blended(&operands),
         };
         value.extend((is_raised && !value.contains(&Origin::Raised)).then_some(Origin::Raised));

@@ -60,6 +60,7 @@ select d, sum(n) from (select time::date as d, 1 as n from blocks where time < '
 select * from (select block, row_number() over (order by block) as n from blocks {|where block <= 511}) t where n = 300
 select count(*) from approvals a join transfers t on t.sender = a.owner and t.block_time between a.block_time and a.block_time + interval '1 hour' {|and t.block <= 511}
 select count(*) from transfers join funds on wallet = recipient and block < from_block + 100 {|and block <= 511}
+select count(*) from blocks a join blocks b on b.block = a.block + 1 where b.time - a.time > interval '1 minute' {|and a.block <= 511 and b.block <= 511}
 
 -- In the manner of Metabase
 SELECT CAST("public"."transfers"."block_time" AS date) AS "block_time", COUNT(*) AS "count" FROM "public"."transfers" WHERE ("public"."transfers"."block_time" >= timestamp with time zone '2025-12-23 00:00:00.000Z') AND ("public"."transfers"."block_time" < timestamp with time zone '2025-12-26 00:00:00.000Z') GROUP BY CAST("public"."transfers"."block_time" AS date) ORDER BY CAST("public"."transfers"."block_time" AS date) ASC

@@ -76,6 +76,9 @@ select count(*) from blocks where block < (select abs(min(block)) + 3000 from bl
 select count(*) from blocks a join blocks b on b.block = a.block + 3000
 select count(*) from blocks a join blocks b on b.block = a.block + 3000 + a.tx_count
 select count(*) from blocks a left join blocks b on b.time::date = (a.time + interval '1 year')::date
+select count(*) from blocks a join blocks b on b.block - a.block = 3000
+select count(*) from blocks a left join blocks b on a.time - b.time > interval '-1 year'
+select count(*) from transfers join funds on wallet = recipient where block - from_block < 9999
 select count(*) from blocks a left join blocks b on b.block - 3000 = a.block
 select count(*) from blocks a where not exists (select 1 from blocks b where b.block - 3000 = a.block)
 

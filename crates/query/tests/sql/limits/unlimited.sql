@@ -30,10 +30,9 @@ select count(*) from gaps where block > 9999
 select count(*) from transfers join funds on wallet = recipient and block >= from_block and (to_block is null or block < to_block)
 select count(*) from transfers join funds on wallet = recipient and block < coalesce(to_block, 999999999)
 select count(*) from transfers join funds on wallet = recipient and block < case when to_block is null then 999999999 else to_block end
-select count(*) from transfers join funds on wallet = recipient where block - from_block < 9999
 select count(*) from blocks where block > (select max(block) - 100 from blocks)
 select count(*) from blocks where time >= (select max(time) from blocks) - interval '1 day'
-select count(*) from blocks a join blocks b on b.block = a.block + 1 where b.time - a.time > interval '1 minute'
+select count(*) from blocks a join blocks b on b.block = a.block + 1
 select count(*) from approvals a join transfers t on t.sender = a.owner and a.block_time between t.block_time - interval '1 hour' and t.block_time
 select count(*) from blocks a left join blocks b on b.block = a.block - 100
 select count(*) from blocks where block < (select max(block) + 1 from blocks) and time > (select max(time) + interval '-1 day' from blocks)

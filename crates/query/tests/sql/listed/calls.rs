@@ -57,12 +57,7 @@ fn choices(row: &Row, name: &str, argument: &Argument) -> Vec<(String, Kind, Vec
     };
     let of_kind = |&kind: &Kind| {
         let read = samples::read_by(name).filter(|_| kind == Kind::Text);
-        let mut values = samples::of_argument(argument, kind).or(read).unwrap_or_else(|| samples::of_kind(kind, hex));
-        // A float has no minus zero here, which shows only in its text.
-        values.retain(|value| {
-            !(value.ours.starts_with("'-0'::f")
-                && ["||", "concat", "concat_ws", "text", "varchar", "character varying"].contains(&name))
-        });
+        let values = samples::of_argument(argument, kind).or(read).unwrap_or_else(|| samples::of_kind(kind, hex));
         match argument {
             Argument::Value(..) => vec![(format!("{kind:?}"), kind, values)],
             Argument::Word(..) => values.into_iter().map(|word| (word.ours.clone(), kind, vec![word])).collect(),
@@ -263,6 +258,10 @@ impl Call {
                 Modifier::Over if ["bool_and", "bool_or", "every"].contains(&self.name) => {
                     vec![with(("", ""), FRAMES[0], "order by i")]
                 }
+                // These are refused over a frame of rows that may tie.
+                Modifier::Over if self.name.ends_with("_value") => {
+                    [FRAMES[1], WHOLE_FRAME].map(|frame| with(("", ""), frame, "order by i")).into()
+                }
                 Modifier::Over => FRAMES.map(|frame| with(("", ""), frame, "order by i")).into(),
             });
         }
@@ -277,6 +276,9 @@ const FRAMES: [&str; 4] = [
     "over (order by i range between current row and 2 following)",
     "over (order by i groups between 1 following and unbounded following)",
 ];
+
+const WHOLE_FRAME: &str =
+    "over (partition by i % 2 order by i desc range between unbounded preceding and unbounded following)";
 
 pub struct Use {
     pub modifier: Option<Modifier>,

@@ -50,6 +50,7 @@ fn is_same(ours: &str, theirs: &str, is_number: bool) -> bool {
     let spelt = |cell: &str| match cell {
         "true" => "t".to_string(),
         "false" => "f".to_string(),
+        "inf" | "-inf" => cell.replace("inf", "Infinity"),
         other => other.replace(r"\x", "0x"),
     };
     let (Ok(one), Ok(other), true) = (ours.parse::<BigDecimal>(), theirs.parse::<BigDecimal>(), is_number) else {
@@ -66,12 +67,14 @@ fn is_same(ours: &str, theirs: &str, is_number: bool) -> bool {
 
 /// The results by which a value of this type is compared. Half of a number shows whether it can have a fraction.
 fn results(call: &str, their_type: &str, is_halved: bool) -> Vec<String> {
+    // The text of most numbers with a fraction is refused.
+    let cast = if ["numeric", "double precision"].contains(&their_type.trim_end_matches("[]")) { "" } else { "::text" };
     match their_type {
         array if array.ends_with("[]") => {
-            (1..=4).map(|nth| format!("({call})[{nth}]::text")).chain([format!("cardinality({call})::text")]).collect()
+            (1..=4).map(|nth| format!("({call})[{nth}]{cast}")).chain([format!("cardinality({call})::text")]).collect()
         }
-        number if is_number(number) && is_halved => vec![format!("({call})::text"), format!("(({call}) / 2)::text")],
-        _ => vec![format!("({call})::text")],
+        number if is_number(number) && is_halved => vec![format!("({call}){cast}"), format!("(({call}) / 2){cast}")],
+        _ => vec![format!("({call}){cast}")],
     }
 }
 
@@ -268,7 +271,7 @@ impl Comparison {
     }
 }
 
-/// An error in a value that is more than its not fitting one of PostgreSQL's types, which are narrower.
+/// An error in a value that is more than its not fitting one of PostgreSQL's types, some of which are narrower.
 fn is_mistake(state: &str) -> bool {
     state.starts_with("22") && !["22003", "22008"].contains(&state)
 }
