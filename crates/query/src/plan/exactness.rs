@@ -120,7 +120,6 @@ fn retyped(expr: Expr, outer: &Scope) -> Expr {
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     let check_node = |node: &LogicalPlan| {
         let schema = merge_schema(&node.inputs());
-        windows::check_order_is_stated(node)?;
         intervals::check_keys(node, &schema)?;
         node.apply_expressions(|expr| {
             expr.apply(|expr| {

@@ -6,14 +6,9 @@ use crate::exact::function::Exact;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, Window, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast,
-};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Window, WindowFrameBound, WindowFrameUnits, cast};
 use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Select, WindowSpec, WindowType, visit_expressions_mut};
 use std::{ops::ControlFlow, sync::Arc};
-
-/// These give the same for rows in any order.
-const RANKS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
 
 /// Fills in what `OVER (w ORDER BY ...)` takes from `w`, which DataFusion would ignore.
 ///
@@ -121,30 +116,4 @@ fn has_hours(bound: &WindowFrameBound) -> bool {
     use WindowFrameBound::{Following, Preceding};
     let (Preceding(offset) | Following(offset)) = bound else { return false };
     matches!(offset, ScalarValue::IntervalMonthDayNano(Some(offset)) if offset.nanoseconds != 0)
-}
-
-/// PostgreSQL hands a sorted subquery's rows on in order. Here only the window's own `ORDER BY` decides it.
-pub(super) fn check_order_is_stated(step: &LogicalPlan) -> Result<()> {
-    let LogicalPlan::Window(step) = step else { return Ok(()) };
-    let takes_input_order = |call: &Expr| {
-        let Expr::WindowFunction(call) = call.clone().unalias() else { return false };
-        let frame = &call.params.window_frame;
-        let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
-        let counts_rows = match &call.fun {
-            WindowFunctionDefinition::AggregateUDF(_) => frame.units == WindowFrameUnits::Rows && !is_whole,
-            other => !RANKS.contains(&other.name()),
-        };
-        counts_rows && call.params.order_by.iter().all(|key| key.expr.as_literal().is_some())
-    };
-    use LogicalPlan::{Filter, Limit, Projection, Sort, SubqueryAlias, Window};
-    let mut rows = &*step.input;
-    while let (Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) | Window(_), [input]) =
-        (rows, &rows.inputs()[..])
-    {
-        rows = input;
-    }
-    if matches!(rows, Sort(_)) && step.window_expr.iter().any(takes_input_order) {
-        return invalid!("a subquery's order does not reach a window: give it its own ORDER BY");
-    }
-    Ok(())
 }

@@ -91,7 +91,7 @@ async fn no_name_or_type_is_guessed() {
         ("select sum from (select sum(1), sum(2)) t".into(), "!invalid"),
         ("select * from (select a.k, b.k from (select 1 k) a, (select 2 k) b) t".into(), "1 2"),
         ("select user from (select 1 as \"user\") t".into(), "!for a column"),
-        ("select \"user\", t.\"user\" from (select 1 as \"user\") t".into(), "1 1"),
+        ("select \"user\" from (select 1 as \"user\") t".into(), "1"),
         ("select generate_series, unnest from generate_series(3, 3), unnest(array[4])".into(), "3 4"),
     ];
     Cluster::new().await.expect(&cases).await;

@@ -131,7 +131,7 @@ async fn windows_and_sort_keys_are_read_as_written() {
         (format!("select n from {v} order by (1)"), "-5"),
         (format!("select -k k from {v} group by k order by k + 0"), "-1"),
         (format!("select array_agg(n) from (select n from {v} order by n) t"), "!its own ORDER BY"),
-        (format!("select row_number() over () from (select n from {v} order by n) t"), "!its own ORDER BY"),
+        (format!("select n, row_number() over () from (select n from {v} order by n desc) t order by 2"), "30 1"),
         (format!("select sum(n::float8) over (order by n rows 1 preceding) from {v} order by n"), "-5.0"),
         (format!("select percentile_cont(0.9) within group (order by n desc) from {v}"), "-0.8000000000000025"),
         (format!("select percentile_cont(0.25) within group (order by n) from {v} group by k order by k"), "9.5"),

@@ -219,9 +219,14 @@ impl Walk<'_> {
         let counts = name == "count" || name == "sum" && params.args.iter().all(is_constant);
         let numbers_rows = matches!(name, "row_number" | "rank" | "dense_rank") || counts && is_running;
         let first = keys.iter().zip(&params.order_by).find(|(key, _)| constant(key).is_none());
-        if let Some((key, order)) = first.filter(|_| numbers_rows && parts.iter().all(|it| constant(it).is_some())) {
-            let oldest_first = key.iter().filter(|origin| !self.is_newest_first(origin, order.asc));
-            value.extend(oldest_first.filter_map(Origin::scan).map(Origin::Numbered));
+        match first {
+            _ if !numbers_rows || parts.iter().any(|it| constant(it).is_none()) => {}
+            Some((key, order)) => {
+                let oldest_first = key.iter().filter(|origin| !self.is_newest_first(origin, order.asc));
+                value.extend(oldest_first.filter_map(Origin::scan).map(Origin::Numbered));
+            }
+            // With no order, rows are numbered by their position.
+            None => value.extend((0..self.scans.len()).map(Origin::Numbered)),
         }
         Ok(value)
     }

@@ -59,6 +59,7 @@ select b, sum(n) over (order by b) from (select block as b, 1 as n from blocks u
 
 -- Numbers of rows, and data that constants have moved
 select * from (select block, row_number() over (order by block) as n from blocks) t where n = 3000
+select * from (select block, row_number() over () as n from blocks) t where n = 3000
 select * from (select block, dense_rank() over (partition by 1 > 0 order by time::date) as n from blocks) t where n - 1 <= 3000
 select * from (select block, rank() over (order by -block desc) as n from blocks) t where n in (5, 3000)
 select * from (select block, count(*) over (order by block) as n from blocks) t where n = 3000
