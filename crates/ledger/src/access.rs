@@ -35,11 +35,30 @@ impl User {
     }
 }
 
+/// The Ed25519 secret that signs certificates.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SigningSecret {
+    /// In a backup, and in a ledger of 0.1.0 or 0.2.0 until its key is rotated.
+    Plain(B256),
+    /// Encrypted under a key that only query nodes have.
+    Wrapped(Vec<u8>),
+}
+
+impl Default for SigningSecret {
+    fn default() -> Self {
+        Self::Plain(B256::ZERO)
+    }
+}
+
+pub fn public_key(secret: &B256) -> B256 {
+    SigningKey::from_bytes(&secret.0).verifying_key().to_bytes().into()
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Access {
     pub users: OrdMap<String, User>,
-    /// The Ed25519 secret that signs certificates.
-    pub signing_key: B256,
+    pub signing_key: SigningSecret,
     /// The public half of every signing key that the cluster has had, oldest first.
     pub cluster_keys: Vec<B256>,
 }
@@ -51,9 +70,9 @@ impl Access {
     }
 
     /// Signs with `secret` from now on. The earlier public keys stay listed, so their signatures stay valid.
-    pub fn rotate_key(&mut self, secret: B256) {
+    pub fn rotate_key(&mut self, secret: SigningSecret, public: B256) {
         self.signing_key = secret;
-        self.cluster_keys.push(SigningKey::from_bytes(&secret.0).verifying_key().to_bytes().into());
+        self.cluster_keys.push(public);
     }
 
     /// Adds, replaces or, given `None`, removes a user.

@@ -80,7 +80,10 @@ pub enum Command {
     AddAbi(Abi),
     PutUser(User),
     RemoveUser(String),
-    RotateSigningKey(B256),
+    RotateSigningKey {
+        secret: crate::SigningSecret,
+        public: B256,
+    },
 
     /// Discarding a run starts the next [`crate::IndexEdition`], since sums may have been made by way of it.
     Locator(LocatorChange),

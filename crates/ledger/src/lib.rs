@@ -33,7 +33,7 @@ mod takeover;
 mod tokens;
 mod vitals;
 
-pub use access::{Access, Role, User};
+pub use access::{Access, Role, SigningSecret, User, public_key};
 pub use client::{Grant, Ledger, LedgerError, View};
 pub use command::{Command, Genesis, Outcome, Refusal, Request, Work};
 pub use decoders::{Abi, Decoders};

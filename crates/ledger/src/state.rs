@@ -164,7 +164,7 @@ impl State {
             Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
             Command::PutUser(user) => self.access.set_user(user.name.clone(), Some(user))?,
             Command::RemoveUser(name) => self.access.set_user(name, None)?,
-            Command::RotateSigningKey(secret) => self.access.rotate_key(secret),
+            Command::RotateSigningKey { secret, public } => self.access.rotate_key(secret, public),
         }
         Ok(Outcome::Done)
     }

@@ -1,6 +1,7 @@
 //! `ledgerproof demo`: a simulated chain and a real cluster, as child processes on loopback.
 
 use crate::cli::{Client, follow};
+use crate::setup::wrapping::WrappingKey;
 use crate::setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
 use anyhow::{Context, Result, bail, ensure};
 use corvid::Chain;
@@ -103,7 +104,11 @@ impl Demo {
         let cluster = &mut settings.cluster;
         // The folder may have been moved.
         (cluster.ca, cluster.funds_csv) = (dir.join("ca.pem"), Some(dir.join("funds.csv")));
-        let entry = |config| dir.entry(config, &cluster.user, &cluster.token);
+        if !WrappingKey::is_in(&self.dir) {
+            WrappingKey::generate().save(&self.dir)?;
+        }
+        let entry =
+            |config| dir.give_wrapping_key(config).and_then(|()| dir.entry(config, &cluster.user, &cluster.token));
         cluster.nodes = dir.configs(cluster)?.iter().map(entry).collect::<Result<_>>()?;
         Ok(settings)
     }

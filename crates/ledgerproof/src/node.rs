@@ -1,7 +1,7 @@
 //! Starts the parts of one node and wires them together.
 
 use crate::http::{Admission, export::Spool};
-use crate::setup::{Backup, Config, claim_data};
+use crate::setup::{Backup, Config, claim_data, wrapping};
 use crate::sql_holdings::SqlHoldings;
 use anyhow::{Context, Result, ensure};
 use consensus::Consensus;
@@ -52,6 +52,15 @@ pub struct Node {
     pub query_log: Arc<QueryLog>,
     pub export_spool: Spool,
     pub admission: Admission,
+    /// The folder of its credentials.
+    pub keys: PathBuf,
+}
+
+impl Node {
+    /// The secret that signs certificates in `view`.
+    pub fn signing_secret(&self, view: &ledger::State) -> Result<corvid::B256> {
+        wrapping::reveal(&view.access.signing_key, &self.keys)
+    }
 }
 
 impl Run {
@@ -173,6 +182,7 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
         query_log,
         export_spool: Spool::new(spill_dir),
         admission: Admission::new(crate::cores(), client_descriptors()?),
+        keys: config.keys.clone(),
     })
 }
 

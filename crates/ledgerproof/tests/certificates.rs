@@ -169,6 +169,33 @@ async fn files_from_before_and_after_a_new_key_belong_to_one_log() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_a_node_with_the_wrapping_key_can_sign_and_no_data_folder_has_the_secret() -> Result<()> {
+    let world = World::start().await?;
+    let mut secrets = Vec::new();
+    for file in ["first.json", "second.json"] {
+        world.run(0, &format!("backup --out {file}"))?;
+        let secret = world.read(file)?["genesis"]["access"]["signing_key"]["plain"].take();
+        secrets.push(serde_json::from_value::<corvid::B256>(secret)?);
+        world.run(0, "keys rotate")?;
+    }
+    assert_ne!(secrets[0], secrets[1]);
+    let dir = world.site.dir.join("cluster");
+    let mut paths = vec![dir.clone()];
+    while let Some(path) = paths.pop() {
+        paths.extend(std::fs::read_dir(&path).into_iter().flatten().flatten().map(|entry| entry.path()));
+        let bytes = std::fs::read(&path).unwrap_or_default();
+        let mut forms = secrets.iter().flat_map(|secret| [secret.to_vec(), format!("{secret:x}").into_bytes()]);
+        ensure!(forms.all(|form| memchr::memmem::find(&bytes, &form).is_none()), "{} has a secret", path.display());
+    }
+
+    world.run(0, &format!("add-node --dir {} w=127.0.0.1:1,roles=worker+store", dir.display()))?;
+    assert!(dir.join("w.keys/node.key").exists() && !dir.join("w.keys/wrapping.key").exists());
+    world.run(0, "certify fund-0003 --out signed.json")?;
+    std::fs::write(dir.join(format!("{}.keys/wrapping.key", world.cluster.nodes[0].name)), "11".repeat(32))?;
+    world.says(2, "certify fund-0003 --out unsigned.json", "does not open the signing key")
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_certified_blocks_and_permitted_funds_are_signed_and_every_request_is_logged() -> Result<()> {
     let world = World::start().await?;
     let user: Value = serde_json::from_str(&world.run(0, "users add ann --fund fund-0002 --format json")?)?;

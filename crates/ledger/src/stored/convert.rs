@@ -175,5 +175,5 @@ fn access(old::Access { users, signing_key, cluster_keys }: old::Access) -> Acce
         };
         User { name, role, funds, token_hash }
     };
-    Access { users: values(users, user), signing_key, cluster_keys }
+    Access { users: values(users, user), signing_key: crate::SigningSecret::Plain(signing_key), cluster_keys }
 }

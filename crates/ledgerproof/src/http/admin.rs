@@ -4,7 +4,7 @@ use super::App;
 use super::error::{ApiError, Result};
 use super::request::{Admin, Caller, NoParams, Params, Upload, parse_json};
 use crate::node::Node;
-use crate::setup::new_token;
+use crate::setup::{new_token, wrapping::WrappingKey};
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -153,8 +153,9 @@ async fn list_keys(caller: Caller) -> Json<Keys> {
 /// Makes a new signing key.
 #[utoipa::path(post, path = "/v1/keys", responses((status = OK, body = Keys), ApiError))]
 async fn rotate_key(State(node): App, admin: Admin) -> Result<Json<Keys>> {
-    change(&node, &admin, "rotate the signing key".into(), Command::RotateSigningKey(B256::new(rand::random())))
-        .await?;
+    let (secret, public) =
+        WrappingKey::load(&node.keys).map_err(ApiError::unavailable)?.wrap(&B256::new(rand::random()));
+    change(&node, &admin, "rotate the signing key".into(), Command::RotateSigningKey { secret, public }).await?;
     Ok(Keys::of(&node.ledger.view()))
 }
 

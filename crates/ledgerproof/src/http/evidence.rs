@@ -124,7 +124,7 @@ async fn certify(
             let balances = node.holdings.holdings(&as_of(&bound), &subject).await?;
             block_in_place(|| report::of_holdings(&bound, subject, balances))
         };
-        notary.issue(&*node.store, &bound, Content::Report(report.into()), form).await
+        notary.issue(&node, &bound, Content::Report(report.into()), form).await
     })
     .await
 }
@@ -149,7 +149,7 @@ async fn certify_books(
         let (books, titles) = (read.books.clone(), read.titles.clone());
         let (bound, result) = question.reconcile(&node, &caller, read).await?;
         let report = block_in_place(|| report::of_reconciliation(&bound, &file, books, result));
-        let (stamp, reply) = notary.issue(&*node.store, &bound, Content::Report(report.into()), form).await?;
+        let (stamp, reply) = notary.issue(&node, &bound, Content::Report(report.into()), form).await?;
         Ok((stamp, with_titles(&titles, reply)))
     })
     .await
@@ -187,7 +187,7 @@ async fn prove_event(
         let absent =
             || ApiError::not_found(format!("block {block} has no event {event_index} in transaction {tx_index}"));
         let event = Event::find(body.into(), tx_index, event_index).ok_or_else(absent)?;
-        notary.issue(&*node.store, &bound, Content::Event(event), Form { log_size, since: None, format }).await
+        notary.issue(&node, &bound, Content::Event(event), Form { log_size, since: None, format }).await
     })
     .await
 }
@@ -217,7 +217,7 @@ async fn prove_link(
     logged(&node, &caller, uri.to_string(), async {
         let bound = certified(&node, &caller, log_size.and_then(|size| size.checked_sub(1))).await?;
         let form = Form { log_size, since: Some(since), format: Format::Json };
-        notary.issue(&*node.store, &bound, Content::Link, form).await
+        notary.issue(&node, &bound, Content::Link, form).await
     })
     .await
 }

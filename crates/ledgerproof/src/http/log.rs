@@ -12,7 +12,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
 use jiff::Timestamp;
-use ledger::Ledger;
+use ledger::{Ledger, SigningSecret};
 use query_log::{Entry, Filter, json};
 use serde::Deserialize;
 use std::convert::Infallible;
@@ -68,7 +68,9 @@ async fn backup(State(node): App, Admin(Caller { user, view }): Admin) -> Result
     drop(view);
     note(&node, &user, "take a backup".into()).await?;
     let reading = node.query_log.read(Filter::default(), None).await.map_err(ApiError::unavailable)?;
-    let genesis = node.ledger.view().genesis().expect("the caller was found in a founded ledger");
+    let view = node.ledger.view();
+    let mut genesis = view.genesis().expect("the caller was found in a founded ledger");
+    genesis.access.signing_key = SigningSecret::Plain(node.signing_secret(&view).map_err(ApiError::unavailable)?);
     let head = block_in_place(|| serde_json::to_vec(&Backup::new(genesis))).expect("a backup is plain data");
     Ok(send(json::write(head, json::QUERY_LOG, reading)))
 }

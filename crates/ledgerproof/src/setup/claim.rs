@@ -11,20 +11,20 @@ const MARK_PREFIX: &str = "cluster-";
 
 /// Marks an unused folder as the configured cluster's, and refuses one that another cluster has used.
 pub fn claim_data(config: &Config) -> Result<()> {
-    let Some(cluster) = &config.cluster else { return Ok(()) };
-    let mark = config.data.join(format!("{MARK_PREFIX}{cluster}"));
+    let mark = config.data.join(format!("{MARK_PREFIX}{}", config.cluster));
     if mark.try_exists()? {
         return Ok(());
     }
-    // A cluster that has no ID leaves no mark.
-    let mut is_used = consensus::holds_ledger(&config.ledger_dir()) || config.store_dir().try_exists()?;
+    let data = config.data.display();
     for entry in std::fs::read_dir(&config.data)? {
-        is_used |= entry?.file_name().to_string_lossy().starts_with(MARK_PREFIX);
+        let is_mark = entry?.file_name().to_string_lossy().starts_with(MARK_PREFIX);
+        ensure!(!is_mark, "{data} holds another cluster's data: move it away, and hand out this node's files again");
     }
     ensure!(
-        !is_used,
-        "{} holds another cluster's data: move it away, and hand out this node's files again",
-        config.data.display()
+        !consensus::holds_ledger(&config.ledger_dir()) && !config.store_dir().try_exists()?,
+        "{data} names no cluster, and may hold another cluster's data: move it away, and hand out this node's files \
+         again. If version 0.1.0 wrote it for this cluster, create the empty file {} instead",
+        mark.display()
     );
     // In place: a crash must not leave a temporary file that passes for another mark.
     let marked = std::fs::File::create(&mark).and_then(|file| file.sync_all());

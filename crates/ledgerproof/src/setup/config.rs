@@ -24,8 +24,8 @@ pub enum Role {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Drawn by `init` and `restore`, to tell this cluster's data folders from any other's. Version 0.1.0 drew none.
-    pub cluster: Option<String>,
+    /// Drawn by `init` and `restore`, to tell this cluster's data folders from any other's.
+    pub cluster: String,
     pub name: String,
     /// Where clients and other nodes reach it.
     pub host: String,
@@ -80,7 +80,10 @@ impl Config {
             !self.name.is_empty() && self.name.chars().all(is_plain),
             "a node's name has only letters, digits, - and _"
         );
-        ensure!(self.cluster.iter().all(|id| id.chars().all(is_plain)), "`cluster` has only letters, digits, - and _");
+        ensure!(
+            !self.cluster.is_empty() && self.cluster.chars().all(is_plain),
+            "`cluster` has only letters, digits, - and _"
+        );
         ensure!(!self.host.is_empty(), "{} has no host", self.name);
         ensure!(self.port > 0 && self.port.checked_add(PORTS - 1).is_some(), "a node needs {PORTS} ports in a row");
         ensure!(self.workers != Some(0), "for no workers, leave out the worker role");
@@ -162,8 +165,8 @@ pub struct NodeSpec {
 }
 
 impl NodeSpec {
-    /// Its configuration, without the cluster's ID and the ledger's addresses. `in_ledger` counts only if it names no roles.
-    pub fn config(self, in_ledger: bool, chain: Chain, sources: &[String]) -> Config {
+    /// Its configuration, without the ledger's addresses. `in_ledger` counts only if it names no roles.
+    pub fn config(self, cluster: &str, in_ledger: bool, chain: Chain, sources: &[String]) -> Config {
         let bind = match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
@@ -172,7 +175,7 @@ impl NodeSpec {
         };
         let usual = in_ledger.then_some(Role::Ledger).into_iter().chain([Role::Worker, Role::Store, Role::Query]);
         Config {
-            cluster: None,
+            cluster: cluster.into(),
             data: self.name.clone().into(),
             keys: format!("{}.keys", self.name).into(),
             client_keys: None,

@@ -2,6 +2,7 @@
 
 use super::Config;
 use super::config::Role;
+use super::wrapping::WrappingKey;
 use anyhow::{Context, Result};
 use corvid::B256;
 use net::{Authority, durable};
@@ -71,7 +72,16 @@ impl Directory {
     pub fn issue(&self, authority: &Authority, config: &Config) -> Result<()> {
         let mut credentials = authority.issue(&config.name, &[config.host.trim_matches(['[', ']']).to_owned()])?;
         credentials.authorities = self.read_text("ca.pem")?;
-        Ok(credentials.save(&self.join(&config.keys))?)
+        credentials.save(&self.join(&config.keys))?;
+        self.give_wrapping_key(config)
+    }
+
+    /// Only a query node gets it. A folder that 0.1.0 or 0.2.0 wrote has none, until its operator makes one.
+    pub fn give_wrapping_key(&self, config: &Config) -> Result<()> {
+        if config.has(Role::Query) && WrappingKey::is_in(&self.0) {
+            WrappingKey::load(&self.0)?.save(&self.join(&config.keys))?;
+        }
+        Ok(())
     }
 
     pub fn read_cluster(&self, name: &str) -> Result<ClusterFile> {

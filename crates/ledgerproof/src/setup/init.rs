@@ -1,10 +1,11 @@
 //! Writing the files of a new cluster, or of one more node.
 
 use super::config::Role;
+use super::wrapping::{self, WrappingKey};
 use super::{Backup, ClusterFile, Config, Directory, NodeSpec, new_token, read};
 use anyhow::{Context, Result, ensure};
 use corvid::{B256, Chain};
-use ledger::{Genesis, User};
+use ledger::{Genesis, SigningSecret, User};
 use net::{Authority, durable};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -42,7 +43,8 @@ pub struct Registries {
 impl Registries {
     pub fn into_backup(self, chain: Chain) -> Result<Backup> {
         let mut genesis = Genesis { chain, ..Genesis::default() };
-        genesis.access.rotate_key(B256::new(rand::random()));
+        let secret = B256::new(rand::random());
+        genesis.access.rotate_key(SigningSecret::Plain(secret), ledger::public_key(&secret));
         if let Some(path) = &self.funds {
             let funds = import::funds(&read(path)?, &self.files, &genesis.funds);
             let (funds, titles) = funds.with_context(|| path.display().to_string())?;
@@ -70,7 +72,7 @@ impl Registries {
 /// Writes every file of a cluster that starts from `backup`, with a new admin named `admin`.
 pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<ClusterFile> {
     let dir = Directory::new(&layout.dir)?;
-    let is_used = ["cluster.json", "authority.pem"].iter().any(|name| dir.join(name).exists());
+    let is_used = ["cluster.json", "authority.pem", wrapping::FILE].iter().any(|name| dir.join(name).exists());
     ensure!(!is_used, "{} holds a cluster already", layout.dir.display());
     if let Some(file) = &backup.file {
         let checked = query_log::json::read(std::fs::File::open(file)?, query_log::json::QUERY_LOG, |_| Ok(()));
@@ -85,12 +87,15 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     let user =
         User { name: admin.into(), role: ledger::Role::Admin, funds: None, token_hash: User::hash_token(&token) };
     backup.genesis.access.users.insert(admin.into(), user);
+    let (wrapping_key, secret) = (WrappingKey::generate(), &mut backup.genesis.access.signing_key);
+    (*secret, _) = wrapping_key.wrap(&wrapping::of_backup(secret)?);
     let genesis = serde_json::to_vec(&backup)?;
 
     let authority = Authority::generate()?;
     durable::create_dir(&layout.dir).with_context(|| format!("cannot create {}", layout.dir.display()))?;
     dir.write("authority.pem", authority.to_pem())?;
     dir.write("ca.pem", authority.certificate())?;
+    wrapping_key.save(&layout.dir)?;
     let mut spools = Vec::new();
     for config in &configs {
         let config = write_node(&dir, &authority, config)?;
@@ -120,8 +125,8 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
 pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
     let mut cluster = dir.read_cluster("cluster.json")?;
     let mut configs = dir.configs(&cluster)?;
-    let mut config = node.config(false, configs[0].chain, &configs[0].sources);
-    (config.cluster, config.ledger) = (configs[0].cluster.clone(), ledger_addresses(&configs));
+    let mut config = node.config(&configs[0].cluster, false, configs[0].chain, &configs[0].sources);
+    config.ledger = ledger_addresses(&configs);
     configs.push(config.clone());
     check(&configs)?;
     write_node(dir, &dir.authority("authority.pem")?, &config)?;
@@ -134,12 +139,13 @@ fn plan(layout: &Layout, chain: Chain) -> Result<Vec<Config>> {
     let named =
         layout.nodes.iter().filter(|node| node.roles.iter().flatten().any(|&role| role == Role::Ledger)).count();
     let mut vacancies = 0..wanted.saturating_sub(named);
+    let cluster = format!("{:016x}", rand::random::<u64>());
     let config = |node: &NodeSpec| {
-        node.clone().config(node.roles.is_none() && vacancies.next().is_some(), chain, &layout.sources)
+        node.clone().config(&cluster, node.roles.is_none() && vacancies.next().is_some(), chain, &layout.sources)
     };
     let mut configs: Vec<Config> = layout.nodes.iter().map(config).collect();
-    let shared = (Some(format!("{:016x}", rand::random::<u64>())), ledger_addresses(&configs));
-    configs.iter_mut().for_each(|config| (config.cluster, config.ledger) = shared.clone());
+    let ledger = ledger_addresses(&configs);
+    configs.iter_mut().for_each(|config| config.ledger = ledger.clone());
     check(&configs)?;
     Ok(configs)
 }

@@ -8,6 +8,7 @@ mod credentials;
 mod directory;
 mod init;
 mod pointer;
+pub mod wrapping;
 
 pub use backup::Backup;
 pub use claim::claim_data;
@@ -105,7 +106,7 @@ fn initialise(layout: &Layout, backup: Backup, admin: &str) -> Result<()> {
     Directory::new(dir)?.write_cluster("cluster.json", &cluster)?;
     println!("Wrote {} nodes to {}. For each node NAME:", cluster.nodes.len(), dir.display());
     println!("  copy NAME.toml, NAME.keys and NAME to its machine, and run `ledgerproof node --config NAME.toml`.");
-    println!("cluster.json has the addresses and an admin's token. Keep it and authority.pem secret.");
+    println!("cluster.json has the addresses and an admin's token. Keep it, authority.pem and wrapping.key secret.");
     Ok(())
 }
 

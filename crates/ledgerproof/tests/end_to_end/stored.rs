@@ -74,9 +74,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         for node in &manifest.nodes {
             fs::remove_dir_all(&node.dir)?;
             fs::rename(site.dir.join(&node.name), &node.dir)?;
-            // Without the new cluster's ID, under which the node would refuse the old one's folder.
-            let config = dir.join(format!("{}.toml", node.name));
-            fs::write(&config, fs::read_to_string(&config)?.replacen("cluster = ", "# cluster = ", 1))?;
+            keep_cluster_id(&dir.join(format!("{}.toml", node.name)), &node.dir)?;
         }
         let started = Timestamp::now();
         ensure!(files_in_format(&manifest, b'1')? > 0, "no segment is in the released format");
@@ -116,6 +114,16 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         assert_eq!(&without_new_fields(first_stored_entry(&log, started)?.clone(), first), first);
     }
     Ok(())
+}
+
+/// Gives a configuration the ID of the cluster that used `data`. For 0.1.0, which drew none, that is the upgrade's step.
+fn keep_cluster_id(config: &Path, data: &Path) -> Result<()> {
+    let names = fs::read_dir(data)?.flatten().map(|entry| entry.file_name().to_string_lossy().into_owned());
+    let id = names.filter_map(|name| name.strip_prefix("cluster-").map(String::from)).next().unwrap_or("first".into());
+    fs::write(data.join(format!("cluster-{id}")), "")?;
+    let mut table: toml::Table = fs::read_to_string(config)?.parse()?;
+    table.insert("cluster".into(), id.into());
+    Ok(fs::write(config, table.to_string())?)
 }
 
 /// The copies of segments' files whose Parquet footer gives this version, as a digit.

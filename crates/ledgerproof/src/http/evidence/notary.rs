@@ -1,6 +1,7 @@
 //! Reads the records that a file's proofs need, and signs it.
 
 use crate::http::error::{ApiError, Result};
+use crate::node::Node;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use bytes::Bytes;
@@ -53,19 +54,14 @@ impl Default for Notary {
 
 impl Notary {
     /// Ties `content` to the chain and the log at `bound`, which must be certified.
-    pub async fn issue(
-        &self,
-        store: &dyn Store,
-        bound: &Bound,
-        content: Content,
-        form: Form,
-    ) -> Result<(Stamp, Response)> {
+    pub async fn issue(&self, node: &Node, bound: &Bound, content: Content, form: Form) -> Result<(Stamp, Response)> {
         assert!(bound.certified, "nothing provisional is ever signed");
         let (view, block, end) = (&*bound.view, bound.block, bound.view.log.certified_end());
         let size = form.log_size.unwrap_or(end);
         if size.max(form.since.unwrap_or(0)) > end {
             return Err(QueryError::PastWatermark(format!("the certified log has only {end} blocks")).into());
         }
+        let (store, secret) = (&*node.store, node.signing_secret(view).map_err(ApiError::unavailable)?);
         let _turn = self.turns.acquire().await;
         let edges = [block + 1, size].into_iter().chain(form.since).filter_map(|end| end.checked_sub(1));
         let (pages, (headers, checkpoint)) = futures::try_join!(pages(store, view, edges), path(store, view, block))?;
@@ -79,7 +75,7 @@ impl Notary {
             };
             let (chain, log) = (view.chain.expect("a bound has a chain"), tree.head()?);
             let since = form.since.map(|size| tree.since(size)).transpose()?;
-            let (file, signed) = Draft { chain, log, since, bound, report, event }.issue(&view.access.signing_key)?;
+            let (file, signed) = Draft { chain, log, since, bound, report, event }.issue(&secret)?;
             Ok::<_, ApiError>(match form.format {
                 Format::Json => ([(CONTENT_TYPE, "application/json")], file).into_response(),
                 Format::Html => Html(signed.page(&signed.verdict(None))).into_response(),

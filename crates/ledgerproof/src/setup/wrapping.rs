@@ -1,0 +1,67 @@
+//! The key under which the ledger keeps the secret that signs certificates. Every node has the ledger, and only those
+//! that answer clients have this key.
+
+use anyhow::{Context, Result, anyhow, bail};
+use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
+use corvid::B256;
+use ledger::{SigningSecret, public_key};
+use std::path::Path;
+
+pub const FILE: &str = "wrapping.key";
+
+/// What RFC 3394 makes of a secret.
+const WRAPPED_BYTES: usize = 40;
+
+pub struct WrappingKey(B256);
+
+impl WrappingKey {
+    pub fn generate() -> Self {
+        Self(B256::new(rand::random()))
+    }
+
+    pub fn is_in(dir: &Path) -> bool {
+        dir.join(FILE).exists()
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        let path = dir.join(FILE);
+        let read = || anyhow::Ok(Self(std::fs::read_to_string(&path)?.trim().parse()?));
+        read().with_context(|| format!("cannot use {}, which must be the same on every query node", path.display()))
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        let path = dir.join(FILE);
+        net::durable::write(&path, format!("{:x}\n", self.0).as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// The secret in the form that the ledger keeps, and its public key.
+    pub fn wrap(&self, secret: &B256) -> (SigningSecret, B256) {
+        let mut wrapped = vec![0; WRAPPED_BYTES];
+        self.cipher().wrap(secret.as_slice(), &mut wrapped).expect("the sizes are the standard's");
+        (SigningSecret::Wrapped(wrapped), public_key(secret))
+    }
+
+    fn cipher(&self) -> AesKek {
+        AesKek::new(&AES_256, self.0.as_slice()).expect("the key has 256 bits")
+    }
+}
+
+/// The secret itself, unwrapped with the key in the folder `keys` if need be.
+pub fn reveal(secret: &SigningSecret, keys: &Path) -> Result<B256> {
+    match secret {
+        SigningSecret::Plain(secret) => Ok(*secret),
+        SigningSecret::Wrapped(wrapped) => {
+            let mut secret = B256::ZERO;
+            let unwrapped = WrappingKey::load(keys)?.cipher().unwrap(wrapped, secret.as_mut_slice()).map(drop);
+            unwrapped.map_err(|_| anyhow!("{} does not open the signing key", keys.join(FILE).display()))?;
+            Ok(secret)
+        }
+    }
+}
+
+/// The secret of a backup, which must need no other file.
+pub fn of_backup(secret: &SigningSecret) -> Result<B256> {
+    let SigningSecret::Plain(secret) = secret else { bail!("that file is a member's genesis, not a backup") };
+    Ok(*secret)
+}
