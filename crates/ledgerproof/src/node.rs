@@ -119,13 +119,14 @@ async fn serve(config: Config, workers: usize, control: &Handle) -> Result<()> {
     within(control, || routes.serve(peer_listener, &credentials))?;
     tracing::info!(node = config.name, http = config.http_url(), workers, "started");
 
-    let router = crate::http::router(node.clone(), config.info().roles.query);
-    let postgres = crate::postgres::serve(&node, postgres_listener, tls.clone(), client_descriptors()?);
+    let service = crate::http::Service::new(node.clone(), config.info().roles.query);
+    let http = tokio::spawn(crate::http::serve(service, http_listener, tls.clone(), client_descriptors()?));
+    let postgres = crate::postgres::serve(&node, postgres_listener, tls, client_descriptors()?);
     let prepared = async {
         found_ledger(&config, &node.ledger).await?;
         repair_decoders(&node.ledger).await
     };
-    tokio::try_join!(crate::http::serve(router, http_listener, tls, client_descriptors()?), postgres, prepared)?;
+    tokio::try_join!(async { http.await? }, postgres, prepared)?;
     Ok(())
 }
 

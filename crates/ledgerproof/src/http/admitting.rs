@@ -94,15 +94,21 @@ impl Pass {
         let Some(connection) = parts.extensions.get::<Arc<Connection>>().filter(|_| admitted.is_none()) else {
             return Ok(());
         };
-        let (in_use, kind) = (connection.use_for_user(), node.admission.kind(&parts.uri));
-        match kind {
-            Kind::Question(turns) => turns.check(&user.name)?,
-            Kind::Sql => node.engine.check_admission(&user.name)?,
-            Kind::Other => {}
-        }
+        let in_use = connection.use_for_user();
         let open = node.admission.requests.account(&user.name).try_hold(1)?;
         *admitted = Some(Admitted { user: user.clone(), in_use, open, turn: None });
         Ok(())
+    }
+}
+
+/// Whether the sender's queue is full. In a flood nine requests in ten end here, so this comes before the router.
+pub fn check_queue<B>(node: &Node, request: &axum::http::Request<B>) -> std::result::Result<(), Busy> {
+    let view = node.ledger.view();
+    let user = request::bearer(request.headers()).ok().and_then(|token| view.access.authenticate(token));
+    match (node.admission.kind(request.uri()), user) {
+        (Kind::Question(turns), Some(user)) => turns.check(&user.name),
+        (Kind::Sql, Some(user)) => node.engine.check_admission(&user.name),
+        _ => Ok(()),
     }
 }
 
@@ -122,7 +128,6 @@ pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
 
 pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
     let ((mut parts, body), pass) = (request.into_parts(), Pass::default());
-    parts.extensions.get::<Arc<Connection>>().into_iter().for_each(|connection| connection.touch());
     // A token that is newer than this node's view is admitted once it has been confirmed.
     let user = Caller::identify(node.ledger.view(), &parts.headers).map(|caller| caller.user).ok();
     if let Some(Err(busy)) = user.as_ref().map(|user| pass.admit(&node, &parts, user)) {

@@ -1,11 +1,10 @@
 //! Accepts HTTP connections, as many as the node has descriptors for, and closes those that serve nobody.
 
-use axum::{Extension, Router};
+use super::Service;
 use axum_server::accept::Accept;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,7 +13,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use tower_layer::Layer;
 
 /// How long a connection on which no valid token was ever sent is kept without a request.
 const STRANGER_IDLE_TIME: Duration = Duration::from_secs(30);
@@ -52,7 +50,7 @@ pub struct InUse {
 }
 
 impl Connection {
-    pub fn touch(&self) {
+    fn touch(&self) {
         self.activity.lock().last = Instant::now();
     }
 
@@ -95,7 +93,7 @@ impl Drop for InUse {
 
 /// Keeps at most `most` connections. It never returns.
 pub async fn serve(
-    router: Router,
+    service: Arc<Service>,
     listener: TcpListener,
     tls: Option<rustls::ServerConfig>,
     most: usize,
@@ -104,6 +102,9 @@ pub async fn serve(
     let open = Arc::new(Mutex::new(HashMap::new()));
     let mut number = 0u64;
     loop {
+        // A client whose replies are late opens more connections, which cost more than requests and make replies later
+        // still. So those that are open come first.
+        tokio::task::yield_now().await;
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
             Err(error) => {
@@ -119,10 +120,10 @@ pub async fn serve(
         let connection = Arc::new(Connection { activity, evicted: Notify::new() });
         number += 1;
         open.lock().insert(number, connection.clone());
-        let (open, router, tls) = (open.clone(), router.clone(), tls.clone());
+        let (open, service, tls) = (open.clone(), service.clone(), tls.clone());
         tokio::spawn(async move {
             tokio::select! {
-                _ = attend(socket, tls, router, connection.clone()) => {}
+                _ = attend(socket, tls, service, connection.clone()) => {}
                 () = connection.evicted.notified() => {}
                 () = connection.expire() => {}
             }
@@ -149,22 +150,26 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 async fn attend(
     socket: TcpStream,
     tls: Option<RustlsAcceptor>,
-    router: Router,
+    service: Arc<Service>,
     connection: Arc<Connection>,
 ) -> Result<(), Failure> {
     socket.set_nodelay(true)?;
     match tls {
-        Some(tls) => converse(tls.accept(socket, ()).await?.0, router, connection).await,
-        None => converse(socket, router, connection).await,
+        Some(tls) => converse(tls.accept(socket, ()).await?.0, service, connection).await,
+        None => converse(socket, service, connection).await,
     }
 }
 
 async fn converse(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    router: Router,
+    service: Arc<Service>,
     connection: Arc<Connection>,
 ) -> Result<(), Failure> {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(BUFFER_BYTES);
-    builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(Extension(connection).layer(router))).await
+    let answer = hyper::service::service_fn(|request| {
+        connection.touch();
+        service.call(request, &connection)
+    });
+    builder.serve_connection(TokioIo::new(socket), answer).await
 }

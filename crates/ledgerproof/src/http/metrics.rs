@@ -6,7 +6,7 @@ use super::status::Status;
 use crate::node::Node;
 use axum::Extension;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderMap, header::CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::metrics::counter::ConstCounter;
@@ -15,7 +15,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -33,6 +33,13 @@ impl Default for Requests {
     }
 }
 
+impl Requests {
+    pub fn count(&self, path: &str, status: StatusCode, took: Duration) {
+        let labels = [("path", path.to_owned()), ("status", status.as_str().to_owned())];
+        self.0.get_or_create(&labels).observe(took.as_secs_f64());
+    }
+}
+
 pub async fn observe(
     State(requests): State<Arc<Requests>>,
     path: MatchedPath,
@@ -41,8 +48,7 @@ pub async fn observe(
 ) -> Response {
     let started = Instant::now();
     let response = next.run(request).await;
-    let labels = [("path", path.as_str().to_owned()), ("status", response.status().as_u16().to_string())];
-    requests.0.get_or_create(&labels).observe(started.elapsed().as_secs_f64());
+    requests.count(path.as_str(), response.status(), started.elapsed());
     response
 }
 

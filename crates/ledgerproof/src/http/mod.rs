@@ -22,12 +22,15 @@ pub use admitting::Admission;
 pub use connections::serve;
 
 use crate::node::Node;
-use axum::extract::State;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
 use error::{ApiError, Result};
+use futures::future::Either;
 use ledger::Ledger;
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tower_http::catch_panic::CatchPanicLayer;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -48,8 +51,37 @@ type App = State<Arc<Node>>;
 #[openapi(info(title = "LedgerProof"), security(("token" = [])))]
 struct Description;
 
-/// A node without the query role answers only orchestrators and Prometheus.
-pub fn router(node: Arc<Node>, answers_queries: bool) -> Router {
+/// Answers a node's requests.
+pub struct Service {
+    node: Arc<Node>,
+    requests: Arc<metrics::Requests>,
+    router: Router,
+}
+
+impl Service {
+    /// A node without the query role answers only orchestrators and Prometheus.
+    pub fn new(node: Arc<Node>, answers_queries: bool) -> Arc<Self> {
+        let requests = Arc::<metrics::Requests>::default();
+        Arc::new(Self { router: router(node.clone(), requests.clone(), answers_queries), node, requests })
+    }
+
+    fn call(
+        &self,
+        mut request: Request<hyper::body::Incoming>,
+        connection: &Arc<connections::Connection>,
+    ) -> impl Future<Output = std::result::Result<Response, Infallible>> + Send + use<> {
+        if let Err(busy) = admitting::check_queue(&self.node, &request) {
+            let refusal = ApiError::from(busy).into_response();
+            self.requests.count(request.uri().path(), refusal.status(), Duration::ZERO);
+            request::discard(Body::new(request.into_body()));
+            return Either::Left(std::future::ready(Ok(refusal)));
+        }
+        request.extensions_mut().insert(connection.clone());
+        Either::Right(tower_service::Service::call(&mut self.router.clone(), request))
+    }
+}
+
+fn router(node: Arc<Node>, requests: Arc<metrics::Requests>, answers_queries: bool) -> Router {
     let mut routes = OpenApiRouter::with_openapi(Description::openapi());
     routes = routes.routes(routes!(health)).routes(routes!(readiness)).merge(metrics::routes());
     if answers_queries {
@@ -60,7 +92,6 @@ pub fn router(node: Arc<Node>, answers_queries: bool) -> Router {
     let (router, mut description) = routes.split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
-    let requests = Arc::new(metrics::Requests::default());
     router
         .route("/openapi.json", get(move || async move { Json(description) }))
         .route_layer(middleware::from_fn_with_state(node.clone(), admitting::admit))
