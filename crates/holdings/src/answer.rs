@@ -2,6 +2,7 @@
 
 use crate::Amount;
 use corvid::{Address, B256, Height};
+use jiff::Timestamp;
 use ledger::TokenRule;
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
@@ -123,6 +124,31 @@ pub struct Holding {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WalletsPage {
+    /// By wallet and then token, without zero balances.
+    pub holdings: Vec<WalletHolding>,
+    /// The cursor of the next page, or `None` after the last.
+    pub next: Option<String>,
+    #[serde(flatten)]
+    pub warnings: Warnings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WalletHolding {
+    pub wallet: Address,
+    #[serde(flatten)]
+    pub holding: Holding,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementPage {
+    #[serde(flatten)]
+    pub statement: Statement,
+    /// The cursor of the next page, or `None` after the last.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statement {
     /// The period's first block. Its last is the bound.
     pub from_block: Height,
@@ -176,6 +202,8 @@ pub enum MovementKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Movement {
     pub block: Height,
+    /// The block's.
+    pub time: Timestamp,
     pub tx_index: Option<u32>,
     pub event_index: Option<u32>,
     pub tx_hash: Option<B256>,

@@ -33,15 +33,32 @@ pub struct Cursor {
     pub from_block: Height,
     /// The rows of that block that earlier pages gave.
     pub(crate) skip: u64,
-    /// The token that a page of balances starts at. Other lists have none.
+    /// The token that a page of balances or of a statement starts at. Lists in chain order have none.
     pub(crate) from_token: Option<Address>,
+    /// The wallet that a page of balances by wallet starts at. Other lists have none.
+    pub(crate) from_wallet: Option<Address>,
+    pub(crate) is_of_statement: bool,
 }
 
 impl Cursor {
     /// The start of the rows from `from_block` through the bound, of one token or all.
     pub fn first(as_of: &AsOf, subject: Option<Subject>, from_block: Height, token: Option<Address>) -> Self {
         let AsOf { block, block_hash, funds, tokens, decoder, .. } = *as_of;
-        Self { subject, block, block_hash, funds, tokens, decoder, token, from_block, skip: 0, from_token: None }
+        let (skip, from_token, from_wallet, is_of_statement) = Default::default();
+        Self {
+            subject,
+            block,
+            block_hash,
+            funds,
+            tokens,
+            decoder,
+            token,
+            from_block,
+            skip,
+            from_token,
+            from_wallet,
+            is_of_statement,
+        }
     }
 
     /// The start of a subject's balances.
@@ -49,10 +66,40 @@ impl Cursor {
         Self { from_token: Some(Address::ZERO), ..Self::first(as_of, Some(subject), 0, None) }
     }
 
+    /// The start of a fund's balances by wallet, of one token or all.
+    pub fn first_by_wallet(as_of: &AsOf, fund: String, token: Option<Address>) -> Self {
+        Self { token, from_wallet: Some(Address::ZERO), ..Self::first_of_holdings(as_of, Subject::Fund(fund)) }
+    }
+
+    /// The start of a subject's statement.
+    pub fn first_of_statement(as_of: &AsOf, subject: Subject, from_block: Height) -> Self {
+        Self { from_block, is_of_statement: true, ..Self::first_of_holdings(as_of, subject) }
+    }
+
+    /// Whose wallets it lists, and from which wallet and token on.
+    pub(crate) fn place_by_wallet(
+        &self,
+        as_of: &AsOf,
+        limit: usize,
+    ) -> Result<(&String, (Address, Address)), HoldingsError> {
+        self.check(as_of, limit)?;
+        match (&self.subject, self.from_wallet.zip(self.from_token)) {
+            (Some(Subject::Fund(fund)), Some(from)) => Ok((fund, from)),
+            _ => Err(of_another_list()),
+        }
+    }
+
+    /// Whose statement it lists, and from which token on.
+    pub(crate) fn place_in_statement(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Address), HoldingsError> {
+        self.check(as_of, limit)?;
+        self.subject.as_ref().zip(self.from_token).filter(|_| self.is_of_statement).ok_or_else(of_another_list)
+    }
+
     /// Whose balances it lists, and from which token on.
     pub(crate) fn place_in_holdings(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Address), HoldingsError> {
         self.check(as_of, limit)?;
-        self.subject.as_ref().zip(self.from_token).ok_or_else(of_another_list)
+        let is_of_holdings = self.from_wallet.is_none() && !self.is_of_statement;
+        self.subject.as_ref().zip(self.from_token).filter(|_| is_of_holdings).ok_or_else(of_another_list)
     }
 
     /// How many rows from `from_block` on make a page of `limit`: those given before, its own, and one that shows
@@ -143,6 +190,8 @@ mod tests {
             from_block: 500,
             skip: 6,
             from_token: None,
+            from_wallet: None,
+            is_of_statement: false,
         }
     }
 

@@ -3,6 +3,7 @@
 //! `openings` and `emitters` remember what was summed, on the nodes that `keepers` names, and `tokens` applies the rules.
 
 mod answer;
+mod by_wallet;
 mod cursor;
 mod emitters;
 mod keepers;
@@ -14,6 +15,8 @@ mod pick;
 mod question;
 mod reconcile;
 mod service;
+mod statement_pages;
+mod times;
 mod tokens;
 mod totals;
 mod unexplained;

@@ -4,6 +4,7 @@ use crate::cursor::MAX_PAGE_SEGMENTS;
 use crate::legs::Legs;
 use crate::parts::Asked;
 use crate::pick::Picking;
+use crate::times::{self, Times};
 use crate::tokens::Tokens;
 use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements};
 use corvid::{Address, Height, Position, Span, U256};
@@ -106,18 +107,27 @@ impl Holdings {
     async fn rows(&self, asked: &Asked, outline: Outline, count: usize) -> Result<Vec<Movement>, HoldingsError> {
         let wanted = outline.transfers.iter().flat_map(|(&block, all)| all.iter().map(move |&amount| (block, amount)));
         let picking = Picking { store: &*self.store, view: &asked.as_of.view };
-        let found = picking.run(&self.gatherer.remote, wanted.collect()).await?;
-        let transfers = found.into_iter().filter_map(|it| movement(&asked.definition, &outline, it)).collect_vec();
+        let carried = || {
+            let all = outline.carried.iter();
+            all.filter(|((block, ..), amount)| outline.span.contains(*block) && !amount.is_zero()).take(count)
+        };
+        let blocks = outline.transfers.keys().copied().chain(carried().map(|(&(block, ..), _)| block)).collect();
+        let (found, times) = futures::try_join!(
+            picking.run(&self.gatherer.remote, wanted.collect()),
+            times::of(&*self.store, picking.view, blocks),
+        )?;
+        let transfers = found.into_iter().filter_map(|it| movement(&asked.definition, &outline, &times, it));
+        let transfers = transfers.collect_vec();
         if transfers.len() != outline.transfers.values().map(Vec::len).sum::<usize>() {
             let span = outline.span;
             return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
         }
-        let Outline { span, mut balances, carried, .. } = outline;
-        let carried = carried.into_iter().filter(|((block, ..), amount)| span.contains(*block) && !amount.is_zero());
-        let carried = carried.map(|((block, kind, token), amount)| {
-            row(block, if kind == Kind::Joined { MovementKind::Joined } else { MovementKind::Left }, token, amount)
+        let carried = carried().map(|(&(block, kind, token), &amount)| {
+            let kind = if kind == Kind::Joined { MovementKind::Joined } else { MovementKind::Left };
+            row(block, &times, kind, token, amount)
         });
         let mut rows: Vec<Movement> = carried.merge_by(transfers, |a, b| a.block <= b.block).take(count).collect();
+        let mut balances = outline.balances;
         for row in &mut rows {
             let balance = balances.entry(row.token).or_default();
             *balance += match row.kind {
@@ -151,7 +161,7 @@ async fn outline(asked: &Asked, tokens: &Tokens, cursor: &Cursor, limit: usize) 
 }
 
 /// `None` for a transfer that only shares its block and amount with one of the outline's.
-fn movement(definition: &Definition, outline: &Outline, transfer: WholeTransfer) -> Option<Movement> {
+fn movement(definition: &Definition, outline: &Outline, times: &Times, transfer: WholeTransfer) -> Option<Movement> {
     let WholeTransfer { position, tx_hash, token, form, sender, recipient, amount } = transfer;
     let rule = Some(outline.tokens.rule(&token));
     let rule = rule.filter(|rule| rule.counts(form) && outline.token.is_none_or(|only| only == token))?;
@@ -165,13 +175,14 @@ fn movement(definition: &Definition, outline: &Outline, transfer: WholeTransfer)
     };
     let (tx_index, event_index, tx_hash) = (Some(tx_index), Some(event_index), Some(tx_hash));
     let (sender, recipient) = (Some(sender), Some(recipient));
-    let row = row(block, kind, token, token_id.map_or(amount.into(), |_| Amount::ONE));
+    let row = row(block, times, kind, token, token_id.map_or(amount.into(), |_| Amount::ONE));
     Some(Movement { tx_index, event_index, tx_hash, sender, recipient, token_id, ..row })
 }
 
-fn row(block: Height, kind: MovementKind, token: Address, amount: Amount) -> Movement {
+fn row(block: Height, times: &Times, kind: MovementKind, token: Address, amount: Amount) -> Movement {
     Movement {
         block,
+        time: times[&block],
         tx_index: None,
         event_index: None,
         tx_hash: None,

@@ -116,20 +116,8 @@ impl Holdings {
         render: fn(Vec<StatementLine>) -> T,
     ) -> Result<Parts<T>, HoldingsError> {
         as_of.check_start(from_block)?;
-        let block = as_of.block;
-        Ok(self.asked(as_of, subject).await?.by_shard(move |asked, shard| async move {
-            let (mut pieces, period, tokens) = futures::try_join!(
-                asked.below(shard, from_block),
-                asked.gather(shard, Span::new(from_block, block + 1), Detail::SUMS),
-                asked.service.tokens(&asked.as_of),
-            )?;
-            pieces.extend(period);
-            let part = move |pieces: &[Piece]| {
-                totals::roll_forward(&tokens, pieces, from_block, block)
-                    .map(|(lines, warnings)| (render(lines), warnings))
-            };
-            Ok(section::combine_each(vec![pieces], part).await?.remove(0))
-        }))
+        let part = move |asked: Arc<Asked>, shard| async move { asked.statement(shard, from_block, render).await };
+        Ok(self.asked(as_of, subject).await?.by_shard(part))
     }
 
     /// The events that name the subject's wallets, with no token counted.
@@ -182,6 +170,26 @@ impl Asked {
         let (pieces, tokens) =
             futures::try_join!(self.below(shard, self.as_of.block + 1), self.service.tokens(&self.as_of))?;
         Ok(section::combine_each(vec![pieces], move |pieces| make(&tokens, pieces)).await?.remove(0))
+    }
+
+    /// A shard's lines from the start of `from_block` through the bound.
+    pub async fn statement<T: Send + 'static>(
+        &self,
+        shard: Shard,
+        from_block: Height,
+        render: fn(Vec<StatementLine>) -> T,
+    ) -> Result<(T, Warnings), HoldingsError> {
+        let block = self.as_of.block;
+        let (mut pieces, period, tokens) = futures::try_join!(
+            self.below(shard, from_block),
+            self.gather(shard, Span::new(from_block, block + 1), Detail::SUMS),
+            self.service.tokens(&self.as_of),
+        )?;
+        pieces.extend(period);
+        let part = move |pieces: &[Piece]| {
+            totals::roll_forward(&tokens, pieces, from_block, block).map(|(lines, warnings)| (render(lines), warnings))
+        };
+        Ok(section::combine_each(vec![pieces], part).await?.remove(0))
     }
 
     /// The events through the bound that name the wallets.

@@ -15,7 +15,7 @@ mod text;
 mod tokens;
 mod workbook;
 
-pub use books::{BooksFile, Lists, Unit, UnitCheck, books, books_from};
+pub use books::{BooksFile, Lists, Unit, UnitCheck, books, books_from, token_named};
 pub use cell::address;
 pub use funds::funds;
 pub use large::Input;

@@ -6,6 +6,7 @@ mod demo;
 mod http;
 mod node;
 mod postgres;
+mod rows;
 mod setup;
 mod sql_holdings;
 

@@ -214,6 +214,7 @@ impl Trial {
         assert!(
             opening.keys().chain(closing.keys()).all(|token| statement.lines.iter().any(|line| line.token == *token))
         );
+        self.check_pages_of(&statement, as_of, subject).await;
 
         let token = rows.choose(&mut self.rng).map(|row| row.3).filter(|_| self.rng.random());
         rows.retain(|row| token.is_none_or(|token| row.3 == token));
@@ -246,9 +247,28 @@ impl Trial {
         assert_eq!(one.warnings.undecoded.wallet_events, whole.warnings.undecoded.wallet_events);
     }
 
+    /// The same for a statement.
+    async fn check_pages_of(&self, whole: &holdings::Statement, as_of: &AsOf, subject: &Subject) {
+        let (node, limit) = (&self.world.nodes[0], 1 + whole.lines.len() / (1 + as_of.block as usize % 3));
+        let mut joined = holdings::Statement { lines: Vec::new(), warnings: Default::default(), ..*whole };
+        let mut next = Some(Cursor::first_of_statement(as_of, subject.clone(), whole.from_block));
+        while let Some(cursor) = next {
+            let page = ready(async || node.statement_page(as_of, &cursor, limit).await).await;
+            joined.lines.extend(page.statement.lines);
+            joined.warnings.add(&page.statement.warnings);
+            next = page.next.map(|text| text.parse().unwrap());
+        }
+        assert_eq!(&joined, whole);
+        let line = whole.lines.get(limit - 1);
+        let token = line.map_or(Address::repeat_byte(0xf1), |line| line.token);
+        let one = ready(async || node.statement_of_token(as_of, subject, whole.from_block, token).await).await;
+        assert!(one.lines.iter().eq(line));
+    }
+
     /// Each page comes from another node.
     async fn pages(&self, as_of: &AsOf, first: Cursor, limit: usize, naive: &Naive<'_>) -> Vec<Row> {
         let skipped = self.skipped(as_of);
+        let times: Vec<_> = self.world.blocks_of(as_of).iter().map(|block| block.header.time).collect();
         let (mut rows, mut next, mut nodes) = (Vec::new(), Some(first), self.world.nodes.iter().cycle());
         while let (Some(cursor), Some(node)) = (next, nodes.next()) {
             let page = ready(async || node.movements(as_of, &cursor, limit.min(holdings::MAX_PAGE_ROWS)).await).await;
@@ -260,6 +280,7 @@ impl Trial {
                 naive,
             );
             rows.extend(page.movements.iter().map(|row| {
+                assert_eq!(row.time.as_millisecond() as u64, times[row.block as usize]);
                 let place = row.tx_hash.map(|hash| (row.tx_index.unwrap(), row.event_index.unwrap(), hash));
                 (row.block, place, row.kind, row.token, row.amount, row.balance)
             }));

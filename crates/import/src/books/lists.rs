@@ -1,5 +1,6 @@
 //! Finds the funds and tokens that a books file names in the registered lists.
 
+use crate::ImportError;
 use crate::cell::{self, Cell, quoted};
 use crate::names::{Names, as_typed, plain};
 use corvid::Address;
@@ -59,6 +60,12 @@ impl<'a> FundNames<'a> {
     pub fn into_names(self) -> Vec<String> {
         self.names
     }
+}
+
+/// The token that `text` names, as a books file might: by its address, or by a symbol that just one listed token has.
+pub fn token_named(text: &str, tokens: &Tokens, tokens_version: TokensVersion) -> Result<Address, ImportError> {
+    let found = TokenNames::new(Lists { funds: &[], tokens, tokens_version }).find(text.trim());
+    found.map_err(|cause| ImportError::of_file(format!("the token {} {cause}", quoted(text))))
 }
 
 pub struct TokenNames<'a> {

@@ -8,7 +8,7 @@ mod lists;
 mod totals;
 mod unit;
 
-pub use lists::Lists;
+pub use lists::{Lists, token_named};
 pub use unit::{Unit, UnitCheck};
 
 use crate::cell::{self, Cell, quoted};

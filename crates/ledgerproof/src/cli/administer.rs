@@ -4,7 +4,7 @@ use super::Options;
 use super::client::{Call, read_upload};
 use super::files::upload;
 use super::log;
-use super::print::Rows;
+use crate::rows::Rows;
 use anyhow::Result;
 use reqwest::Method;
 use serde_json::{Value, json};

@@ -3,8 +3,9 @@
 use super::client::{Call, Client};
 use super::download::download;
 use super::files::BooksOptions;
-use super::print::{Format, Rows};
+use super::print::Format;
 use super::{Options, pages};
+use crate::rows::Rows;
 use anyhow::Result;
 use serde_json::{Value, json, value::RawValue};
 use std::io::Write;
@@ -38,8 +39,11 @@ pub enum Ask {
     Holdings {
         #[command(flatten)]
         subject: SubjectOptions,
+        /// Lists the balances of each wallet that the fund owns
+        #[arg(long, conflicts_with = "wallet")]
+        by_wallet: bool,
         /// Shows only this token's balance
-        #[arg(long, value_name = "ADDRESS")]
+        #[arg(long, value_name = "ADDRESS|SYMBOL")]
         of_token: Option<String>,
         #[command(flatten)]
         bound: BoundOptions,
@@ -51,11 +55,11 @@ pub enum Ask {
         /// Where the opening balances stand, in the form of --at [default: before block 0]
         #[arg(long)]
         after: Option<String>,
-        /// Lists each movement, with a running balance. For a long list use --format csv, which streams
+        /// Lists each movement, with its time and a running balance. For a long list use --format csv, which streams
         #[arg(long)]
         movements: bool,
-        /// Lists only this token's movements
-        #[arg(long, value_name = "ADDRESS", requires = "movements")]
+        /// Shows only this token's line or movements
+        #[arg(long, value_name = "ADDRESS|SYMBOL")]
         of_token: Option<String>,
         #[command(flatten)]
         bound: BoundOptions,
@@ -68,7 +72,7 @@ pub enum Ask {
         #[arg(long, value_name = "ADDRESS")]
         wallet: Option<String>,
         /// Lists only this token's events
-        #[arg(long, value_name = "ADDRESS")]
+        #[arg(long, value_name = "ADDRESS|SYMBOL")]
         of_token: Option<String>,
         /// Lists only the events after this block, date or time
         #[arg(long)]
@@ -155,13 +159,18 @@ impl Ask {
             Ask::Sql { query, books, books_options, bound } => {
                 sql(client, format, query, books.map(|books| (books, books_options)), bound).await?
             }
-            Ask::Holdings { subject, of_token, bound } => {
+            Ask::Holdings { subject, by_wallet: true, of_token, bound } => {
+                pages::by_wallet(client, format, |call| bound.add_to(subject.add_to(call)).with("token", of_token))
+                    .await?;
+            }
+            Ask::Holdings { subject, by_wallet: false, of_token, bound } => {
                 let call = bound.add_to(subject.add_to(Call::get("holdings"))).with("token", of_token);
                 let reply = client.json(&call).await?;
                 print_answer(format, &reply, "holdings", "token amount symbol decimals undecoded unexplained")?;
             }
-            Ask::Statement { subject, after, movements: false, bound, .. } => {
-                let call = bound.add_to(subject.add_to(Call::get("statement"))).with("after", after);
+            Ask::Statement { subject, after, movements: false, of_token, bound } => {
+                let call =
+                    bound.add_to(subject.add_to(Call::get("statement"))).with("after", after).with("token", of_token);
                 let columns = "token opening in out joined left closing internal symbol decimals undecoded unexplained";
                 print_answer(format, &client.json(&call).await?, "lines", columns)?;
             }
@@ -240,8 +249,29 @@ fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {
     if absent > 0 {
         totals += &format!(" Registered funds not in the books: {absent}.");
     }
+    if let Some(commands) = behind_first_break(reply) {
+        totals += &commands;
+    }
     let columns = "fund token kind books chain difference symbol undecoded unexplained";
     let printed = print_answer(format, reply, "breaks", columns).and_then(|()| format.remark(&totals));
     // A closed pipe must not turn a break into a success.
     if breaks > 0 { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }
+}
+
+/// The commands that list the events and the wallets behind a break, at the same block and versions.
+fn behind_first_break(reply: &Value) -> Option<String> {
+    let [fund, token] = ["fund", "token"].map(|field| reply["breaks"][0][field].as_str());
+    // Users' text must not drive the terminal.
+    let fund = shlex::try_quote(fund.filter(|fund| !fund.contains(char::is_control))?).ok()?;
+    let [block, funds, tokens] = ["block", "funds_version", "tokens_version"].map(|field| &reply[field]);
+    let provisional = if reply["certified"] == true { "" } else { " --provisional" };
+    let end_of_options = if fund.trim_start_matches(['\'', '"']).starts_with('-') { "-- " } else { "" };
+    let question = format!(
+        "--of-token {} --at {block}{provisional} --funds-version {funds} --tokens-version {tokens} {end_of_options}{fund}",
+        token?
+    );
+    Some(format!(
+        "\nThe events and the wallets behind the first break:\n  ledgerproof statement --movements {question}\n  \
+         ledgerproof holdings --by-wallet {question}"
+    ))
 }

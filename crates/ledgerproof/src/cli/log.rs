@@ -1,7 +1,8 @@
 //! `log` and `backup`. A reply goes to a file and is read from there an entry at a time, so it may have any size.
 
 use super::client::{Call, Client};
-use super::print::{Format, Rows};
+use super::print::Format;
+use crate::rows::Rows;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use net::durable::Partial;

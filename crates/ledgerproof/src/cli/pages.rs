@@ -1,19 +1,22 @@
-//! Lists that come in pages: gaps, movements and unexplained events.
+//! Lists that come in pages: gaps, movements, balances by wallet and unexplained events.
 
 use super::client::{Call, Client};
 use super::download::mark_cut;
-use super::print::{Format, Rows};
+use super::print::Format;
+use crate::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
 use anyhow::{Context, Result};
 use futures::{Stream, TryStreamExt, stream};
 use holdings::Warnings;
+use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::io::Write;
 
 const GAP_COLUMNS: &str = "block tx_index event_index kind last_block note";
-const MOVEMENT_COLUMNS: &str =
-    "block tx_index event_index kind token amount balance symbol sender recipient tx_hash token_id";
+/// For reading on a screen, what matters most comes first.
+const SHOWN_MOVEMENT_COLUMNS: &str = "time block tx_index event_index kind symbol whole_amount whole_balance \
+    token amount balance sender recipient tx_hash token_id";
 const EVENT_COLUMNS: &str = "block tx_index event_index token topics data tx_hash";
 const MARKS: [&str; 2] = ["undecoded", "unexplained"];
 
@@ -25,22 +28,37 @@ pub async fn gaps(client: &Client, format: Format) -> Result<()> {
 
 /// `question` adds the first page's parameters.
 pub async fn movements(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {
+    let columns = if format == Format::Table { SHOWN_MOVEMENT_COLUMNS } else { MOVEMENT_COLUMNS };
+    print_marked(format, cursor_pages(client, &["movements"], question), "movements", columns).await
+}
+
+pub async fn by_wallet(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {
+    print_marked(format, cursor_pages(client, &["holdings", "wallets"], question), "holdings", WALLET_COLUMNS).await
+}
+
+/// Prints rows that have tokens, and then the warnings of them all.
+async fn print_marked(
+    format: Format,
+    pages: impl Stream<Item = Result<Value>>,
+    list: &str,
+    columns: &str,
+) -> Result<()> {
     // Each page counts only its own tokens.
     let mut marked = MARKS.map(|_| BTreeSet::new());
-    let pages = cursor_pages(client, "movements", question).inspect_ok(|page| {
+    let pages = pages.inspect_ok(|page| {
         for (mark, marked) in MARKS.into_iter().zip(&mut marked) {
-            let rows = page["movements"].as_array().into_iter().flatten().filter(|row| row[mark] == true);
+            let rows = page[list].as_array().into_iter().flatten().filter(|row| row[mark] == true);
             marked.extend(rows.map(|row| row["token"].to_string()));
         }
     });
-    let mut reply = read(format, pages, "movements", MOVEMENT_COLUMNS).await?;
+    let mut reply = read(format, pages, list, columns).await?;
     MARKS.into_iter().zip(marked).for_each(|(mark, marked)| reply[mark]["tokens"] = json!(marked.len()));
-    print_unless_csv(format, &reply, "movements", MOVEMENT_COLUMNS)?;
+    print_unless_csv(format, &reply, list, columns)?;
     format.remark_on(&Warnings::deserialize(&reply)?)
 }
 
 pub async fn unexplained(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {
-    let reply = read(format, cursor_pages(client, "unexplained", question), "events", EVENT_COLUMNS).await?;
+    let reply = read(format, cursor_pages(client, &["unexplained"], question), "events", EVENT_COLUMNS).await?;
     print_unless_csv(format, &reply, "events", EVENT_COLUMNS)
 }
 
@@ -55,10 +73,10 @@ fn print_unless_csv(format: Format, reply: &Value, list: &str, columns: &str) ->
 
 fn cursor_pages(
     client: &Client,
-    path: &'static str,
+    path: &'static [&str],
     question: impl FnOnce(Call) -> Call,
 ) -> impl Stream<Item = Result<Value>> {
-    let page = move || Call::get(path).with("limit", Some(holdings::MAX_PAGE_ROWS));
+    let page = move || Call::new(Method::GET, path).with("limit", Some(holdings::MAX_PAGE_ROWS));
     pages(client, question(page()), move |next| page().with("cursor", Some(next)))
 }
 

@@ -1,5 +1,6 @@
 //! Shows a reply as a table, as JSON or as CSV.
 
+use crate::rows::{Rows, names_bound, text};
 use anyhow::{Result, ensure};
 use comfy_table::{CellAlignment, Table, presets};
 use holdings::{Undecoded, Unexplained, Warnings};
@@ -16,32 +17,7 @@ pub enum Format {
     Parquet,
 }
 
-/// The rows of a reply.
-pub struct Rows {
-    pub columns: Vec<String>,
-    pub rows: Vec<Vec<Value>>,
-}
-
 impl Rows {
-    /// The fields named by `columns`, with spaces between, of each object in a list, or of a lone object.
-    pub fn pick(objects: &Value, columns: &str) -> Self {
-        let row = |object: &Value| columns.split(' ').map(|column| object[column].clone()).collect();
-        let objects = objects.as_array().map_or(std::slice::from_ref(objects), Vec::as_slice);
-        Self { columns: columns.split(' ').map(String::from).collect(), rows: objects.iter().map(row).collect() }
-    }
-
-    /// The start of a CSV file with these columns, and the bound if `reply` names one.
-    pub fn csv_heading(&self, reply: &Value) -> Result<query::Csv> {
-        let bound = names_bound(reply).then(|| query::Stamp::deserialize(reply)).transpose()?;
-        Ok(query::Csv::new(&self.columns, bound))
-    }
-
-    /// Returns what the file has gained since it was last added to.
-    pub fn add_to(&self, csv: &mut query::Csv) -> bytes::Bytes {
-        self.rows.iter().for_each(|row| csv.row(row.iter().map(text)));
-        csv.take()
-    }
-
     pub fn table(&self) -> Table {
         let mut table = Table::new();
         table.load_preset(presets::ASCII_MARKDOWN).set_header(self.columns.iter().map(|column| printable(column)));
@@ -101,10 +77,6 @@ impl Format {
     }
 }
 
-fn names_bound(reply: &Value) -> bool {
-    reply["certified"].is_boolean() && !reply["block"].is_null()
-}
-
 fn bound_note(reply: &Value) -> String {
     if !names_bound(reply) {
         return String::new();
@@ -116,17 +88,6 @@ fn bound_note(reply: &Value) -> String {
     format!(
         "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}"
     )
-}
-
-pub fn text(value: &Value) -> String {
-    match value {
-        Value::Null => String::new(),
-        Value::String(text) => text.clone(),
-        Value::Array(items) if items.iter().all(Value::is_string) => {
-            items.iter().map(text).collect::<Vec<_>>().join(", ")
-        }
-        other => other.to_string(),
-    }
 }
 
 fn is_number(text: &str) -> bool {

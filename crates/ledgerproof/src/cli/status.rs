@@ -1,8 +1,9 @@
 //! The cluster's status in words, once or as a running progress line.
 
 use super::client::{Call, Client};
-use super::print::{Format, Rows};
+use super::print::Format;
 use crate::http::status::{Status, Watermark};
+use crate::rows::Rows;
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::Value;

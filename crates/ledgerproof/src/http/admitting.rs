@@ -70,6 +70,9 @@ impl Admission {
             "/v1/holdings" | "/v1/statement" | "/v1/movements" | "/v1/unexplained" | "/v1/console/balances" => {
                 Kind::Question(if names_wallet() { &self.wallets } else { &self.funds })
             }
+            "/v1/holdings/wallets" | "/v1/console/movements.csv" | "/v1/console/wallets.csv" => {
+                Kind::Question(&self.reports)
+            }
             "/v1/reconcile" | "/v1/certificate" | "/v1/proof/event" | "/v1/proof/link" => Kind::Question(&self.reports),
             _ => Kind::Other,
         }

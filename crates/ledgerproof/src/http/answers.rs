@@ -34,6 +34,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
         .routes(routes!(sql))
         .routes(routes!(get_holdings))
+        .routes(routes!(holdings_by_wallet))
         .routes(routes!(statement))
         .routes(routes!(movements))
         .routes(routes!(unexplained))
@@ -203,6 +204,10 @@ pub enum Reply {
     Export(Export),
 }
 
+fn whole((stamp, response): (Stamp, Response)) -> (Stamp, &'static str, Reply) {
+    (stamp, JSON, Reply::Whole(response.into_body()))
+}
+
 fn books_table(books: Books) -> Result<Extra> {
     let lines = books.funds.iter().flat_map(|(fund, balances)| {
         balances.iter().map(move |(token, amount)| (fund.clone(), *token, amount.to_string()))
@@ -224,18 +229,14 @@ async fn get_holdings(
     Params(question): Params<Question>,
 ) -> Result<Response> {
     question.check_takes(&["wallet", "token", "cursor", "limit"])?;
-    let is_paged = question.cursor.is_some() || question.limit.is_some();
-    if is_paged && question.token.is_some() {
-        return Err(ApiError::invalid("one token's balance has no pages: leave out `limit` and `cursor`"));
-    }
+    let is_paged = question.is_paged()?;
     sent(&node, &caller, uri.to_string(), async {
-        let whole = |(stamp, response): (Stamp, Response)| (stamp, JSON, Reply::Whole(response.into_body()));
         let (bound, cursor) = match &question.cursor {
             Some(_) => question.page(&node, &caller).await?,
             None => {
                 let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
                 let as_of = as_of(&bound);
-                if let Some(token) = question.token {
+                if let Some(token) = question.token(&caller, bound.tokens_version)? {
                     return stamped(&bound, node.holdings.holding(&as_of, &subject, token).await?).map(whole);
                 }
                 if !is_paged {
@@ -261,7 +262,27 @@ async fn get_holdings(
     .await
 }
 
-/// A roll-forward of each token, from `after` through `at`.
+/// A page of a fund's balances by wallet, of one `token` or all.
+#[utoipa::path(get, path = "/v1/holdings/wallets", params(Question), responses(
+    (status = OK, body = Object, description = "The bound, `holdings` (`wallet`, `token` and `amount` of each), \
+        `undecoded`, `unexplained`, and `next`: a cursor, or null."),
+    ApiError,
+))]
+async fn holdings_by_wallet(
+    State(node): App,
+    caller: Caller,
+    uri: Uri,
+    Params(question): Params<Question>,
+) -> Result<Response> {
+    logged(&node, &caller, uri.to_string(), async {
+        let (bound, cursor) = question.page_by_wallet(&node, &caller).await?;
+        let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+        stamped(&bound, node.holdings.holdings_by_wallet(&as_of(&bound), &cursor, limit).await?)
+    })
+    .await
+}
+
+/// A roll-forward from `after` through `at`: of each token, of one `token`, or a page if there is a `limit` or a `cursor`.
 #[utoipa::path(get, path = "/v1/statement", params(Question), responses(
     (status = OK, body = Object, description = "The bound, `from_block`, `undecoded`, `unexplained`, and `lines`: \
         `token`, `opening`, `in`, `out`, `joined`, `left`, `closing` and `internal` of each."),
@@ -280,10 +301,23 @@ async fn statement(
         stamp: Stamp,
         from_block: corvid::Height,
     }
-    question.check_takes(&["wallet", "after"])?;
+    question.check_takes(&["wallet", "after", "token", "cursor", "limit"])?;
+    let is_paged = question.is_paged()?;
     sent(&node, &caller, uri.to_string(), async {
+        if is_paged {
+            let (bound, mut cursor) = question.page(&node, &caller).await?;
+            if question.cursor.is_none() {
+                cursor = Cursor::first_of_statement(&as_of(&bound), question.subject(&caller)?, cursor.from_block);
+            }
+            let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+            return stamped(&bound, node.holdings.statement_page(&as_of(&bound), &cursor, limit).await?).map(whole);
+        }
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
         let (stamp, from_block) = (bound.stamp(), question.first_block(&node, &caller).await?);
+        if let Some(token) = question.token(&caller, bound.tokens_version)? {
+            let line = node.holdings.statement_of_token(&as_of(&bound), &subject, from_block, token).await?;
+            return stamped(&bound, line).map(whole);
+        }
         let lines = node.holdings.statement_in_parts(&as_of(&bound), &subject, from_block, parts::render).await?;
         Ok((
             stamp,

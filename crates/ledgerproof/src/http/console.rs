@@ -1,6 +1,7 @@
 //! The console's files, and the calls that only it makes.
 
 mod chart;
+mod export;
 mod map;
 
 use super::App;
@@ -47,7 +48,11 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         "progress.js", "reconcile.js", "route.js", "sql.js", "statement.js", "states.js", "table.js",
         "unexplained.js", "values.js"
     );
-    let mut router = OpenApiRouter::new().routes(routes!(chain)).routes(routes!(tables)).routes(routes!(balances));
+    let mut router = OpenApiRouter::new()
+        .routes(routes!(chain))
+        .routes(routes!(tables))
+        .routes(routes!(balances))
+        .merge(export::routes());
     for (path, content_type, text) in page.into_iter().chain(icon).chain(styles).chain(scripts) {
         let fixed = [(CONTENT_TYPE, content_type), (X_CONTENT_TYPE_OPTIONS, "nosniff"), (CACHE_CONTROL, "no-cache")];
         router = router.route(path, get((fixed, [(CONTENT_SECURITY_POLICY, policy.clone())], text)));
@@ -88,8 +93,8 @@ async fn tables(State(node): App, caller: Caller) -> Result<Json<Vec<Table>>> {
 async fn balances(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
     question.check_takes(&["wallet", "after", "token"])?;
     logged(&node, &caller, uri.to_string(), async {
-        let token = question.token.ok_or_else(|| ApiError::invalid("name a token"))?;
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+        let token = question.token(&caller, bound.tokens_version)?.ok_or_else(|| ApiError::invalid("name a token"))?;
         let first = question.first_block(&node, &caller).await?.saturating_sub(1);
         let series = chart::Series::read(&node, &bound, &subject, token, first).await?;
         Ok((bound.stamp(), Json(series).into_response()))

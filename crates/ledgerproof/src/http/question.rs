@@ -8,7 +8,7 @@ use crate::sql_holdings::as_of;
 use corvid::{Address, Height};
 use holdings::{Cursor, Reconciliation, Subject};
 use import::{BooksFile, Input, UnitCheck};
-use ledger::Pin;
+use ledger::{Pin, TokensVersion};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -40,9 +40,8 @@ pub struct Question {
     pub decoder_version: Option<Pin>,
     /// For statements and lists: where the opening balances stand, in the form of `at`. By default, before block 0.
     pub after: Option<String>,
-    /// For lists: only this token's rows.
-    #[param(value_type = Option<String>)]
-    pub token: Option<Address>,
+    /// For lists: only this token's rows. It is an address, or a symbol that just one listed token has.
+    pub token: Option<String>,
     /// For lists: the `next` of the page before, which stands for all other parameters but `limit`.
     pub cursor: Option<String>,
     /// For lists: the rows in a page. 1,000 by default, and 10,000 at most.
@@ -75,6 +74,11 @@ impl Question {
 
     pub async fn bound(&self, node: &Node, caller: &Caller) -> Result<Bound> {
         self.resolve(self.at.as_deref().map(str::parse).transpose()?, node, caller).await
+    }
+
+    /// The one token that is asked about, by a version of the token list.
+    pub fn token(&self, caller: &Caller, version: TokensVersion) -> Result<Option<Address>> {
+        Ok(self.token.as_ref().map(|text| import::token_named(text, &caller.view.tokens, version)).transpose()?)
     }
 
     /// The first block of the period.
@@ -114,8 +118,29 @@ impl Question {
             return self.resume(node, caller, cursor.parse()?).await;
         }
         let (subject, bound) = (self.any_subject(caller)?, self.bound(node, caller).await?);
-        let cursor = Cursor::first(&as_of(&bound), subject, self.first_block(node, caller).await?, self.token);
+        let token = self.token(caller, bound.tokens_version)?;
+        let cursor = Cursor::first(&as_of(&bound), subject, self.first_block(node, caller).await?, token);
         Ok((bound, cursor))
+    }
+
+    /// Like [`Self::page`], for a fund's balances by wallet.
+    pub async fn page_by_wallet(&self, node: &Node, caller: &Caller) -> Result<(Bound, Cursor)> {
+        self.check_takes(&["token", "cursor", "limit"])?;
+        let (bound, cursor) = self.page(node, caller).await?;
+        let cursor = match (&self.cursor, &self.fund) {
+            (Some(_), _) => cursor,
+            (None, Some(fund)) => Cursor::first_by_wallet(&as_of(&bound), fund.clone(), cursor.token),
+            (None, None) => return Err(ApiError::invalid("name a fund")),
+        };
+        Ok((bound, cursor))
+    }
+
+    /// Whether a page of balances or of a statement is asked for, and not the whole or one token's.
+    pub fn is_paged(&self) -> Result<bool> {
+        match (self.cursor.is_some() || self.limit.is_some(), &self.token) {
+            (true, Some(_)) => Err(ApiError::invalid("one token's row has no pages: leave out `limit` and `cursor`")),
+            (is_paged, _) => Ok(is_paged),
+        }
     }
 
     /// The bound that an earlier page had. Whatever else is named must agree with its cursor.
@@ -123,7 +148,7 @@ impl Question {
         let contradicts = self.any_subject(caller)?.is_some_and(|subject| Some(subject) != cursor.subject)
             || (self.at.is_some() && self.bound(node, caller).await?.block != cursor.block)
             || (self.after.is_some() && self.first_block(node, caller).await? > cursor.from_block)
-            || self.token.is_some_and(|token| Some(token) != cursor.token)
+            || self.token(caller, cursor.tokens)?.is_some_and(|token| Some(token) != cursor.token)
             || self.funds_version.is_some_and(|pin| pin.version != cursor.funds.0)
             || self.tokens_version.is_some_and(|pin| pin.version != cursor.tokens.0)
             || self.decoder_version.is_some_and(|pin| pin.version != cursor.decoder.0);

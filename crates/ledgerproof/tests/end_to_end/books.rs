@@ -161,6 +161,54 @@ async fn pages_filters_and_sql_agree_with_whole_answers() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_break_leads_to_its_movements_and_wallets() -> Result<()> {
+    let world = oak().await?;
+    let (admin, client) = (&world.cluster.manifest, world.client());
+    let shell = |line: &str| {
+        let mut shell = std::process::Command::new("sh");
+        shell.arg("-c").arg(line.replacen("ledgerproof", text(&world.turn.site.binary), 1));
+        let output = shell.env("LEDGERPROOF_URL", client.url()).env("LEDGERPROOF_TOKEN", &admin.token).output()?;
+        Ok::<_, anyhow::Error>(String::from_utf8(output.stdout)?)
+    };
+    let books = world.turn.site.write("books.csv", "fund,token,amount\nOak I,CASH,2400.5")?;
+    let report = shell(&format!("ledgerproof reconcile {} --at 200", text(&books)))?;
+    let commands: Vec<_> = report.lines().filter(|line| line.starts_with("  ledgerproof")).collect();
+    let time = client.rows("select time from blocks where block = 100").await?[0][0].take();
+    let moved = shell(&format!("{} --format csv", commands[0]))?;
+    assert!(moved.ends_with(&format!(",{},2500,2500,\n", time.as_str().unwrap_or_default())), "{moved}");
+    let held = shell(&format!("{} --format csv", commands[1]))?;
+    assert!(held.contains(&format!("\n{WALLET},{CASH},CASH,2500,2500000000,6,")), "{held}");
+    let by_symbol = cli(admin, &["statement", "Oak I", "--of-token", "cash"]).await?;
+    assert_eq!(by_symbol["lines"][0]["in"], "2500000000");
+    assert_refused(cli(admin, &["holdings", "Oak I", "--of-token", "GOLD"]).await, "neither an address nor a symbol");
+
+    // More wallets than a page looks up, some of which have left or are yet to join.
+    let busiest = client.rows("select recipient from transfers group by 1 order by count(*) desc, 1 limit 140").await?;
+    let stake =
+        |(row, nth): (&Value, usize)| format!("Wide,{},{}\n", row[0], ["0,300", "301,"].get(nth).unwrap_or(&"0,"));
+    let stakes: String = busiest.as_array().into_iter().flatten().zip(0..).map(stake).collect();
+    let list = world.turn.site.write("wide.csv", &format!("fund,wallet,from_block,to_block\n{stakes}"))?;
+    cli(admin, &["funds", "import", text(&list)]).await?;
+    let whole = cli(admin, &["holdings", "Wide", "--by-wallet", "--at", "300"]).await?["holdings"].take();
+    let rows = whole.as_array().cloned().unwrap_or_default();
+    let found: Value = rows.iter().map(|row| json!([row["wallet"], row["token"], row["amount"]])).collect();
+    assert_eq!(
+        found,
+        client.rows("select wallet, token, amount from wallet_balances('Wide', 300) order by 1, 2").await?
+    );
+    let (mut paged, mut next) = (Vec::new(), Some(vec![("fund", "Wide".to_owned()), ("at", "300".to_owned())]));
+    while let Some(mut query) = next {
+        // The first pages end within a wallet that has more than one page of its own.
+        query.push(("limit", if paged.len() < 10 { 1 } else { rows.len().div_ceil(3) }.to_string()));
+        let page = client.get("/v1/holdings/wallets", &query).await?.ok()?;
+        paged.extend(page["holdings"].as_array().cloned().unwrap_or_default());
+        next = page["next"].as_str().map(|cursor| vec![("cursor", cursor.to_owned())]);
+    }
+    assert!(rows.len() > 30 && paged == rows);
+    Ok(())
+}
+
 /// Most of the file is a column of notes, which keeps the test quick.
 #[tokio::test(flavor = "multi_thread")]
 async fn books_that_are_larger_than_any_other_request_are_reconciled() -> Result<()> {

@@ -50,8 +50,7 @@ impl Series {
                 ..Ask::default()
             };
             let at = Bound::resolve(bound.view.clone(), &*node.store, ask).await?;
-            let holdings = node.holdings.holdings(&as_of(&at), subject).await?.holdings;
-            let amount = holdings.into_iter().find(|holding| holding.token == token).map(|holding| holding.amount);
+            let amount = node.holdings.holding(&as_of(&at), subject, token).await?.holdings.pop().map(|it| it.amount);
             Ok::<_, ApiError>(Point { block, time: at.time, amount: amount.unwrap_or_default() })
         };
         let look_ups: Vec<_> = blocks.into_iter().map(point).collect();

@@ -1,0 +1,36 @@
+//! The times of scattered blocks.
+
+use crate::HoldingsError;
+use corvid::{Height, Span};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
+use ledger::State;
+use segment::Reader;
+use std::collections::{BTreeMap, BTreeSet};
+use store::Store;
+
+/// Each is a small read from another node.
+const SEGMENTS_AT_ONCE: usize = 64;
+
+pub type Times = BTreeMap<Height, Timestamp>;
+
+/// Reads only the column of times, once in each segment.
+pub async fn of(store: &dyn Store, view: &State, mut blocks: BTreeSet<Height>) -> Result<Times, HoldingsError> {
+    let mut reads = Vec::new();
+    while let Some(&last) = blocks.last() {
+        let absent = || HoldingsError::Unavailable(format!("block {last} is not stored"));
+        let segment = view.log.segment_at(last).ok_or_else(absent)?;
+        reads.push(within(Reader::new(store, view, segment), blocks.split_off(&segment.span().start)).boxed());
+    }
+    Ok(stream::iter(reads).buffer_unordered(SEGMENTS_AT_ONCE).try_concat().await?.into_iter().collect())
+}
+
+async fn within(segment: Reader<'_>, blocks: BTreeSet<Height>) -> Result<Vec<(Height, Timestamp)>, HoldingsError> {
+    let (Some(&first), Some(&last)) = (blocks.first(), blocks.last()) else { return Ok(Vec::new()) };
+    let times = segment.times(Span::new(first, last + 1)).await?;
+    let dated = |block: Height| {
+        let time = times[(block - first) as usize].try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+        Ok((block, time.ok_or_else(|| HoldingsError::Invalid(format!("block {block} is dated after the year 9999")))?))
+    };
+    blocks.into_iter().map(dated).collect()
+}

@@ -1,0 +1,85 @@
+//! All pages of a list as one CSV file, the same that the command line writes.
+
+use crate::http::App;
+use crate::http::answers::logged;
+use crate::http::error::{ApiError, Result};
+use crate::http::export::Export;
+use crate::http::question::Question;
+use crate::http::request::{Caller, Params};
+use crate::node::Node;
+use crate::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
+use crate::sql_holdings::as_of;
+use axum::extract::State;
+use axum::http::{Uri, Version};
+use axum::response::Response;
+use futures::stream;
+use holdings::{Cursor, MAX_PAGE_ROWS};
+use query::{Bound, Csv, Stamp};
+use serde_json::{Value, json};
+use std::sync::Arc;
+use tokio::task::block_in_place;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new().routes(routes!(movements)).routes(routes!(wallets))
+}
+
+/// Every movement from `after` through `at`.
+#[utoipa::path(get, path = "/v1/console/movements.csv", params(Question), responses((status = OK, body = String), ApiError))]
+async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+    question.check_takes(&["wallet", "after", "token"])?;
+    logged(&node, &caller, uri.to_string(), async {
+        let (bound, first) = question.page(&node, &caller).await?;
+        let (service, as_of) = (node.holdings.clone(), as_of(&bound));
+        let page = move |cursor| {
+            let (service, as_of) = (service.clone(), as_of.clone());
+            async move {
+                let page = service.movements(&as_of, &cursor, MAX_PAGE_ROWS).await?;
+                Ok((json!(page.movements), page.next))
+            }
+        };
+        file(&node, &bound, MOVEMENT_COLUMNS, first, page).await
+    })
+    .await
+}
+
+/// Every balance of a fund's wallets.
+#[utoipa::path(get, path = "/v1/console/wallets.csv", params(Question), responses((status = OK, body = String), ApiError))]
+async fn wallets(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+    question.check_takes(&["token"])?;
+    logged(&node, &caller, uri.to_string(), async {
+        let (bound, first) = question.page_by_wallet(&node, &caller).await?;
+        let (service, as_of) = (node.holdings.clone(), as_of(&bound));
+        let page = move |cursor| {
+            let (service, as_of) = (service.clone(), as_of.clone());
+            async move {
+                let page = service.holdings_by_wallet(&as_of, &cursor, MAX_PAGE_ROWS).await?;
+                Ok((json!(page.holdings), page.next))
+            }
+        };
+        file(&node, &bound, WALLET_COLUMNS, first, page).await
+    })
+    .await
+}
+
+/// It is made whole before any of it is sent, so that a failure reaches the browser with its reason.
+async fn file<F: Future<Output = Result<(Value, Option<String>)>> + Send + 'static>(
+    node: &Node,
+    bound: &Bound,
+    columns: &'static str,
+    first: Cursor,
+    page: impl Fn(Cursor) -> F + Send + 'static,
+) -> Result<(Stamp, Response)> {
+    let csv = Csv::new(columns.split(' '), Some(bound.stamp()));
+    let parts = stream::try_unfold((csv, Some(first)), move |(mut csv, cursor)| {
+        let page = cursor.map(&page);
+        async move {
+            let Some(page) = page else { return Ok(None) };
+            let (rows, next) = page.await?;
+            let part = block_in_place(|| Rows::pick(&rows, columns).add_to(&mut csv));
+            Ok(Some((part, (csv, next.as_deref().map(str::parse).transpose()?))))
+        }
+    });
+    let export = Export::prepare(parts, Version::HTTP_11, false, &node.export_spool).await?;
+    Ok((bound.stamp(), export.send("text/csv; charset=utf-8", drop)))
+}

@@ -1,0 +1,82 @@
+//! The rows of a JSON reply, as the command line prints them and the console exports them.
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::Value;
+
+pub const MOVEMENT_COLUMNS: &str = "block tx_index event_index kind token amount balance symbol sender recipient \
+    tx_hash token_id time whole_amount whole_balance";
+pub const WALLET_COLUMNS: &str = "wallet token symbol whole_amount amount decimals undecoded unexplained";
+
+pub struct Rows {
+    pub columns: Vec<String>,
+    pub rows: Vec<Vec<Value>>,
+}
+
+impl Rows {
+    /// The fields named by `columns`, with spaces between, of each object in a list, or of a lone object.
+    ///
+    /// `whole_FIELD` is that amount in whole tokens, and is empty if the token's decimals are unknown.
+    pub fn pick(objects: &Value, columns: &str) -> Self {
+        let cell = |object: &Value, column: &str| match column.strip_prefix("whole_") {
+            Some(field) => object[field].as_str().zip(object["decimals"].as_u64()).map(in_whole_tokens).into(),
+            None => object[column].clone(),
+        };
+        let row = |object: &Value| columns.split(' ').map(|column| cell(object, column)).collect();
+        let objects = objects.as_array().map_or(std::slice::from_ref(objects), Vec::as_slice);
+        Self { columns: columns.split(' ').map(String::from).collect(), rows: objects.iter().map(row).collect() }
+    }
+
+    /// The start of a CSV file with these columns, and the bound if `reply` names one.
+    pub fn csv_heading(&self, reply: &Value) -> Result<query::Csv> {
+        let bound = names_bound(reply).then(|| query::Stamp::deserialize(reply)).transpose()?;
+        Ok(query::Csv::new(&self.columns, bound))
+    }
+
+    /// Returns what the file has gained since it was last added to.
+    pub fn add_to(&self, csv: &mut query::Csv) -> bytes::Bytes {
+        self.rows.iter().for_each(|row| csv.row(row.iter().map(text)));
+        csv.take()
+    }
+}
+
+/// With every digit, and no trailing zero.
+fn in_whole_tokens((amount, decimals): (&str, u64)) -> String {
+    let (sign, digits) = amount.split_at(usize::from(amount.starts_with('-')));
+    let digits = format!("{digits:0>width$}", width = decimals as usize + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - decimals as usize);
+    format!("{sign}{whole}{}", format!(".{fraction}").trim_end_matches(['0', '.']))
+}
+
+pub fn names_bound(reply: &Value) -> bool {
+    reply["certified"].is_boolean() && !reply["block"].is_null()
+}
+
+pub fn text(value: &Value) -> String {
+    match value {
+        Value::Null => String::new(),
+        Value::String(text) => text.clone(),
+        Value::Array(items) if items.iter().all(Value::is_string) => {
+            items.iter().map(text).collect::<Vec<_>>().join(", ")
+        }
+        other => other.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn whole_tokens_keep_every_digit() {
+        for (amount, decimals, whole) in [
+            ("2500000000", 6, "2500"),
+            ("-1", 18, "-0.000000000000000001"),
+            ("0", 6, "0"),
+            ("100", 0, "100"),
+            ("1050", 3, "1.05"),
+        ] {
+            assert_eq!(in_whole_tokens((amount, decimals)), whole);
+        }
+    }
+}
