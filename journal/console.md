@@ -45,3 +45,13 @@ The browser test caught none of these; screenshots did.
   marks an edge with more beyond it.
 - A 78-digit balance wrapped inside a group of three digits.
 - With no quorum, the page still said "Backfill: Complete".
+
+## Failures that a browser hides
+
+- **A paused node** accepts a connection and says nothing. A time limit would also end honest slow queries, so the console does what
+  the command line does: it asks `/healthz` while it waits. The same probe tells a dead node from a reply that broke off, which `fetch`
+  reports alike.
+- **A file that changed** after it was chosen cannot be read again through an `<input>`. The first answer was to say so, which still
+  failed every second Reconcile. A file handle can be read again, but only Chromium gives one, so other browsers get the dialog reopened.
+- **A streamed answer has no length**, so the limit of 64 MiB did not apply to exactly the answers that it was for. It is now counted as the
+  bytes come, and lists of tokens are fetched in pages. The balance chart asked for all of a fund's holdings 49 times, and now asks for one token's.

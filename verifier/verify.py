@@ -84,6 +84,7 @@ ANSWERS = {
     "holdings": record(rows=rows("amount")),
     "statement": record(rows=rows("opening in out joined left closing internal"), from_block=NUMBER),
     "reconciliation": record(
+        {"books_hash": HASH},
         rows=rows("books chain difference", fund=STRING, kind=text("differs|only_in_books|only_on_chain")),
         books=array(record(fund=STRING, token=ADDRESS, amount=AMOUNT)),
         books_sha256=HASH,
@@ -92,16 +93,19 @@ ANSWERS = {
     ),
 }
 HOLD = record(wallet=ADDRESS, from_block=NUMBER, to_block=nullable(NUMBER))
+BOUND = record(
+    {"cut_off_ms": NUMBER},
+    block=NUMBER,
+    time_ms=NUMBER,
+    block_hash=HASH,
+    checkpoint=record(height=NUMBER, hash=HASH, signature=SIGNATURE),
+    headers=array(hexadecimal(160)),
+    inclusion=array(HASH),
+)
 PARTS = {
     "since": record(size=NUMBER, root=HASH, proof=array(HASH)),
-    "bound": record(
-        block=NUMBER,
-        time_ms=NUMBER,
-        block_hash=HASH,
-        checkpoint=record(height=NUMBER, hash=HASH, signature=SIGNATURE),
-        headers=array(hexadecimal(160)),
-        inclusion=array(HASH),
-    ),
+    "bound": BOUND,
+    "opening": BOUND,
     "event": record(
         tx_index=NUMBER,
         event_index=NUMBER,
@@ -155,7 +159,7 @@ def parse(file: bytes) -> Json:
     except (ValueError, RecursionError) as error:
         raise Rejected(f"the file is not JSON: {error}") from error
     require(FILE(document), "a member is missing, unknown or not in its one valid form")
-    parts = PARTS.keys() & document.keys()
+    parts = (PARTS.keys() & document.keys()) - {"opening"}
     require(parts == {"since"} or parts - {"since"} in ({"bound", "report"}, {"bound", "event"}), "it claims nothing")
     return document
 
@@ -235,6 +239,10 @@ def check_bound(bound: Json, document: Json) -> Header:
     require(last.height % 64 == 63, "no checkpoint stands at that height")
     message = b"corvid-checkpoint-v1" + struct.pack("<QQ", chain_id, last.height) + last.hash
     check_signature(document["chain_key"], checkpoint["signature"], message, "chain")
+    cut_off = bound.get("cut_off_ms", first.time)
+    require(first.time <= cut_off, "the block is later than its cut-off")
+    is_last = first.time == cut_off or (len(headers) > 1 and headers[1].time > cut_off)
+    require(is_last, "nothing shows that the block is the last by its cut-off")
     require(first.height < log["size"], "the block is past the log")
     _, root = climb(first.height, log["size"] - 1, sha256(b"\0", leaves[0]), [raw(node) for node in bound["inclusion"]])
     require(root == raw(log["root"]), "the block is not in the log")
@@ -286,6 +294,8 @@ def check_report(report: Json, block: int) -> None:
         require(all(total(row, "books") == total(row, "chain difference") for row in lines), "a row does not add up")
         require(all(fund["name"] is not None for fund in funds) and rises(funds, "name"), "the funds are out of order")
         require(rises(answer["books"], "fund", "token"), "the books are out of order")
+        only_zeros = all(entry["amount"] == "0" for entry in answer["books"])
+        require("books_hash" not in answer or only_zeros, "books that are named by their digest list an amount")
     else:
         require(len(funds) == 1, "there is not exactly one fund")
     if kind == "statement":
@@ -304,6 +314,11 @@ def verify(file: bytes, chain_key: bytes, cluster_keys: list[bytes]) -> Json:
             check_event(document["event"], header)
         else:
             check_report(document["report"], header.height)
+    if "opening" in document:
+        opening = check_bound(document["opening"], document)
+        statement = document.get("report", {}).get("answer", {}).get("statement", {})
+        require(statement.get("from_block") == opening.height + 1, "the opening is not just before a statement")
+        require("cut_off_ms" in document["opening"], "the opening has no cut-off")
     if "since" in document:
         check_since(document["since"], document["log"])
     signed = {name: member for name, member in document.items() if name != "signature"}

@@ -31,6 +31,9 @@ pub struct Document {
     pub event: Option<Event>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bound: Option<Bound>,
+    /// The block before a statement's first, if its start was given as a date.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub opening: Option<Bound>,
     /// The cluster's, over everything else.
     pub signature: B512,
 }
@@ -65,6 +68,9 @@ pub struct Bound {
     pub block: Height,
     pub block_hash: B256,
     pub time_ms: Millis,
+    /// The moment that was asked about, if one was. `block` is the last at or before it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cut_off_ms: Option<Millis>,
     #[serde(with = "StrictCheckpoint")]
     pub checkpoint: Checkpoint,
     /// From the block through the checkpoint's.
@@ -84,7 +90,15 @@ impl Bound {
     /// The bound at the first of `headers`, of which there must be one.
     pub fn new(headers: &[Header], checkpoint: Checkpoint, inclusion: Vec<B256>) -> Self {
         let (first, headers) = (headers[0], headers.iter().map(|header| header.to_bytes().into()).collect());
-        Self { block: first.height, block_hash: first.hash(), time_ms: first.time, checkpoint, headers, inclusion }
+        Self {
+            block: first.height,
+            block_hash: first.hash(),
+            time_ms: first.time,
+            cut_off_ms: None,
+            checkpoint,
+            headers,
+            inclusion,
+        }
     }
 }
 

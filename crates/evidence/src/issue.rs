@@ -12,6 +12,7 @@ pub struct Draft {
     pub log: Head,
     pub since: Option<Since>,
     pub bound: Option<Bound>,
+    pub opening: Option<Bound>,
     pub report: Option<Report>,
     pub event: Option<Event>,
 }
@@ -27,9 +28,21 @@ pub enum IssueError {
 
 impl Draft {
     fn unsigned(self, key: &SigningKey) -> Document {
-        let Self { chain: Chain { id, key: chain_key }, log, since, bound, report, event } = self;
+        let Self { chain: Chain { id, key: chain_key }, log, since, bound, opening, report, event } = self;
         let (format, chain_id, cluster_key) = (Format::V1, id.to_string(), key.verifying_key().to_bytes().into());
-        Document { format, chain_id, chain_key, cluster_key, log, since, report, event, bound, signature: B512::ZERO }
+        Document {
+            format,
+            chain_id,
+            chain_key,
+            cluster_key,
+            log,
+            since,
+            report,
+            event,
+            bound,
+            opening,
+            signature: B512::ZERO,
+        }
     }
 
     /// Signs with an Ed25519 secret, whether or not the draft is true.

@@ -3,6 +3,7 @@
 //! Nothing here uses the index, the stores or the decoder, so a fault in those cannot hide from [`replay()`].
 
 mod amount;
+mod books;
 mod canonical;
 mod document;
 mod issue;
@@ -17,6 +18,7 @@ mod verdict;
 mod verify;
 
 pub use amount::Amount;
+pub use books::{BookEntry, BooksHasher, MAX_LISTED_ENTRIES};
 pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};
 pub use document::{Bound, Claim, Document, Event, Head, Since};
 pub use issue::{Draft, IssueError};
@@ -24,8 +26,6 @@ pub use page::PAGE_STYLE;
 pub use prover::{ProofError, Prover, Tree};
 pub use rejection::Rejection;
 pub use replay::{ReplayError, Replayed, replay};
-pub use report::{
-    Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, Report, RuledToken, Undecoded, Unexplained, Wallet,
-};
+pub use report::{Answer, Break, BreakKind, Fund, Holding, Line, Report, RuledToken, Undecoded, Unexplained, Wallet};
 pub use verdict::Verdict;
 pub use verify::{Keys, Signed, check_one_log, verify};

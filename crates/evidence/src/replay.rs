@@ -1,6 +1,6 @@
-//! Reads every block through a certificate's bound from an untrusted endpoint, and recomputes the report.
+//! Reads the chain once from an untrusted endpoint, and recomputes the reports of any number of certificates.
 //!
-//! Each block is checked against its header, and the headers must link from block 0 to the certified hash. So the
+//! Each block is checked against its header, and the headers must link from block 0 to each certified hash. So the
 //! endpoint can make a replay fail, but cannot change its result.
 
 use crate::tally::{Rules, Tally};
@@ -8,6 +8,7 @@ use crate::{Bound, Rejection, Report};
 use corvid::wire::{Compression, Decoder, Frame, Request};
 use corvid::{B256, Block, Span};
 use futures::{StreamExt, stream};
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,9 +31,9 @@ type Trouble = Box<dyn Error + Send + Sync>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
-    /// The chain contradicts the certificate.
-    #[error(transparent)]
-    Rejected(#[from] Rejection),
+    /// The chain contradicts the certificate with this index.
+    #[error("{1}")]
+    Rejected(usize, Rejection),
     /// This says nothing of the certificate. Try another endpoint.
     #[error("the endpoint did not serve the certified chain's blocks {0}")]
     Source(Span, #[source] Trouble),
@@ -112,28 +113,32 @@ impl Source {
     }
 }
 
-/// Replays a verified certificate over `streams` connections, and calls `progress` as blocks are done.
+/// Replays verified certificates over `streams` connections, and calls `progress` as blocks are done. Gives what was
+/// read through each one's bound.
 ///
-/// Memory holds one chunk and one tally for each stream. Hashing runs on the runtime's threads, so give it its own.
+/// Memory holds the reports' sums, and one chunk and one tally for each stream. Hashing runs on the runtime's threads,
+/// so give it its own.
 pub async fn replay(
-    bound: &Bound,
-    report: &Report,
+    certificates: &[(&Bound, &Report)],
     url: &str,
     streams: usize,
     mut progress: impl FnMut(Replayed),
-) -> Result<Replayed, ReplayError> {
-    let (all, streams) = (Span::new(0, bound.block + 1), streams.max(1));
+) -> Result<Vec<Replayed>, ReplayError> {
+    let mut ends: BTreeSet<_> = certificates.iter().map(|(bound, _)| bound.block + 1).collect();
+    let (all, streams) = (Span::new(0, ends.last().copied().unwrap_or(0)), streams.max(1));
     let http = reqwest::Client::builder().no_proxy().connect_timeout(SILENCE).read_timeout(SILENCE).build();
-    let http = http.map_err(|error| ReplayError::Source(all, error.into()))?;
-    let source =
-        Arc::new(Source { http, url: url.trim_end_matches('/').into(), rules: Rules::of(report, bound.block) });
+    let (http, mut rules) = (http.map_err(|error| ReplayError::Source(all, error.into()))?, Rules::default());
+    certificates.iter().for_each(|(bound, report)| rules.add(report, bound.block));
+    let source = Arc::new(Source { http, url: url.trim_end_matches('/').into(), rules });
     let step = (all.len() / (streams as u64 * RANGES_PER_STREAM)).clamp(1, MAX_RANGE_BLOCKS);
-    let spans = all.heights().step_by(step as usize).map(|start| Span::new(start, all.end.min(start + step)));
+    ends.extend(all.heights().step_by(step as usize));
+    let spans = ends.iter().zip(ends.iter().skip(1)).map(|(&start, &end)| Span::new(start, end));
     let read = |span| {
         let task = tokio::spawn(source.clone().read(span));
         async move { (span, task.await.map_err(Trouble::from).flatten()) }
     };
     let (mut runs, mut whole) = (stream::iter(spans).map(read).buffered(streams), Run::default());
+    let mut replayed = vec![Replayed::default(); certificates.len()];
     while let Some((span, run)) = runs.next().await {
         let joined = run.and_then(|Run { ends, read, tally }| {
             let (parent, hash) = ends.expect("a range has a block");
@@ -142,10 +147,16 @@ pub async fn replay(
         });
         joined.map_err(|trouble| ReplayError::Source(span, trouble))?;
         progress(whole.read);
+        for (nth, (bound, report)) in certificates.iter().enumerate().filter(|(_, it)| it.0.block == span.last()) {
+            if whole.ends != Some((B256::ZERO, bound.block_hash)) {
+                return Err(ReplayError::Source(
+                    Span::new(0, span.end),
+                    "they do not lead to the certified block".into(),
+                ));
+            }
+            whole.tally.check(nth, report).map_err(|reason| ReplayError::Rejected(nth, reason))?;
+            replayed[nth] = whole.read;
+        }
     }
-    if whole.ends != Some((B256::ZERO, bound.block_hash)) {
-        return Err(ReplayError::Source(all, "they do not lead to the certified block".into()));
-    }
-    whole.tally.check(report)?;
-    Ok(whole.read)
+    Ok(replayed)
 }

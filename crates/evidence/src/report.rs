@@ -2,7 +2,7 @@
 
 use crate::canonical::Canonical;
 use crate::rejection::{Rejection, require};
-use crate::{Amount, canonical};
+use crate::{Amount, BookEntry, canonical};
 use corvid::{Address, B256, Height};
 use ledger::TokenRule;
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,9 @@ pub enum Answer {
         rows: Vec<Break>,
         /// Registered funds that were not compared.
         not_in_books: Vec<String>,
+        /// The digest of all the books, if `books` has only their entries of zero.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        books_hash: Option<B256>,
         books: Vec<BookEntry>,
     },
 }
@@ -155,14 +158,6 @@ pub enum BreakKind {
     Differs,
     OnlyInBooks,
     OnlyOnChain,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct BookEntry {
-    pub fund: String,
-    pub token: Address,
-    pub amount: Amount,
 }
 
 impl Line {
@@ -260,7 +255,9 @@ impl Report {
         if let Answer::Statement { from_block, .. } = self.answer {
             require!(from_block <= block, "the statement starts after its bound");
         }
-        if let Answer::Reconciliation { books, .. } = &self.answer {
+        if let Answer::Reconciliation { books, books_hash, .. } = &self.answer {
+            let is_whole_or_zeros = books_hash.is_none() || books.iter().all(|entry| entry.amount.is_zero());
+            require!(is_whole_or_zeros, "books that are named by their digest list an entry that is not zero");
             let is_in_order = self.funds.is_sorted_by(|a, b| a.name < b.name)
                 && self.funds.iter().all(|fund| fund.name.is_some())
                 && books.is_sorted_by(|a, b| (&a.fund, a.token) < (&b.fund, b.token));

@@ -1,16 +1,19 @@
-//! Recomputes a report from raw events, straight from the definitions in `docs/certificates.md`.
+//! Recomputes reports from raw events, straight from the definitions in `docs/certificates.md`.
 
 use crate::rejection::{Rejection, require};
-use crate::{Amount, Answer, BookEntry, Break, BreakKind, Line, Report, Wallet};
-use corvid::{Address, Height, body::Event};
+use crate::{Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Line, Report, Wallet};
+use corvid::{Address, B256, Height, body::Event};
 use foldhash::HashMap;
 use ledger::TokenRule;
 use num_bigint::{BigInt, Sign};
 use std::collections::BTreeMap;
 
+/// A report's place among those replayed, and a fund's in the report.
+type FundId = (usize, usize);
+
 /// One fund's holds on one wallet.
 struct Holds {
-    fund: usize,
+    fund: FundId,
     holds: Vec<Wallet>,
     /// The blocks of the period at which the wallet joins or leaves the fund.
     changes: Vec<Height>,
@@ -22,62 +25,83 @@ impl Holds {
     }
 }
 
-/// What is asked: every report is derived from its funds' statements over the blocks `first` through `last`.
-pub struct Rules {
-    wallets: HashMap<Address, Vec<Holds>>,
+/// What one report asks: balances at `last`, or a statement over the blocks `first` through `last`.
+struct Asked {
     tokens: HashMap<Address, TokenRule>,
-    first: Height,
+    first: Option<Height>,
     last: Height,
 }
 
-/// Statement lines by fund and token, over some of the blocks. They add up in any order.
+/// What all the reports ask. A transfer costs two look-ups, however many they are.
 #[derive(Default)]
-pub struct Tally(HashMap<(usize, Address), Line>);
+pub struct Rules {
+    wallets: HashMap<Address, Vec<Holds>>,
+    reports: Vec<Asked>,
+}
+
+/// Each fund's sums over some of the blocks. They add up in any order.
+#[derive(Default)]
+pub struct Tally(HashMap<FundId, Sums>);
+
+/// By token. A statement has lines, and any other report only balances, which take a quarter of the memory.
+#[derive(Default)]
+struct Sums {
+    balances: HashMap<Address, Amount>,
+    lines: HashMap<Address, Line>,
+}
 
 impl Rules {
-    pub fn of(report: &Report, last: Height) -> Self {
-        let first = if let Answer::Statement { from_block, .. } = report.answer { from_block } else { 0 };
-        let mut wallets = HashMap::<Address, Vec<Holds>>::default();
+    pub fn add(&mut self, report: &Report, last: Height) {
+        let first = if let Answer::Statement { from_block, .. } = report.answer { Some(from_block) } else { None };
         for (fund, listed) in report.funds.iter().enumerate() {
             let mut by_wallet = HashMap::<Address, Vec<Wallet>>::default();
             listed.wallets.iter().for_each(|&hold| by_wallet.entry(hold.wallet).or_default().push(hold));
             for (wallet, holds) in by_wallet {
                 let mut changes: Vec<_> =
                     holds.iter().flat_map(|it| [Some(it.from_block), it.to_block]).flatten().collect();
-                let holds = Holds { fund, holds, changes: Vec::new() };
+                let holds = Holds { fund: (self.reports.len(), fund), holds, changes: Vec::new() };
                 changes.sort_unstable();
                 changes.dedup();
-                changes.retain(|&at| (first.max(1)..=last).contains(&at) && holds.owns(at) != holds.owns(at - 1));
-                wallets.entry(wallet).or_default().push(Holds { changes, ..holds });
+                let period = first.unwrap_or(0).max(1)..=last;
+                changes.retain(|&at| period.contains(&at) && holds.owns(at) != holds.owns(at - 1));
+                self.wallets.entry(wallet).or_default().push(Holds { changes, ..holds });
             }
         }
         let tokens = report.rules().iter().map(|listed| (listed.token, listed.rule)).collect();
-        Self { wallets, tokens, first, last }
+        self.reports.push(Asked { tokens, first, last });
     }
 
     pub fn count(&self, block: Height, event: &Event<'_>, tally: &mut Tally) {
         let Some(movement) = event.movement() else { return };
-        let rule = self.tokens.get(&Address::from(event.contract)).copied().unwrap_or_default();
-        if !rule.counts(movement.form) {
-            return;
-        }
-        let amount: &[u8] = if rule == TokenRule::NonFungible { &[1] } else { movement.value };
-        let (sender, recipient) = (Address::from(movement.sender), Address::from(movement.recipient));
+        let [token, sender, recipient] = [*event.contract, *movement.sender, *movement.recipient].map(Address::from);
         let [senders, recipients] = [sender, recipient].map(|it| self.wallets.get(&it).map_or(&[][..], Vec::as_slice));
         for (sign, side, other_side) in [(Sign::Minus, senders, recipients), (Sign::Plus, recipients, senders)] {
             for holds in side {
-                let change = BigInt::from_bytes_be(sign, amount);
-                let line = tally.0.entry((holds.fund, event.contract.into())).or_default();
-                if holds.owns(self.last) {
+                let &Asked { ref tokens, first, last } = &self.reports[holds.fund.0];
+                let rule = tokens.get(&token).copied().unwrap_or_default();
+                if block > last || !rule.counts(movement.form) {
+                    continue;
+                }
+                let change =
+                    BigInt::from_bytes_be(sign, if rule == TokenRule::NonFungible { &[1] } else { movement.value });
+                let sums = tally.0.entry(holds.fund).or_default();
+                let Some(first) = first else {
+                    if holds.owns(last) {
+                        sums.balances.entry(token).or_default().0 += change;
+                    }
+                    continue;
+                };
+                let line = sums.lines.entry(token).or_default();
+                if holds.owns(last) {
                     line.closing.0 += &change;
                 }
-                if block < self.first && holds.owns(self.first - 1) {
+                if block < first && holds.owns(first - 1) {
                     line.opening.0 += &change;
                 }
                 for &at in holds.changes.iter().filter(|&&at| block < at) {
                     (if holds.owns(at) { &mut line.joined } else { &mut line.left }).0 += &change;
                 }
-                if block >= self.first && holds.owns(block) {
+                if block >= first && holds.owns(block) {
                     match (sign, other_side.iter().any(|other| other.fund == holds.fund && other.owns(block))) {
                         (Sign::Plus, true) => line.internal.0 += change,
                         (Sign::Plus, false) => line.inflow.0 += change,
@@ -90,13 +114,17 @@ impl Rules {
     }
 }
 
-/// Rows by fund and token, each as the text of its figures.
-type Figures<'a> = BTreeMap<(&'a str, Address), String>;
+/// One fund's rows by token, each as the text of its figures.
+type Figures = BTreeMap<Address, String>;
 
-impl Tally {
-    pub fn add(&mut self, other: Tally) {
-        for (key, more) in other.0 {
-            let Line { opening, inflow, outflow, joined, left, closing, internal, .. } = self.0.entry(key).or_default();
+type Balances<'a> = BTreeMap<Address, &'a Amount>;
+
+impl Sums {
+    fn add(&mut self, other: Sums) {
+        other.balances.into_iter().for_each(|(token, more)| self.balances.entry(token).or_default().0 += more.0);
+        for (token, more) in other.lines {
+            let Line { opening, inflow, outflow, joined, left, closing, internal, .. } =
+                self.lines.entry(token).or_default();
             for (sum, more) in
                 [opening, inflow, outflow, joined, left, closing, internal].into_iter().zip(more.amounts())
             {
@@ -105,64 +133,89 @@ impl Tally {
         }
     }
 
-    /// Compares `report` with this tally of all blocks through its bound.
-    pub fn check(&self, report: &Report) -> Result<(), Rejection> {
-        let name = |fund: usize| report.funds[fund].name.as_deref().unwrap_or("the wallet");
-        let lines = self.0.iter().map(|(&(fund, token), line)| ((name(fund), token), line));
-        let balances = lines.clone().map(|(key, line)| (key, &line.closing)).filter(|(_, amount)| !amount.is_zero());
+    fn held(&self) -> Balances<'_> {
+        self.balances.iter().filter(|(_, amount)| !amount.is_zero()).map(|(&token, amount)| (token, amount)).collect()
+    }
+}
+
+impl Tally {
+    pub fn add(&mut self, other: Tally) {
+        other.0.into_iter().for_each(|(fund, sums)| self.0.entry(fund).or_default().add(sums));
+    }
+
+    /// Compares the `nth` report with its sums, which must be of all blocks through its bound, and forgets them.
+    pub fn check(&mut self, nth: usize, report: &Report) -> Result<(), Rejection> {
+        let mut funds = report.funds.iter().enumerate().map(|(fund, listed)| {
+            (listed.name.as_deref().unwrap_or("the wallet"), self.0.remove(&(nth, fund)).unwrap_or_default())
+        });
         match &report.answer {
-            Answer::Holdings { rows } => compare(
-                rows.iter().map(|row| ((name(0), row.token), row.amount.to_string())).collect(),
-                balances.map(|(key, amount)| (key, amount.to_string())).collect(),
-            ),
-            Answer::Statement { rows, .. } => {
+            Answer::Holdings { rows } => funds.try_for_each(|(name, sums)| {
+                let held = sums.held().into_iter().map(|(token, amount)| (token, amount.to_string()));
+                compare(name, rows.iter().map(|row| (row.token, row.amount.to_string())).collect(), held.collect())
+            }),
+            Answer::Statement { rows, .. } => funds.try_for_each(|(name, sums)| {
                 let figures = |line: &Line| format!("{:?}", line.amounts().map(|amount| &amount.0));
-                let lines = lines.filter(|(_, line)| !line.amounts().into_iter().all(Amount::is_zero));
-                compare(
-                    rows.iter().map(|row| ((name(0), row.token), figures(row))).collect(),
-                    lines.map(|(key, line)| (key, figures(line))).collect(),
-                )
-            }
-            Answer::Reconciliation { rows, books, matched, .. } => {
-                let is_listed =
-                    |fund: &str| report.funds.binary_search_by_key(&Some(fund), |it| it.name.as_deref()).is_ok();
-                require!(
-                    books.iter().all(|entry| is_listed(&entry.fund)),
-                    "the books have a fund with no list of wallets"
-                );
-                reconcile(rows, *matched, books, balances.collect())
+                let lines = sums.lines.iter().filter(|(_, line)| !line.amounts().into_iter().all(Amount::is_zero));
+                let lines = lines.map(|(&token, line)| (token, figures(line)));
+                compare(name, rows.iter().map(|row| (row.token, figures(row))).collect(), lines.collect())
+            }),
+            Answer::Reconciliation { rows, books, books_hash, matched, .. } => {
+                reconcile(funds, rows, *matched, books, *books_hash)
             }
         }
     }
 }
 
+/// `funds`, `rows` and `books` are all in order of name.
 fn reconcile<'a>(
-    rows: &'a [Break],
+    funds: impl Iterator<Item = (&'a str, Sums)>,
+    mut rows: &[Break],
     matched: u64,
-    books: &'a [BookEntry],
-    mut chain: BTreeMap<(&'a str, Address), &Amount>,
+    mut books: &[BookEntry],
+    books_hash: Option<B256>,
 ) -> Result<(), Rejection> {
-    let figures = |kind: BreakKind, books: &Amount, chain: &Amount| format!("{kind:?}, books {books}, chain {chain}");
-    let (zero, mut breaks, mut agreeing) = (Amount::default(), Figures::new(), 0);
-    for BookEntry { fund, token, amount } in books {
-        let key = (fund.as_str(), *token);
-        match chain.remove(&key).map_or((BreakKind::OnlyInBooks, &zero), |held| (BreakKind::Differs, held)) {
-            (_, held) if held == amount => agreeing += 1,
-            (kind, held) => _ = breaks.insert(key, figures(kind, amount, held)),
+    let (mut agreeing, mut hasher) = (0, BooksHasher::default());
+    for (name, sums) in funds {
+        let (own_rows, listed);
+        (own_rows, rows) = rows.split_at(rows.iter().take_while(|row| row.fund == name).count());
+        (listed, books) = books.split_at(books.iter().take_while(|entry| entry.fund == name).count());
+        let (chain, mut booked) = (sums.held(), Balances::new());
+        if books_hash.is_some() {
+            booked.extend(&chain);
+            booked.extend(own_rows.iter().map(|row| (row.token, &row.books)));
+            booked.retain(|_, amount| !amount.is_zero());
         }
+        booked.extend(listed.iter().map(|entry| (entry.token, &entry.amount)));
+        booked.iter().for_each(|(&token, amount)| hasher.add(name, token, amount));
+        agreeing += reconcile_fund(name, own_rows, booked, chain)?;
     }
-    breaks.extend(chain.into_iter().map(|(key, held)| (key, figures(BreakKind::OnlyOnChain, &zero, held))));
-    compare(
-        rows.iter().map(|row| ((&*row.fund, row.token), figures(row.kind, &row.books, &row.chain))).collect(),
-        breaks,
-    )?;
+    require!(rows.is_empty() && books.is_empty(), "the rows or the books have a fund with no list of wallets");
+    require!(
+        books_hash.is_none_or(|hash| hash == hasher.finish()),
+        "the books with this digest differ from the chain in more than the listed breaks"
+    );
     require!(matched == agreeing, "the certificate says that {matched} balances agree, and the chain gives {agreeing}");
     Ok(())
 }
 
-fn compare(certified: Figures<'_>, replayed: Figures<'_>) -> Result<(), Rejection> {
-    for key @ (fund, token) in certified.keys().chain(replayed.keys()) {
-        let [said, found] = [&certified, &replayed].map(|rows| rows.get(key).map_or("no row", String::as_str));
+/// Gives the number of entries that agree.
+fn reconcile_fund(name: &str, rows: &[Break], books: Balances<'_>, mut chain: Balances<'_>) -> Result<u64, Rejection> {
+    let figures = |kind: BreakKind, books: &Amount, chain: &Amount| format!("{kind:?}, books {books}, chain {chain}");
+    let (zero, mut breaks, mut agreeing) = (Amount::default(), Figures::new(), 0);
+    for (token, amount) in books {
+        match chain.remove(&token).map_or((BreakKind::OnlyInBooks, &zero), |held| (BreakKind::Differs, held)) {
+            (_, held) if held == amount => agreeing += 1,
+            (kind, held) => _ = breaks.insert(token, figures(kind, amount, held)),
+        }
+    }
+    breaks.extend(chain.into_iter().map(|(token, held)| (token, figures(BreakKind::OnlyOnChain, &zero, held))));
+    compare(name, rows.iter().map(|row| (row.token, figures(row.kind, &row.books, &row.chain))).collect(), breaks)?;
+    Ok(agreeing)
+}
+
+fn compare(fund: &str, certified: Figures, replayed: Figures) -> Result<(), Rejection> {
+    for token in certified.keys().chain(replayed.keys()) {
+        let [said, found] = [&certified, &replayed].map(|rows| rows.get(token).map_or("no row", String::as_str));
         require!(
             said == found,
             "for {fund:?} and token {token:#x} the certificate has {said}, and the chain gives {found}"

@@ -1,7 +1,7 @@
 //! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
 
 use crate::{Answer, Bound, Claim, Replayed, Report, Signed, Unexplained};
-use corvid::B256;
+use corvid::{B256, Millis};
 use serde::Serialize;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -30,6 +30,11 @@ impl Signed {
                 log.size, log.root
             ));
         }
+        for (bound, which) in [(&self.document.opening, "opening cut-off"), (&self.document.bound, "cut-off")] {
+            if let Some(&Bound { block, cut_off_ms: Some(cut_off), .. }) = bound.as_ref() {
+                proved.push(format!("Block {block} is the chain's last at or before the {which}, {}.", time(cut_off)));
+            }
+        }
         if let Some(since) = &self.document.since {
             proved.push(format!(
                 "The log of {} blocks only appends to the log of {} blocks whose root is {}.",
@@ -49,7 +54,14 @@ impl Signed {
                     None => attested.push(format!("{complete}. `ledgerproof verify --replay` proves or refutes this.")),
                 }
                 attested.extend(beyond_replay(report));
-                format!("{} block {} ({})", subject(report), bound.block, time(bound))
+                let cut_off = |bound: &Bound| bound.cut_off_ms.map(time);
+                let dates = match (self.document.opening.as_ref().and_then(cut_off), cut_off(bound)) {
+                    (None, None) => String::new(),
+                    (None, Some(end)) => format!(", for the cut-off {end}"),
+                    (Some(start), None) => format!(", for the period after {start}"),
+                    (Some(start), Some(end)) => format!(", for the period after {start} through the cut-off {end}"),
+                };
+                format!("{} block {} ({}){dates}", subject(report), bound.block, time(bound.time_ms))
             }
             Claim::Event(bound, event) => {
                 let place =
@@ -77,9 +89,10 @@ fn beyond_replay(report: &Report) -> Vec<String> {
             content(report.funds_digest)
         ));
     }
-    if let Answer::Reconciliation { books_sha256, not_in_books, .. } = &report.answer {
+    if let Answer::Reconciliation { books_sha256, books_hash, not_in_books, .. } = &report.answer {
+        let books = books_hash.map_or("listed books".into(), |hash| format!("books with the digest {hash}"));
         attested.push(format!(
-            "The listed books come from the file whose SHA-256 is {books_sha256:x}. Only the listed funds were compared."
+            "The {books} come from the file whose SHA-256 is {books_sha256:x}. Only the listed funds were compared."
         ));
         // The list lacks the funds that its user could not see, and is empty if one fund was asked about.
         if !not_in_books.is_empty() {
@@ -132,7 +145,7 @@ fn subject(report: &Report) -> String {
     }
 }
 
-fn time(bound: &Bound) -> String {
-    let time = i64::try_from(bound.time_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
-    time.map_or_else(|| format!("{} ms", bound.time_ms), |time| time.to_string())
+fn time(ms: Millis) -> String {
+    let time = i64::try_from(ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    time.map_or_else(|| format!("{ms} ms"), |time| time.to_string())
 }

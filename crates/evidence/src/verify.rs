@@ -3,7 +3,7 @@
 use crate::document::{digest, message};
 use crate::proof::{root_from_consistency, root_from_inclusion};
 use crate::rejection::{Rejection, require};
-use crate::{Bound, Claim, Document, Event, Head, canonical};
+use crate::{Answer, Bound, Claim, Document, Event, Head, canonical};
 use corvid::{B256, Chain, Header};
 use ed25519_dalek::{Signature, VerifyingKey};
 use std::cmp::Reverse;
@@ -60,6 +60,15 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
         Claim::Event(bound, event) => check_event(event, &check_bound(bound, &chain, log)?)?,
         Claim::Link(_) => {}
     }
+    if let Some(opening) = &document.opening {
+        check_bound(opening, &chain, log)?;
+        let answer = document.report.as_ref().map(|report| &report.answer);
+        let precedes = matches!(answer, Some(&Answer::Statement { from_block, .. }) if from_block == opening.block + 1);
+        require!(
+            precedes && opening.cut_off_ms.is_some(),
+            "`opening` is not a cut-off just before a statement's first block"
+        );
+    }
     if let Some(since) = &document.since {
         let root = root_from_consistency(since.size, log.size, since.root, &since.proof);
         require!(root == Some(log.root), "the log does not extend the earlier one of {} blocks", since.size);
@@ -92,6 +101,12 @@ fn check_bound(bound: &Bound, chain: &Chain, log: Head) -> Result<Header, Reject
         "the headers do not reach the checkpoint"
     );
     require!(checkpoint.is_signed_by(chain), "the checkpoint is not signed with the chain key");
+    if let Some(cut_off) = bound.cut_off_ms {
+        require!(first.time <= cut_off, "block {block} is later than its cut-off");
+        // The chain's times rise strictly.
+        let is_last = first.time == cut_off || headers.get(1).is_some_and(|next| next.time > cut_off);
+        require!(is_last, "nothing shows that block {block} is the last by its cut-off");
+    }
     let root = root_from_inclusion(block, log.size, ledger::merkle::leaf(first), &bound.inclusion);
     require!(root == Some(log.root), "block {block} is not in the log with this size and root");
     Ok(*first)

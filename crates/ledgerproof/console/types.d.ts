@@ -6,9 +6,13 @@ type Params = Record<string, string | number | boolean | null | undefined>;
 /** Fills `main`, and stops its work when `signal` aborts. */
 type Page = (main: HTMLElement, params: URLSearchParams, signal: AbortSignal) => void;
 
-/** What every tab of a fund's page is asked. */
-type Question = { fund: string; at?: string; after?: string; token?: string; provisional?: boolean };
+/** What every tab of the page of a fund or an address is asked. */
+type Question = { fund?: string; wallet?: string; at?: string; after?: string; token?: string; provisional?: boolean };
 type Tab = (panel: HTMLElement, question: Question, signal: AbortSignal) => void;
+
+interface Window {
+  showOpenFilePicker?: () => Promise<FileSystemFileHandle[]>;
+}
 
 interface Column<Row> {
   title: string;
@@ -121,15 +125,15 @@ type Token = {
 };
 type Answer = Stamp & Record<"undecoded" | "unexplained", { wallet_events: number; tokens: number }>;
 type Holding = Token & { amount: string };
-type Holdings = Answer & { holdings: Holding[] };
+type Holdings = Answer & { holdings: Holding[]; next?: string | null };
 type Point = { block: number; time: number; amount: string };
 
 type LineField = "opening" | "in" | "out" | "joined" | "left" | "closing" | "internal";
 type Line = Token & Record<LineField, string>;
-type Statement = Answer & { from_block: number; lines: Line[] };
 
 interface Movement extends Token {
   block: number;
+  time: string;
   tx_index: number | null;
   event_index: number | null;
   tx_hash: string | null;

@@ -120,12 +120,23 @@ async fn every_kind_of_report_is_verified_and_replayed_with_the_cluster_gone() -
         assert!(lines.as_array().unwrap().iter().any(|line| line[column] != "0"), "nothing is under {column}");
     }
 
+    // Both dates lie just after a checkpoint's block, so that each proof must go on to the next checkpoint.
+    let sql = "SELECT time + interval '1 millisecond' FROM blocks WHERE block IN (639, 1215) ORDER BY 1";
+    let [[after], [at]]: [[String; 1]; 2] = serde_json::from_value(world.client().rows(sql).await?)?;
+    let dates = format!("for the period after {after} through the cut-off {at}");
+    world.says(0, &format!("certify restless --statement --after {after} --at {at} --out dated.json"), &dates)?;
+    let dated = world.read("dated.json")?;
+    assert_eq!([&dated["opening"]["block"], &dated["bound"]["block"]], [639, 1215]);
+    world.site.write("dated.csv", &format!("fund,token,amount,as_of\nfund-0001,{token},0,{at}\n"))?;
+    world.says(0, "certify --books dated.csv --out dated-books.json", &format!("for the cut-off {at}"))?;
+
     let keys = world.keys().await?;
     world.cluster.kill()?;
-    let all = format!("verify holdings.json books.json absent.json statement.json first.json wallet.json {keys}");
+    let all =
+        format!("verify dated.json holdings.json books.json absent.json statement.json first.json wallet.json {keys}");
     world.says(0, &all, "`ledgerproof verify --replay` proves or refutes this")?;
     let replayed = world.run(0, &format!("{all} --replay {}", world.chain.rpc().url()))?;
-    assert_eq!(replayed.matches("they were recomputed").count(), 6);
+    assert_eq!(replayed.matches("they were recomputed").count(), 7);
 
     certificate["report"]["answer"]["holdings"]["rows"].as_array_mut().unwrap().remove(1);
     world.site.write("short.json", &certificate.to_string())?;

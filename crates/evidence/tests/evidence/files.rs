@@ -5,12 +5,12 @@ use crate::log::{Log, headers};
 use crate::world::{BLOCKS, SECRET, WORLD, file, holdings, reconciliation};
 use alloy_primitives::b256;
 use corvid::B256;
-use evidence::{Answer, Draft, Keys, MAX_FILE_BYTES, Signed, check_one_log, verify};
+use evidence::{Answer, Bound, Document, Draft, Keys, MAX_FILE_BYTES, Signed, check_one_log, verify};
 use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
 use std::sync::LazyLock;
 
-static FILES: LazyLock<[Vec<u8>; 5]> = LazyLock::new(|| WORLD.files());
+static FILES: LazyLock<[Vec<u8>; 6]> = LazyLock::new(|| WORLD.files());
 
 fn accepted(file: &[u8]) -> Signed {
     verify(file, &WORLD.keys()).unwrap()
@@ -53,13 +53,37 @@ fn the_cluster_s_key_cannot_forge_what_is_proved() {
         let genuine = accepted(file);
         for (what, forgery) in changed(file).iter().filter_map(signed_again) {
             let Ok(signed) = verify(&forgery, &WORLD.keys()) else { continue };
+            // It may name any cut-off, so long as that is true.
+            let undated = |bound: &Option<Bound>| {
+                let mut bound = bound.clone()?;
+                bound.cut_off_ms = None;
+                Some(bound)
+            };
+            let Document { bound, opening, .. } = signed.document();
+            for Bound { block, cut_off_ms, .. } in bound.iter().chain(opening) {
+                assert!(
+                    cut_off_ms.is_none_or(|it| (WORLD.time(*block)..WORLD.time(block + 1)).contains(&it)),
+                    "{what}"
+                );
+            }
+            assert!(opening.is_none() || undated(opening) == undated(&genuine.document().opening), "{what}");
             let [was, is] =
-                [&genuine, &signed].map(|it| (&it.document().bound, &it.document().event, it.document().log.root));
+                [&genuine, &signed].map(Signed::document).map(|it| (undated(&it.bound), &it.event, it.log.root));
             assert_eq!(was, is, "{what}");
             assert!(
                 signed.document().since.as_ref().is_none_or(|is| Some(is) == genuine.document().since.as_ref()),
                 "{what}"
             );
+        }
+    }
+}
+
+#[test]
+fn a_cut_off_is_accepted_and_stated_only_with_the_last_block_before_it() {
+    for (nth, (file, is_proved)) in WORLD.cut_offs().into_iter().enumerate() {
+        match verify(&file, &WORLD.keys()) {
+            Ok(signed) => assert!(is_proved && signed.verdict(None).proved.concat().contains("cut-off, 20"), "{nth}"),
+            Err(reason) => assert!(!is_proved && reason.0.contains("cut-off"), "{nth}: {reason}"),
         }
     }
 }
@@ -133,7 +157,7 @@ fn the_page_shows_text_as_text_and_fetches_nothing() {
         let page = signed.page(&signed.verdict(None));
         assert!(["<script", "<b>Ü", "src=", "href=", "url("].iter().all(|markup| !page.contains(markup)));
         assert!(page.contains(&signed.digest().to_string()) && page.contains("Only attested"));
-        assert_eq!(page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"), nth < 3);
+        assert_eq!(page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"), nth < 3 || nth == 5);
     }
 }
 
@@ -165,7 +189,7 @@ proptest! {
 
     #[test]
     fn damaged_bytes_are_rejected_or_mean_the_same(
-        nth in 0..5usize,
+        nth in 0..6usize,
         edits in vec((any::<prop::sample::Index>(), 0..4usize, vec(any::<u8>(), 0..3)), 1..3),
     ) {
         let mut file = FILES[nth].clone();

@@ -32,6 +32,7 @@ fn both_verifiers_accept_and_reject_the_same_files() {
         cases.extend(changes.iter().filter_map(signed_again));
         cases.extend(changes.into_iter().chain(reformatted(&file)).chain([("unchanged".into(), file)]));
     }
+    cases.extend(WORLD.cut_offs().into_iter().map(|(file, _)| ("a cut-off".into(), file)));
     for size in 1..=24 {
         cases.extend((1..=size).map(|old| (format!("link from {old} to {size}"), file(WORLD.link(old, size)))));
     }
@@ -81,7 +82,7 @@ fn both_verifiers_read_a_malformed_body_that_the_chain_signed_alike() {
         let bound = Some(Bound::new(&headers[63..], Checkpoint::sign(&key, 0, 63, headers[63].hash()), inclusion));
         let event = Some(Event { block_body: body.into(), ..Event::find(claimed.clone().into(), 0, 0).unwrap() });
         let chain = Chain { id: 0, key: key.verifying_key().to_bytes().into() };
-        file(Draft { chain, log, since: None, bound, report: None, event })
+        file(Draft { chain, log, since: None, bound, opening: None, report: None, event })
     };
     let longer = body::encode(&[event(b"claimed, and more")]);
     let mut five_topics = body::encode(&[body::Event { tx_index: 1, ..event(b"") }]);

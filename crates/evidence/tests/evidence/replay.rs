@@ -1,8 +1,8 @@
 //! Replay catches what a signature cannot: a cluster that signs a false report.
 
-use crate::world::{BOUND, GOLD, WORLD, amount, file, holdings, reconciliation, statement};
+use crate::world::{BOUND, GOLD, WORLD, amount, file, holdings, reconciliation, reconciliation_by_digest, statement};
 use corvid_sim::{Profile, Simulator};
-use evidence::{Answer, Claim, Holding, ReplayError, Replayed, verify};
+use evidence::{Answer, Claim, Draft, Holding, ReplayError, Replayed, verify};
 use serde_json::json;
 
 async fn serve(chain: &Simulator) -> String {
@@ -15,16 +15,32 @@ async fn serve(chain: &Simulator) -> String {
 async fn replay(answer: Answer, url: &str) -> Result<Replayed, ReplayError> {
     let signed = verify(&file(WORLD.certificate(answer)), &WORLD.keys()).expect("it passes the offline checks");
     let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-    evidence::replay(bound, report, url, 3, drop).await
+    Ok(evidence::replay(&[(bound, report)], url, 3, drop).await?[0])
 }
 
 #[tokio::test]
 async fn true_reports_are_proved_from_every_event() {
     let url = serve(&WORLD.chain).await;
     let events = WORLD.log.headers[..=BOUND as usize].iter().map(|header| u64::from(header.event_count)).sum();
-    for answer in [holdings(), statement(), reconciliation()] {
+    for answer in [holdings(), statement(), reconciliation(), reconciliation_by_digest()] {
         assert_eq!(replay(answer, &url).await.unwrap(), Replayed { blocks: BOUND + 1, events });
     }
+}
+
+#[tokio::test]
+async fn one_reading_of_the_chain_serves_every_bound_and_names_the_false_report() {
+    let (url, last) = (serve(&WORLD.chain).await, BOUND + 1);
+    let held =
+        |gold| Answer::Holdings { rows: vec![Holding { token: GOLD, amount: amount(gold), ..Holding::default() }] };
+    let at =
+        |block, answer| Draft { bound: WORLD.dated(block, WORLD.time(block), block | 63), ..WORLD.certificate(answer) };
+    let drafts = [at(BOUND, statement()), at(99, held("1030")), at(BOUND, reconciliation()), at(last, holdings())];
+    let certificates = drafts.each_ref().map(|draft| (draft.bound.as_ref().unwrap(), draft.report.as_ref().unwrap()));
+    let mut read = Vec::new();
+    let replayed = evidence::replay(&certificates[..3], &url, 3, |done| read.push(done.blocks)).await.unwrap();
+    assert!(replayed.iter().map(|it| it.blocks).eq([BOUND + 1, 100, BOUND + 1]));
+    assert!(read.is_sorted_by(|a, b| a < b) && read.last() == Some(&(BOUND + 1)));
+    assert!(matches!(evidence::replay(&certificates, &url, 3, drop).await, Err(ReplayError::Rejected(3, _))));
 }
 
 #[tokio::test]
@@ -50,7 +66,12 @@ async fn false_reports_are_refuted() {
         let Answer::Reconciliation { matched, .. } = answer else { unreachable!() };
         *matched += 1;
     });
+    let hidden_by_digest = lie(reconciliation_by_digest(), |answer| {
+        let Answer::Reconciliation { rows, .. } = answer else { unreachable!() };
+        rows.pop();
+    });
     let cases = [
+        (hidden_by_digest, "differ from the chain in more than the listed breaks"),
         (omitted, "has no row, and the chain gives 81203"),
         (invented, "has 1, and the chain gives no row"),
         (one_off, "has 81204, and the chain gives 81203"),
@@ -60,7 +81,10 @@ async fn false_reports_are_refuted() {
     ];
     for (answer, expected) in cases {
         let outcome = replay(answer, &url).await;
-        assert!(matches!(&outcome, Err(ReplayError::Rejected(reason)) if reason.0.contains(expected)), "{outcome:?}");
+        assert!(
+            matches!(&outcome, Err(ReplayError::Rejected(0, reason)) if reason.0.contains(expected)),
+            "{outcome:?}"
+        );
     }
 }
 

@@ -10,6 +10,7 @@ use evidence::{
 };
 use ledger::TokenRule;
 use serde_json::json;
+use sha2::{Digest, Sha256};
 use std::sync::LazyLock;
 use tempfile::TempDir;
 
@@ -111,8 +112,24 @@ pub fn reconciliation() -> Answer {
             row(TIN, BreakKind::OnlyInBooks, ["1", "0", "1"]),
         ],
         not_in_books: vec!["another".into()],
+        books_hash: None,
         books: vec![entry(GOLD, "81203"), entry(TIN, "1")],
     }
+}
+
+/// The same with two entries of zero more, one of which is a break, and with the books named by their digest.
+pub fn reconciliation_by_digest() -> Answer {
+    let mut answer = reconciliation();
+    let Answer::Reconciliation { books, books_hash, matched, rows, .. } = &mut answer else { unreachable!() };
+    let zero = |token| BookEntry { fund: FUND.into(), token, amount: amount("0") };
+    books.insert(1, zero(LEAD));
+    books.push(zero(Address::repeat_byte(0xa4)));
+    (*matched, rows[0].kind) = (2, BreakKind::Differs);
+    let mut whole = json!(books);
+    whole.sort_all_objects();
+    *books_hash = Some(B256::new(Sha256::digest(whole.to_string()).into()));
+    books.retain(|entry| entry.amount.is_zero());
+    answer
 }
 
 impl World {
@@ -135,13 +152,32 @@ impl World {
 
     pub fn link(&self, since: u64, size: u64) -> Draft {
         let (log, _, since) = self.log.prove(since - 1, size);
-        Draft { chain: self.chain.chain(), log, since: Some(since), bound: None, report: None, event: None }
+        Draft {
+            chain: self.chain.chain(),
+            log,
+            since: Some(since),
+            bound: None,
+            opening: None,
+            report: None,
+            event: None,
+        }
     }
 
     fn at(&self, block: Height, size: u64) -> Draft {
         let headers = &self.log.headers[block as usize..=(block | 63) as usize];
         let bound = Bound::new(headers, self.chain.checkpoint(block | 63), self.log.prove(block, size).1);
         Draft { bound: Some(bound), since: None, ..self.link(size, size) }
+    }
+
+    pub fn time(&self, block: Height) -> u64 {
+        self.log.headers[block as usize].time
+    }
+
+    /// The bound at `block` with a cut-off, true or not, and the headers through `checkpoint`.
+    pub fn dated(&self, block: Height, cut_off: u64, checkpoint: Height) -> Option<Bound> {
+        let (headers, inclusion) =
+            (&self.log.headers[block as usize..=checkpoint as usize], self.log.prove(block, BLOCKS).1);
+        Some(Bound { cut_off_ms: Some(cut_off), ..Bound::new(headers, self.chain.checkpoint(checkpoint), inclusion) })
     }
 
     pub fn certificate(&self, answer: Answer) -> Draft {
@@ -155,10 +191,32 @@ impl World {
     }
 
     /// One true file of each kind.
-    pub fn files(&self) -> [Vec<u8>; 5] {
+    pub fn files(&self) -> [Vec<u8>; 6] {
         let holdings = Draft { since: self.link(192, BLOCKS).since, ..self.certificate(holdings()) };
-        let [statement, reconciliation] = [statement(), reconciliation()].map(|answer| self.certificate(answer));
-        [holdings, statement, reconciliation, self.event(120, 256), self.link(128, 256)].map(file)
+        let (opening, bound) = (self.dated(99, self.time(99), 127), self.dated(BOUND, self.time(BOUND + 1) - 1, 255));
+        let statement = Draft { opening, bound, ..self.certificate(statement()) };
+        let [listed, by_digest] = [reconciliation(), reconciliation_by_digest()].map(|answer| self.certificate(answer));
+        [holdings, statement, listed, self.event(120, 256), self.link(128, 256), by_digest].map(file)
+    }
+
+    /// Certificates with a cut-off around a checkpoint's block, and whether each proves it.
+    pub fn cut_offs(&self) -> Vec<(Vec<u8>, bool)> {
+        let (own, next) = (self.time(191), self.time(192));
+        let cases =
+            [(own - 1, 255, false), (own, 191, true), (own + 1, 191, false), (next - 1, 255, true), (next, 255, false)];
+        let dated = |cut_off, checkpoint| {
+            file(Draft { bound: self.dated(191, cut_off, checkpoint), ..self.certificate(holdings()) })
+        };
+        let opened = |block, answer| {
+            file(Draft { opening: self.dated(block, self.time(block), 127), ..self.certificate(answer) })
+        };
+        let openings =
+            [(opened(99, statement()), true), (opened(98, statement()), false), (opened(99, holdings()), false)];
+        cases
+            .into_iter()
+            .map(|(cut_off, checkpoint, is_proved)| (dated(cut_off, checkpoint), is_proved))
+            .chain(openings)
+            .collect()
     }
 }
 

@@ -5,9 +5,17 @@ import { queryString, reload } from "./route.js";
 /** The largest reply that is parsed. More would freeze the tab. */
 const MAX_JSON_BYTES = 64 << 20;
 
+/** While a reply is awaited, the node is asked this often for a sign of life. A slow answer needs no time limit. */
+const PROBE_INTERVAL_MS = 2000;
+const PROBE_TIMEOUT_MS = 6000;
+
+/** The last line of a stream that failed midway. */
+const FAILURE_LINE = /"INCOMPLETE_EXPORT: ([^"\n]*) \[(\w+)\]\n$/;
+const FAILURE_LINE_BYTES = 32 << 10;
+
 export class ApiError extends Error {
   /**
-   * @param {string} code One of the API's, or `unreachable`.
+   * @param {string} code One of the API's, or the console's `unreachable`, `broken` or `changed`.
    * @param {string} message
    */
   constructor(code, message) {
@@ -36,33 +44,64 @@ export const session = {
 /** @typedef {{ params?: Params, body?: BodyInit, signal?: AbortSignal }} Options */
 
 /** @type {(path: string, options: Options) => Promise<Blob>} */
-export const getFile = async (path, options) => (await send(path, options)).blob().catch(brokenOff);
+export const getFile = (path, options) => call(path, options, (response) => response.blob());
 
 /** @type {<Reply>(path: string, options: Options) => Promise<Reply>} */
-export async function get(path, options) {
-  const response = await send(path, options);
-  if (Number(response.headers.get("content-length")) > MAX_JSON_BYTES) {
-    await response.body?.cancel();
-    throw new ApiError("limit", `the answer has more than ${MAX_JSON_BYTES >> 20} MiB: ask for less, or export it`);
+export const get = (path, options) => call(path, options, readJson);
+
+/** @type {(response: Response) => Promise<any>} */
+async function readJson({ body, headers }) {
+  const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  // What a broken stream did bring is no JSON, and may say why.
+  for (let part; (part = (await reader?.read().catch(() => null))?.value) !== undefined;) {
+    text += part;
+    if (Math.max(text.length, Number(headers.get("content-length"))) > MAX_JSON_BYTES) {
+      await reader?.cancel();
+      throw new ApiError("limit", `the answer has more than ${MAX_JSON_BYTES >> 20} MiB: ask for less, or export it`);
+    }
   }
-  return JSON.parse(await response.text().catch(brokenOff), keepDigits);
+  const [, reason, code] = FAILURE_LINE.exec(text.slice(-FAILURE_LINE_BYTES)) ?? [];
+  if (code) throw new ApiError(code, reason);
+  return JSON.parse(text, keepDigits);
 }
 
-/** @type {(path: string, options: Options) => Promise<Response>} */
-async function send(path, { params = {}, body, signal }) {
+/** A paused node accepts connections and says nothing. */
+const isAlive = () =>
+  fetch("/healthz", { cache: "no-store", signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }).then(
+    ({ ok }) => ok,
+    () => false,
+  );
+
+/** @type {(waiting: AbortController) => Promise<void>} Ends the wait if the node falls silent. */
+async function watch(waiting) {
+  do await new Promise((resolve) => setTimeout(resolve, PROBE_INTERVAL_MS));
+  while (!waiting.signal.aborted && (await isAlive()));
+  waiting.abort();
+}
+
+/** @type {<Reply>(path: string, options: Options, read: (response: Response) => Promise<Reply>) => Promise<Reply>} */
+async function call(path, { params = {}, body, signal: wanted }, read) {
+  const waiting = new AbortController();
+  const signal = AbortSignal.any([waiting.signal, wanted ?? waiting.signal]);
   const headers = { authorization: `Bearer ${encodeURI(session.token() ?? "")}` };
   const request = { method: body === undefined ? "GET" : "POST", headers, body, signal };
-  const response = await fetch(`/v1/${path}${queryString(params)}`, { ...request, cache: "no-store" }).catch(brokenOff);
-  if (response.ok) return response;
-  const otherReply = () => ({ error: { code: "unavailable", message: `the reply was HTTP ${response.status}` } });
-  const { error } = await response.json().catch(otherReply);
-  if (response.status === 401 && !signal?.aborted) session.end(error.message);
-  throw new ApiError(error.code, error.message);
-}
-
-/** @returns {never} */
-function brokenOff() {
-  throw new ApiError("unreachable", "no complete reply came: try again, or open the console on another node");
+  watch(waiting);
+  try {
+    const response = await fetch(`/v1/${path}${queryString(params)}`, { ...request, cache: "no-store" });
+    if (response.ok) return await read(response);
+    const otherReply = () => ({ error: { code: "unavailable", message: `the reply was HTTP ${response.status}` } });
+    const { error } = await response.json().catch(otherReply);
+    if (response.status === 401 && !signal.aborted) session.end(error.message);
+    throw new ApiError(error.code, error.message);
+  } catch (error) {
+    if (error instanceof ApiError) throw error;
+    if (signal.aborted || !(await isAlive()))
+      throw new ApiError("unreachable", "no complete reply came: try again, or open the console on another node");
+    throw new ApiError("broken", "the node is up, but the connection broke or the browser could not hold the reply");
+  } finally {
+    waiting.abort();
+  }
 }
 
 /**

@@ -1,8 +1,9 @@
 // Asking for a bound, and the frame that names it around every answer.
 
-import { field, h } from "./dom.js";
+import { field, form, h, submitButton } from "./dom.js";
 import { count, moment, plural } from "./format.js";
-import { current, href } from "./route.js";
+import { askedParams, current, go, isEdited, remember } from "./route.js";
+import { subjectHref } from "./links.js";
 import { notice } from "./states.js";
 import { shortHex } from "./values.js";
 
@@ -33,6 +34,8 @@ export function boundFields(params, hasPeriod = false) {
     provisional: provisional.checked,
   });
 
+  for (const control of [after, at, zone, provisional]) control.addEventListener("input", () => remember(typed()));
+
   /** @type {(text: string) => string | undefined} Blocks may be typed as they are shown, with commas. */
   function exact(text) {
     if (/^\d{1,3}(,\d{3})+$/.test(text)) return text.replaceAll(",", "");
@@ -41,6 +44,16 @@ export function boundFields(params, hasPeriod = false) {
 
   const asked = () => ({ after: exact(typed().after), at: exact(typed().at), provisional: provisional.checked });
   return { elements, typed, asked };
+}
+
+/**
+ * A form that asks the question in the address, and the panel for its answer.
+ * @type {(...fields: Child[]) => [controls: HTMLElement, panel: HTMLElement]}
+ */
+export function questionForm(...fields) {
+  const show = () => go(current().page, Object.fromEntries(current().params));
+  const retry = (/** @type {Event} */ event) => isEdited() && (event.preventDefault(), show());
+  return [form("controls", show, ...fields, submitButton("Show")), h("div", { retry })];
 }
 
 /** @type {(stamp: Stamp) => Params} Asks for the same bound and versions again. */
@@ -53,16 +66,6 @@ export const pinned = (stamp) => ({
 
 /** Asking again by its number gave another block than the one on the screen. */
 export const FORKED = "a fork has replaced this block";
-
-/** An export's bound stands within this many bytes of its start, in CSV, or of its end, in Parquet. */
-const BOUND_BYTES = 8 << 20;
-
-/** @type {(file: Blob, format: string, stamp: Stamp) => Promise<boolean>} Whether an export names this block. */
-export async function namesBlock(file, format, { block, block_hash: hash }) {
-  return format === "csv"
-    ? (await file.slice(0, BOUND_BYTES).text()).includes(` at block ${block} ${hash} (`)
-    : (await file.slice(-BOUND_BYTES).text()).includes(`"block_hash":"${hash}"`);
-}
 
 /** @type {(stamp: Stamp | Answer, ...content: Child[]) => HTMLElement} */
 export function bounded(stamp, ...content) {
@@ -96,8 +99,8 @@ export function bounded(stamp, ...content) {
 /** @type {(answer: Answer) => Child} */
 function unexplainedWarning({ unexplained: { wallet_events: events, tokens }, block, certified }) {
   if (!events && !tokens) return null;
-  const fund = current().params.get("fund");
-  const list = href("fund", { fund, tab: "unexplained", at: block, provisional: !certified });
+  const { fund, wallet } = askedParams();
+  const list = subjectHref({ fund, wallet, tab: "unexplained", at: block, provisional: !certified });
   return notice(
     "warning",
     "Events that are in no balance may have moved one",
@@ -106,7 +109,7 @@ function unexplainedWarning({ unexplained: { wallet_events: events, tokens }, bl
         "p",
         {},
         `These wallets are named in ${plural(events, "unexplained event")}. `,
-        fund ? h("a", { href: list }, "List them") : "Each fund’s page lists its own.",
+        fund || wallet ? h("a", { href: list }, "List them") : "Each fund’s page lists its own.",
       ),
     tokens > 0 && `‡ marks ${plural(tokens, "token")} with unexplained events, and leads to them.`,
   );

@@ -3,7 +3,11 @@
 import { get, getFile } from "./api.js";
 import { pinned } from "./bound.js";
 import { addressOf, button, h, save } from "./dom.js";
+import { fileName } from "./export.js";
 import { load, notice } from "./states.js";
+
+/** A certificate names its log within this many bytes of its start. All of a giant fund's would freeze the tab. */
+const HEAD_BYTES = 4096;
 
 /**
  * @param {Stamp} stamp The answer's bound, which the certificate gets too.
@@ -15,15 +19,17 @@ export function certificateTools(stamp, kind, { params, body, signal: page }) {
   const outcome = h("div", { class: "outcome" });
   if (!stamp.certified)
     return { buttons: h("span", { class: "muted" }, "Provisional answers have no certificate."), outcome };
-  const name = `${params.fund ?? "all-funds"}-${kind}-${stamp.block}.json`.replace(/[^\w.-]+/g, "_");
-  const order = { ...params, ...pinned(stamp) };
+  const name = fileName(`${params.fund ?? params.wallet ?? "all-funds"}-${kind}-${stamp.block}.json`);
+  // A date always gives the same certified block, and the certificate then states it.
+  const order = { ...params, ...pinned(stamp), at: params.at ?? stamp.block };
 
   /** @type {{ file: Blob, logSize: number } | undefined} Issued once, so that the page is that of the saved file. */
   let issued;
   async function issue(/** @type {AbortSignal} */ signal) {
     if (issued) return issued;
     const file = await getFile("certificate", { params: order, body, signal });
-    return (issued = { file, logSize: JSON.parse(await file.text()).log.size });
+    const [, logSize] = /"log":\s*{\s*"size":\s*(\d+)/.exec(await file.slice(0, HEAD_BYTES).text()) ?? [];
+    return (issued = { file, logSize: Number(logSize) });
   }
 
   async function download(/** @type {AbortSignal} */ signal) {

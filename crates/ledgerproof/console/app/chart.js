@@ -4,7 +4,9 @@ import { get } from "./api.js";
 import { FORKED, bounded, pinned } from "./bound.js";
 import { field, h, svg } from "./dom.js";
 import { count, day, moment, scaled } from "./format.js";
-import { hrefWith } from "./route.js";
+import { tabHref } from "./links.js";
+import { MOST_TOKENS } from "./paging.js";
+import { remember } from "./route.js";
 import { empty, load } from "./states.js";
 import { table } from "./table.js";
 import { amount, bySymbol, symbolOf } from "./values.js";
@@ -13,16 +15,16 @@ const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [1080, 320, 84, 1040, 16, 270]
 const QUARTERS = [0, 1, 2, 3, 4];
 
 /** @type {Tab} */
-export function chartTab(panel, { fund, at, after, token, provisional }, page) {
+export function chartTab(panel, { fund, wallet, at, after, token, provisional }, page) {
   load(panel, page, async (signal) => {
     /** @type {Holdings} */
-    const answer = await get("holdings", { params: { fund, at, provisional }, signal });
+    const answer = await get("holdings", { params: { fund, wallet, at, provisional, limit: MOST_TOKENS }, signal });
     /** @type {Token[]} */
     const tokens = bySymbol(answer.holdings);
     if (token && !tokens.some((held) => held.token === token)) tokens.unshift({ token });
     const nameOf = (/** @type {Token} */ held) =>
       `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}`;
-    if (!tokens.length) return bounded(answer, empty("The fund holds nothing at this block."));
+    if (!tokens.length) return bounded(answer, empty("Nothing is held at this block."));
     const choice = h("select", { class: "wide", change: () => draw() });
     for (const held of tokens)
       choice.add(new Option("amount" in held ? nameOf(held) : held.token, held.token, false, held.token === token));
@@ -30,10 +32,10 @@ export function chartTab(panel, { fund, at, after, token, provisional }, page) {
 
     function draw() {
       const [chosen, option] = [tokens[choice.selectedIndex], choice.selectedOptions[0]];
-      history.replaceState(null, "", hrefWith({ token: chosen.token }));
-      movements.href = hrefWith({ tab: "movements" });
+      remember({ token: chosen.token });
+      movements.href = tabHref(answer, "movements", { token: chosen.token });
       load(figure, signal, async (signal) => {
-        const params = { fund, after, provisional, token: chosen.token, ...pinned(answer) };
+        const params = { fund, wallet, after, provisional, token: chosen.token, ...pinned(answer) };
         /** @type {Stamp & Omit<Token, "token"> & { points: Point[] }} */
         const { points, symbol, decimals, block_hash: hash } = await get("console/balances", { params, signal });
         if (hash !== answer.block_hash) throw new Error(`${FORKED}: choose Show again`);
@@ -45,7 +47,13 @@ export function chartTab(panel, { fund, at, after, token, provisional }, page) {
     }
 
     draw();
-    return bounded(answer, h("div", { class: "toolbar" }, field("Token", choice), movements), figure);
+    const partial = `The choice and the warnings cover the first ${count(MOST_TOKENS)} tokens. Holdings leads to the chart of any.`;
+    return bounded(
+      answer,
+      answer.next && h("p", { class: "remark" }, partial),
+      h("div", { class: "toolbar" }, field("Token", choice), movements),
+      figure,
+    );
   });
 }
 

@@ -24,7 +24,10 @@ const CLOCK = new Intl.DateTimeFormat(LOCALE, { timeStyle: "medium", timeZone: "
 export const day = (time) => DAY.format(new Date(time));
 
 /** @type {(time: string | number) => string} */
-export const moment = (time) => `${day(time)}, ${CLOCK.format(new Date(time))} UTC`;
+export const clock = (time) => `${CLOCK.format(new Date(time))} UTC`;
+
+/** @type {(time: string | number) => string} */
+export const moment = (time) => `${day(time)}, ${clock(time)}`;
 
 /** @type {(seconds: number) => string} */
 export function duration(seconds) {

@@ -1,44 +1,52 @@
-// A fund's page: the bound, and a tab for each question.
+// The page of a fund or of any address: the bound, and a tab for each question.
 
-import { boundFields } from "./bound.js";
+import { boundFields, questionForm } from "./bound.js";
 import { chartTab } from "./chart.js";
-import { fill, form, h, submitButton } from "./dom.js";
+import { field, fill, h } from "./dom.js";
 import { holdingsTab } from "./holdings.js";
 import { movementsTab } from "./movements.js";
 import { reconcileTab } from "./reconcile.js";
-import { current, go, href, hrefWith } from "./route.js";
+import { following, hrefAtBound, hrefWith, remember } from "./route.js";
 import { statementTab } from "./statement.js";
 import { unexplainedTab } from "./unexplained.js";
 import { text } from "./values.js";
+import { walletsTab } from "./wallets.js";
 
-/** @type {{ name: string, title: string, draw: Tab, hasPeriod?: boolean }[]} */
+/** @type {{ name: string, title: string, draw: Tab, hasPeriod?: boolean, needsFund?: boolean }[]} */
 const TABS = [
   { name: "holdings", title: "Holdings", draw: holdingsTab },
+  { name: "wallets", title: "By wallet", draw: walletsTab, needsFund: true },
   { name: "chart", title: "Balance chart", draw: chartTab, hasPeriod: true },
   { name: "statement", title: "Statement", draw: statementTab, hasPeriod: true },
   { name: "movements", title: "Movements", draw: movementsTab, hasPeriod: true },
   { name: "unexplained", title: "Unexplained events", draw: unexplainedTab, hasPeriod: true },
-  { name: "reconcile", title: "Reconciliation", draw: reconcileTab },
+  { name: "reconcile", title: "Reconciliation", draw: reconcileTab, needsFund: true },
 ];
 
 /** @type {Page} */
 export function fundPage(main, params, signal) {
-  const [fund, token] = [params.get("fund") ?? "", params.get("token") ?? undefined];
-  const tab = TABS.find(({ name }) => name === params.get("tab")) ?? TABS[0];
-  const links = TABS.map(({ name, title }) =>
-    h("a", { href: hrefWith({ tab: name, token: null }), "aria-current": name === tab.name && "page" }, title),
+  const { fund, wallet, token } = Object.fromEntries(params);
+  const tabs = TABS.filter(({ needsFund }) => !(needsFund && wallet));
+  const tab = tabs.find(({ name }) => name === params.get("tab")) ?? tabs[0];
+  const links = tabs.map(({ name, title }) =>
+    following(h("a", { "aria-current": name === tab.name && "page" }, title), () =>
+      hrefWith({ tab: name, token: null }),
+    ),
   );
-  const [bound, panel] = [boundFields(params, tab.hasPeriod), h("div")];
-  // The chart changes the token in the address while the page stands.
-  const show = () => go("fund", { fund, tab: tab.name, token: current().params.get("token"), ...bound.typed() });
-  const isReconciling = tab.draw === reconcileTab;
+  const only = h("input", { value: token, placeholder: "Symbol or address", autocomplete: "off" });
+  only.addEventListener("input", () => remember({ token: only.value.trim() }));
+  const bound = boundFields(params, tab.hasPeriod);
+  const [controls, panel] = questionForm(tab.draw !== chartTab && field("Only this token", only), ...bound.elements);
+  const heading = wallet
+    ? [h("span", { class: "crumb" }, "Address"), h("h1", { class: "of-hex" }, text(wallet))]
+    : [following(h("a", { class: "crumb" }, "Funds"), () => hrefAtBound("funds")), h("h1", {}, text(fund ?? ""))];
   fill(
     main,
-    h("div", {}, h("a", { class: "crumb", href: href("funds") }, "Funds"), h("h1", {}, text(fund))),
+    h("div", {}, ...heading),
     h("nav", { class: "tabs", "aria-label": "Questions" }, ...links),
-    !isReconciling && form("controls", show, ...bound.elements, submitButton("Show")),
+    tab.draw !== reconcileTab && controls,
     panel,
   );
   const { after, ...rest } = bound.asked();
-  tab.draw(panel, { fund, token, ...rest, after: tab.hasPeriod ? after : undefined }, signal);
+  tab.draw(panel, { fund, wallet, token, ...rest, after: tab.hasPeriod ? after : undefined }, signal);
 }

@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { fill, h } from "./dom.js";
 import { byName, count, plural } from "./format.js";
-import { href } from "./route.js";
+import { hrefAtBound } from "./route.js";
 import { load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { text } from "./values.js";
@@ -12,7 +12,7 @@ import { text } from "./values.js";
 
 /** @type {Column<Fund>[]} */
 const COLUMNS = [
-  { title: "Fund", cell: ({ fund }) => h("a", { href: href("fund", { fund }) }, text(fund)) },
+  { title: "Fund", cell: ({ fund }) => h("a", { href: hrefAtBound("fund", { fund }) }, text(fund)) },
   { title: "Wallets, past and present", numeric: true, cell: ({ wallets }) => count(wallets) },
 ];
 

@@ -3,6 +3,7 @@
 import { get, session } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { button, fill, h } from "./dom.js";
+import { findForm } from "./find.js";
 import { plural, visible } from "./format.js";
 import { fundPage } from "./fund.js";
 import { fundsPage } from "./funds.js";
@@ -10,9 +11,10 @@ import { gapsPage } from "./gaps.js";
 import { loginPage } from "./login.js";
 import { overviewPage } from "./overview.js";
 import { reconcileAllPage } from "./reconcile.js";
-import { current, href } from "./route.js";
+import { current, following, href, hrefAtBound, markAsked } from "./route.js";
 import { sqlPage } from "./sql.js";
 import { empty } from "./states.js";
+import { transactionPage } from "./transaction.js";
 import { unexplainedPage } from "./unexplained.js";
 
 /** @type {{ path: string, title: string, draw: Page, under?: string }[]} */
@@ -21,6 +23,8 @@ const PAGES = [
   { path: "gaps", title: "Gaps", draw: gapsPage },
   { path: "funds", title: "Funds", draw: fundsPage },
   { path: "fund", title: "Fund", draw: fundPage, under: "funds" },
+  { path: "wallet", title: "Address", draw: fundPage, under: "funds" },
+  { path: "transaction", title: "Transaction", draw: transactionPage, under: "funds" },
   { path: "unexplained", title: "Unexplained events", draw: unexplainedPage, under: "funds" },
   { path: "reconcile", title: "Reconcile", draw: reconcileAllPage },
   { path: "sql", title: "SQL", draw: sqlPage },
@@ -49,10 +53,14 @@ function userLabel(signal) {
 /** @type {(active: string | undefined, signal: AbortSignal) => Child[]} */
 function menu(active, signal) {
   const links = PAGES.filter(({ under }) => !under).map(({ path, title }) =>
-    h("a", { href: href(path), "aria-current": path === active && "page" }, title),
+    following(h("a", { "aria-current": path === active && "page" }, title), () => hrefAtBound(path)),
   );
   const logOut = button("Log out", () => session.end());
-  return [h("nav", { "aria-label": "Pages" }, ...links), h("div", { class: "user" }, userLabel(signal), logOut)];
+  return [
+    h("nav", { "aria-label": "Pages" }, ...links),
+    findForm(),
+    h("div", { class: "user" }, userLabel(signal), logOut),
+  ];
 }
 
 function draw() {
@@ -61,6 +69,7 @@ function draw() {
     session.begin(token);
     history.replaceState(null, "", "/");
   }
+  markAsked();
   leaving.abort();
   leaving = new AbortController();
   const [{ page: path, params }, { signal }, isLoggedIn] = [current(), leaving, Boolean(session.token())];

@@ -1,13 +1,18 @@
-// A list in chain order. Pages come by cursor, so they join up exactly while W moves.
+// Lists that the node gives in pages. Pages come by cursor, so they join up exactly while W moves.
 
-import { get } from "./api.js";
-import { bounded } from "./bound.js";
+import { get, getFile } from "./api.js";
+import { bounded, pinned } from "./bound.js";
 import { button, h } from "./dom.js";
+import { saveExport } from "./export.js";
 import { capital, count, span } from "./format.js";
+import { tabHref } from "./links.js";
 import { hrefWith } from "./route.js";
-import { empty, load } from "./states.js";
+import { empty, load, notice } from "./states.js";
 import { PAGE_ROWS, table } from "./table.js";
-import { hex } from "./values.js";
+import { bySymbol, text } from "./values.js";
+
+/** The most tokens that are fetched, sorted and searched at once. A giant fund's million would freeze the tab. */
+export const MOST_TOKENS = 10_000;
 
 /** @type {(...lines: Child[]) => HTMLElement} */
 export const stack = (...lines) => h("span", { class: "stack" }, ...lines);
@@ -22,46 +27,121 @@ export const POSITION_COLUMN = {
     ),
 };
 
+/** @typedef {{ answer: Stamp & Record<string, any>, rows: any[] }} Fetched */
+
 /**
- * @template Row
+ * Shows one page at a time, as `draw` draws it.
  * @param {HTMLElement} panel
- * @param {{ call: string, name: string, columns: Column<Row>[], none: string }} list `name` is the field with the rows.
- * @param {Params} question
+ * @param {{ call: string, name: string, limit?: number, labels: string[] }} list `name` is the field with the rows.
+ * @param {Question} question
  * @param {AbortSignal} page
+ * @param {(fetched: Fetched & { before: number, turns: HTMLButtonElement[] }, signal: AbortSignal) => Child} draw
  */
-export function cursorPages(panel, { call, name, columns, none }, question, page) {
-  /** @type {{ answer: Stamp, rows: Row[], next: string | null }[]} */
+function inPages(panel, { call, name, limit, labels }, question, page, draw) {
+  /** @type {Fetched[]} */
   const pages = [];
 
   async function fetchPage(/** @type {number} */ nth, /** @type {AbortSignal} */ signal) {
-    let params = nth ? { cursor: pages[nth - 1].next } : question;
+    /** @type {Params} */
+    let params = nth ? { cursor: pages[nth - 1].answer.next } : question;
     while (!pages[nth]) {
-      /** @type {Stamp & { next: string | null } & Record<string, any>} */
-      const answer = await get(call, { params: { ...params, limit: PAGE_ROWS }, signal });
-      if (answer[name].length || !answer.next) pages[nth] = { answer, rows: answer[name], next: answer.next };
+      /** @type {Fetched["answer"]} */
+      const answer = await get(call, { params: { ...params, limit }, signal });
+      if (answer[name].length || !answer.next) pages[nth] = { answer, rows: answer[name] };
       params = { cursor: answer.next };
     }
     return pages[nth];
   }
 
-  /** @type {(nth: number, label?: string) => Promise<void>} `label` names the button that keeps the focus. */
-  async function show(nth, label) {
-    const turns = [button("Previous", () => show(nth - 1, "Previous")), button("Next", () => show(nth + 1, "Next"))];
+  /** @type {(nth: number, pressed?: number) => Promise<void>} The button that was `pressed` keeps the focus. */
+  async function show(nth, pressed = -1) {
+    const turns = [button(labels[0], () => show(nth - 1, 0)), button(labels[1], () => show(nth + 1, 1))];
     await load(panel, page, async (signal) => {
-      const { answer, rows, next } = await fetchPage(nth, signal);
-      const before = pages.slice(0, nth).flatMap((earlier) => earlier.rows).length;
-      [turns[0].disabled, turns[1].disabled] = [nth === 0, !next];
-      const position = rows.length > 0 && h("span", {}, `${capital(name)} ${span(before + 1, before + rows.length)}`);
-      const everyToken = question.fund != null && h("a", { href: hrefWith({ token: null }) }, "Show all tokens");
-      return bounded(
-        answer,
-        question.token != null && h("p", { class: "remark" }, "Only ", hex(String(question.token)), ". ", everyToken),
-        h("div", { class: "pager" }, position, ...turns),
-        rows.length ? table(name, columns, rows) : empty(nth ? `There are no more ${name}.` : none),
-      );
+      const fetched = await fetchPage(nth, signal);
+      const before = pages.slice(0, nth).reduce((sum, { rows }) => sum + rows.length, 0);
+      [turns[0].disabled, turns[1].disabled] = [nth === 0, !fetched.answer.next];
+      return draw({ ...fetched, before, turns }, signal);
     });
-    turns.find((turn) => turn.textContent === label)?.focus();
+    turns[pressed]?.focus();
   }
 
   show(0);
+}
+
+/** @type {(stamp: Stamp, question: Question) => Child} Says which token a list is narrowed to, and leads on from it. */
+function onlyToken(stamp, { fund, wallet, token }) {
+  if (!token) return null;
+  const link = (/** @type {string} */ tab, /** @type {string} */ label) =>
+    h("a", { href: tabHref(stamp, tab, {}) }, label);
+  const views = [
+    link("movements", "movements"),
+    link("statement", "statement"),
+    link("chart", "chart"),
+    fund && link("wallets", "wallets"),
+  ];
+  const others =
+    fund || wallet
+      ? [h("span", {}, "See its"), ...views, h("a", { href: hrefWith({ token: null }) }, "Show all tokens")]
+      : [];
+  return h("p", { class: "remark links" }, h("span", {}, "Only ", text(token), "."), ...others);
+}
+
+/**
+ * A list that is read a screenful at a time. `file` names its export, if it has one.
+ * @template Row
+ * @param {HTMLElement} panel
+ * @param {{ call: string, name: string, columns: (stamp: Stamp) => Column<Row>[], none: string, file?: string }} list
+ * @param {Question} question
+ * @param {AbortSignal} page
+ */
+export function cursorPages(panel, { call, name, columns, none, file }, question, page) {
+  const list = { call, name, limit: PAGE_ROWS, labels: ["Previous", "Next"] };
+  inPages(panel, list, question, page, ({ answer, rows, before, turns }, shown) => {
+    const outcome = h("div", { class: "outcome" });
+    async function exportAll(/** @type {AbortSignal} */ signal) {
+      const whole = await getFile(`console/${file}`, { params: { ...question, ...pinned(answer) }, signal });
+      return saveExport(
+        whole,
+        `${question.fund ?? question.wallet}-${answer.block}-${file}`,
+        !answer.certified,
+        answer,
+      );
+    }
+    const position = h("span", {}, rows.length > 0 && `${capital(name)} ${span(before + 1, before + rows.length)}`);
+    const exporting = file && button("Export CSV", () => load(outcome, shown, exportAll));
+    const found = rows.length
+      ? table(name, columns(answer), rows)
+      : empty(before ? `There are no more ${name}.` : none);
+    found.classList.add("many-amounts");
+    return bounded(
+      answer,
+      onlyToken(answer, question),
+      outcome,
+      h("div", { class: "pager" }, position, exporting, ...turns),
+      found,
+    );
+  });
+}
+
+/**
+ * A list with a row for each token. `draw` gets up to `MOST_TOKENS` rows, and the `extent` that says if those are not all.
+ * @param {HTMLElement} panel
+ * @param {{ call: string, name: string }} list
+ * @param {Question} question
+ * @param {AbortSignal} page
+ * @param {(fetched: Fetched & { extent: Child }, signal: AbortSignal) => Child} draw
+ */
+export function tokenPages(panel, list, question, page, draw) {
+  const [limit, labels] = [question.token ? undefined : MOST_TOKENS, ["Earlier tokens", "Later tokens"]];
+  inPages(panel, { ...list, limit, labels }, question, page, ({ answer, rows, before, turns }, signal) => {
+    const extent =
+      turns.some((turn) => !turn.disabled) &&
+      notice(
+        "warning",
+        `These are only tokens ${span(before + 1, before + rows.length)}, in order of address`,
+        "The search and the warnings cover no others. “Only this token” finds any, and a certificate has them all.",
+        h("div", { class: "buttons" }, ...turns),
+      );
+    return draw({ answer, rows: bySymbol(rows), extent: extent || onlyToken(answer, question) }, signal);
+  });
 }

@@ -1,25 +1,28 @@
 // Compares an uploaded books file with the chain, for one fund or for all that it names.
 
-import { ApiError, get } from "./api.js";
+import { get, session } from "./api.js";
 import { boundFields, bounded } from "./bound.js";
 import { certificateTools } from "./certificate.js";
 import { field, fill, form, h, submitButton } from "./dom.js";
 import { count, plural, visible } from "./format.js";
-import { current } from "./route.js";
+import { behind } from "./links.js";
+import { filePicker } from "./picker.js";
+import { current, markAsked } from "./route.js";
 import { empty, load, notice } from "./states.js";
 import { pagedTable } from "./table.js";
 import { TOKEN_COLUMN, amount, text, tokenWords } from "./values.js";
 
 const KINDS = { differs: "Amounts differ", only_in_books: "Only in the books", only_on_chain: "Only on the chain" };
 
-/** @type {Column<Break>[]} */
-const COLUMNS = [
+/** @type {(stamp: Stamp) => Column<Break>[]} */
+const columns = (stamp) => [
   { title: "Fund", cell: (row) => text(row.fund) },
   TOKEN_COLUMN,
   { title: "Break", cell: (row) => KINDS[row.kind] },
   { title: "Books", numeric: true, cell: (row) => amount(row.books, row) },
   { title: "Chain", numeric: true, cell: (row) => amount(row.chain, row) },
   { title: "Books − chain", numeric: true, cell: (row) => h("strong", {}, amount(row.difference, row)) },
+  { title: "Behind it", cell: (row) => behind(stamp, row) },
 ];
 
 const HELP = "Choose a CSV or .xlsx file with the columns fund, token and amount.";
@@ -36,43 +39,64 @@ export function reconcileTab(panel, { fund }, signal) {
   fill(panel, reconciler(fund, signal));
 }
 
+function fileControls() {
+  return {
+    picker: filePicker(".csv,.tsv,.txt,.xlsx"),
+    unit: h("select", {}, ...Object.entries(UNITS).map(([value, name]) => h("option", { value }, name))),
+    ignored: h("input", { type: "text", placeholder: "None" }),
+    sheet: h("input", { type: "text", size: 12, placeholder: "The only one" }),
+  };
+}
+
+/** @typedef {{ answer: Reconciliation, params: Params, provisional: boolean, body: File }} Compared */
+
+/**
+ * The latest page's file and breaks, which are there again when the user comes back from a break's events.
+ * @type {ReturnType<typeof fileControls> & { token: string | null, fund?: string, compared?: Compared } | undefined}
+ */
+let kept;
+
+/** @type {(compared: Compared, signal: AbortSignal) => HTMLElement} */
+function breaks({ answer, params, body }, signal) {
+  const isOfAll = params.fund === undefined;
+  const { buttons, outcome } = certificateTools(answer, "reconciliation", { params, body, signal });
+  const { element } = pagedTable({
+    name: "breaks",
+    columns: columns(answer).slice(isOfAll ? 0 : 1),
+    rows: answer.breaks,
+    none: "There is no break.",
+    words: (row) => `${row.fund} ${tokenWords(row)} ${KINDS[row.kind]}`,
+    tools: buttons,
+  });
+  element.classList.add("many-amounts");
+  return bounded(answer, verdict(answer, body.name, isOfAll), outcome, element);
+}
+
 /** @type {(fund: string | undefined, page: AbortSignal) => HTMLElement} */
 function reconciler(fund, page) {
-  const [bound, result] = [boundFields(current().params), h("div", {}, empty(HELP))];
-  const picker = h("input", { type: "file", required: true, accept: ".csv,.tsv,.txt,.xlsx" });
-  const unit = h("select", {}, ...Object.entries(UNITS).map(([value, name]) => h("option", { value }, name)));
-  const ignored = h("input", { type: "text", placeholder: "None" });
-  const sheet = h("input", { type: "text", size: 12, placeholder: "The only one" });
-
-  /** @returns {never} A browser will not read a file that was saved again after it was chosen. */
-  function chooseAgain() {
-    picker.value = "";
-    throw new ApiError("invalid", "the file has changed since it was chosen: choose it again");
-  }
+  const token = session.token();
+  const own = (kept = kept?.token === token && kept.fund === fund ? kept : { token, fund, ...fileControls() });
+  const [{ picker, unit, ignored, sheet, compared }, bound] = [own, boundFields(current().params)];
+  const isCurrent =
+    compared && compared.params.at === bound.asked().at && compared.provisional === bound.asked().provisional;
+  const result = h("div", {}, isCurrent ? breaks(compared, page) : empty(HELP));
 
   async function compare(/** @type {AbortSignal} */ signal) {
-    const [{ at, provisional }, [file]] = [bound.asked(), picker.files ?? []];
+    markAsked();
+    own.compared = undefined;
+    const { at, provisional } = bound.asked();
+    const params = { fund, at, unit: unit.value, ignore_columns: ignored.value, sheet: sheet.value };
     // A copy, so that the certificate is of the bytes that were compared even if the file is edited meanwhile.
-    const body = new Blob([await file.arrayBuffer().catch(chooseAgain)]);
-    const params = { fund, unit: unit.value, ignore_columns: ignored.value, sheet: sheet.value };
+    const body = await picker.read();
     /** @type {Reconciliation} */
-    const answer = await get("reconcile", { params: { ...params, at, provisional }, body, signal });
-    const { buttons, outcome } = certificateTools(answer, "reconciliation", { params, body, signal });
-    const { element } = pagedTable({
-      name: "breaks",
-      columns: COLUMNS.slice(fund === undefined ? 0 : 1),
-      rows: answer.breaks,
-      none: "There is no break.",
-      words: (row) => `${row.fund} ${tokenWords(row)} ${KINDS[row.kind]}`,
-      tools: buttons,
-    });
-    return bounded(answer, verdict(answer, file.name, fund === undefined), outcome, element);
+    const answer = await get("reconcile", { params: { ...params, provisional }, body, signal });
+    return breaks((own.compared = { answer, params, provisional, body }), signal);
   }
 
   const controls = form(
     "controls",
     () => load(result, page, compare),
-    field("Books file", picker),
+    field("Books file", picker.input),
     field("Unit", unit),
     field("Columns to ignore", ignored),
     field("Sheet", sheet),

@@ -9,18 +9,54 @@ export function queryString(params) {
 /** @type {(page: string, params?: Params) => string} */
 export const href = (page, params = {}) => `#/${page}${queryString(params)}`;
 
-export function current() {
-  const [, page = "", query = ""] = /^#\/([^?]*)\??(.*)/.exec(location.hash) ?? [];
+function parse(/** @type {string} */ hash) {
+  const [, page = "", query = ""] = /^#\/([^?]*)\??(.*)/.exec(hash) ?? [];
   return { page, params: new URLSearchParams(query) };
 }
+
+export const current = () => parse(location.hash);
 
 /** Draws the current page anew. */
 export const reload = () => dispatchEvent(new HashChangeEvent("hashchange"));
 
+/** The address as it was when its question was asked. What is typed afterwards changes only the current one. */
+let asked = "";
+
+export const markAsked = () => void (asked = location.hash);
+
+export const isEdited = () => location.hash !== asked;
+
+/** The question whose answer is on the screen. */
+export const askedParams = () => Object.fromEntries(parse(asked).params);
+
 /** @type {(page: string, params: Params) => void} */
 export function go(page, params) {
+  // Back leads to the question that was answered, and not to what was typed over it.
+  history.replaceState(null, "", `/${asked}`);
   if (location.hash === href(page, params)) reload();
   else location.hash = href(page, params);
+}
+
+/** @type {WeakMap<Element, () => string>} */
+const targets = new WeakMap();
+
+/** @type {(link: HTMLAnchorElement, target: () => string) => HTMLAnchorElement} A link that follows `remember`. */
+export function following(link, target) {
+  targets.set(link, target);
+  link.href = target();
+  return link;
+}
+
+/** @type {(changes: Params) => void} Puts what is typed in the address, where a reload and the links find it. */
+export function remember(changes) {
+  history.replaceState(null, "", hrefWith(changes));
+  for (const link of document.links) link.href = targets.get(link)?.() ?? link.href;
+}
+
+/** @type {(page: string, params?: Params) => string} Another page, at the date or block of this one. */
+export function hrefAtBound(page, params = {}) {
+  const { at, zone } = Object.fromEntries(current().params);
+  return href(page, { ...params, at, zone });
 }
 
 /**

@@ -1,10 +1,11 @@
 // The SQL editor, the list of tables, and exports.
 
 import { get, getFile } from "./api.js";
-import { FORKED, boundFields, bounded, namesBlock, pinned } from "./bound.js";
-import { button, fill, form, h, save, submitButton } from "./dom.js";
+import { boundFields, bounded, pinned } from "./bound.js";
+import { button, fill, form, h, submitButton } from "./dom.js";
+import { saveExport } from "./export.js";
 import { plural, visible } from "./format.js";
-import { cancel, empty, load, notice } from "./states.js";
+import { cancel, empty, load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { hex, text } from "./values.js";
 
@@ -26,9 +27,10 @@ export function sqlPage(main, params, page) {
 
   /** @type {(work: (request: Params, signal: AbortSignal) => Promise<Child>) => void} */
   function submit(work) {
-    const { at, provisional } = bound.asked();
-    const request = { sql: editor.value, at, provisional };
-    load(result, page, (signal) => work(request, signal));
+    load(result, page, (signal) => {
+      const { at, provisional } = bound.asked();
+      return work({ sql: editor.value, at, provisional }, signal);
+    });
   }
 
   const unseen = (/** @type {string} */ format, /** @type {string} */ label) =>
@@ -94,11 +96,7 @@ function cell(value, type) {
 
 /** @type {(request: Params, format: string, signal: AbortSignal, shown?: Stamp) => Promise<Child>} */
 async function exportFile(request, format, signal, shown) {
-  const name = `${request.provisional ? "PROVISIONAL-" : ""}query.${format}`;
   // A browser drops what it has of a stream that breaks, and the reason with it.
   const file = await getFile("sql", { body: JSON.stringify({ ...request, format, stream: false }), signal });
-  if (shown?.block_hash && !(await namesBlock(file, format, shown)))
-    throw new Error(`${FORKED}, so nothing was saved: run the query again`);
-  save(file, name);
-  return notice(request.provisional ? "warning" : "good", `Saved as ${name}`, "The file names its bound.");
+  return saveExport(file, `query.${format}`, Boolean(request.provisional), shown);
 }

@@ -1,13 +1,13 @@
 // The roll-forward of each token over a period.
 
-import { get } from "./api.js";
 import { bounded } from "./bound.js";
 import { certificateTools } from "./certificate.js";
 import { h } from "./dom.js";
 import { capital, span } from "./format.js";
-import { load } from "./states.js";
+import { tabHref } from "./links.js";
+import { tokenPages } from "./paging.js";
 import { pagedTable } from "./table.js";
-import { TOKEN_COLUMN, amount, bySymbol, tokenWords } from "./values.js";
+import { amount, tokenColumn, tokenWords } from "./values.js";
 
 /** @type {LineField[]} */
 const FIELDS = ["opening", "in", "out", "joined", "left", "closing", "internal"];
@@ -17,15 +17,14 @@ const RARE = ["joined", "left", "internal"];
 
 const FOOTING =
   "Opening + in − out + joined − left = closing. Joined and left are balances that wallets brought or took. " +
-  "Internal moves are between the fund’s own wallets. These three are shown only if there are any.";
+  "Internal moves are between the fund’s own wallets. These three are shown only if there are any. A token leads to its movements.";
 
 /** @type {Tab} */
-export function statementTab(panel, { fund, at, after, provisional }, page) {
-  load(panel, page, async (signal) => {
-    /** @type {Statement} */
-    const answer = await get("statement", { params: { fund, at, after, provisional }, signal });
-    const { from_block: first, lines } = answer;
-    const params = { fund, kind: "statement", after: first ? first - 1 : null };
+export function statementTab(panel, question, page) {
+  const { fund, wallet, at, after } = question;
+  tokenPages(panel, { call: "statement", name: "lines" }, question, page, ({ answer, rows: lines, extent }, signal) => {
+    const first = answer.from_block;
+    const params = { fund, wallet, kind: "statement", at, after };
     const { buttons, outcome } = certificateTools(answer, "statement", { params, signal });
     /** @type {Column<Line>[]} */
     const amounts = FIELDS.filter((name) => !RARE.includes(name) || lines.some((line) => line[name] !== "0")).map(
@@ -37,13 +36,20 @@ export function statementTab(panel, { fund, at, after, provisional }, page) {
     );
     const { element } = pagedTable({
       name: "statement",
-      columns: [TOKEN_COLUMN, ...amounts],
-      rows: bySymbol(lines),
-      none: "The fund had no balance and no movement in this period.",
+      columns: [tokenColumn(({ token }) => tabHref(answer, "movements", { token })), ...amounts],
+      rows: lines,
+      none: "There was no balance and no movement in this period.",
       words: tokenWords,
       tools: buttons,
     });
+    element.classList.add("many-amounts");
     const period = first > (answer.block ?? 0) ? "No blocks" : `Blocks ${span(first, answer.block ?? 0)}`;
-    return bounded(answer, h("p", { class: "remark" }, h("strong", {}, `${period}. `), FOOTING), outcome, element);
+    return bounded(
+      answer,
+      h("p", { class: "remark" }, h("strong", {}, `${period}. `), FOOTING),
+      extent,
+      outcome,
+      element,
+    );
   });
 }

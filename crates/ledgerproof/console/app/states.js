@@ -3,6 +3,7 @@
 import { ApiError } from "./api.js";
 import { button, fill, h, refresh } from "./dom.js";
 import { sentence } from "./format.js";
+import { current } from "./route.js";
 
 const POLL_INTERVAL_MS = 1000;
 
@@ -11,6 +12,8 @@ const POLL_TIMEOUT_MS = 8000;
 
 /** @type {Record<string, string>} */
 const HEADLINES = {
+  broken: "The reply did not arrive whole",
+  changed: "The file has changed",
   forbidden: "You do not have access to this",
   invalid: "The request was refused",
   limit: "That is too much at once",
@@ -51,7 +54,7 @@ export const cancel = (target) => running.get(target)?.abort();
 
 /**
  * Shows in `target` what `work` gives, or why it failed. A later load cancels this one, so a slow answer never
- * stands under a newer question.
+ * stands under a newer question. “Try again” first sends a `retry` event, which a form cancels to ask anew.
  * @type {(target: Element, page: AbortSignal, work: (signal: AbortSignal) => Promise<Child>) => Promise<void>}
  */
 export async function load(target, page, work) {
@@ -60,16 +63,20 @@ export async function load(target, page, work) {
   running.set(target, own);
   const signal = AbortSignal.any([page, own.signal]);
   const show = (/** @type {Child} */ content) => void (signal.aborted || fill(target, content));
+  const retry = new Event("retry", { bubbles: true, cancelable: true });
+  const again = button("Try again", () => target.dispatchEvent(retry) && load(target, page, work));
   show(loading());
   while (!signal.aborted) {
     try {
       return show(await work(signal));
     } catch (error) {
       const code = error instanceof ApiError ? error.code : "";
-      const mayPass = ["unavailable", "unreachable", "past_watermark"].includes(code);
-      if (code !== "not_ready")
-        return show(failure(error, mayPass && button("Try again", () => load(target, page, work))));
-      show(loading("This fund’s history is still being read. No partial sum is shown: the answer follows by itself."));
+      const mayPass = ["broken", "unavailable", "unreachable", "past_watermark"].includes(code);
+      if (code !== "not_ready") return show(failure(error, mayPass && again));
+      const whose = current().params.has("wallet") ? "address" : "fund";
+      show(
+        loading(`This ${whose}’s history is still being read. No partial sum is shown: the answer follows by itself.`),
+      );
       await pause();
     }
   }

@@ -2,7 +2,7 @@
 
 import { h } from "./dom.js";
 import { byName, scaled, visible } from "./format.js";
-import { current, href } from "./route.js";
+import { askedParams, href } from "./route.js";
 
 /** @type {(text: string) => HTMLElement} */
 export const text = (text) => h("bdi", {}, visible(text));
@@ -28,8 +28,9 @@ export const shortHex = (value) =>
 export function amount(value, { decimals }) {
   const [whole, fraction] = scaled(value, decimals);
   const groups = whole.split(/(?<=,)/).flatMap((group, nth) => [nth > 0 && h("wbr"), group]);
+  const places = fraction.split(/(?<=\d{9})(?=\d{9}$)/).flatMap((group, nth) => [nth > 0 && h("wbr"), group]);
   const attributes = { class: value === "0" ? "amount zero" : "amount", title: `${value} in the smallest unit` };
-  return h("span", attributes, h("span", {}, ...groups), h("span", { class: "fraction" }, fraction));
+  return h("span", attributes, h("span", {}, ...groups), h("span", { class: "fraction" }, ...places));
 }
 
 /** @type {(token: Token) => string} */
@@ -46,15 +47,24 @@ export function tokenName(token, link) {
 
 /** @type {(token: string) => HTMLElement} */
 function unexplainedMark(token) {
-  const { at, zone, provisional } = Object.fromEntries(current().params);
+  const { at, zone, provisional } = askedParams();
   const title = "List this token’s unexplained events";
   return h("a", { href: href("unexplained", { token, at, zone, provisional }), title, "aria-label": title }, "‡");
 }
 
-/** @type {Column<Token>} Symbols are not unique, so the address always goes with one. */
-export const TOKEN_COLUMN = {
+/** @type {(link?: (token: Token) => string) => Column<Token>} Symbols are not unique, so the address goes with one. */
+export const tokenColumn = (link) => ({
   title: "Token",
-  cell: (row) => h("span", { class: "stack" }, tokenName(row), shortHex(row.token)),
+  cell: (row) => h("span", { class: "stack" }, tokenName(row, link?.(row)), shortHex(row.token)),
+});
+
+export const TOKEN_COLUMN = tokenColumn();
+
+/** @type {Column<Holding>} */
+export const BALANCE_COLUMN = {
+  title: "Balance",
+  numeric: true,
+  cell: (row) => h("span", { class: "on-point" }, amount(row.amount, row)),
 };
 
 /** @type {(token: Token) => string} */

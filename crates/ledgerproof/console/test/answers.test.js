@@ -1,21 +1,25 @@
 // What the screen says of a fund with a known history, on a chain that is slow enough to be forked on purpose.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, rmSync, utimesSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
-import { startDemo, until } from "./demo.js";
+import { BINARY, startDemo, until } from "./demo.js";
 import { openBrowser } from "./visitor.js";
 
 const [KEPT, SOLD, WALLET, OTHER] = ["01", "02", "a1", "a2"].map((byte) => `0x${byte.repeat(20)}`);
+const [BIG, STAYS, JOINS, LEAVES] = ["03", "b1", "b2", "b3"].map((byte) => `0x${byte.repeat(20)}`);
+/** Billions, with 18 decimal places. */
+const LARGE = 8_888_888_888_888888888888888888n;
 const DEPOSIT = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c";
 const TRANSFER = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
 
-/** @type {(value: string | number) => string} */
+/** @type {(value: string | number | bigint) => string} */
 const word = (value) => `0x${BigInt(value).toString(16).padStart(64, "0")}`;
 
-/** @type {(block: number, address: string, topics: (string | number)[], amount: number) => string} */
+/** @type {(block: number, address: string, topics: (string | number)[], amount: number | bigint) => string} */
 const event = (block, address, topics, amount) =>
   JSON.stringify({ block, address, topics: topics.map(word), data: word(amount) });
 
@@ -25,6 +29,10 @@ const EVENTS = [
   event(100, SOLD, [TRANSFER, WALLET, OTHER], 2_500_000),
   event(121, KEPT, [DEPOSIT, WALLET], 50),
   event(122, KEPT, [DEPOSIT, OTHER], 60),
+  ...[STAYS, JOINS, LEAVES].map((wallet) => event(5, BIG, [TRANSFER, OTHER, wallet], 3n * LARGE)),
+  event(40, BIG, [TRANSFER, OTHER, STAYS], LARGE),
+  event(41, BIG, [TRANSFER, STAYS, OTHER], LARGE),
+  event(42, BIG, [TRANSFER, STAYS, JOINS], LARGE),
 ];
 const PROFILE = `history_blocks = 256
 history_events = 1000
@@ -40,10 +48,11 @@ const demo = await startDemo(join(dir, "chain.toml"), 3);
 const user = await openBrowser(demo.url);
 const { page } = user;
 after(() => Promise.all([user.close(), demo.stop()]).then(() => rmSync(dir, { recursive: true })));
-afterEach(() => assert.deepEqual(user.mishaps.splice(0), []));
+afterEach(() => page.unrouteAll().then(() => assert.deepEqual(user.mishaps.splice(0), [])));
 
-await demo.api("tokens", `token,symbol,decimals\n${KEPT},KEPT,2\n${SOLD},SOLD,6`);
+await demo.api("tokens", `token,symbol,decimals\n${KEPT},KEPT,2\n${SOLD},SOLD,6\n${BIG},BIG,18`);
 await demo.api("funds", `fund,wallet\nknown,${WALLET}`);
+await demo.api("funds", `fund,wallet,from_block,to_block\nwide,${STAYS},0,\nwide,${JOINS},30,\nwide,${LEAVES},0,50`);
 await until("block 127 is certified", async () => (await demo.api("watermark")).block >= 127);
 await user.visit(`token=${demo.token}`);
 
@@ -88,6 +97,176 @@ test("an unexplained event raises a warning and a mark, and each leads to its ev
   await user.photograph("unexplained-events");
 });
 
+const BOOKS = join(dir, "books.csv");
+
+/** @type {(amount: number) => string} */
+const books = (amount) => `fund,token,amount\nknown,${KEPT},${amount}`;
+
+/** @type {(text: string) => Promise<void>} */
+async function find(text) {
+  await page.getByLabel("Find an address").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+test("a break leads to its movements and its wallets, and is still there afterwards", async () => {
+  await user.visit("/reconcile?at=120");
+  writeFileSync(BOOKS, books(701));
+  await page.getByLabel("Books file").setInputFiles(BOOKS);
+  await user.press("Reconcile");
+  await user.sees("1 break");
+  await user.photograph("break");
+  await user.follow("Its movements");
+  await user.sees(/^Movements 1$/);
+  await user.sees("through block 120");
+  const [[time]] = (await demo.api("sql", JSON.stringify({ sql: "select time from blocks where block = 10" }))).rows;
+  assert.match((await user.column(3))[0], new RegExp(`${time.slice(11, 19)} UTC$`));
+  assert.deepEqual(await user.column(7), ["7"]);
+  await user.photograph("movements-of-a-token");
+  const exported = (await user.download("Export CSV")).bytes.toString();
+  const words = ["statement", "known", "--movements", "--of-token", "KEPT", "--at", "120", "--format", "csv"];
+  assert.equal(exported, execFileSync(BINARY, [...words, "--url", demo.url, "--token", demo.token]).toString());
+  assert.ok(exported.endsWith(`,${time},7,7,\n`), exported);
+  await page.goBack();
+  await user.follow("Its wallets");
+  await user.sees(/^Holdings 1$/);
+  assert.deepEqual([await user.column(1), await user.column(3)], [[WALLET], ["7"]]);
+  assert.match((await user.download("Export CSV")).bytes.toString(), new RegExp(`\n${WALLET},${KEPT},KEPT,7,700,2,`));
+  await user.photograph("by-wallet");
+});
+
+test("a line that closed at zero leads to its movements, and those to a transaction and an address", async () => {
+  await user.visit("/fund?fund=known&tab=statement&after=20&at=120");
+  await user.follow("SOLD");
+  await user.sees(/^Movements 1$/);
+  assert.deepEqual([await user.column(7), await user.column(8)], [["2.5"], ["0"]]);
+  const [hash] = await user.column(2);
+  await page.getByLabel("Only this token").fill("kept");
+  await user.press("Show");
+  await user.sees("Nothing moved in this period.");
+  await find(` ${hash.toUpperCase()} `);
+  await user.sees(/^Transaction \d+ of block 100$/);
+  const cells = await page.getByRole("region", { name: "transfers" }).locator("td").allTextContents();
+  assert.deepEqual(cells.slice(1), [`SOLD${SOLD}`, WALLET, OTHER, "2.5"]);
+  await user.photograph("transaction");
+  await page.getByTitle(OTHER).first().click();
+  await page.getByRole("heading", { name: OTHER }).waitFor();
+  await find(word(1));
+  await user.sees("No event through this block has that transaction hash.");
+});
+
+test("any address is taken, and its certificate states the date that was asked for", async () => {
+  const [[time]] = (await demo.api("sql", JSON.stringify({ sql: "select time from blocks where block = 63" }))).rows;
+  const cutOff = Date.parse(time) + 1;
+  await user.visit(`/funds?at=${new Date(cutOff).toISOString()}`);
+  await find(OTHER.slice(2));
+  await user.sees("through block 63");
+  assert.deepEqual(await user.column(3), [String(-9n * LARGE), "-700", "-2500000"]);
+  await user.photograph("address");
+  const { bound, report } = JSON.parse((await user.download("Download certificate")).bytes.toString());
+  assert.deepEqual([bound.block, bound.cut_off_ms, report.funds[0].wallets[0].wallet], [63, cutOff, OTHER]);
+});
+
+test("a fund with more tokens than a page is fetched a page at a time", async () => {
+  await page.route(/limit=10000/, (route) => route.continue({ url: route.request().url().replace("=10000", "=1") }));
+  for (const tab of ["holdings", "statement"]) {
+    await user.visit(`/fund?fund=known&tab=${tab}&at=50`);
+    await user.sees("These are only tokens 1, in order of address");
+    assert.match((await user.column(1)).join(), /^KEPT[^,]*$/);
+    await user.photograph(`paged-${tab}`);
+    await user.press("Later tokens");
+    await user.sees("These are only tokens 2, in order of address");
+    assert.match((await user.column(1)).join(), /^SOLD[^,]*$/);
+    await page.getByLabel("Only this token").fill(KEPT);
+    await user.press("Show");
+    await user.sees("Show all tokens");
+    assert.match((await user.column(1)).join(), /^KEPT[^,]*$/);
+  }
+});
+
+test("a corrected books file is read again on a second Reconcile", async () => {
+  await user.visit("/fund?fund=known&tab=reconcile&at=120");
+  // No driver can work the dialog that gives a handle, so a file in the browser's own storage stands in.
+  const save = (/** @type {string} */ text) =>
+    page.evaluate(async (text) => {
+      const handle = await (await navigator.storage.getDirectory()).getFileHandle("books.csv", { create: true });
+      await new Blob([text]).stream().pipeTo(await handle.createWritable());
+      window.showOpenFilePicker = async () => [handle];
+    }, text);
+  await save(books(7000));
+  await page.getByLabel("Books file").click();
+  await page.waitForFunction(() => document.querySelector("main form")?.matches(":valid"));
+  await user.press("Reconcile");
+  await user.sees("1 break");
+  await save(books(700));
+  await user.press("Reconcile");
+  await user.sees("The books agree with the chain");
+});
+
+test("a browser that cannot read a corrected file again asks for it, and goes on", async () => {
+  await user.visit("/reconcile?at=119");
+  await page.evaluate(() => (window.showOpenFilePicker = undefined));
+  writeFileSync(BOOKS, books(7000));
+  await page.getByLabel("Books file").setInputFiles(BOOKS);
+  await user.press("Reconcile");
+  await user.sees("1 break");
+  writeFileSync(BOOKS, books(700));
+  utimesSync(BOOKS, 0, 0);
+  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), user.press("Reconcile")]);
+  await chooser.setFiles(BOOKS);
+  await user.sees("The books agree with the chain");
+});
+
+test("a reply that breaks off is not blamed on a node that is up", async () => {
+  await page.route("**/v1/sql", (route) => route.abort("connectionreset"));
+  await user.visit("/sql");
+  await user.press("Run to CSV");
+  await user.sees("The node is up, but the connection broke");
+  const body = '{"lines":["INCOMPLETE_EXPORT: a file has no copy [unavailable]\n';
+  await page.route("**/v1/statement?*", (route) => route.fulfill({ body }));
+  await user.visit("/fund?fund=known&tab=statement");
+  await user.sees("A file has no copy.");
+});
+
+test("Try again asks what the form says now", async () => {
+  for (const path of ["/fund?fund=known&", `/unexplained?token=${KEPT}&`, "/sql?q=select 1 from blocks&"]) {
+    await user.visit(`${path}at=99999999`);
+    if (path.startsWith("/sql")) await user.press("Run");
+    await user.sees("That is not certified yet");
+    await page.getByLabel("At block").fill("77");
+    await user.press("Try again");
+    await user.sees("through block 77");
+  }
+});
+
+test("a typed block is kept between tabs and pages, and on reload", async () => {
+  await user.visit("/fund?fund=known&tab=reconcile");
+  await page.getByLabel("At block").fill("88");
+  await user.follow("Holdings");
+  await user.sees("through block 88");
+  await page.getByLabel("At block").fill("89");
+  await user.follow("Statement");
+  await user.sees("through block 89");
+  for (const name of ["SQL", "Reconcile"]) {
+    const typed = await page.getByLabel("At block").inputValue();
+    await user.follow(name);
+    await page.getByRole("heading", { name }).waitFor();
+    await page.getByLabel("At block").fill(`${await page.getByLabel("At block").inputValue()}1`);
+    await page.getByLabel("Dates end").selectOption("Asia/Tokyo");
+    await page.reload();
+    assert.equal(await page.getByLabel("At block").inputValue(), `${typed}1`);
+    assert.equal(await page.getByLabel("Dates end").inputValue(), "Asia/Tokyo");
+  }
+});
+
+test("every column of a statement and of its movements fits in 1280 px", async () => {
+  for (const [tab, last] of Object.entries({ statement: "Internal", movements: "Balance after" })) {
+    await user.visit(`/fund?fund=wide&tab=${tab}&after=20&at=120`);
+    await page.getByRole("columnheader", { name: last }).waitFor();
+    await user.photograph(`wide-${tab}`);
+    assert.equal(await page.locator(".scroll").evaluate((table) => table.scrollWidth - table.clientWidth), 0);
+  }
+});
+
 test("a provisional answer is exported until a fork replaces its block", async () => {
   /** @type {(sql: string) => Promise<any>} */
   const valueOf = async (sql) => (await demo.api("sql", JSON.stringify({ sql, provisional: true }))).rows[0]?.[0];
@@ -116,4 +295,19 @@ test("a provisional answer is exported until a fork replaces its block", async (
     await user.sees("A fork has replaced this block, so nothing was saved: run the query again.");
   }
   assert.equal(saved, 0);
+});
+
+test("a paused node is named, and answers once it runs again", async () => {
+  await user.visit("/fund?fund=known&at=100");
+  await user.sees("through block 100");
+  process.kill(demo.nodes[0].pid, "SIGSTOP");
+  try {
+    await user.follow("Statement");
+    await user.sees("This node does not answer");
+  } finally {
+    process.kill(demo.nodes[0].pid, "SIGCONT");
+  }
+  await until("the node is ready", async () => (await fetch(`${demo.url}/readyz`)).ok);
+  await user.press("Try again");
+  await user.sees("through block 100");
 });

@@ -10,6 +10,7 @@ use corvid::{B256, Height};
 use evidence::{Claim, Document, Head, Keys, MAX_FILE_BYTES, Rejection, ReplayError, Replayed, Signed, Verdict};
 use reqwest::{Method, Url};
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -96,7 +97,7 @@ pub struct Verify {
     /// The cluster's public key. If it has had several, repeat this or put commas between
     #[arg(long = "cluster-key", value_name = "KEY", required = true, value_delimiter = ',')]
     cluster_keys: Vec<B256>,
-    /// Also recomputes each report from a Corvid endpoint, which need not be trusted
+    /// Also recomputes each report from a Corvid endpoint, which need not be trusted. The chain is read once
     #[arg(long, value_name = "URL")]
     replay: Option<Url>,
     /// Also checks that all the files belong to one append-only log
@@ -188,6 +189,12 @@ enum Failure {
     Error(anyhow::Error),
 }
 
+impl Failure {
+    fn of(file: &Path, reason: Rejection) -> Self {
+        Self::Rejected(format!("{}: {reason}", file.display()))
+    }
+}
+
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
         Self::Error(error)
@@ -217,17 +224,12 @@ impl Verify {
 
     async fn check(&self) -> Result<(Vec<Verdict>, Option<Head>), Failure> {
         let keys = Keys { chain: self.chain_key, cluster: self.cluster_keys.clone() };
-        let (mut files, mut verdicts) = (Vec::new(), Vec::new());
+        let mut files = Vec::new();
         for path in &self.files {
-            let reject = |reason: Rejection| Failure::Rejected(format!("{}: {reason}", path.display()));
-            let signed = evidence::verify(&read_limited(path)?, &keys).map_err(reject)?;
-            let replayed = self.replay(&signed).await.map_err(|error| match error {
-                ReplayError::Rejected(reason) => reject(reason),
-                ReplayError::Source(..) => Failure::Error(error.into()),
-            })?;
-            verdicts.push(signed.verdict(replayed.as_ref()));
-            files.push(signed);
+            files.push(evidence::verify(&read_limited(path)?, &keys).map_err(|reason| Failure::of(path, reason))?);
         }
+        let replayed = self.replay(&files).await?;
+        let verdicts: Vec<_> = files.iter().enumerate().map(|(nth, file)| file.verdict(replayed.get(&nth))).collect();
         let log = self.one_log.then(|| evidence::check_one_log(&files)).transpose();
         let log = log.map_err(|Rejection(reason)| Failure::Rejected(reason))?;
         if let Some(path) = &self.html {
@@ -236,12 +238,22 @@ impl Verify {
         Ok((verdicts, log))
     }
 
-    async fn replay(&self, signed: &Signed) -> Result<Option<Replayed>, ReplayError> {
-        let (Some(url), Claim::Certificate(bound, report)) = (&self.replay, signed.claim()) else { return Ok(None) };
-        let bar = indicatif::ProgressBar::new(bound.block + 1).with_finish(indicatif::ProgressFinish::AndClear);
-        evidence::replay(bound, report, url.as_str(), crate::cores(), |done| bar.set_position(done.blocks))
-            .await
-            .map(Some)
+    /// What was read for each certificate, by its place among the files.
+    async fn replay(&self, files: &[Signed]) -> Result<BTreeMap<usize, Replayed>, Failure> {
+        let Some(url) = &self.replay else { return Ok(BTreeMap::new()) };
+        let certificates = files.iter().enumerate().filter_map(|(nth, file)| match file.claim() {
+            Claim::Certificate(bound, report) => Some((nth, (bound, report))),
+            Claim::Event(..) | Claim::Link(_) => None,
+        });
+        let (places, certificates): (Vec<_>, Vec<_>) = certificates.unzip();
+        let blocks = certificates.iter().map(|(bound, _)| bound.block + 1).max().unwrap_or(0);
+        let bar = indicatif::ProgressBar::new(blocks).with_finish(indicatif::ProgressFinish::AndClear);
+        match evidence::replay(&certificates, url.as_str(), crate::cores(), |done| bar.set_position(done.blocks)).await
+        {
+            Ok(replayed) => Ok(places.into_iter().zip(replayed).collect()),
+            Err(ReplayError::Rejected(nth, reason)) => Err(Failure::of(&self.files[places[nth]], reason)),
+            Err(error @ ReplayError::Source(..)) => Err(Failure::Error(error.into())),
+        }
     }
 
     fn print(&self, verdicts: &[Verdict], log: Option<Head>) -> std::io::Result<()> {

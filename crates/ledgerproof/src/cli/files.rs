@@ -18,7 +18,11 @@ pub struct BooksOptions {
 }
 
 pub fn upload(path: &str, file: &Path, options: &Options) -> Result<Call> {
-    let call = Call::post(path, read_up_to(file, if path == "reconcile" { MAX_BOOKS_BYTES } else { MAX_BODY_BYTES })?);
+    upload_up_to(path, file, options, MAX_BODY_BYTES)
+}
+
+fn upload_up_to(path: &str, file: &Path, options: &Options, most_bytes: usize) -> Result<Call> {
+    let call = Call::post(path, read_up_to(file, most_bytes)?);
     Ok(call.with("ignore_columns", ignored(options)).with("sheet", options.sheet.as_ref()))
 }
 
@@ -28,7 +32,7 @@ fn ignored(options: &Options) -> Option<String> {
 
 impl BooksOptions {
     pub fn upload(&self, path: &str, books: &Path) -> Result<Call> {
-        Ok(upload(path, books, &self.file)?.with("unit", self.unit))
+        Ok(upload_up_to(path, books, &self.file, MAX_BOOKS_BYTES)?.with("unit", self.unit))
     }
 
     /// Puts the books into a SQL request.

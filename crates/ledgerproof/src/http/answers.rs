@@ -74,7 +74,7 @@ pub fn with_file(request: impl std::fmt::Display, file: &[u8]) -> String {
     with_sha256(request, corvid::B256::new(block_in_place(|| Sha256::digest(file)).into()))
 }
 
-fn with_sha256(request: impl std::fmt::Display, sha256: corvid::B256) -> String {
+pub fn with_sha256(request: impl std::fmt::Display, sha256: corvid::B256) -> String {
     format!("{request} (file with SHA-256 {sha256:x})")
 }
 

@@ -4,21 +4,22 @@ mod notary;
 mod report;
 
 use super::App;
-use super::answers::{logged, with_file};
+use super::answers::{logged, with_sha256};
+use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::files::{FileParams, WithFileParams, with_titles};
 use super::question::Question;
-use super::request::{Caller, Params, Upload};
+use super::request::{Caller, Params};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use axum::Extension;
 use axum::extract::State;
 use axum::http::Uri;
 use axum::response::Response;
-use corvid::{Address, Height};
+use corvid::{Address, Height, Millis};
 use evidence::Event;
 use ledger::Pin;
-use notary::{Content, Form, Format, Notary};
+use notary::{Content, CutOffs, Form, Format, Notary};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
 use std::sync::Arc;
@@ -113,18 +114,20 @@ async fn certify(
     logged(&node, &caller, uri.to_string(), async {
         let (question, kind, form) = order.split()?;
         let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+        let mut cut_offs = CutOffs { opening: None, bound: cut_off(&question.at) };
         let report = if kind == Some(Kind::Statement) {
             let first = question.first_block(&node, &caller).await?;
             if first > bound.block {
                 return Err(ApiError::invalid("a certified statement needs a block: `after` must be below `at`"));
             }
+            cut_offs.opening = first.checked_sub(1).zip(cut_off(&question.after));
             let statement = node.holdings.statement(&as_of(&bound), &subject, first).await?;
             block_in_place(|| report::of_statement(&bound, subject, statement))
         } else {
             let balances = node.holdings.holdings(&as_of(&bound), &subject).await?;
             block_in_place(|| report::of_holdings(&bound, subject, balances))
         };
-        notary.issue(&node, &bound, Content::Report(report.into()), form).await
+        notary.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await
     })
     .await
 }
@@ -139,17 +142,19 @@ async fn certify_books(
     Extension(notary): Office,
     uri: Uri,
     WithFileParams(order, params): WithFileParams<Order>,
-    Upload(caller, file): Upload<Caller>,
+    upload: BooksUpload,
 ) -> Result<Response> {
-    logged(&node, &caller, with_file(uri, &file), async {
+    let caller = &upload.caller;
+    logged(&node, caller, with_sha256(uri, upload.sha256), async {
         let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {
             return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
         };
-        let read = question.books(&caller, &params, import::Input::Memory(&file))?;
-        let (books, titles) = (read.books.clone(), read.titles.clone());
-        let (bound, result) = question.reconcile(&node, &caller, read).await?;
-        let report = block_in_place(|| report::of_reconciliation(&bound, &file, books, result));
-        let (stamp, reply) = notary.issue(&node, &bound, Content::Report(report.into()), form).await?;
+        let read = question.books(caller, &params, upload.input())?;
+        let (books, titles) = (block_in_place(|| report::KeptBooks::of(&read.books)), read.titles.clone());
+        let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
+        let (bound, result) = question.reconcile(&node, caller, read).await?;
+        let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, books, result));
+        let (stamp, reply) = notary.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
         Ok((stamp, with_titles(&titles, reply)))
     })
     .await
@@ -220,6 +225,12 @@ async fn prove_link(
         notary.issue(&node, &bound, Content::Link, form).await
     })
     .await
+}
+
+/// The moment, if a bound is given as one.
+fn cut_off(at: &Option<String>) -> Option<Millis> {
+    let At::Time(time) = at.as_ref()?.parse().ok()? else { return None };
+    time.as_millisecond().try_into().ok()
 }
 
 /// The bound at `block`, or else at W.

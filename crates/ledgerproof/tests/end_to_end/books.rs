@@ -175,8 +175,9 @@ async fn a_break_leads_to_its_movements_and_wallets() -> Result<()> {
     let report = shell(&format!("ledgerproof reconcile {} --at 200", text(&books)))?;
     let commands: Vec<_> = report.lines().filter(|line| line.starts_with("  ledgerproof")).collect();
     let time = client.rows("select time from blocks where block = 100").await?[0][0].take();
+    let time: jiff::Timestamp = serde_json::from_value(time)?;
     let moved = shell(&format!("{} --format csv", commands[0]))?;
-    assert!(moved.ends_with(&format!(",{},2500,2500,\n", time.as_str().unwrap_or_default())), "{moved}");
+    assert!(moved.ends_with(&format!(",{time},2500,2500,\n")), "{moved}");
     let held = shell(&format!("{} --format csv", commands[1]))?;
     assert!(held.contains(&format!("\n{WALLET},{CASH},CASH,2500,2500000000,6,")), "{held}");
     let by_symbol = cli(admin, &["statement", "Oak I", "--of-token", "cash"]).await?;
@@ -186,18 +187,18 @@ async fn a_break_leads_to_its_movements_and_wallets() -> Result<()> {
     // More wallets than a page looks up, some of which have left or are yet to join.
     let busiest = client.rows("select recipient from transfers group by 1 order by count(*) desc, 1 limit 140").await?;
     let stake =
-        |(row, nth): (&Value, usize)| format!("Wide,{},{}\n", row[0], ["0,300", "301,"].get(nth).unwrap_or(&"0,"));
+        |(row, nth): (&Value, usize)| format!("Wide,{},{}\n", row[0], ["0,1200", "1201,"].get(nth).unwrap_or(&"0,"));
     let stakes: String = busiest.as_array().into_iter().flatten().zip(0..).map(stake).collect();
     let list = world.turn.site.write("wide.csv", &format!("fund,wallet,from_block,to_block\n{stakes}"))?;
     cli(admin, &["funds", "import", text(&list)]).await?;
-    let whole = cli(admin, &["holdings", "Wide", "--by-wallet", "--at", "300"]).await?["holdings"].take();
+    let whole = cli(admin, &["holdings", "Wide", "--by-wallet", "--at", "1200"]).await?["holdings"].take();
     let rows = whole.as_array().cloned().unwrap_or_default();
     let found: Value = rows.iter().map(|row| json!([row["wallet"], row["token"], row["amount"]])).collect();
     assert_eq!(
         found,
-        client.rows("select wallet, token, amount from wallet_balances('Wide', 300) order by 1, 2").await?
+        client.rows("select wallet, token, amount from wallet_balances('Wide', 1200) order by 1, 2").await?
     );
-    let (mut paged, mut next) = (Vec::new(), Some(vec![("fund", "Wide".to_owned()), ("at", "300".to_owned())]));
+    let (mut paged, mut next) = (Vec::new(), Some(vec![("fund", "Wide".to_owned()), ("at", "1200".to_owned())]));
     while let Some(mut query) = next {
         // The first pages end within a wallet that has more than one page of its own.
         query.push(("limit", if paged.len() < 10 { 1 } else { rows.len().div_ceil(3) }.to_string()));
@@ -205,7 +206,8 @@ async fn a_break_leads_to_its_movements_and_wallets() -> Result<()> {
         paged.extend(page["holdings"].as_array().cloned().unwrap_or_default());
         next = page["next"].as_str().map(|cursor| vec![("cursor", cursor.to_owned())]);
     }
-    assert!(rows.len() > 30 && paged == rows);
+    assert!(rows.len() > 140, "only {} balances", rows.len());
+    assert_eq!(paged, rows);
     Ok(())
 }
 

@@ -5,9 +5,9 @@ use crate::node::Node;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use bytes::Bytes;
-use corvid::{Checkpoint, Header, Height, Span};
+use corvid::{Header, Height, Millis, Span};
 use evidence::{Draft, Event, IssueError, ProofError, Prover, Report};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use ledger::State;
 use query::{Bound, QueryError, Stamp};
 use segment::Reader;
@@ -35,8 +35,16 @@ pub struct Form {
     pub format: Format,
 }
 
+/// The moments by which a report's blocks were asked for, if they were.
+#[derive(Clone, Copy, Default)]
+pub struct CutOffs {
+    /// With the block before a statement's first.
+    pub opening: Option<(Height, Millis)>,
+    pub bound: Option<Millis>,
+}
+
 pub enum Content {
-    Report(Box<Report>),
+    Report(Box<Report>, CutOffs),
     Event(Event),
     Link,
 }
@@ -63,19 +71,25 @@ impl Notary {
         }
         let (store, secret) = (&*node.store, node.signing_secret(view).map_err(ApiError::unavailable)?);
         let _turn = self.turns.acquire().await;
+        let cut_offs = if let Content::Report(_, cut_offs) = content { cut_offs } else { CutOffs::default() };
         let edges = [block + 1, size].into_iter().chain(form.since).filter_map(|end| end.checked_sub(1));
-        let (pages, (headers, checkpoint)) = futures::try_join!(pages(store, view, edges), path(store, view, block))?;
+        let edges = edges.chain(cut_offs.opening.map(|(block, _)| block));
+        let opening = OptionFuture::from(cut_offs.opening.map(|(block, time)| path(store, view, block, Some(time))));
+        let (opening, closing) = (async { opening.await.transpose() }, path(store, view, block, cut_offs.bound));
+        let (pages, mut opening, mut closing) = futures::try_join!(pages(store, view, edges), opening, closing)?;
         let response = block_in_place(|| {
             let tree = self.prover.tree(&view.log, size, &pages)?;
-            let tie = Some(evidence::Bound::new(&headers, checkpoint, tree.inclusion(block)?));
+            for bound in opening.iter_mut().chain([&mut closing]) {
+                bound.inclusion = tree.inclusion(bound.block)?;
+            }
             let (bound, report, event) = match content {
-                Content::Report(report) => (tie, Some(*report), None),
-                Content::Event(event) => (tie, None, Some(event)),
+                Content::Report(report, _) => (Some(closing), Some(*report), None),
+                Content::Event(event) => (Some(closing), None, Some(event)),
                 Content::Link => (None, None, None),
             };
             let (chain, log) = (view.chain.expect("a bound has a chain"), tree.head()?);
             let since = form.since.map(|size| tree.since(size)).transpose()?;
-            let (file, signed) = Draft { chain, log, since, bound, report, event }.issue(&secret)?;
+            let (file, signed) = Draft { chain, log, since, bound, opening, report, event }.issue(&secret)?;
             Ok::<_, ApiError>(match form.format {
                 Format::Json => ([(CONTENT_TYPE, "application/json")], file).into_response(),
                 Format::Html => Html(signed.page(&signed.verdict(None))).into_response(),
@@ -106,16 +120,19 @@ async fn pages(store: &dyn Store, view: &State, blocks: impl Iterator<Item = Hei
     Ok(pages.into_iter().flatten().map(|record| record.header).collect())
 }
 
-/// The headers from `block` through the first block with a checkpoint, and that checkpoint.
-async fn path(store: &dyn Store, view: &State, block: Height) -> Result<(Vec<Header>, Checkpoint)> {
+/// The bound at `block` without its place in the log: the headers through the first checkpoint, or through the first
+/// that is not before `cut_off_ms`.
+async fn path(store: &dyn Store, view: &State, block: Height, cut_off_ms: Option<Millis>) -> Result<evidence::Bound> {
     let (mut headers, mut start) = (Vec::new(), block);
     while start < view.log.certified_end() {
         let span = Span::new(start, (start + 1).next_multiple_of(corvid::CHECKPOINT_INTERVAL));
         let records = records(store, view, span).await?;
         headers.extend(records.iter().map(|record| record.header));
         let stored = records.last().and_then(|record| record.checkpoint);
-        if let Some(checkpoint) = view.log.checkpoints.get(&span.last()).copied().or(stored) {
-            return Ok((headers, checkpoint));
+        if let Some(checkpoint) = view.log.checkpoints.get(&span.last()).copied().or(stored)
+            && headers.last().map(|header| header.time) >= cut_off_ms
+        {
+            return Ok(evidence::Bound { cut_off_ms, ..evidence::Bound::new(&headers, checkpoint, Vec::new()) });
         }
         start = span.end;
     }

@@ -3,12 +3,11 @@
 
 use corvid::B256;
 use evidence::{
-    Amount, Answer, BookEntry, Break, BreakKind, Fund, Holding, Line, MAX_NUMBER, Report, RuledToken, Undecoded,
-    Unexplained, Wallet,
+    Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Fund, Holding, Line, MAX_LISTED_ENTRIES, MAX_NUMBER,
+    Report, RuledToken, Undecoded, Unexplained, Wallet,
 };
 use holdings::{Balances, Books, Reconciliation, Statement, Subject};
 use query::Bound;
-use sha2::{Digest, Sha256};
 
 pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Report {
     let row = |row: holdings::Holding| Holding {
@@ -42,8 +41,33 @@ pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Re
     report(bound, [subject], Answer::Statement { from_block, rows }, statement.warnings)
 }
 
-/// `books` are those of the funds that were compared, as read from `file`.
-pub fn of_reconciliation(bound: &Bound, file: &[u8], books: Books, result: Reconciliation) -> Report {
+/// What a certificate keeps of the books of the funds that are compared.
+pub struct KeptBooks {
+    funds: Vec<String>,
+    entries: Vec<BookEntry>,
+    /// Of all entries, if they are too many to list.
+    hash: Option<B256>,
+}
+
+impl KeptBooks {
+    pub fn of(books: &Books) -> Self {
+        let all = || {
+            books.funds.iter().flat_map(|(fund, held)| held.iter().map(move |&(token, booked)| (fund, token, booked)))
+        };
+        let hash = all().nth(MAX_LISTED_ENTRIES).map(|_| {
+            let mut hasher = BooksHasher::default();
+            all().for_each(|(fund, token, booked)| hasher.add(fund, token, booked));
+            hasher.finish()
+        });
+        let listed = all().filter(|(.., booked)| hash.is_none() || booked.is_zero());
+        let entries =
+            listed.map(|(fund, token, booked)| BookEntry { fund: fund.clone(), token, amount: amount(booked) });
+        Self { funds: books.funds.keys().cloned().collect(), entries: entries.collect(), hash }
+    }
+}
+
+/// `books_sha256` is of the file that `books` were read from.
+pub fn of_reconciliation(bound: &Bound, books_sha256: B256, books: KeptBooks, result: Reconciliation) -> Report {
     let row = |row: holdings::Break| Break {
         fund: row.fund,
         token: row.token,
@@ -60,17 +84,15 @@ pub fn of_reconciliation(bound: &Bound, file: &[u8], books: Books, result: Recon
         undecoded: row.label.marks.undecoded,
         unexplained: row.label.marks.unexplained,
     };
-    let entries = books.funds.iter().flat_map(|(fund, balances)| {
-        balances.iter().map(|&(token, booked)| BookEntry { fund: fund.clone(), token, amount: amount(booked) })
-    });
     let answer = Answer::Reconciliation {
-        books_sha256: B256::new(Sha256::digest(file).into()),
+        books_sha256,
         matched: result.matched,
         rows: result.breaks.into_iter().map(row).collect(),
         not_in_books: result.not_in_books,
-        books: entries.collect(),
+        books_hash: books.hash,
+        books: books.entries,
     };
-    report(bound, books.funds.into_keys().map(Subject::Fund), answer, result.warnings)
+    report(bound, books.funds.into_iter().map(Subject::Fund), answer, result.warnings)
 }
 
 fn report(

@@ -1,0 +1,48 @@
+// Chooses a file that may be corrected and saved again.
+//
+// A browser refuses to read an input's file once that has changed. Where it gives a handle, the file is read anew.
+// Elsewhere it must be chosen again, so the dialog opens by itself.
+
+import { ApiError } from "./api.js";
+import { h } from "./dom.js";
+
+/** @param {string} accept */
+export function filePicker(accept) {
+  /** @type {FileSystemFileHandle | undefined} */
+  let handle;
+  /** Whether a form waits for the file to be chosen again. */
+  let isAwaited = false;
+  const input = h("input", { type: "file", required: true, accept });
+
+  input.addEventListener("change", () => {
+    handle = undefined;
+    if (isAwaited) input.form?.requestSubmit();
+    isAwaited = false;
+  });
+  input.addEventListener("click", async (event) => {
+    if (!window.showOpenFilePicker) return;
+    event.preventDefault();
+    const [picked] = await window.showOpenFilePicker().catch(() => []);
+    if (!picked) return;
+    const chosen = new DataTransfer();
+    chosen.items.add(await picked.getFile());
+    input.files = chosen.files;
+    input.dispatchEvent(new Event("change"));
+    handle = picked;
+  });
+
+  /** @returns {Promise<File>} A copy of the file as it is now. */
+  async function read() {
+    try {
+      const file = (await handle?.getFile()) ?? input.files?.[0];
+      if (file) return new File([await file.arrayBuffer()], file.name);
+    } catch {
+      input.value = "";
+    }
+    [handle, isAwaited] = [undefined, true];
+    input.click();
+    throw new ApiError("changed", "this browser needs you to choose it again, and it is then read at once");
+  }
+
+  return { input, read };
+}

@@ -1,0 +1,33 @@
+// What each of a fund's wallets holds at the bound.
+
+import { h } from "./dom.js";
+import { tabHref } from "./links.js";
+import { cursorPages } from "./paging.js";
+import { BALANCE_COLUMN, TOKEN_COLUMN, hex } from "./values.js";
+
+/** @type {(stamp: Stamp) => Column<Holding & { wallet: string }>[]} */
+const columns = (stamp) => [
+  {
+    title: "Wallet",
+    cell: ({ wallet }) =>
+      h("a", { href: tabHref(stamp, "holdings", { fund: null, wallet, token: null }) }, hex(wallet)),
+  },
+  TOKEN_COLUMN,
+  BALANCE_COLUMN,
+  {
+    title: "Behind it",
+    cell: ({ wallet, token }) =>
+      h("a", { href: tabHref(stamp, "movements", { fund: null, wallet, token, after: null }) }, "Its movements"),
+  },
+];
+
+const LIST = {
+  call: "holdings/wallets",
+  name: "holdings",
+  columns,
+  none: "No wallet has a balance at this block.",
+  file: "wallets.csv",
+};
+
+/** @type {Tab} */
+export const walletsTab = (panel, question, page) => cursorPages(panel, LIST, question, page);
