@@ -18,10 +18,13 @@ use ledger::index::{Cohort, Index, IndexTask, IndexWork, Part};
 use ledger::{DecoderVersion, File, FundsVersion, Grant, Ledger, LedgerError, Refusal, Segment, Task, View, Work};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use store::{Priority, Store, blocking};
+use store::{Priority, Store, blocking, in_background};
 
 /// Jobs that one node runs at once, so that some compute while others wait for disks, holders and the ledger.
 const JOBS_AT_ONCE: usize = 4;
+
+/// Of those, strips. Each keeps many holders busy, and an ordinary fund's patch must not wait for them.
+const STRIPS_AT_ONCE: usize = 2;
 
 /// How often a node looks for a change that could bring work: this long for each node, within limits. In a large
 /// cluster, few changes bring work for any one node.
@@ -63,25 +66,29 @@ pub struct Folder {
 
 impl Folder {
     pub async fn run(self) {
-        let (mut running, mut waiting) = (FuturesUnordered::new(), Vec::<Job>::new().into_iter());
+        let (mut running, mut waiting, mut strips) = (FuturesUnordered::new(), Vec::<Job>::new(), 0);
         // Each task that is under way, or has failed and is not to be tried before some time.
         let mut taken = Vec::<(IndexTask, Option<Instant>)>::new();
         let mut next_look = self.look_after(None).boxed();
         loop {
-            while running.len() < JOBS_AT_ONCE
-                && let Some(job) = waiting.find(|job| taken.iter().all(|(task, _)| *task != job.task()))
-            {
-                taken.push((job.task(), None));
-                running.push(self.attempt(job));
-            }
+            waiting.retain(|job| {
+                let has_room = running.len() < JOBS_AT_ONCE && (strips < STRIPS_AT_ONCE || !job.is_strip());
+                if has_room && taken.iter().all(|(task, _)| *task != job.task()) {
+                    strips += usize::from(job.is_strip());
+                    taken.push((job.task(), None));
+                    running.push(self.attempt(job.clone()));
+                }
+                !has_room
+            });
             tokio::select! {
                 (jobs, look) = &mut next_look => {
                     taken.retain(|(_, until)| until.is_none_or(|until| Instant::now() < until));
-                    (waiting, next_look) = (jobs.into_iter(), self.look_after(Some(look)).boxed());
+                    (waiting, next_look) = (jobs, self.look_after(Some(look)).boxed());
                 }
                 Some((done, is_failed)) = running.next() => {
-                    taken.retain(|(task, _)| *task != done);
-                    taken.extend(is_failed.then(|| (done, Some(Instant::now() + RETRY_INTERVAL))));
+                    strips -= usize::from(done.is_strip());
+                    taken.retain(|(task, _)| *task != done.task());
+                    taken.extend(is_failed.then(|| (done.task(), Some(Instant::now() + RETRY_INTERVAL))));
                 }
             }
         }
@@ -118,8 +125,8 @@ impl Folder {
         tokio::time::timeout(limit, until_met).await.ok();
     }
 
-    /// Gives the job's task, and whether it failed.
-    async fn attempt(&self, job: Job) -> (IndexTask, bool) {
+    /// Gives the job back, and whether it failed.
+    async fn attempt(&self, job: Job) -> (Job, bool) {
         let result = async {
             let grant = Grant::acquire(&self.ledger, Some(Task::Index(job.task()))).await?;
             let result = self.perform(&grant, job.clone()).await;
@@ -127,11 +134,11 @@ impl Folder {
             result
         };
         match result.await {
-            Ok(()) => return (job.task(), false),
+            Ok(()) => return (job, false),
             Err(JobError::Ledger(LedgerError::Refused(Refusal::Taken | Refusal::Fenced(_)))) => {}
             Err(error) => tracing::warn!(?job, %error, "the holdings index will try this job again"),
         }
-        (job.task(), true)
+        (job, true)
     }
 
     /// Decides again what is needed, since the view that chose the job may have been behind.
@@ -140,7 +147,8 @@ impl Folder {
         let scheduled = view.clone();
         let job = blocking(move || match job {
             // More imports may have come since. They are left to the next patch, or none would ever start.
-            Job::Patch { series, span } => patching::is_needed(&scheduled, series, span).then_some(job),
+            Job::Patch { series, span, .. } => patching::is_needed(&scheduled, series, span).then_some(job),
+            Job::Join { series, span, .. } => scheduled.index.patches.joinable(series, span).map(|_| job),
             Job::Retire { .. } => Some(job),
             _ => schedule::job_of(&scheduled, job.task()),
         });
@@ -150,7 +158,8 @@ impl Folder {
             Some(Job::Fold { level, span, cohort, decoder }) => {
                 self.fold(grant, &view, (level, span), Part { cohort, decoder, files: Vec::new() }).await?
             }
-            Some(Job::Patch { series, span }) => self.patch(grant, &view, series, span).await?,
+            Some(Job::Patch { series, span, .. }) => in_background(self.patch(grant, &view, series, span)).await?,
+            Some(Job::Join { series, span, .. }) => in_background(self.join(grant, &view, series, span)).await?,
             Some(Job::Retire { .. }) => (Vec::new(), IndexWork::Retire),
         };
         Ok(grant.commit(files, Work::Index(work)).await?)

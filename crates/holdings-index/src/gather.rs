@@ -4,7 +4,7 @@ use crate::HoldingsError;
 use crate::cache::{Sections, weight};
 use crate::definition::{Definition, Key, Name};
 use crate::holders::{Extent, Holders, Read};
-use crate::plan::{Detail, Source, Step};
+use crate::plan::{Detail, Source};
 use crate::posting::Share;
 use crate::scan::{Lane, Scanner, Scanning};
 use crate::section::{self, Piece};
@@ -15,9 +15,12 @@ use corvid::Span;
 use futures::TryStreamExt;
 use imbl::ordmap::DiffItem;
 use itertools::Itertools;
-use ledger::{DecoderVersion, FileId, IndexEdition, Segment, State, Task, View};
+use ledger::index::IndexTask;
+use ledger::patch::Patches;
+use ledger::{DecoderVersion, FileId, FundsVersion, IndexEdition, Segment, State, Task, View};
 use locator::Locator;
 use moka::{policy::EvictionPolicy, sync::Cache};
+use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use store::Remote;
 use store::{Store, blocking};
@@ -39,8 +42,13 @@ const FOLDING_IDLE: Duration = Duration::from_secs(1);
 /// Nor if jobs run, but none has finished for this long.
 const FOLDING_STUCK: Duration = Duration::from_secs(4);
 
-/// How often a question that waits for patches looks for them.
+/// The same while a patch is being made. A scan of the question's own would only halve the speed of both.
+const PATCHING_STUCK: Duration = Duration::from_secs(30);
+
+/// How often a question that waits for patches looks for them: less often if that takes long.
 const PATCH_POLL: Duration = Duration::from_millis(50);
+const SLOWEST_PATCH_POLL: Duration = Duration::from_millis(250);
+const POLL_FACTOR: u32 = 20;
 
 /// How long a question waits for patches, or for a long scan, before it is told that the answer is not ready.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -50,7 +58,9 @@ pub struct Gatherer {
     pub holders: Holders,
     pub scanner: Scanner,
     pub locator: Arc<Locator>,
-    limits: Limits,
+    pub(crate) limits: Limits,
+    /// The registry and the patches as a question that waited last saw them, and since when they have been so.
+    patching: Mutex<(FundsVersion, Patches, Instant)>,
     definitions: Cache<Name, Arc<Definition>>,
     /// The sums of whole questions that needed a long scan, with what the index gave.
     scanned: Cache<(Key, Whole), Bytes>,
@@ -100,6 +110,13 @@ impl Order {
         Some((self.span, self.shard, last.events, self.decoder, self.view.index_edition))
     }
 
+    fn not_ready(&self) -> HoldingsError {
+        match &self.definitions[..] {
+            [only] => HoldingsError::NotReady(only.name.to_string()),
+            _ => HoldingsError::NotReady("one of the funds".into()),
+        }
+    }
+
     fn extent(&self) -> Extent {
         Extent { span: self.span, detail: self.detail, shard: self.shard }
     }
@@ -128,6 +145,7 @@ impl Gatherer {
             remote,
             locator,
             limits,
+            patching: Mutex::new((FundsVersion(0), Patches::default(), Instant::now())),
             definitions: Cache::builder().max_capacity(cache_bytes / 10).weigher(size).build(),
             scanned: scanned.weigher(|_, bytes| weight(bytes)).build(),
             long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
@@ -176,14 +194,29 @@ impl Gatherer {
         Ok(self.for_question(order).await?.remove(0))
     }
 
-    /// The shards in which the order's one definition is best summed, going by its size in the first file.
-    pub async fn shards(&self, order: &Order) -> Vec<Shard> {
-        let definition = &order.definitions[0];
-        let first = plan_of(order, definition, Share::Balances, order.span).next();
-        let Some(Ok(Step { source: Source::File(file), .. })) = first else { return vec![Shard::ALL] };
-        let file = order.view.files.get(file).expect("it was planned");
-        let count =
-            self.holders.sections.size(file, definition.key).await.unwrap_or(0).div_ceil(self.limits.shard_bytes);
+    /// The shards in which the order's one definition is best summed, going by its size in the first files.
+    ///
+    /// If a question would wait for patches, so does this, since only they show the size.
+    pub async fn shards(&self, mut order: Order) -> Result<Vec<Shard>, HoldingsError> {
+        let definition = order.definitions[0].clone();
+        let files = |order: &Order, most| {
+            let steps = plan_of(order, &definition, Share::Balances, order.span).take(most);
+            let files =
+                steps.map_while(|step| if let Source::File(file) = step.ok()?.source { Some(file) } else { None });
+            files.filter_map(|file| order.view.files.get(file).cloned()).collect_vec()
+        };
+        let (mut first, patches) = (files(&order, 1), &order.view.index.patches);
+        let is_patched = definition.name.since().is_some_and(|since| patches.at(None, since, 0).is_some());
+        if (first.is_empty() || is_patched) && definition.name.is_current(&order.view.funds) {
+            self.steps_in_time(&mut order).await?;
+            // The first strip may be a single segment.
+            first = files(&order, 2);
+        }
+        let (mut count, order) = (0, &order);
+        for file in first {
+            let size = self.holders.sections.size(&file, definition.key).await.unwrap_or(0);
+            count = size.div_ceil(self.limits.shard_bytes).max(count);
+        }
         let is_indexed = || {
             let mut steps = Steps::new(1);
             steps.sketch(order, 0).is_ok() && {
@@ -191,7 +224,7 @@ impl Gatherer {
                 scanned.nth(MOST_SEGMENTS_SCANNED_IN_SHARDS).is_none()
             }
         };
-        Shard::split(if count > 1 && is_indexed() { count } else { 1 })
+        Ok(Shard::split(if count > 1 && is_indexed() { count } else { 1 }))
     }
 
     /// Each definition's pieces, however long it takes. Every file is read, and every segment scanned, once for all.
@@ -205,44 +238,59 @@ impl Gatherer {
         if order.span.is_empty() {
             return Ok(vec![Vec::new(); order.definitions.len()]);
         }
-        let definitions = order.definitions.clone();
-        let not_ready = |_| match &definitions[..] {
-            [only] => HoldingsError::NotReady(only.name.to_string()),
-            _ => HoldingsError::NotReady("one of the funds".into()),
-        };
-        let steps = timeout(PATIENCE, self.steps_once_patched(&mut order)).await.map_err(not_ready)??;
+        let steps = self.steps_in_time(&mut order).await?;
         if steps.pages == 0 || steps.pages <= self.long_pages(&order.view) {
             let lane = if steps.pages <= LOOK_UP_PAGES { Lane::LookUp } else { Lane::Medium };
             return self.fetch(&order, steps, lane).await;
         }
+        let not_ready = order.not_ready();
         let long = async {
             let (turn, this) = (self.long_scans.clone().acquire_owned().await, self.clone());
             let task = tokio::spawn(async move { (this.scan_and_remember(order).await, turn).0 });
             task.await.map_err(|error| HoldingsError::Unavailable(error.to_string()))?
         };
-        timeout(PATIENCE, long).await.map_err(not_ready)?
+        timeout(PATIENCE, long).await.unwrap_or(Err(not_ready))
+    }
+
+    async fn steps_in_time(&self, order: &mut Order) -> Result<Steps, HoldingsError> {
+        let steps = timeout(PATIENCE, self.steps_once_patched(order)).await;
+        steps.unwrap_or_else(|_| Err(order.not_ready()))
     }
 
     async fn steps_once_patched(&self, order: &mut Order) -> Result<Steps, HoldingsError> {
         let [mut last_job, mut last_progress] = [Instant::now(); 2];
+        let (mut seen, mut is_first) = (order.view.clone(), true);
         loop {
             let may_wait = last_job.elapsed() < FOLDING_IDLE && last_progress.elapsed() < FOLDING_STUCK;
+            let started = Instant::now();
             if let Some(steps) = self.steps(order, may_wait).await? {
                 return Ok(steps);
             }
-            let before = self.remote.ledger.view();
-            tokio::time::sleep(PATCH_POLL).await;
+            // The question's own view may be from before the patches.
+            if !std::mem::take(&mut is_first) {
+                tokio::time::sleep((started.elapsed() * POLL_FACTOR).clamp(PATCH_POLL, SLOWEST_PATCH_POLL)).await;
+            }
             let view = self.remote.ledger.view();
-            if has_progressed(&before, &view) {
+            if self.is_patching(&view) || has_progressed(&seen, &view) {
                 [last_job, last_progress] = [Instant::now(); 2];
             } else if view.leases.iter().any(|lease| matches!(lease.task, Task::Index(_))) {
                 last_job = Instant::now();
             }
+            seen = view.clone();
             order.move_to(view);
         }
     }
 
-    fn long_pages(&self, view: &State) -> u64 {
+    fn is_patching(&self, view: &State) -> bool {
+        let mut seen = self.patching.lock();
+        if (seen.0, &seen.1) != (view.funds.version, &view.index.patches) {
+            *seen = (view.funds.version, view.index.patches.clone(), Instant::now());
+        }
+        let is_leased = view.leases.iter().any(|lease| matches!(lease.task, Task::Index(IndexTask::Patch { .. })));
+        is_leased && seen.2.elapsed() < PATCHING_STUCK
+    }
+
+    pub(crate) fn long_pages(&self, view: &State) -> u64 {
         self.limits.long_scan_pages * view.nodes.iter().filter(|node| node.info.roles.store).count() as u64
     }
 
@@ -259,12 +307,16 @@ impl Gatherer {
         let Some(open) = steps.open.iter().map(|&(_, span, _)| span).reduce(hull) else { return Ok(Some(steps)) };
         let lacking = steps.open.iter().map(|&(nth, ..)| nth).dedup().map(|nth| &order.definitions[nth]).collect_vec();
         let located = self.locate(&order.view, &lacking, open).await;
-        let (order, most_awaited) = (order.clone(), if may_wait { self.long_pages(&order.view) } else { u64::MAX });
+        // A fund that takes a long scan waits for the last of its strips too.
+        let blocks = steps.open.iter().map(|&(_, span, _)| span.len()).sum::<u64>();
+        let share = (blocks as f64 / order.view.log.watermark_end() as f64).min(1.0);
+        let long = ((self.long_pages(&order.view) as f64 * share) as u64).max(self.limits.long_scan_pages);
+        let (order, most_awaited) = (order.clone(), if may_wait { long } else { u64::MAX });
         blocking(move || steps.finish(&order, &located, most_awaited)).await
     }
 
     /// The parts of `span` that may have an event of the definitions. A list of emitters has no wallets, and needs all.
-    async fn locate(&self, view: &View, definitions: &[&Arc<Definition>], span: Span) -> Vec<Span> {
+    pub(crate) async fn locate(&self, view: &View, definitions: &[&Arc<Definition>], span: Span) -> Vec<Span> {
         if definitions.iter().any(|definition| definition.stakes.is_empty()) {
             return vec![span];
         }

@@ -1,4 +1,4 @@
-//! Runs work on the nodes that hold its files, and has them sum a question's sections.
+//! Has the nodes that hold the index's files sum a question's sections.
 
 use crate::HoldingsError;
 use crate::cache::Sections;
@@ -9,86 +9,16 @@ use crate::section::{self, Piece};
 use crate::shard::Shard;
 use bytes::Bytes;
 use corvid::Span;
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
 use ledger::{COPIES, File, State};
 use serde::{Deserialize, Serialize};
-use store::{Patience, Remote};
+use store::{Errand, Patience, Remote};
 
 /// Files that are read at once for one caller.
 const READS_AT_ONCE: usize = 32;
 
-/// The most calls that one errand has under way. It bounds the replies that wait in memory.
-const CALLS_AT_ONCE: usize = 128;
-
-/// The most pages of events that one call reads: about 32 segments. It bounds a reply, and the work lost with a node.
-const PAGES_PER_CALL: u64 = 4096;
-
 pub type Found<T> = Result<Vec<T>, HoldingsError>;
-
-/// Work that comes in items, each best done on a node that has its file.
-pub trait Errand: Sync {
-    type Item: Clone + Send + Sync;
-    type Result: Send;
-    type Call: net::Call<Reply = Found<Self::Result>>;
-
-    /// The item's file, and which of its holders is asked first. `None` if it is to be done here.
-    fn file<'a>(&'a self, item: &'a Self::Item) -> Option<(&'a File, usize)>;
-    /// About how many pages of events it reads.
-    fn pages(&self, item: &Self::Item) -> u64;
-    fn patience(&self) -> Patience;
-    fn call(&self, items: Vec<Self::Item>) -> Self::Call;
-    /// Does on this node what the call does, from any copy.
-    fn here(&self, items: Vec<Self::Item>) -> BoxFuture<'_, Found<Self::Result>>;
-}
-
-/// The results, a call's worth at a time and in no order. Only the holders of the items' files are called.
-pub fn run<'a, E: Errand>(
-    remote: &'a Remote,
-    view: &'a State,
-    errand: &'a E,
-    items: Vec<E::Item>,
-) -> BoxStream<'a, Found<E::Result>> {
-    run_by_rank(remote, view, errand, items, 0)
-}
-
-/// Asks each file's holder of this rank. What one fails to give is asked of the next, and at last done here.
-fn run_by_rank<'a, E: Errand>(
-    remote: &'a Remote,
-    view: &'a State,
-    errand: &'a E,
-    items: Vec<E::Item>,
-    rank: usize,
-) -> BoxStream<'a, Found<E::Result>> {
-    let holder = |item: &E::Item| {
-        let (file, first) = errand.file(item)?;
-        let holders = store::holders(&view.nodes, file);
-        let holder = (rank < holders.len()).then(|| &holders[(first + rank) % holders.len()].info.name);
-        holder.filter(|&holder| holder != remote.here())
-    };
-    let shares = items.into_iter().into_group_map_by(holder);
-    let (width, mut calls) = (shares.len().clamp(1, CALLS_AT_ONCE), Vec::new());
-    for (holder, items) in shares {
-        let mut pages = 0;
-        let round_of = |item: &E::Item| {
-            let round = pages / PAGES_PER_CALL;
-            pages += errand.pages(item);
-            round
-        };
-        calls.extend(items.into_iter().chunk_by(round_of).into_iter().map(|(at, it)| (at, holder, it.collect_vec())));
-    }
-    calls.sort_by_key(|&(round, ..)| round);
-    let call = move |(_, holder, items): (u64, Option<&'a _>, Vec<E::Item>)| match holder {
-        None => errand.here(items),
-        Some(holder) => async move {
-            let next = async { run_by_rank(remote, view, errand, items.clone(), rank + 1).try_concat().await };
-            remote.call_or(view.nodes.get(holder), || errand.call(items.clone()), errand.patience(), next).await
-        }
-        .boxed(),
-    };
-    stream::iter(calls.into_iter().map(call).collect_vec()).buffer_unordered(width).boxed()
-}
 
 /// A place in a result that is still to be filled: the number of a key or definition, and the blocks wanted.
 pub type Slot = (usize, Span);
@@ -138,6 +68,7 @@ struct Reading<'a>(&'a Holders, Read);
 impl Errand for Reading<'_> {
     type Item = (File, Share, Vec<Slot>);
     type Result = (Slot, Bytes);
+    type Error = HoldingsError;
     type Call = Read;
 
     /// A look-up starts with the writer, whose caches then serve the file. Sweeps need the disks of all its holders.
@@ -147,10 +78,6 @@ impl Errand for Reading<'_> {
             _ => usize::from(self.1.extent.shard.first) % COPIES,
         };
         file.copy_on(self.0.remote.here()).is_none().then_some((file, first))
-    }
-
-    fn pages(&self, _: &Self::Item) -> u64 {
-        0
     }
 
     fn patience(&self) -> Patience {
@@ -170,7 +97,7 @@ impl Holders {
     /// Reads this node's own files, and has the holders of the others sum theirs.
     pub async fn read(&self, view: &State, mut read: Read) -> Result<Filled, HoldingsError> {
         let files = std::mem::take(&mut read.files);
-        run(&self.remote, view, &Reading(self, read), files).try_concat().await
+        store::on_holders(&self.remote, view, &Reading(self, read), files).try_concat().await
     }
 
     /// Brings the sections here as they are, from any copy.

@@ -4,7 +4,7 @@ use crate::plan::survives;
 use crate::schedule::{FAN_IN, Job};
 use corvid::{Height, Span};
 use itertools::Itertools;
-use ledger::index::{IndexTask, LEVELS};
+use ledger::index::{Fold, IndexTask, LEVELS};
 use ledger::patch::{Patch, Series};
 use ledger::{DecoderVersion, FundsVersion, State, Task};
 
@@ -94,20 +94,24 @@ impl Patching<'_> {
             Task::Index(IndexTask::Patch { series, span }) if series.recount == recount => Some((series, span)),
             _ => None,
         });
-        let (mut taken, mut jobs): (Vec<Series>, Vec<Job>) =
-            leased.map(|(series, span)| (series, Job::Patch { series, span })).unzip();
+        let leased = leased.collect_vec();
+        let mut jobs = leased.iter().map(|&(series, span)| Job::Patch { series, span, strip: None }).collect_vec();
+        let mut taken = leased.iter().map(|&(series, _)| series).sorted_unstable().dedup().collect_vec();
         let has_room = taken.len() < PATCHES_AT_ONCE;
 
-        let is_free =
-            |patch: &&Patch| patch.series.recount == recount && !taken.iter().any(|it| it.overlaps(patch.series));
+        let is_free = |&&Patch { series, .. }: &&Patch| {
+            series.recount == recount && taken.iter().all(|&it| it == series || !it.overlaps(series))
+        };
         let patches: Vec<&Patch> = self.view.index.patches.iter().map(|patch| &**patch).filter(is_free).collect();
         let mut whole = Vec::new();
         for patches in patches.chunk_by(|a, b| a.series == b.series) {
-            taken.push(patches[0].series);
-            match self.mend(patches) {
-                Some(job) => jobs.push(job),
-                None => whole.push(patches),
+            let (series, mending) = (patches[0].series, self.mend(patches));
+            if !taken.contains(&series) {
+                taken.push(series);
+                whole.extend(mending.is_empty().then_some(patches));
             }
+            let is_leased = |job: &Job| leased.iter().any(|it| it.0 == series && it.1.overlaps(job.task().span()));
+            jobs.extend(mending.into_iter().filter(|job| !is_leased(job)));
         }
         jobs.extend(whole.chunk_by(|a, b| a[0].series.end == b[0].series.first).filter_map(|run| self.merge(run)));
 
@@ -125,23 +129,47 @@ impl Patching<'_> {
             let everywhere = self.widest.iter().map(|stretch| stretch.funds_end).min()?;
             gap.first = gap.first.max(everywhere).max(self.oldest_to_patch.next());
         }
-        let (start, last) = self.first_lack(gap)?;
-        let span = Span::new(start, self.view.log.watermark_end());
-        Some(Job::Patch { series: Series { end: last.next(), ..gap }, span })
+        let certified = Span::new(0, self.view.log.watermark_end());
+        let (start, last) = self.first_lack(gap.recount, &self.versions_to_try(gap), certified)?;
+        Some(Job::Patch { series: Series { end: last.next(), ..gap }, span: Span { start, ..certified }, strip: None })
     }
 
-    /// What the patches of one series need, if anything.
-    fn mend(&self, patches: &[&Patch]) -> Option<Job> {
+    /// What the patches of one series need. The jobs share no block.
+    fn mend(&self, patches: &[&Patch]) -> Vec<Job> {
         let series = patches[0].series;
         if self.widest.iter().all(|stretch| stretch.has(series.recount, before(series.end))) {
-            return Some(Job::Retire { series, span: patches[0].span() });
+            return vec![Job::Retire { series, span: patches[0].span() }];
         }
         if let Some(lost) = patches.iter().find(|patch| !patch.file_ids().all(|file| survives(self.view, file))) {
-            return Some(Job::Patch { series, span: lost.span() });
+            return vec![Job::Patch { series, span: lost.span(), strip: None }];
         }
-        let (start, _) = self.first_lack(series)?;
-        let next = patches.iter().map(|patch| patch.span().start).find(|&next| next > start);
-        Some(Job::Patch { series, span: Span::new(start, next.unwrap_or(self.view.log.watermark_end())) })
+        let level = patches.iter().find_map(|patch| patch.strips);
+        let mut jobs = level.map_or_else(Vec::new, |level| self.joins(series, level));
+        let (versions, end) = (self.versions_to_try(series), self.view.log.watermark_end());
+        let folds = level.iter().flat_map(|&level| self.view.index.levels[level].values());
+        let borders = folds.flat_map(|fold| [fold.span.start, fold.span.end]).filter(|&border| border < end);
+        for (turn, (mut from, end)) in (0..).zip([0].into_iter().chain(borders).chain([end]).dedup().tuple_windows()) {
+            while let Some((start, _)) = self.first_lack(series.recount, &versions, Span::new(from, end)) {
+                let next = patches.get(patches.partition_point(|patch| patch.span().start <= start));
+                from = next.map_or(end, |next| next.span().start.min(end));
+                jobs.push(Job::Patch { series, span: Span::new(start, from), strip: level.map(|_| turn) });
+            }
+        }
+        jobs
+    }
+
+    /// Strips are joined as the folds above their level are, so that a look-up reads as few files as for any fund.
+    fn joins(&self, series: Series, level: usize) -> Vec<Job> {
+        let (index, mut jobs) = (&self.view.index, Vec::<Job>::new());
+        // The joins of a level begin while the last strips are made, and so go to the nodes that have none of those.
+        let folds = index.levels[level + 1..].iter().flat_map(|folds| folds.values());
+        for (turn, &Fold { span, .. }) in (index.levels[level].len() as u64..).zip(folds.map(|fold| &**fold)) {
+            let is_next = || !jobs.iter().any(|lower| lower.task().span().overlaps(span));
+            if index.patches.joinable(series, span).is_some() && is_next() {
+                jobs.push(Job::Join { series, span, turn });
+            }
+        }
+        jobs
     }
 
     /// Merges the newest of neighbouring series, if none of their patches is over half of the result. So a byte is written
@@ -160,26 +188,35 @@ impl Patching<'_> {
                 break;
             }
             if count >= FAN_IN && largest * 2 <= bytes {
-                job = Some(Job::Patch { series: Series { end, ..patches[0].series }, span });
+                job = Some(Job::Patch { series: Series { end, ..patches[0].series }, span, strip: None });
             }
         }
         job
     }
 
-    /// The first certified block at which some of the series' versions are in no file, and the last such version.
-    fn first_lack(&self, series: Series) -> Option<(Height, FundsVersion)> {
+    /// Some of a series' versions, in order. A block that has those has all.
+    fn versions_to_try(&self, series: Series) -> Vec<FundsVersion> {
         // Segments and folds lack the newest versions first. Only patches of balances may count some and not others.
         let balances = self.view.index.patches.iter().map(|patch| patch.series).filter(|it| it.recount.is_none());
         let borders = balances.filter(|_| series.recount.is_some()).flat_map(|it| [it.first, it.end]);
         let ends = borders.chain([series.end]).filter(|&end| series.first < end && end <= series.end);
-        let lacks = ends.sorted_unstable().dedup().map(before);
-        let lacks = lacks.filter_map(|since| Some((self.first_without(series.recount, since)?, since)));
+        ends.sorted_unstable().dedup().map(before).collect()
+    }
+
+    /// The first block of `span` at which some of the versions are in no file, and the last such version.
+    fn first_lack(
+        &self,
+        recount: Option<DecoderVersion>,
+        versions: &[FundsVersion],
+        span: Span,
+    ) -> Option<(Height, FundsVersion)> {
+        let lacks = versions.iter().filter_map(|&since| Some((self.first_without(recount, since, span)?, since)));
         lacks.reduce(|(a, _), (b, last)| (a.min(b), last))
     }
 
-    fn first_without(&self, recount: Option<DecoderVersion>, since: FundsVersion) -> Option<Height> {
-        let (patches, mut block) = (&self.view.index.patches, 0);
-        while block < self.view.log.watermark_end() {
+    fn first_without(&self, recount: Option<DecoderVersion>, since: FundsVersion, span: Span) -> Option<Height> {
+        let (patches, mut block) = (&self.view.index.patches, span.start);
+        while block < span.end {
             let of_balances = || patches.at(None, since, block).filter(|patch| recount == Some(patch.decoder));
             if let Some(patch) = patches.at(recount, since, block).or_else(of_balances) {
                 block = patch.span().end;

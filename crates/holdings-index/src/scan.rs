@@ -5,7 +5,7 @@
 use crate::HoldingsError;
 use crate::cache::weight;
 use crate::definition::{Definition, Key, Name};
-use crate::holders::{self, Errand, Extent, Filled, Found, Slot};
+use crate::holders::{Extent, Filled, Found, Slot};
 use crate::plan::Detail;
 use crate::posting::Share;
 use crate::roster::Roster;
@@ -19,12 +19,14 @@ use segment::{Decoder, Reader, Transfers, Wallets};
 use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
 use std::{num::NonZero, sync::Arc, time::Duration};
-use store::{Patience, Remote};
-use store::{Store, blocking};
+use store::{Errand, Patience, Remote, Store, blocking, in_background};
 use tokio::sync::Semaphore;
 
 /// The events in a page, roughly. Scans are weighed in pages.
 const PAGE_EVENTS: u64 = 4096;
+
+/// A target of no more pages was located, and is no stretch of a scan.
+const FEW_PAGES: u64 = 2;
 
 /// How long a holder waits to learn of a new fund or segment. A large import takes a while to reach every node, and the
 /// caller would otherwise fetch whole segments.
@@ -49,7 +51,7 @@ pub enum Lane {
     Medium,
     /// One that keeps the whole cluster busy.
     Long,
-    /// Nobody asks again, so nothing is remembered.
+    /// Nobody asks again, so nothing is remembered. It takes what questions have found.
     Background,
 }
 
@@ -70,9 +72,22 @@ pub struct Target {
 impl Target {
     /// A page's legs are few, so they are kept apart, and serve a list of movements too.
     pub fn new(segment: &Segment, span: Span, (share, decoder): (Share, DecoderVersion), detail: Detail) -> Self {
-        let pages = (segment.summary.stored_events * span.len() / segment.span().len() / PAGE_EVENTS).max(1);
-        Self { span, events: segment.events, decoder, share, summed: detail != Detail::Legs && pages > 2, pages }
+        let pages = pages_in(segment, span);
+        Self {
+            span,
+            events: segment.events,
+            decoder,
+            share,
+            summed: detail != Detail::Legs && pages > FEW_PAGES,
+            pages,
+        }
     }
+}
+
+/// About how many of a segment's pages have blocks of `span`.
+pub fn pages_in(segment: &Segment, span: Span) -> u64 {
+    let blocks = locator::overlap(span, segment.span()).len();
+    (segment.summary.stored_events * blocks / segment.span().len() / PAGE_EVENTS).max(1)
 }
 
 /// The segment that has `block`, unless its events are others.
@@ -132,8 +147,9 @@ impl Wanted {
 pub struct Scanner {
     remote: Remote,
     store: Arc<dyn Store>,
-    /// For each [`Lane`], how many targets are read at once. It bounds memory, yet lets some compute while others wait.
-    slots: [(usize, Semaphore); 4],
+    /// For each [`Lane`], how many targets are read at once, and last for single pages in the background. It bounds memory,
+    /// yet lets some compute while others wait.
+    slots: [(usize, Semaphore); 5],
     rosters: Cache<Vec<Key>, Arc<Wanted>>,
     /// Files never change, so nothing here is ever stale.
     found: Cache<(Key, Target), Bytes>,
@@ -151,7 +167,8 @@ pub struct Scanning<'a> {
 impl Scanner {
     pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let segments = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
-        let slots = [PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments].map(|width| (width, Semaphore::new(width)));
+        let slots = [PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments, PAGES_AT_ONCE]
+            .map(|width| (width, Semaphore::new(width)));
         let rosters = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(ROSTERS_KEPT);
         let found = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes);
         let found = found.weigher(|_, bytes| weight(bytes)).build();
@@ -162,7 +179,7 @@ impl Scanner {
 impl Scanning<'_> {
     /// The definitions' sections, a call's worth at a time and in no order.
     pub fn run(&self, jobs: Vec<Job>) -> BoxStream<'_, Found<(Slot, Bytes)>> {
-        holders::run(&self.scanner.remote, self.view, self, jobs)
+        store::on_holders(&self.scanner.remote, self.view, self, jobs)
     }
 
     async fn wanted(&self) -> Arc<Wanted> {
@@ -174,9 +191,13 @@ impl Scanning<'_> {
         self.scanner.rosters.get_with(keys, blocking(|| Wanted::new(definitions))).await
     }
 
+    fn slots(&self, pages: u64) -> &(usize, Semaphore) {
+        &self.scanner.slots[self.lane as usize + usize::from(self.lane == Lane::Background && pages <= FEW_PAGES)]
+    }
+
     /// A section for each definition.
     async fn read(&self, wanted: &Arc<Wanted>, target: Target) -> Result<Vec<Bytes>, HoldingsError> {
-        let _slot = self.scanner.slots[self.lane as usize].1.acquire().await;
+        let _slot = self.slots(target.pages).1.acquire().await;
         let (segment, wallets) = (listed(self.view, target.span.start, target.events)?, wanted.wallets.as_ref());
         let transfers =
             transfers(&*self.scanner.store, self.view, segment, target.decoder, target.span, wallets).await?;
@@ -193,6 +214,7 @@ impl Scanning<'_> {
                 let found = self.scanner.found.try_get_with((only.key, target), read.boxed()).await;
                 vec![found.map_err(Arc::<HoldingsError>::unwrap_or_clone)?]
             }
+            [only] if let Some(found) = self.scanner.found.get(&(only.key, target)).await => vec![found],
             _ => self.read(wanted, target).await?,
         };
         let fill = |nth: usize| Ok(((nth, target.span), section::cut(sections[nth].clone(), self.extent.shard)?));
@@ -203,6 +225,7 @@ impl Scanning<'_> {
 impl Errand for Scanning<'_> {
     type Item = Job;
     type Result = (Slot, Bytes);
+    type Error = HoldingsError;
     type Call = Scan;
 
     fn file<'a>(&'a self, (target, _): &'a Job) -> Option<(&'a File, usize)> {
@@ -223,12 +246,13 @@ impl Errand for Scanning<'_> {
     }
 
     fn here(&self, jobs: Vec<Job>) -> BoxFuture<'_, Found<Self::Result>> {
-        async move {
-            let (wanted, width) = (self.wanted().await, self.scanner.slots[self.lane as usize].0);
+        let scan = async move {
+            let width = self.slots(jobs.iter().map(|(target, _)| target.pages).min().unwrap_or(0)).0;
+            let wanted = self.wanted().await;
             let reads = stream::iter(jobs).map(|job| self.recall_or_read(&wanted, job)).buffer_unordered(width);
             self.extent.combine(reads.try_concat().boxed().await?).await
-        }
-        .boxed()
+        };
+        if matches!(self.lane, Lane::Long | Lane::Background) { in_background(scan).boxed() } else { scan.boxed() }
     }
 }
 

@@ -22,9 +22,27 @@ const PENDING_PLANNED: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Job {
     Segment(Span),
-    Fold { level: usize, span: Span, cohort: Cohort, decoder: Option<DecoderVersion> },
-    Patch { series: Series, span: Span },
-    Retire { series: Series, span: Span },
+    Fold {
+        level: usize,
+        span: Span,
+        cohort: Cohort,
+        decoder: Option<DecoderVersion>,
+    },
+    /// A strip, like a join, has its turn among those of its series.
+    Patch {
+        series: Series,
+        span: Span,
+        strip: Option<u64>,
+    },
+    Join {
+        series: Series,
+        span: Span,
+        turn: u64,
+    },
+    Retire {
+        series: Series,
+        span: Span,
+    },
 }
 
 impl Job {
@@ -32,17 +50,26 @@ impl Job {
         match *self {
             Job::Segment(span) => IndexTask::Segment(span),
             Job::Fold { level, span, .. } => IndexTask::Fold { level, span },
-            Job::Patch { series, span } | Job::Retire { series, span } => IndexTask::Patch { series, span },
+            Job::Patch { series, span, .. } | Job::Join { series, span, .. } | Job::Retire { series, span } => {
+                IndexTask::Patch { series, span }
+            }
         }
+    }
+
+    pub fn is_strip(&self) -> bool {
+        matches!(self, Job::Patch { strip: Some(_), .. })
     }
 
     /// The worker that wrote the job's first segment, which has some of its files. Failing that, any one worker.
     ///
     /// Patches are dealt round by their first version, which stays the same while a batch grows.
     pub fn owner<'a>(&self, view: &'a State) -> Option<&'a NodeName> {
-        let (start, turn) = match self.task() {
-            IndexTask::Patch { series, .. } => (None, series.first.0),
-            task => (Some(task.span().start), task.span().start / corvid::CHECKPOINT_INTERVAL),
+        let (start, turn) = match *self {
+            Job::Patch { series, strip: Some(turn), .. } | Job::Join { series, turn, .. } => {
+                (None, series.first.0 + turn)
+            }
+            Job::Patch { series, .. } | Job::Retire { series, .. } => (None, series.first.0),
+            Job::Segment(span) | Job::Fold { span, .. } => (Some(span.start), span.start / corvid::CHECKPOINT_INTERVAL),
         };
         let works = |node: &&ledger::Node| node.info.roles.worker && node.health.up;
         let events = start.and_then(|start| view.files.get(view.log.segment_at(start)?.events));

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use std::sync::Arc;
 
 /// About the most that one fund has in a tile of legs. A look-up may have to add up all of it.
-const SECTION_BYTES: usize = 256 << 10;
+const SECTION_BYTES: usize = 1 << 20;
 
 /// A file that is ready to store.
 pub struct Written {

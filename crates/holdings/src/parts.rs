@@ -130,13 +130,18 @@ impl Holdings {
     }
 
     pub(crate) async fn asked(self: &Arc<Self>, as_of: &AsOf, subject: &Subject) -> Result<Asked, HoldingsError> {
-        Ok(self.asked_of(as_of, self.definition(as_of, subject).await?).await)
+        self.asked_of(as_of, self.definition(as_of, subject).await?).await
     }
 
-    pub(crate) async fn asked_of(self: &Arc<Self>, as_of: &AsOf, definition: Arc<Definition>) -> Asked {
+    pub(crate) async fn asked_of(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        definition: Arc<Definition>,
+    ) -> Result<Asked, HoldingsError> {
         let mut asked = Asked { service: self.clone(), as_of: as_of.clone(), definition, shards: Vec::new() };
-        asked.shards = self.gatherer.shards(&asked.order(Shard::ALL, Span::new(0, as_of.block + 1), Detail::Net)).await;
-        asked
+        asked.shards =
+            self.gatherer.shards(asked.order(Shard::ALL, Span::new(0, as_of.block + 1), Detail::Net)).await?;
+        Ok(asked)
     }
 }
 

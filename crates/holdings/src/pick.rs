@@ -3,13 +3,13 @@
 use crate::HoldingsError;
 use corvid::{Address, B256, Height, Position, U256, token::Form};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
-use holdings_index::holders::{self, Errand, Found};
+use holdings_index::holders::Found;
 use holdings_index::scan::{CATCH_UP, listed, usual_holder};
 use itertools::Itertools;
 use ledger::{File, FileId, Revision, State};
 use segment::{Reader, WholeTransfer};
 use serde::{Deserialize, Serialize};
-use store::{Patience, Remote, Store};
+use store::{Errand, Patience, Remote, Store};
 
 /// Segments that are read at once for one caller. Most have a single row.
 const SEGMENTS_AT_ONCE: usize = 16;
@@ -56,7 +56,7 @@ impl Picking<'_> {
             items.push((segment.events, within.to_vec()));
             rest = beyond;
         }
-        let rows = holders::run(remote, self.view, self, items).try_concat().await?;
+        let rows = store::on_holders(remote, self.view, self, items).try_concat().await?;
         let transfer = |(position, tx_hash, [token, sender, recipient], form, amount): Row| WholeTransfer {
             position,
             tx_hash,
@@ -81,6 +81,7 @@ impl Picking<'_> {
 impl Errand for Picking<'_> {
     type Item = Item;
     type Result = Row;
+    type Error = HoldingsError;
     type Call = Pick;
 
     fn file<'a>(&'a self, (events, _): &'a Item) -> Option<(&'a File, usize)> {

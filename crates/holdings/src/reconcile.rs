@@ -74,7 +74,7 @@ impl Holdings {
             }
             .boxed()
         };
-        let batches: Vec<_> = self.batches(as_of, definitions, books).await.into_iter().map(compare_batch).collect();
+        let batches: Vec<_> = self.batches(as_of, definitions, books).await?.into_iter().map(compare_batch).collect();
         let width = keepers::of_index(&as_of.view).len().clamp(*BATCHES_AT_ONCE.start(), *BATCHES_AT_ONCE.end());
         let (mut batches, mut compared, mut breaks) =
             (stream::iter(batches).buffer_unordered(width).boxed(), Vec::new(), 0);
@@ -91,8 +91,14 @@ impl Holdings {
         Ok(blocking(move || report(funds, compared, not_in_books)).await)
     }
 
-    async fn batches(self: &Arc<Self>, as_of: &AsOf, definitions: Vec<Arc<Definition>>, books: Books) -> Vec<Batch> {
-        let asked = future::join_all(definitions.into_iter().map(|definition| self.asked_of(as_of, definition))).await;
+    async fn batches(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        definitions: Vec<Arc<Definition>>,
+        books: Books,
+    ) -> Result<Vec<Batch>, HoldingsError> {
+        let asked =
+            future::try_join_all(definitions.into_iter().map(|definition| self.asked_of(as_of, definition))).await?;
         let funds = asked.into_iter().zip(books.funds.into_iter().map(Arc::new));
         let (small, large): (Vec<_>, Vec<_>) = funds.partition(|(asked, _)| asked.shards.len() == 1);
         let shards = large.iter().flat_map(|(asked, booked)| {
@@ -101,7 +107,7 @@ impl Holdings {
         // In the order of their keys, a batch's sections lie side by side in every file.
         let small = small.into_iter().map(|(asked, booked)| (asked.definition, booked));
         let small = small.sorted_unstable_by_key(|(definition, _)| definition.key).chunks(FUNDS_PER_BATCH);
-        small.into_iter().map(|batch| (Shard::ALL, batch.collect())).chain(shards).collect()
+        Ok(small.into_iter().map(|batch| (Shard::ALL, batch.collect())).chain(shards).collect())
     }
 }
 

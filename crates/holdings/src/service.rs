@@ -9,13 +9,13 @@ use holdings_index::agenda::Agenda;
 use holdings_index::definition::{Definition, Name};
 use holdings_index::folder::Folder;
 use holdings_index::gather::{Gatherer, Limits};
-use holdings_index::holders::{Errand, Read};
+use holdings_index::holders::Read;
 use holdings_index::scan::{Scan, Scanning};
 use ledger::Ledger;
 use locator::Locator;
 use std::{sync::Arc, time::Duration};
 use store::Remote;
-use store::{Store, blocking};
+use store::{Errand, Store, blocking};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -6,7 +6,7 @@
 //! true when segments are rewritten or their borders move. What came too late for those files is in `patch`.
 
 use crate::command::require;
-use crate::patch::{Patch, Patches, Series};
+use crate::patch::{Patch, Patches, Series, Sum};
 use crate::{DecoderVersion, FileId, FundsVersion, IngestLog, Refusal};
 use corvid::{Height, Span};
 use imbl::OrdMap;
@@ -88,7 +88,9 @@ impl IndexTask {
             (IndexTask::Fold { level, span }, IndexTask::Fold { level: at, span: b }) => {
                 level == at && span.overlaps(b)
             }
-            (IndexTask::Patch { series: a, .. }, IndexTask::Patch { series: b, .. }) => a.overlaps(b),
+            (IndexTask::Patch { series: a, span }, IndexTask::Patch { series: b, span: other }) => {
+                a.overlaps(b) && (a != b || span.overlaps(other))
+            }
             _ => false,
         }
     }
@@ -102,6 +104,8 @@ pub enum IndexWork {
     Fold(Part),
     /// It may end before its task does. It replaces the patches whose funds and blocks it has.
     Patch(Box<Patch>),
+    /// Makes one patch of those that fill the task's span. It keeps their files, and adds this sum of them all.
+    Join(Sum),
     /// Drops a series' patches, since the other files now have all that they do.
     Retire,
 }
@@ -113,6 +117,7 @@ impl IndexWork {
             IndexWork::Segment(index) => index.files().collect(),
             IndexWork::Fold(part) => part.file_ids().collect(),
             IndexWork::Patch(patch) => patch.file_ids().collect(),
+            IndexWork::Join(sum) => vec![sum.file],
             IndexWork::Retire => Vec::new(),
         }
     }
@@ -160,6 +165,9 @@ impl Index {
                 let is_leased = patch.series == series && patch.legs.iter().all(|tile| span.covers(tile.span));
                 require!(is_leased, "that patch is not leased");
                 self.patches.insert(*patch)
+            }
+            (IndexTask::Patch { series, .. }, IndexWork::Join(sum)) => {
+                self.patches.join(series, span, sum).map(|()| Vec::new())
             }
             (IndexTask::Patch { series, .. }, IndexWork::Retire) => Ok(self.patches.remove(|it| it.series == series)),
             _ => Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),

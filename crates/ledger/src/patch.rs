@@ -3,7 +3,7 @@
 //! A patch is an index of its own for some versions' funds, so its size follows from their events alone.
 
 use crate::command::require;
-use crate::index::Cohort;
+use crate::index::{Cohort, LEVELS};
 use crate::{DecoderVersion, FileId, FundsVersion, Refusal};
 use corvid::{Height, Span};
 use imbl::OrdMap;
@@ -48,6 +48,16 @@ pub struct Patch {
     pub legs: Vec<Tile>,
     /// Sums of runs of those, by first block and then by last.
     pub sums: Vec<Tile>,
+    /// If set, the series is too much for one node. The rest of it is made in strips, one for each fold of this level.
+    pub strips: Option<usize>,
+}
+
+/// The sum of some patches. `at` and `decoder` are as in those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sum {
+    pub at: FundsVersion,
+    pub decoder: DecoderVersion,
+    pub file: FileId,
 }
 
 impl Patch {
@@ -95,10 +105,31 @@ impl Patches {
         })
     }
 
+    /// The series' patches that are exactly `span`, if there are several and they count under one version.
+    pub fn joinable(&self, series: Series, span: Span) -> Option<Vec<&Patch>> {
+        let parts: Vec<&Patch> = self.0.range((series, span.start)..(series, span.end)).map(|(_, it)| &**it).collect();
+        let follows = |at, next: &&Patch| (next.span().start == at).then(|| next.span().end);
+        let is_exact = parts.len() > 1 && parts.iter().try_fold(span.start, follows) == Some(span.end);
+        (is_exact && parts.iter().all(|part| part.decoder == parts[0].decoder)).then_some(parts)
+    }
+
+    /// A later registry has only funds that each part has too, since a series gains none.
+    pub(crate) fn join(&mut self, series: Series, span: Span, Sum { at, decoder, file }: Sum) -> Result<(), Refusal> {
+        let parts = self.joinable(series, span).ok_or(Refusal::Taken)?;
+        require!(parts.iter().all(|part| part.at <= at && part.decoder == decoder), "that sum is of other patches");
+        let legs = parts.iter().flat_map(|part| &part.legs).copied().collect();
+        let mut sums: Vec<Tile> = parts.iter().flat_map(|part| &part.sums).copied().collect();
+        sums.push(Tile { span, file });
+        sums.sort_unstable_by_key(|tile| (tile.span.start, tile.span.end));
+        let strips = parts.iter().find_map(|part| part.strips);
+        self.insert(Patch { series, at, decoder, legs, sums, strips }).map(drop)
+    }
+
     /// Returns the files that it replaces.
     pub(crate) fn insert(&mut self, patch: Patch) -> Result<Vec<FileId>, Refusal> {
         let is_whole = patch.legs.array_windows().all(|[a, b]| a.span.end == b.span.start);
         require!(is_whole && !patch.legs.is_empty(), "a patch's tiles must follow one another");
+        require!(patch.strips.is_none_or(|level| level < LEVELS), "there is no such level of folds");
         let (series, span) = (patch.series, patch.span());
         if !self.have_room(series, span) {
             return Err(Refusal::Taken);

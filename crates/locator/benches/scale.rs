@@ -123,8 +123,15 @@ async fn main() {
     };
     let (never, mut nodes) = (Duration::from_secs(86_400), Vec::new());
     let run_entries = segments * PAGES * keys_per_page;
-    let config =
-        Config { builds: true, run_entries, longest_wait: never, patience: never, quiet: never, ..Config::default() };
+    let config = Config {
+        builds: true,
+        run_entries,
+        longest_wait: never,
+        patience: never,
+        quiet: never,
+        growth: 3,
+        ..Config::default()
+    };
     for nth in 0..stores {
         let ((listener, address), mut routes) = (net::testing::listener().await, net::Routes::default());
         let ledger = asker.join(info(&format!("n{nth:03}"), address, Roles::ALL));
@@ -170,7 +177,7 @@ async fn main() {
         }
         building += cpu() - before;
     }
-    while locator::backlog(&asker.view()) > 0 {
+    while asker.view().locator.uncovered(Span::new(0, blocks)).next().is_some() {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     let entries = (blocks * keys_per_page) as f64;

@@ -60,7 +60,7 @@ impl Locator {
         }
         let most = if run.shape.pages <= SMALL_RUN_PAGES { usize::MAX } else { MOST_PAGES };
         let (entries, pages) = self.compute(move || with_pages(entries, most)).await;
-        let spans = self.files.spans(view, run, &pages).await.map_err(AuditError::Unchecked)?;
+        let spans = self.files.spans(view, run.shape, &run.shards, &pages).await.map_err(AuditError::Unchecked)?;
         let is_missed = move |&(key, page): &(Entry, Span)| {
             let rest = &entries[entries.partition_point(|&entry| entry < key)..];
             let found = &rest[..rest.partition_point(|&entry| key_of(entry) == key)];

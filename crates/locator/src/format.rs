@@ -83,6 +83,12 @@ impl Layout {
         u32::from(self.shape.shard_bits + self.shape.row_bits)
     }
 
+    /// Those of `keys`, which are in order, that belong in this shard.
+    pub fn own(self, keys: &[Entry]) -> &[Entry] {
+        let before = |shard| keys.partition_point(|&key| prefix(key, self.shape.shard_bits.into()) < shard);
+        &keys[before(self.shard)..before(self.shard + 1)]
+    }
+
     pub fn rows(self) -> Range<u32> {
         self.shard << self.shape.row_bits..(self.shard + 1) << self.shape.row_bits
     }
@@ -130,6 +136,7 @@ pub fn offset_at(offsets: &[u8], nth: usize) -> Result<u64, Malformed> {
 }
 
 /// Some neighbouring rows of a shard.
+#[derive(Serialize, Deserialize)]
 pub struct Rows {
     pub layout: Layout,
     pub first: u32,

@@ -137,9 +137,15 @@ impl Locator {
         let Built { cover, shape, checksum, bytes } = self.compute(move || batch::build(batches)).await?;
         let run = |file| LocatorWork::Run(Run { cover: cover.0.clone(), shape, shards: vec![file], checksum });
         let grant = Grant::acquire(&self.ledger, Some(Task::Locate(LocatorTask::Build))).await?;
-        let result = self.publish(&grant, bytes, run).await;
+        let result = self.publish(&grant, bytes.clone(), run).await;
+        let view = self.ledger.view();
+        let file = result.as_ref().ok().and_then(|&id| view.files.get(id));
+        if let Some(file) = file.filter(|file| file.copy_on(self.remote.here()).is_some()) {
+            self.files.keep(file.id, bytes, self.config.unmerged_bytes);
+        }
+        drop(view);
         grant.release().await;
-        result
+        result.map(drop)
     }
 
     /// Stores a file and commits it, under a new name at each attempt.
@@ -148,7 +154,7 @@ impl Locator {
         grant: &Grant,
         bytes: Bytes,
         work: impl Fn(FileId) -> LocatorWork,
-    ) -> Result<(), Error> {
+    ) -> Result<FileId, Error> {
         let mut attempt = 0;
         loop {
             let name = grant.next_name();
@@ -157,7 +163,7 @@ impl Locator {
                     Err(error @ LedgerError::Refused(Refusal::StaleIncarnation(_) | Refusal::TooFewCopies { .. })) => {
                         error.into()
                     }
-                    result => return Ok(result?),
+                    result => return Ok(result.map(|()| name)?),
                 },
                 Err(error) => error.into(),
             };

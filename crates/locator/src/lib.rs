@@ -31,6 +31,9 @@ use tokio::runtime::Handle;
 /// Building and merging share the cores evenly with backfill, and give way to everything that someone waits for.
 const NICENESS: i32 = 10;
 
+/// A merge is in no hurry to go round a silent holder.
+const MERGE_SILENCE_FACTOR: u32 = 20;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Whether this node builds and merges runs. Set it on every node with the worker role.
@@ -48,6 +51,10 @@ pub struct Config {
     /// How long a holder may be silent before its files are read from another copy.
     pub silence: Duration,
     pub cache_bytes: u64,
+    /// Memory for the runs that this node has built, until they are merged. It has those of 130 million events.
+    pub unmerged_bytes: usize,
+    /// A merge of more than `run_entries` makes a run at least this many times as large as each input.
+    pub growth: u64,
 }
 
 impl Default for Config {
@@ -61,6 +68,8 @@ impl Default for Config {
             quiet: Duration::from_secs(10),
             silence: Duration::from_millis(50),
             cache_bytes: 96 << 20,
+            unmerged_bytes: 640 << 20,
+            growth: 16,
         }
     }
 }
@@ -132,7 +141,7 @@ impl Locator {
         let threads = rayon::ThreadPoolBuilder::new().num_threads(config.threads).thread_name(|_| "locator".into());
         let threads = threads.start_handler(|_| store::lower_priority(NICENESS));
         let locator = Arc::new(Self {
-            remote: Remote::new(ledger.clone(), peers, [config.silence; 2]),
+            remote: Remote::new(ledger.clone(), peers, [config.silence, config.silence * MERGE_SILENCE_FACTOR]),
             files: read::Files::new(store, config.cache_bytes / 3 * 2),
             answers: look_up::Answers::with_weighter(256, config.cache_bytes / 3, look_up::BySize),
             intake: intake::Intake::default(),
@@ -141,10 +150,15 @@ impl Locator {
             config,
             ledger,
         });
-        let serving = locator.clone();
-        routes.handle(move |probe: look_up::Probe| {
-            let locator = serving.clone();
+        // Nothing is uploaded, but only such a route tells the caller that it is still working.
+        let [probing, fetching] = [locator.clone(), locator.clone()];
+        routes.handle_upload(move |probe: look_up::Probe, _| {
+            let locator = probing.clone();
             async move { locator.probe(&locator.ledger.view(), &probe).await }
+        });
+        routes.handle_upload(move |fetch: merge::Fetch, _| {
+            let locator = fetching.clone();
+            async move { locator.fetch(&locator.ledger.view(), fetch).await }
         });
         if locator.config.builds {
             tokio::spawn(locator.clone().keep_up());

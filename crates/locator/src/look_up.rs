@@ -1,19 +1,19 @@
 //! Finds the blocks that may have some keys. Holders probe their own files, and each gets one call.
 
-use crate::format::{Entry, Layout, key_of, page_of, prefix};
+use crate::format::{Entry, Layout, key_of, page_of};
 use crate::read::{READS_AT_ONCE, Shard, by_shard};
 use crate::{Error, Locator, Spans, overlap};
 use corvid::Span;
 use futures::future::join_all;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use itertools::Itertools;
 use ledger::locator::{Run, RunId};
-use ledger::{FileId, NodeName, Segment, State, View};
+use ledger::{File, FileId, Segment, State, View};
 use quick_cache::{Weighter, sync::Cache};
 use segment::Key;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use store::Patience;
+use store::{Errand, Patience};
 use tokio::task::JoinSet;
 
 /// A run's blocks are scanned if the keys are on more than one page in this many.
@@ -21,6 +21,13 @@ const DENSE: u32 = 5;
 
 /// So few hits are taken one by one, and so few keys are probed, however small the run.
 const FEW: usize = 256;
+
+/// A few keys are sought in all runs if their blocks reach more than this. It takes about as many calls, and the parts
+/// of one question then share an answer.
+const FEW_RUNS: usize = 16;
+
+/// Each round of a look-up tries this many times the keys of the last, so that little is read for keys that are everywhere.
+const ROUND_GROWTH: usize = 4;
 
 /// The blocks that may have any of some keys. No other block has one.
 #[derive(Clone, Debug, PartialEq)]
@@ -72,19 +79,60 @@ impl Weighter<Question, Arc<Found>> for BySize {
 
 pub(crate) type Answers = Cache<Question, Arc<Found>, BySize>;
 
-/// The reply has the pages found in each file, or `None` where there are too many.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// A shard, under its run's number in the question.
+type Item = (usize, FileId, Layout);
+
+/// The reply has what was found in each shard, or `None` where that is too much.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Probe {
     /// In order.
     keys: Vec<Entry>,
-    files: Vec<(FileId, Layout)>,
+    shards: Vec<Item>,
 }
 
-type Hits = Vec<Option<Vec<u32>>>;
+/// Pages by their numbers, or else by their blocks if the shard has the whole run's table of those.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Hits {
+    numbers: Vec<u32>,
+    spans: Vec<Span>,
+}
+
+type Probed = Result<Vec<(usize, Option<Hits>)>, Error>;
 
 impl net::Call for Probe {
     const NAME: &'static str = "locator.probe";
-    type Reply = Result<Hits, Error>;
+    type Reply = Probed;
+}
+
+struct Probing<'a> {
+    locator: &'a Locator,
+    view: &'a State,
+    keys: &'a [Entry],
+}
+
+impl Errand for Probing<'_> {
+    type Item = Item;
+    type Result = (usize, Option<Hits>);
+    type Error = Error;
+    type Call = Probe;
+
+    /// The writer is asked first, whose memory has a new run.
+    fn file<'a>(&'a self, &(_, id, _): &'a Item) -> Option<(&'a File, usize)> {
+        self.view.files.get(id).filter(|file| file.copy_on(self.locator.remote.here()).is_none()).map(|file| (file, 0))
+    }
+
+    fn patience(&self) -> Patience {
+        Patience::LookUp
+    }
+
+    fn call(&self, shards: Vec<Item>) -> Probe {
+        let keys = shards.iter().flat_map(|&(.., layout)| layout.own(self.keys)).copied();
+        Probe { keys: keys.sorted().dedup().collect(), shards }
+    }
+
+    fn here(&self, shards: Vec<Item>) -> BoxFuture<'_, Probed> {
+        async move { self.locator.probe(self.view, &self.call(shards)).await }.boxed()
+    }
 }
 
 fn most_hits(pages: u32) -> usize {
@@ -108,7 +156,8 @@ impl Locator {
             return Located { spans: Vec::new(), scanned_blocks: 0 };
         }
         let runs = &view.locator.by_id;
-        let reached = runs.iter().filter(|(_, run)| !run.cover_in(span).is_empty()).map(|(&id, _)| id);
+        let is_wide = keys.len() <= FEW && runs.values().filter(|it| !it.cover_in(span).is_empty()).count() > FEW_RUNS;
+        let reached = runs.iter().filter(|(_, run)| is_wide || !run.cover_in(span).is_empty()).map(|(&id, _)| id);
         let (probed, skipped): (Vec<RunId>, _) = reached.partition(|id| is_worth_probing(&runs[id], keys.len(), span));
         let found = self.shared(view, Question { keys: keys.into(), runs: probed.into() }).await;
         let covers = skipped.iter().chain(&found.to_scan).flat_map(|id| runs[id].cover_in(span));
@@ -134,26 +183,16 @@ impl Locator {
 
     async fn find(&self, view: &State, Question { keys, runs: ids }: &Question) -> Result<Arc<Found>, Arc<Found>> {
         let runs: Vec<&Run> = ids.iter().map(|id| &*view.locator.by_id[id]).collect();
-        let mut hits: Vec<Result<Option<Vec<u32>>, Error>> = vec![Ok(Some(Vec::new())); runs.len()];
-        let calls = self.share_out(view, &runs, keys).into_iter().map(|(holder, (probe, owners))| async move {
-            let (holder, here) = (holder.and_then(|it| view.nodes.get(it)), self.probe(view, &probe));
-            (self.remote.call_or(holder, || probe.clone(), Patience::LookUp, here).await, owners)
-        });
-        for (reply, owners) in join_all(calls.collect::<Vec<_>>()).await {
-            for (nth, owner) in owners.into_iter().enumerate() {
-                match (reply.as_ref().map(|reply| reply.get(nth)), &mut hits[owner]) {
-                    (Ok(Some(Some(pages))), Ok(Some(all))) => all.extend(pages),
-                    (Err(error), hits) => *hits = Err(error.clone()),
-                    (_, hits @ Ok(_)) => *hits = Ok(None),
-                    (_, Err(_)) => {}
-                }
-            }
+        let mut hits: Vec<Result<Option<Hits>, Error>> = vec![Ok(Some(Hits::default())); runs.len()];
+        let (mut rest, mut count) = (&keys[..], FEW);
+        while let Some(keys) = rest.split_off(..count.min(rest.len())).filter(|keys| !keys.is_empty()) {
+            self.probe_runs(view, &runs, keys, &mut hits).await;
+            count *= ROUND_GROWTH;
         }
         let spans = runs.into_iter().zip(hits).map(|(run, hits)| async move {
-            let Some(mut pages) = hits?.filter(|it| it.len() <= most_hits(run.shape.pages)) else { return Ok(None) };
-            pages.sort_unstable();
-            pages.dedup();
-            self.files.spans(view, run, &pages).await.map(Some)
+            let Some(Hits { numbers, spans }) = hits? else { return Ok(None) };
+            let numbers = numbers.into_iter().sorted_unstable().dedup().collect_vec();
+            Ok::<_, Error>(Some([spans, self.files.spans(view, run.shape, &run.shards, &numbers).await?].concat()))
         });
         let (mut pages, mut to_scan, mut failure) = (Vec::new(), Vec::new(), None);
         for (id, spans) in ids.iter().zip(join_all(spans.collect::<Vec<_>>()).await) {
@@ -171,46 +210,49 @@ impl Locator {
         Err(found)
     }
 
-    /// What to ask of each node, with the number of the run that each file belongs to. `None` is this node.
-    ///
-    /// A node that is called anyway is preferred, and the same runs lead to the same choice, whose cache then serves.
-    fn share_out<'a>(
-        &self,
-        view: &'a State,
-        runs: &[&Run],
-        keys: &[Entry],
-    ) -> BTreeMap<Option<&'a NodeName>, (Probe, Vec<usize>)> {
-        let mut calls = BTreeMap::<_, (Probe, Vec<usize>)>::new();
-        for (nth, run) in runs.iter().enumerate() {
-            for (shard, keys) in by_shard(run, keys) {
-                let id = run.shards[shard as usize];
-                let elsewhere = view.files.get(id).filter(|file| file.copy_on(self.remote.here()).is_none());
-                let holders = elsewhere.map_or_else(Vec::new, |file| store::holders(&view.nodes, file));
-                let mut names = holders.iter().map(|holder| &holder.info.name);
-                let holder = names.clone().find(|&name| calls.contains_key(&Some(name))).or(names.next());
-                let (probe, owners) = calls.entry(holder).or_default();
-                probe.keys.extend(keys);
-                probe.files.push((id, Layout { shape: run.shape, shard }));
-                owners.push(nth);
+    /// Adds to the `hits` of each run that has neither failed nor too many.
+    async fn probe_runs(&self, view: &State, runs: &[&Run], keys: &[Entry], hits: &mut [Result<Option<Hits>, Error>]) {
+        let (mut shards, mut awaited, mut failure) = (Vec::new(), vec![0; runs.len()], Error::Unlisted);
+        for (nth, run) in runs.iter().enumerate().filter(|&(nth, _)| matches!(hits[nth], Ok(Some(_)))) {
+            for (shard, _) in by_shard(run, keys) {
+                shards.push((nth, run.shards[shard as usize], Layout { shape: run.shape, shard }));
+                awaited[nth] += 1;
             }
         }
-        for (probe, _) in calls.values_mut() {
-            probe.keys.sort();
-            probe.keys.dedup();
+        let probing = Probing { locator: self, view, keys };
+        let mut replies = store::on_holders(&self.remote, view, &probing, shards);
+        while let Some(reply) = replies.next().await {
+            for (nth, more) in reply.map_err(|error| failure = error).unwrap_or_default() {
+                awaited[nth] -= 1;
+                if let Ok(so_far) = &mut hits[nth] {
+                    *so_far = so_far.take().zip(more).and_then(|(mut all, more)| {
+                        all.numbers.extend(more.numbers);
+                        all.spans.extend(more.spans);
+                        (all.numbers.len() + all.spans.len() <= most_hits(runs[nth].shape.pages)).then_some(all)
+                    });
+                }
+            }
         }
-        calls
+        for (hits, _) in hits.iter_mut().zip(awaited).filter(|&(_, awaited)| awaited != 0) {
+            *hits = Err(failure.clone());
+        }
     }
 
-    pub(crate) async fn probe(&self, view: &State, Probe { keys, files }: &Probe) -> Result<Hits, Error> {
-        let probe = async |id: FileId, layout: Layout| {
-            let before = |shard| keys.partition_point(|&key| prefix(key, layout.shape.shard_bits.into()) < shard);
+    pub(crate) async fn probe(&self, view: &State, Probe { keys, shards }: &Probe) -> Probed {
+        let probe = async |(nth, id, layout): Item| {
             let (file, most) = (view.files.get(id).ok_or(Error::Unlisted)?, most_hits(layout.shape.pages));
-            let keys = &keys[before(layout.shard)..before(layout.shard + 1)];
-            let entries = self.files.probe(Shard { file, layout }, keys, most).await?;
-            Ok((entries.len() <= most).then(|| entries.into_iter().map(page_of).collect()))
+            let entries = self.files.probe(Shard { file, layout }, layout.own(keys), most).await?;
+            if entries.len() > most {
+                return Ok((nth, None));
+            }
+            let numbers = entries.into_iter().map(page_of).sorted_unstable().dedup().collect_vec();
+            let hits = match layout.shape.shards() {
+                1 => Hits { numbers: Vec::new(), spans: self.files.spans(view, layout.shape, &[id], &numbers).await? },
+                _ => Hits { numbers, spans: Vec::new() },
+            };
+            Ok((nth, Some(hits)))
         };
-        let probes: Vec<_> = files.iter().map(|&(id, layout)| probe(id, layout).boxed()).collect();
-        let hits: Vec<_> = stream::iter(probes).buffered(READS_AT_ONCE).collect().boxed().await;
-        hits.into_iter().collect()
+        let probes: Vec<_> = shards.iter().map(|&item| probe(item).boxed()).collect();
+        stream::iter(probes).buffer_unordered(READS_AT_ONCE).try_collect().boxed().await
     }
 }

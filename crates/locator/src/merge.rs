@@ -1,13 +1,18 @@
 //! Writes one shard of a merged run, from the same keys of every input.
 
 use crate::format::{self, Layout, Rows, prefix};
-use crate::read::{READS_AT_ONCE, Shard};
+use crate::read::Shard;
 use crate::{Error, Locator};
 use bytes::Bytes;
 use corvid::Span;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use ledger::locator::{Checksum, LocatorTask, LocatorWork, MergeId, Run};
-use ledger::{Grant, State, Task};
+use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, TryStreamExt};
+use itertools::Itertools;
+use ledger::locator::{Checksum, LocatorTask, LocatorWork, MergeId};
+use ledger::{File, FileId, Grant, State, Task};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use store::{Errand, Patience};
 
 /// The entries that are sorted together. With many inputs there are more, so that few rows are decoded twice.
 const TILE_ENTRIES: u64 = 16 << 10;
@@ -21,7 +26,56 @@ pub(crate) struct Input {
     pub pages: Vec<Span>,
 }
 
+/// About how much a merge fetches at once. More would fill the links that questions use.
+const FETCH_BYTES: u64 = 2 << 20;
+
+/// Some rows of a shard, under its run's number among the inputs.
+type Item = (usize, FileId, Layout, Range<u32>);
+
+type Fetched = Result<Vec<(usize, Rows)>, Error>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fetch(Vec<Item>);
+
+impl net::Call for Fetch {
+    const NAME: &'static str = "locator.rows";
+    type Reply = Fetched;
+}
+
+struct Fetching<'a>(&'a Locator, &'a State);
+
+impl Errand for Fetching<'_> {
+    type Item = Item;
+    type Result = (usize, Rows);
+    type Error = Error;
+    type Call = Fetch;
+
+    fn file<'a>(&'a self, &(_, id, ..): &'a Item) -> Option<(&'a File, usize)> {
+        Some((self.1.files.get(id)?, 0))
+    }
+
+    fn patience(&self) -> Patience {
+        Patience::Scan
+    }
+
+    fn call(&self, items: Vec<Item>) -> Fetch {
+        Fetch(items)
+    }
+
+    fn here(&self, items: Vec<Item>) -> BoxFuture<'_, Fetched> {
+        self.0.fetch(self.1, Fetch(items)).boxed()
+    }
+}
+
 impl Locator {
+    pub(crate) async fn fetch(&self, view: &State, Fetch(items): Fetch) -> Fetched {
+        let read = async |(nth, id, layout, rows): Item| {
+            let file = view.files.get(id).ok_or(Error::Unlisted)?;
+            Ok((nth, self.files.rows(Shard { file, layout }, rows).await?))
+        };
+        store::in_background(try_join_all(items.into_iter().map(|item| read(item).boxed()).collect_vec())).await
+    }
+
     pub(crate) async fn write_shard(&self, merge: MergeId, shard: u32) -> Result<(), Error> {
         let grant = Grant::acquire(&self.ledger, Some(Task::Locate(LocatorTask::Shard(merge, shard)))).await?;
         let result = async {
@@ -44,21 +98,41 @@ impl Locator {
     async fn merged(&self, view: &State, merge: MergeId, shard: u32) -> Result<(Bytes, Checksum), Error> {
         let merge = view.locator.merges.get(&merge).ok_or(Error::Taken)?;
         let layout = Layout { shape: merge.shape, shard };
-        let (mut reads, mut first_page, mut entries) = (Vec::new(), 0, 0);
-        for run in merge.inputs.iter().map(|id| &view.locator.by_id[id]) {
-            reads.push(self.input(view, run, first_page, layout).boxed());
+        let runs = merge.inputs.iter().map(|id| &view.locator.by_id[id]).collect_vec();
+        let (mut shards, shard_bits) = (Vec::new(), layout.shape.shard_bits);
+        for run in &runs {
+            shards.push(Shard::of(view, run, shard >> (shard_bits - run.shape.shard_bits))?);
+        }
+        // One call then brings the rows of several inputs.
+        let by_writer = shards.iter().enumerate().sorted_by_key(|(_, it)| it.file.copies.first().map(|it| &it.node));
+        let (mut batches, mut bytes) = (Vec::<Vec<Item>>::new(), FETCH_BYTES);
+        for (nth, &Shard { file, layout: input }) in by_writer {
+            if bytes >= FETCH_BYTES {
+                batches.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += file.bytes >> (shard_bits - input.shape.shard_bits);
+            let item = (nth, file.id, input, input.rows_of(shard, shard_bits.into()));
+            batches.last_mut().expect("one was begun").push(item);
+        }
+        let mut fetched = Vec::new();
+        for batch in batches {
+            fetched.extend(store::on_holders(&self.remote, view, &Fetching(self, view), batch).try_concat().await?);
+        }
+        fetched.sort_unstable_by_key(|&(nth, _)| nth);
+
+        let (mut inputs, mut first_page, mut entries) = (Vec::new(), 0, 0);
+        for (run, (_, rows)) in runs.into_iter().zip(fetched) {
+            let own = |page: u32| page.saturating_sub(first_page).min(run.shape.pages);
+            let pages = (own(layout.pages().start)..own(layout.pages().end)).collect_vec();
+            inputs.push(Input {
+                first_page,
+                rows,
+                pages: self.files.spans(view, run.shape, &run.shards, &pages).await?,
+            });
             (first_page, entries) = (first_page + run.shape.pages, entries + run.checksum.entries.count);
         }
-        let inputs: Vec<Input> = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().boxed().await?;
-        self.compute(move || merge_shard(layout, &inputs, entries >> layout.shape.shard_bits)).await
-    }
-
-    async fn input(&self, view: &State, run: &Run, first_page: u32, output: Layout) -> Result<Input, Error> {
-        let shard = Shard::of(view, run, output.shard >> (output.shape.shard_bits - run.shape.shard_bits))?;
-        let rows = self.files.rows(shard, shard.layout.rows_of(output.shard, output.shape.shard_bits.into())).await?;
-        let own = |page: u32| page.saturating_sub(first_page).min(run.shape.pages);
-        let pages: Vec<u32> = (own(output.pages().start)..own(output.pages().end)).collect();
-        Ok(Input { first_page, rows, pages: self.files.spans(view, run, &pages).await? })
+        self.compute(move || merge_shard(layout, &inputs, entries >> shard_bits)).await
     }
 }
 

@@ -5,10 +5,11 @@ use crate::format::{self, Entry, Layout, Malformed, OFFSET_BYTES, Rows, key_of, 
 use bytes::Bytes;
 use corvid::{B256, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use ledger::locator::Run;
-use ledger::{File, State};
+use ledger::locator::{Run, Shape};
+use ledger::{File, FileId, State};
+use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use store::{CHUNK_BYTES, Store};
 
 /// The pages whose spans are read and kept together.
@@ -55,14 +56,44 @@ pub struct Files {
     pub store: Arc<dyn Store>,
     /// The offsets of rows and the spans of pages, by their file's hash and their place in it.
     tables: Cache<(B256, Range<u64>), Bytes, BySize>,
+    /// The runs that this node has built and that are yet to be merged. There may be hundreds in the cluster, and each
+    /// look-up probes all, so the disks would limit those.
+    unmerged: Mutex<BTreeMap<FileId, Bytes>>,
 }
 
 impl Files {
     pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
-        Self { store, tables: Cache::with_weighter(256, cache_bytes, BySize) }
+        Self { store, tables: Cache::with_weighter(256, cache_bytes, BySize), unmerged: Mutex::default() }
+    }
+
+    /// Keeps the bytes that have been committed as `file`, if all that is kept then fits in `room`.
+    pub fn keep(&self, file: FileId, bytes: Bytes, room: usize) {
+        let mut kept = self.unmerged.lock();
+        if kept.values().map(Bytes::len).sum::<usize>() + bytes.len() <= room {
+            kept.insert(file, bytes);
+        }
+    }
+
+    pub fn keep_only(&self, is_wanted: impl Fn(FileId) -> bool) {
+        self.unmerged.lock().retain(|&file, _| is_wanted(file));
+    }
+
+    fn kept(&self, file: &File, range: &Range<u64>) -> Option<Bytes> {
+        let is_within = range.start <= range.end && range.end <= file.bytes;
+        Some(self.unmerged.lock().get(&file.id).filter(|_| is_within)?.slice(range.start as usize..range.end as usize))
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, Error> {
+        match self.kept(file, &range) {
+            Some(bytes) => Ok(bytes),
+            None => Ok(self.store.read(file, range).await?),
+        }
     }
 
     async fn table(&self, file: &File, range: Range<u64>) -> Result<Bytes, Error> {
+        if let Some(bytes) = self.kept(file, &range) {
+            return Ok(bytes);
+        }
         // A copy does not keep the rest of the store's chunk alive.
         let read = async { Ok(Bytes::copy_from_slice(&self.store.read(file, range.clone()).await?)) };
         self.tables.get_or_insert_async(&(file.hash, range.clone()), read).await
@@ -70,13 +101,13 @@ impl Files {
 
     async fn rows_at(&self, shard: Shard<'_>, first: u32, offsets: Bytes) -> Result<Rows, Error> {
         let end = format::offset_at(&offsets, (offsets.len() / OFFSET_BYTES).saturating_sub(1))?;
-        let bytes = self.store.read(shard.file, format::offset_at(&offsets, 0)?..end).await?;
+        let bytes = self.read(shard.file, format::offset_at(&offsets, 0)?..end).await?;
         Ok(Rows { layout: shard.layout, first, offsets, bytes })
     }
 
     /// Reads rows that are wanted once, and keeps nothing.
     pub async fn rows(&self, shard: Shard<'_>, rows: Range<u32>) -> Result<Rows, Error> {
-        let offsets = self.store.read(shard.file, shard.layout.offset_bytes(rows.clone())).await?;
+        let offsets = self.read(shard.file, shard.layout.offset_bytes(rows.clone())).await?;
         self.rows_at(shard, rows.start, offsets).await
     }
 
@@ -113,18 +144,25 @@ impl Files {
         Ok(found)
     }
 
-    /// The spans of `pages`, which are in order.
-    pub async fn spans(&self, view: &State, run: &Run, pages: &[u32]) -> Result<Vec<Span>, Error> {
+    /// The spans of a run's `pages`, which are in order.
+    pub async fn spans(
+        &self,
+        view: &State,
+        shape: Shape,
+        shards: &[FileId],
+        pages: &[u32],
+    ) -> Result<Vec<Span>, Error> {
         let piece_of = |page: u32| {
-            let layout = Layout::of_page(run.shape, page);
+            let layout = Layout::of_page(shape, page);
             (layout.shard, page - (page - layout.pages().start) % PAGES_PER_PIECE)
         };
-        if pages.last().is_some_and(|&last| last >= run.shape.pages) {
+        if pages.last().is_some_and(|&last| last >= shape.pages) {
             return Err(Malformed.into());
         }
         let read = async |pages: &[u32]| {
             let (shard, first) = piece_of(pages[0]);
-            let Shard { file, layout } = Shard::of(view, run, shard)?;
+            let file = shards.get(shard as usize).and_then(|&id| view.files.get(id)).ok_or(Malformed)?;
+            let layout = Layout { shape, shard };
             let piece = first..layout.pages().end.min(first + PAGES_PER_PIECE);
             let records = self.table(file, layout.page_bytes(piece)).await?;
             pages

@@ -1,13 +1,13 @@
 //! Works out from a view what the locator still owes, and which node should do each piece.
 
-use crate::{format, overlap};
+use crate::{Config, format, overlap};
 use corvid::{CHECKPOINT_INTERVAL, Span, ends_on_checkpoint};
-use ledger::locator::{LocatorChange, NUMBER_BITS, Run, RunId};
+use ledger::locator::{NUMBER_BITS, Run, RunId, Shape};
 use ledger::{Node, NodeName, Segment, State, Task};
 use std::sync::Arc;
 
-/// A merge makes a run at least this many times as large as each input. So there are fewer than this many runs of each
-/// size, and an entry is written once for each such step.
+/// A merge of small runs makes one at least this many times as large as each. So there are fewer than this many runs of
+/// each size, and an entry is written once for each such step. Large ones wait for [`Config::growth`].
 const GROWTH: u64 = 3;
 
 /// The most runs in one merge. Each of its shards reads from all of them.
@@ -39,11 +39,19 @@ pub fn awaits_compaction(view: &State, segment: &Segment) -> bool {
         && window.map(|it| it.summary.stored_events).sum::<u64>() <= segment::SEGMENT_EVENTS
 }
 
-/// The stretches of settled, stored blocks that have no run yet. Merges are not counted, since nothing waits for them.
+/// The stretches of settled, stored blocks that have no run yet, and the shards of large merges that are due or begun.
+///
+/// The tip's small runs are being merged all the time, and do not count.
 pub fn backlog(view: &State) -> u64 {
     let is_owed = |it: &Arc<Segment>| !awaits_compaction(view, it) && view.file_loss(it.events).is_none();
     let holes = view.locator.uncovered(Span::new(0, view.log.frontier));
-    holes.filter(|&hole| view.log.segments_in(hole).any(is_owed)).count() as u64
+    holes.filter(|&hole| view.log.segments_in(hole).any(is_owed)).count() as u64 + shards_owed(view, &Config::default())
+}
+
+pub fn shards_owed(view: &State, config: &Config) -> u64 {
+    let begun = view.locator.merges.values().map(|merge| (merge.shape, merge.shards.len()));
+    let merges = begun.chain(next_merge(view, 0, config).map(|(_, shape)| (shape, 0)));
+    merges.filter(|(shape, _)| shape.shards() > 1).map(|(shape, done)| u64::from(shape.shards()) - done as u64).sum()
 }
 
 fn works(node: &Node) -> bool {
@@ -62,7 +70,7 @@ pub fn owner<'a>(view: &'a State, workers: &[&'a NodeName], segment: &Segment) -
 }
 
 /// The most of the smallest runs that are worth merging, if there are at least `least`.
-pub fn next_merge(view: &State, least: usize, shard_entries: u64) -> Option<LocatorChange> {
+pub fn next_merge(view: &State, least: usize, config: &Config) -> Option<(Vec<RunId>, Shape)> {
     let merging = view.locator.merging();
     let is_free = |id: &RunId| !merging.contains(id);
     let mut runs: Vec<(&RunId, &Arc<Run>)> = view.locator.by_id.iter().filter(|(id, _)| is_free(id)).collect();
@@ -71,16 +79,16 @@ pub fn next_merge(view: &State, least: usize, shard_entries: u64) -> Option<Loca
     let (mut total, mut pages, mut best) = (0, 0, None);
     for (count, (_, run)) in (1..=MOST_INPUTS).zip(&runs) {
         (total, pages) = (total + weight(run), pages + u64::from(run.shape.pages));
-        if count >= least && GROWTH * weight(run) <= total && pages <= 1 << NUMBER_BITS {
+        let growth = if total > config.run_entries { config.growth } else { GROWTH };
+        if count >= least && growth * weight(run) <= total && pages <= 1 << NUMBER_BITS {
             best = Some((&runs[..count], pages as u32));
         }
     }
     let (inputs, pages) = best?;
     let is_readable = |run: &Run| run.shards.iter().all(|&file| view.file_loss(file).is_none());
     let entries: u64 = inputs.iter().map(|(_, run)| run.checksum.entries.count).sum();
-    let needed = entries.div_ceil(shard_entries).next_power_of_two().ilog2() as u8;
+    let needed = entries.div_ceil(config.run_entries).next_power_of_two().ilog2() as u8;
     let shard_bits = inputs.iter().map(|(_, run)| run.shape.shard_bits).fold(needed, u8::max);
     let shape = format::shape_for(pages, entries, shard_bits);
-    let merge = LocatorChange::Merge { inputs: inputs.iter().map(|&(&id, _)| id).collect(), shape };
-    inputs.iter().all(|(_, run)| is_readable(run)).then_some(merge)
+    inputs.iter().all(|(_, run)| is_readable(run)).then(|| (inputs.iter().map(|&(&id, _)| id).collect(), shape))
 }

@@ -9,6 +9,7 @@ use futures::{FutureExt, StreamExt, stream};
 use ledger::locator::{LocatorChange, LocatorTask, MergeId, RunId};
 use ledger::{Command, IngestLog, Loss, Segment, State, Task};
 use segment::Reader;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,9 @@ const SEGMENTS_PER_LOOK: usize = 64;
 /// So many segments without a run mean that more runs are coming, and merging waits for those.
 const MANY_UNINDEXED: usize = 256;
 
+/// After a shard of a large merge, a node rests this many times as long as that took. Questions need its link and disk.
+const MERGE_REST_FACTOR: u32 = 2;
+
 /// For how many quiet periods after backfill merging also waits for the holdings index to catch up.
 const QUIET_PERIODS_FOR_HOLDINGS: u32 = 6;
 
@@ -36,7 +40,7 @@ impl Locator {
             sleep(LEAST_REST).await;
         }
         let writers = join_all((0..self.config.threads).map(|_| self.write_runs()).collect::<Vec<_>>());
-        tokio::join!(writers, self.index_stored(), self.plan(), self.write_shards());
+        tokio::join!(writers, self.index_stored(), self.plan(), self.write_shards(), self.forget_runs());
     }
 
     /// Whether the work was done.
@@ -138,7 +142,8 @@ impl Locator {
                 let is_quiet = last_busy.max(last_folding).elapsed() >= self.config.quiet;
                 let least = if is_quiet { 0 } else { MOST_INPUTS };
                 if is_quiet || view.locator.by_id.len() >= 2 * MOST_INPUTS {
-                    changes.extend(schedule::next_merge(&view, least, self.config.run_entries));
+                    let merge = schedule::next_merge(&view, least, &self.config);
+                    changes.extend(merge.map(|(inputs, shape)| LocatorChange::Merge { inputs, shape }));
                 }
             }
             let looked_for = started.elapsed();
@@ -171,12 +176,29 @@ impl Locator {
                 self.rest(Duration::ZERO).await;
                 continue;
             };
-            match self.write_shard(merge, shard).await {
+            let started = Instant::now();
+            match store::in_background(self.write_shard(merge, shard)).await {
                 // An input would never be read. It is made again from the stored events.
                 Err(Error::Malformed) => self.abandon(merge).await,
                 result if !self.report("merge runs", result.clone()) => sleep(LONGEST_REST).await,
+                _ if self.ledger.view().locator.merges.contains_key(&merge) => {
+                    sleep(started.elapsed() * MERGE_REST_FACTOR).await
+                }
                 _ => {}
             }
+        }
+    }
+
+    /// Frees the memory of the runs that are merged, and of all once no more are coming and they are few.
+    async fn forget_runs(&self) {
+        loop {
+            sleep(LONGEST_REST).await;
+            let view = self.ledger.view();
+            let are_many = LazyCell::new(|| {
+                view.locator.uncovered(Span::new(0, view.log.frontier)).next().is_some()
+                    || schedule::shards_owed(&view, &self.config) > 0
+            });
+            self.files.keep_only(|file| view.locator.by_id.contains_key(&file) && *are_many);
         }
     }
 

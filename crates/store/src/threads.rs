@@ -1,8 +1,34 @@
 //! Keeping heavy work out of the way of the threads that carry heartbeats, Raft and look-ups.
 
+use std::sync::LazyLock;
+use tokio::runtime::{Builder, Runtime};
+
+/// As that of backfill. Such a thread gets a tenth of a core that another wants.
+const BACKGROUND_NICENESS: i32 = 10;
+
+/// Only its blocking threads are used.
+static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut pool = Builder::new_current_thread();
+    pool.thread_name("background").on_thread_start(|| lower_priority(BACKGROUND_NICENESS));
+    pool.build().expect("it opens nothing")
+});
+
+tokio::task_local! {
+    static IS_BACKGROUND: ();
+}
+
+/// What `work` gives to [`blocking`], its reads from this node's disk among it, gives way to all other work.
+pub async fn in_background<T>(work: impl Future<Output = T>) -> T {
+    IS_BACKGROUND.scope((), work).await
+}
+
 /// Runs work that waits for the disk, or takes long, away from the async threads.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
+    let task = match IS_BACKGROUND.try_get() {
+        Ok(()) => BACKGROUND.spawn_blocking(work),
+        Err(_) => tokio::task::spawn_blocking(work),
+    };
+    match task.await {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and will drop this task too.

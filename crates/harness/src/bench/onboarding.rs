@@ -16,6 +16,7 @@ use crate::wait::within;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,12 @@ const WALLET_SHARE: f64 = 0.1;
 
 /// The funds above this share of all, by tokens held, are not ordinary ones.
 const ORDINARY_SHARE: f64 = 0.9;
+
+/// The targets: for the slowest ordinary import, and for the p99 of the other funds' holdings.
+const IMPORT_TARGET: Duration = Duration::from_secs(10);
+const P99_TARGET: Duration = Duration::from_millis(100);
+
+const FAILURES_SHOWN: usize = 8;
 
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 const ANSWER_LIMIT: Duration = Duration::from_secs(300);
@@ -88,6 +95,7 @@ pub async fn run_on(
     let mix = [(Kind::Holdings, 1.0 - WALLET_SHARE), (Kind::Wallet, WALLET_SHARE)].into();
     let plan = Plan { rate: options.rate, mix, seed: rand::random(), ..Plan::default() };
     let target = Target { funds: ordinary.to_vec(), ..Target::of_oracle(clients, oracle) };
+    let mut slowest = Duration::ZERO;
     let imports = async {
         let (waits, giant) = tokio::try_join!(try_join_all((0..options.imports).map(onboard)), others)?;
         let mut waits = waits.concat();
@@ -97,15 +105,26 @@ pub async fn run_on(
             "{} imports answerable after: median {median:.2?}, worst {worst:.2?}; the giant {giant:.2?}",
             waits.len()
         );
+        slowest = worst;
         Ok(())
     };
     let entries = measure(&plan, &target, oracle, imports).await?;
-    for (name, of_funds) in [("other funds", true), ("wallets", false)] {
+    let [funds, _] = [("other funds", true), ("wallets", false)].map(|(name, of_funds)| {
         let is_one = |subject: &Subject| matches!(subject, Subject::Holdings { .. }) == of_funds;
-        let asked =
-            exchanges(&entries).filter(|it| matches!(&it.question, Question::Query { subject, .. } if is_one(subject)));
-        println!("{name} meanwhile: {}", Latency::of(asked));
-    }
+        let asked = || {
+            exchanges(&entries).filter(|it| matches!(&it.question, Question::Query { subject, .. } if is_one(subject)))
+        };
+        let (latency, mut failures) = (Latency::of(asked()), BTreeMap::<_, u32>::new());
+        println!("{name} meanwhile: {latency}");
+        for failed in asked().filter(|it| !matches!(it.outcome, Outcome::Answer(_))) {
+            *failures.entry(format!("{:.100}", format!("{:?}", failed.outcome))).or_default() += 1;
+        }
+        failures.iter().take(FAILURES_SHOWN).for_each(|(outcome, count)| println!("  {count} of {outcome}"));
+        latency
+    });
+    let verdict = |is_met| if is_met { "met" } else { "MISSED" };
+    println!("each ordinary fund within {IMPORT_TARGET:?}: {}", verdict(slowest <= IMPORT_TARGET));
+    println!("other funds' p99 within {P99_TARGET:?}: {}", verdict(funds.quantile(0.99) <= P99_TARGET.as_secs_f64()));
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use corvid::{Address, Span, U256};
 use holdings::Subject;
 use ledger::index::{IndexTask, IndexWork};
 use ledger::patch::{Patch, Tile};
-use ledger::{Command, Ownership, Task, Work};
+use ledger::{Command, Ledger, Ownership, Task, Work};
 use segment::Transfers;
 use store::{Priority, Store};
 
@@ -54,6 +54,36 @@ async fn an_import_writes_a_file_or_two_however_many_came_before() {
     for (name, stakes) in after.funds.iter(after.funds.version).step_by(5) {
         trial.check_subject(&as_of, &Subject::Fund(name.into()), &Naive::new(&stakes, &transfers)).await;
     }
+}
+
+/// Node `a` takes the import for a long scan. Whichever node begins a series decides, so the others are down until then.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_import_is_made_in_strips_that_are_joined_as_the_folds_are() {
+    let mut trial = Trial::new(127, true).await;
+    trial.import(&FUNDS[..1]);
+    trial.world.backfill(140).await;
+    trial.world.until_folded().await;
+    ["b", "c"].iter().for_each(|name| trial.world.set_up(name, false));
+    import_one(&trial, "giant", &trial.wallets);
+    let mut view = trial.world.view();
+    while view.index.patches.iter().count() == 0 {
+        view = trial.world.ledger.view_after(view.revision).await;
+    }
+    assert_eq!(view.index.patches.iter().next().unwrap().strips, Some(0));
+    ["b", "c"].iter().for_each(|name| trial.world.set_up(name, true));
+
+    let (as_of, transfers) =
+        (trial.world.as_of(140 * 64 - 9, view.funds.version), naive::transfers(&trial.world.blocks));
+    let (subject, (_, stakes)) = (Subject::Fund("giant".into()), view.funds.get("giant", as_of.funds).unwrap());
+    trial.check_subject(&as_of, &subject, &Naive::new(&stakes, &transfers)).await;
+    trial.world.until_folded().await;
+    let after = trial.world.view();
+    for fold in after.index.levels[1].values() {
+        let patch = after.index.patches.at(None, as_of.funds, fold.span.start).unwrap();
+        assert!(patch.sums.iter().any(|tile| tile.span == fold.span), "no sum of {}", fold.span);
+    }
+    assert_eq!(trial.world.audit_above().await, []);
+    trial.check_subject(&trial.world.as_of(as_of.block, as_of.funds), &subject, &Naive::new(&stakes, &transfers)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,8 @@
 use crate::rig::{HISTORY, Rig, node};
 use corvid::{Height, Span};
 use ingest::Parts;
-use ledger::{Ledger, LocalLedger, State, View};
+use ledger::locator::{LocatorChange, Shape};
+use ledger::{Command, Ledger, LocalLedger, State, View};
 use locator::{Config, Locator, Spans};
 use segment::Key;
 use serde_json::json;
@@ -16,7 +17,7 @@ const NEVER: Duration = Duration::from_secs(3600);
 
 /// Small runs, which are merged at once into several shards.
 fn eager() -> Config {
-    Config { builds: true, run_entries: 4000, quiet: Duration::ZERO, ..Config::default() }
+    Config { builds: true, run_entries: 4000, growth: 3, quiet: Duration::ZERO, ..Config::default() }
 }
 
 fn start(config: Config, ledger: Arc<LocalLedger>, store: Arc<dyn Store>) -> Arc<Locator> {
@@ -78,8 +79,7 @@ async fn sealed_keys_become_runs_with_no_read_and_merging_keeps_every_one() {
     let locator = start(Config { threads: 24, ..eager() }, rig.ledger.clone(), apart);
     Rig::run(Parts { locator: Some(locator.clone()), ..rig.parts(rig.ledger.clone()) });
     let is_merged = |view: &State| view.locator.by_id.values().any(|run| run.shards.len() > 1);
-    let view = rig.until("merged", |view| covers(view, 1024) && is_merged(view)).await;
-    assert_eq!(locator::backlog(&view), 0);
+    let view = rig.until("merged", |view| covers(view, 1024) && is_merged(view) && locator::backlog(view) == 0).await;
     assert!(misses_nothing(&rig, &locator, &view, 1).await < 0.2);
 
     let (all, span) = (scan(&rig, Span::new(0, 1024)), Span::new(100, 900));
@@ -104,7 +104,7 @@ async fn what_nobody_indexed_is_scanned_until_it_is_built_from_the_stored_events
 #[tokio::test]
 async fn a_run_that_cannot_be_read_is_scanned_and_a_lost_one_is_built_again() {
     let rig = history().await;
-    let locator = run(&rig, Config { quiet: NEVER, ..eager() });
+    let locator = run(&rig, Config { quiet: NEVER, unmerged_bytes: 0, ..eager() });
     let view = rig.until("indexed history", |view| covers(view, 1024)).await;
     let victim = *view.locator.by_id.keys().next().unwrap();
     rig.store.lose(victim);
@@ -113,6 +113,20 @@ async fn a_run_that_cannot_be_read_is_scanned_and_a_lost_one_is_built_again() {
     let after = rig.until("rebuilt it", |view| !view.locator.by_id.contains_key(&victim) && covers(view, 1024)).await;
     assert!(after.files.get(victim).is_none());
     assert!(misses_nothing(&rig, &locator, &after, 3).await < 0.2);
+}
+
+#[tokio::test]
+async fn a_merge_that_is_begun_is_owed_and_its_inputs_are_probed_in_their_writers_memory() {
+    let rig = history().await;
+    let locator = run(&rig, Config { quiet: NEVER, growth: 2, ..eager() });
+    let view = rig.until("indexed history", |view| covers(view, 1024)).await;
+    view.locator.by_id.keys().for_each(|&run| rig.store.lose(run));
+    assert!(misses_nothing(&rig, &locator, &view, 3).await < 0.2);
+
+    let pages = view.locator.by_id.values().map(|run| run.shape.pages).sum();
+    let (inputs, shape) = (view.locator.by_id.keys().copied().collect(), Shape { pages, shard_bits: 10, row_bits: 0 });
+    rig.ledger.apply(Command::Locator(LocatorChange::Merge { inputs, shape })).unwrap();
+    assert!(locator::backlog(&rig.ledger.view()) > 0);
 }
 
 #[tokio::test]

@@ -77,7 +77,7 @@ pub fn patch(
     let series = Series { recount, first: FundsVersion(since[0]), end: FundsVersion(since[1]) };
     let holder = fixture.acquire(Task::Index(IndexTask::Patch { series, span }));
     let (legs, decoder) = (vec![Tile { span, file: holder.name() }], recount.unwrap_or_default());
-    let patch = Patch { series, at: series.end, decoder, legs, sums: Vec::new() };
+    let patch = Patch { series, at: series.end, decoder, legs, sums: Vec::new(), strips: None };
     let result = fixture.commit(&holder, Work::Index(IndexWork::Patch(Box::new(patch))));
     fixture.run(Command::Revoke(holder.epoch)).unwrap();
     result
