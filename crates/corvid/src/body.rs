@@ -7,6 +7,8 @@
 //! event       = event_index:u32 contract:[20] topics:u8 data_len:u32 topic:[32]* data
 //! ```
 
+use std::hint::select_unpredictable;
+
 /// The most topics that an event can have.
 pub const MAX_TOPICS: usize = 4;
 pub const TX_HEAD_BYTES: usize = 40;
@@ -98,14 +100,14 @@ pub fn encode(events: &[Event<'_>]) -> Vec<u8> {
 
 /// Reads a body's events in the order that they stand. It ends after the first error.
 pub fn events(body: &[u8]) -> Events<'_> {
-    Events { rest: body, tx_index: 0, tx_hash: &[0; 32], left_in_tx: 0 }
+    Events { rest: body, from_tx: body, left_in_tx: 0 }
 }
 
 /// See [`events`].
 pub struct Events<'a> {
     rest: &'a [u8],
-    tx_index: u32,
-    tx_hash: &'a [u8; 32],
+    /// From the head of the current transaction.
+    from_tx: &'a [u8],
     left_in_tx: u32,
 }
 
@@ -116,40 +118,28 @@ impl<'a> Events<'a> {
         self.left_in_tx
     }
 
-    #[inline]
-    fn array<const N: usize>(&mut self) -> Option<&'a [u8; N]> {
-        let (head, rest) = self.rest.split_first_chunk()?;
-        self.rest = rest;
-        Some(head)
-    }
-
-    #[inline]
-    fn number(&mut self) -> Option<u32> {
-        self.array().map(|bytes| u32::from_le_bytes(*bytes))
-    }
-
-    #[inline]
+    /// Whether a transaction starts is as good as random, so no branch asks.
+    #[inline(always)]
     fn event(&mut self) -> Option<Event<'a>> {
-        if self.left_in_tx == 0 {
-            self.tx_index = self.number()?;
-            self.left_in_tx = self.number().filter(|&events| events > 0)?;
-            self.tx_hash = self.array()?;
-        }
-        self.left_in_tx -= 1;
-        let event_index = self.number()?;
-        let contract = self.array()?;
-        let topic_count = self.array::<1>().map(|&[count]| usize::from(count)).filter(|&count| count <= MAX_TOPICS)?;
-        let data_len = self.number()? as usize;
-        let topics = self.rest.split_off(..topic_count * 32)?.as_chunks().0;
-        let data = self.rest.split_off(..data_len)?;
-        Some(Event { tx_index: self.tx_index, event_index, tx_hash: self.tx_hash, contract, topics, data })
+        let number = |bytes: &[u8]| u32::from_le_bytes(*bytes.first_chunk().expect("it is inside the head"));
+        let is_first = self.left_in_tx == 0;
+        self.from_tx = select_unpredictable(is_first, self.rest, self.from_tx);
+        let tx: &[u8; TX_HEAD_BYTES] = self.from_tx.first_chunk()?;
+        self.left_in_tx = select_unpredictable(is_first, number(&tx[4..]), self.left_in_tx).checked_sub(1)?;
+        let rest = self.rest.get(select_unpredictable(is_first, TX_HEAD_BYTES, 0)..)?;
+        let (head, mut rest) = rest.split_first_chunk()?;
+        let contract = contract_in(head);
+        let topics = Some(usize::from(head[24])).filter(|&count| count <= MAX_TOPICS)?;
+        let (topics, data) = (rest.split_off(..topics * 32)?.as_chunks().0, rest.split_off(..number(&head[25..]) as usize)?);
+        self.rest = rest;
+        Some(Event { tx_index: number(tx), event_index: number(head), tx_hash: tx.last_chunk()?, contract, topics, data })
     }
 }
 
 impl<'a> Iterator for Events<'a> {
     type Item = Result<Event<'a>, Malformed>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         if self.rest.is_empty() && self.left_in_tx == 0 {
             return None;

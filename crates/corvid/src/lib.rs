@@ -4,6 +4,7 @@ mod block;
 pub mod body;
 mod checkpoint;
 pub mod fingerprint;
+mod hashes;
 mod header;
 mod span;
 pub mod token;
@@ -14,6 +15,7 @@ pub mod word;
 pub use alloy_primitives::{Address, B256, B512, U256};
 pub use block::{Block, BlockError, VerifiedBlock};
 pub use checkpoint::{CHECKPOINT_INTERVAL, Chain, Checkpoint, ends_on_checkpoint};
+pub use hashes::Hashes;
 pub use header::Header;
 pub use span::Span;
 

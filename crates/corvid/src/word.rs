@@ -8,6 +8,9 @@
 //!
 //! Stored data uses these forms too, so they never change.
 
+use fearless_simd::{prelude::*, u8x32};
+use std::hint::select_unpredictable;
+
 pub const WORD: usize = 32;
 pub type Word = [u8; WORD];
 
@@ -36,15 +39,21 @@ const LENGTHS: [u8; 256] = {
     lengths
 };
 
-/// For each length, the bits of each eight stored bytes that belong to the word.
-const MASKS: [[u64; 4]; WORD + 1] = {
-    let (mut masks, mut len) = ([[0; 4]; WORD + 1], 1);
-    while len <= WORD {
-        masks[len] = masks[len - 1];
-        masks[len][(len - 1) / 8] |= 0xff << ((len - 1) % 8 * 8);
-        len += 1;
+/// For each form that is not sparse, the bits of the word that are stored, and those that are padding of ones.
+#[repr(align(64))]
+struct Masks([[Lanes; 2]; SPARSE as usize]);
+
+static MASKS: Masks = {
+    let (mut masks, mut place) = ([[[0; 4]; 2]; SPARSE as usize], 0);
+    while place < SPARSE as usize * WORD {
+        let (form, byte) = (place / WORD, place % WORD);
+        let is_padding = byte + (LENGTHS[form] as usize) < WORD;
+        if !is_padding || form >= ONES as usize {
+            masks[form][is_padding as usize][byte / 8] |= 0xff << (byte % 8 * 8);
+        }
+        place += 1;
     }
-    masks
+    Masks(masks)
 };
 
 /// A word in four little-endian numbers, which stay in registers.
@@ -68,42 +77,36 @@ pub fn length(form: u8) -> usize {
     LENGTHS[usize::from(form)].into()
 }
 
-/// Writes a word's bytes to the start of `window`, and gives its form. The rest of the window is overwritten too,
-/// which is quicker than a copy of varying length.
+/// A map whose bit n says that the word's byte n is not `byte`.
 #[inline(always)]
-pub fn trim(word: &Word, window: &mut Word) -> u8 {
-    let lanes = lanes(word);
-    let has_ones = lanes[0] as u16 == u16::MAX;
-    let fill = u64::from(has_ones).wrapping_neg();
-    let padding_bits = lanes.iter().rev().fold(0u32, |later, lane| {
-        std::hint::select_unpredictable(*lane == fill, later.wrapping_add(64), (lane ^ fill).trailing_zeros())
-    });
-    let len = WORD.wrapping_sub(padding_bits as usize / 8);
-    if len >= LONG && MAP_BYTES + nonzero_bytes(lanes) < len {
-        return trim_sparse(from_lanes(lanes), window);
-    }
-    for (bytes, lane) in window.as_chunks_mut().0.iter_mut().zip(lanes.iter().rev()) {
-        *bytes = lane.to_be_bytes();
-    }
-    (len as u8).wrapping_add(fill as u8 & ONES)
+pub fn differs<S: Simd>(simd: S, word: &Word, byte: u8) -> u32 {
+    !u8x32::load_array_ref(simd, word).simd_eq(byte).to_bitmask() as u32
 }
 
+/// Writes a word's bytes to the start of `window`, and gives its form and their length. The rest of the window is
+/// overwritten too, which is quicker than a copy of varying length.
 #[inline(always)]
-fn nonzero_bytes(lanes: Lanes) -> usize {
-    const EACH: u64 = u64::MAX / 0xff;
-    let marks = lanes.map(|lane| (((lane & (0x7f * EACH)).wrapping_add(0x7f * EACH) | lane) >> 7) & EACH);
-    (marks.into_iter().fold(0, u64::wrapping_add).wrapping_mul(EACH) >> 56) as usize
+pub fn trim<S: Simd>(simd: S, word: &Word, window: &mut Word) -> (u8, usize) {
+    let (nonzero, not_ones) = (differs(simd, word, 0), differs(simd, word, 0xff));
+    let has_ones = not_ones & 0b11 == 0;
+    let len = WORD.wrapping_sub(select_unpredictable(has_ones, not_ones, nonzero).trailing_zeros() as usize);
+    let sparse_len = MAP_BYTES.wrapping_add(nonzero.count_ones() as usize);
+    if sparse_len.max(LONG - 1) < len {
+        trim_sparse(word, nonzero, window);
+        return (SPARSE.wrapping_add(sparse_len as u8), sparse_len);
+    }
+    u8x32::load_array_ref(simd, word).reverse().store_array(window);
+    ((len as u8).wrapping_add(select_unpredictable(has_ones, ONES, 0)), len)
 }
 
 #[cold]
-fn trim_sparse(word: Word, window: &mut Word) -> u8 {
-    let map = word.iter().rev().fold(0u32, |map, &byte| map << 1 | u32::from(byte != 0));
+fn trim_sparse(word: &Word, mut map: u32, window: &mut Word) {
     window[..MAP_BYTES].copy_from_slice(&map.to_le_bytes());
-    word.iter().fold(MAP_BYTES, |at, &byte| {
-        window[at] = byte;
-        at + usize::from(byte != 0)
-    });
-    SPARSE + MAP_BYTES as u8 + map.count_ones() as u8
+    for stored in &mut window[MAP_BYTES..] {
+        let Some(&byte) = word.get(map.trailing_zeros() as usize) else { break };
+        *stored = byte;
+        map &= map - 1;
+    }
 }
 
 /// The word of a form whose bytes stand at the start of `bytes`.
@@ -125,8 +128,8 @@ pub(crate) fn restore_lanes(form: u8, bytes: &[u8]) -> Lanes {
     if (SPARSE..FORMS).contains(&form) {
         return lanes(&restore_sparse(window));
     }
-    let (stored, masks, fill) = (lanes(window), &MASKS[length(form)], u64::from(form >= ONES).wrapping_neg());
-    std::array::from_fn(|lane| ((stored[3 - lane] ^ fill) & masks[3 - lane] ^ fill).swap_bytes())
+    let (stored, [kept, ones]) = (lanes(window), &MASKS.0[usize::from(form % SPARSE)]);
+    std::array::from_fn(|lane| stored[3 - lane].swap_bytes() & kept[lane] | ones[lane])
 }
 
 #[cold]

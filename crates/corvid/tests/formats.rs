@@ -6,6 +6,7 @@ use corvid::{
     word,
 };
 use ed25519_dalek::SigningKey;
+use fearless_simd::{Level, dispatch};
 use proptest::{collection::vec, prelude::*};
 
 const EVENT: Event =
@@ -165,10 +166,31 @@ proptest! {
     }
 
     #[test]
+    fn messages_hashed_abreast_have_their_own_hashes(
+        lens in prop::collection::vec(prop_oneof![0..130usize, (0..40usize, 0..3usize).prop_map(|(a, b)| 1024 * a + 1023 + b), 0..70_000usize], 0..24),
+        piece in 1..5000usize,
+    ) {
+        let bytes: Vec<u8> = (0..70_100u32).map(|nth| (nth.wrapping_mul(0x9e37_79b9) >> 24) as u8).collect();
+        let messages: Vec<_> = lens.iter().enumerate().map(|(nth, &len)| &bytes[nth..][..len]).collect();
+        let mut hashes = corvid::Hashes::default();
+        for some in messages.chunks(20) {
+            for message in some {
+                message.chunks(piece).for_each(|piece| hashes.update(piece));
+                hashes.end();
+            }
+            let counts: Vec<u32> = (0..piece as u32 % 300).collect();
+            hashes.add_counts(&counts);
+            let alone = some.iter().map(|message| Header::hash_content(message)).chain([Header::hash_counts(&counts)]);
+            prop_assert_eq!(hashes.take(), alone.collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
     fn a_word_is_restored_from_its_own_bytes_alone(word in any_word(), after in any::<u8>()) {
         let mut window = [0; 32];
-        let form = word::trim(&word, &mut window);
-        let bytes = &window[..word::length(form)];
+        let (form, len) = dispatch!(Level::new(), simd => word::trim(simd, &word, &mut window));
+        prop_assert_eq!(word::length(form), len);
+        let bytes = &window[..len];
         prop_assert_eq!(word::restore(form, bytes), word);
         prop_assert_eq!(word::restore(form, &[bytes, &[after; 32]].concat()), word);
     }

@@ -9,8 +9,11 @@ use crate::outcomes::Decoding;
 use crate::pages::Scope;
 use crate::{Decode, Outcome, PageKeys, Record, SealError, Transfers, records};
 use bytes::Bytes;
-use corvid::{B256, Header, Span, body::MAX_TOPICS, token::is_harmless};
+use corvid::{B256, Hashes, Span, body::MAX_TOPICS, token::is_harmless};
 use ledger::Summary;
+
+/// The events that are unpacked at once, whatever their blocks. They stay in the nearest cache.
+const BATCH_EVENTS: u32 = 256;
 
 /// What the pages so far were found to hold.
 pub struct Audit {
@@ -23,17 +26,18 @@ pub struct Audit {
     pub keys: Vec<PageKeys>,
     strays: Strays,
     room: Unpacked,
+    hashes: Hashes,
 }
 
 impl Audit {
     /// Makes room for `events` typical events.
     pub fn new(decoders: usize, events: usize) -> Self {
-        let (measured, keys, strays, room) = Default::default();
-        Self { measured, tallies: vec![[0; 3]; decoders], transfers: Transfers::with_room(events), keys, strays, room }
+        let (measured, keys, strays, room, hashes) = Default::default();
+        Self { measured, tallies: vec![[0; 3]; decoders], transfers: Transfers::with_room(events), keys, strays, room, hashes }
     }
 
     /// Hashes each block of a page that was read whole, and checks each decoder's outcomes against its events. Those that are
-    /// not given are decoded while the block is in the cache. It gives them all.
+    /// not given are decoded while they are in the cache. It gives them all.
     pub fn page<D: Decode + ?Sized>(
         &mut self,
         page: &Page<'_>,
@@ -52,14 +56,21 @@ impl Audit {
             layout.is_transfer || (usize::from(layout.shape.topics) < MAX_TOPICS && is_harmless(&layout.shape.topic0))
         });
         let is_plain: Vec<_> = is_plain.collect();
-        for block in page.cut.span.heights() {
-            let numbers = page.events_in(Span::single(block));
+        let blocks = || page.cut.span.heights().map(|block| page.events_in(Span::single(block)));
+        let mut ends = blocks().map(|numbers| numbers.end).peekable();
+        for first in (0..page.cut.events.max(1)).step_by(BATCH_EVENTS as usize) {
+            let (numbers, mut hashed) = (first..page.cut.events.min(first + BATCH_EVENTS), 0);
             page.unpack(numbers.clone(), &mut self.room)?;
-            self.measured.push((numbers.len() as u32, Header::hash_content(self.room.body())));
+            while let Some(end) = ends.next_if(|&end| end <= numbers.end) {
+                let border = self.room.border((end - first) as usize);
+                self.hashes.update(&self.room.body()[std::mem::replace(&mut hashed, border)..border]);
+                self.hashes.end();
+            }
+            self.hashes.update(&self.room.body()[hashed..]);
             let event = |number: u32| page.event(&self.room, (number - numbers.start) as usize, number);
             for ((decoding, judge), codes) in joins.iter_mut().zip(&mut outcomes) {
                 if let Some(decoding) = decoding {
-                    decoding.ask(block, |_, number| event(number), codes)?;
+                    decoding.ask(numbers.end, |_, number| event(number), codes)?;
                     decoding.spread(numbers.clone(), codes);
                 }
                 judge.check(numbers.clone(), &self.room, codes)?;
@@ -81,6 +92,7 @@ impl Audit {
                 }
             }
         }
+        self.measured.extend(blocks().map(|numbers| numbers.len() as u32).zip(self.hashes.take()));
         let rows = self.transfers.rows.len();
         self.transfers.add_rows(page, 0..page.cut.events);
         self.strays.add_amounts(&self.transfers.rows[rows..]);
@@ -100,9 +112,11 @@ impl Audit {
 /// Reads a records file, checks it against what was measured from the events, and summarises both.
 pub fn summarise(claimed: Scope, file: &Bytes, measured: &[(u32, B256)]) -> Result<(Summary, Vec<Record>), SealError> {
     let records = records::read_all(file, claimed)?;
-    for (Record { header, counts, stored_events, .. }, &(events, content_hash)) in records.iter().zip(measured) {
+    let counts_hashes = records::hash_counts(records.iter().map(|record| &record.counts[..]));
+    let measured_hashes = measured.iter().zip(counts_hashes);
+    for (Record { header, stored_events, .. }, (&(events, content_hash), counts_hash)) in records.iter().zip(measured_hashes) {
         let committed = (header.event_count, header.event_count, header.content_hash, header.counts_hash);
-        if (events, *stored_events, content_hash, Header::hash_counts(counts)) != committed {
+        if (events, *stored_events, content_hash, counts_hash) != committed {
             return Err(SealError::ReadBack(header.height));
         }
     }

@@ -22,6 +22,8 @@ pub struct Decoding<'a, D: ?Sized> {
     /// The events that the decoder gets, of which it has had `done`.
     asked: Vec<u32>,
     done: usize,
+    /// The first block whose events it has not all had.
+    block: Height,
     rows: Vec<Row>,
 }
 
@@ -40,29 +42,37 @@ impl<'a, D: Decode + ?Sized> Decoding<'a, D> {
             }
         }
         let asked = page.pick(numbers, |number| firsts[page.shapes[number as usize] as usize] >= number);
-        Self { decoder, page, firsts, asked, done: 0, rows: Vec::new() }
+        Self { decoder, page, firsts, asked, done: 0, block: page.cut.span.start, rows: Vec::new() }
     }
 
-    /// Decodes the next block's events, which `event` gives by their place in `asked` and their number. The decoder's rows
-    /// must pair off with them.
+    /// Decodes the next events, up to the number `end`, which `event` gives by their place in `asked` and their number. The
+    /// decoder's rows must pair off with them.
     pub fn ask<'b>(
         &mut self,
-        block: Height,
+        end: u32,
         event: impl Fn(usize, u32) -> Event<'b>,
         codes: &mut [Code],
     ) -> Result<(), SealError> {
-        let (end, rest) = (self.page.events_in(Span::single(block)).end, &self.asked[self.done..]);
-        let numbers = &rest[..rest.iter().take_while(|&&number| number < end).count()];
-        let events: Vec<_> = numbers.iter().enumerate().map(|(nth, &number)| event(self.done + nth, number)).collect();
-        self.done += numbers.len();
-        self.rows.clear();
-        self.decoder.decode(block, &events, &mut self.rows);
-        antijoin::pair(self.decoder.rules(), block, &events, &self.rows)?;
-        numbers.iter().zip(&self.rows).for_each(|(&number, row)| codes[number as usize] = row.outcome.code());
+        let mut events = Vec::with_capacity(64);
+        while self.block < self.page.cut.span.end {
+            let (block_end, rest) = (self.page.events_in(Span::single(self.block)).end, &self.asked[self.done..]);
+            let numbers = &rest[..rest.iter().take_while(|&&number| number < block_end.min(end)).count()];
+            events.clear();
+            events.extend(numbers.iter().enumerate().map(|(nth, &number)| event(self.done + nth, number)));
+            self.done += numbers.len();
+            self.rows.clear();
+            self.decoder.decode(self.block, &events, &mut self.rows);
+            antijoin::pair(self.decoder.rules(), self.block, &events, &self.rows)?;
+            numbers.iter().zip(&self.rows).for_each(|(&number, row)| codes[number as usize] = row.outcome.code());
+            if block_end > end {
+                break;
+            }
+            self.block += 1;
+        }
         Ok(())
     }
 
-    /// Gives the events of blocks that were asked for the outcomes of their shapes.
+    /// Gives events up to those that were asked for the outcomes of their shapes.
     pub fn spread(&self, numbers: impl Iterator<Item = u32>, codes: &mut [Code]) {
         for number in numbers {
             codes[number as usize] =
@@ -76,10 +86,8 @@ pub fn decode(decoder: &Decoder, page: &Page<'_>, numbers: &[u32]) -> Result<Vec
     let (mut decoding, mut room) = (Decoding::new(decoder, page, numbers.iter().copied()), Unpacked::default());
     let mut codes = vec![Code::default(); page.shapes.len()];
     page.unpack(decoding.asked.iter().copied(), &mut room)?;
-    for block in page.cut.span.heights() {
-        let asked = decoding.ask(block, |nth, number| page.event(&room, nth, number), &mut codes);
-        asked.map_err(|error| Damage(error.to_string()))?;
-    }
+    let asked = decoding.ask(page.cut.events, |nth, number| page.event(&room, nth, number), &mut codes);
+    asked.map_err(|error| Damage(error.to_string()))?;
     decoding.spread(numbers.iter().copied(), &mut codes);
     Ok(codes)
 }

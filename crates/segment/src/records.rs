@@ -7,7 +7,7 @@ use crate::Damage;
 use crate::error::bad;
 use crate::pages::{Chunks, Content, Cut, Field, File, Scope, Values, Writer};
 use bytes::Bytes;
-use corvid::{B256, Checkpoint, Header, Millis, Span};
+use corvid::{B256, Checkpoint, Hashes, Header, Millis, Span};
 use std::ops::Range;
 
 /// Blocks in one page, which a look-up of one block reads: about 40 KiB.
@@ -80,6 +80,13 @@ fn write_page(writer: &mut Writer, records: &[Record]) {
     );
 }
 
+/// The `counts_hash` of each list.
+pub fn hash_counts<'a>(lists: impl Iterator<Item = &'a [u32]>) -> Vec<B256> {
+    let mut hashes = Hashes::default();
+    lists.for_each(|counts| hashes.add_counts(counts));
+    hashes.take()
+}
+
 /// Appends the records of one page, if they lead to its last hash.
 fn read_page(page: &Chunks<'_>, records: &mut Vec<Record>) -> Result<(), Damage> {
     let damage = || bad("records");
@@ -91,9 +98,12 @@ fn read_page(page: &Chunks<'_>, records: &mut Vec<Record>) -> Result<(), Damage>
         (page.fixed(6)?, page.numbers(7)?, page.numbers(8)?, page.numbers(9)?);
     let mut signatures = page.fixed(10)?.iter().zip(page.fixed::<64>(11)?).peekable();
     let (mut hash, mut rest, first) = (B256::new(parent), &counts[..], records.len());
+    let lists: Option<Vec<_>> = tx_counts.iter().map(|&count| rest.split_off(..count as usize)).collect();
+    let lists = lists.ok_or_else(damage)?;
+    let mut worked_out = hash_counts(lists.iter().copied().filter(|it| it.len() <= FEW_COUNTS)).into_iter();
     for (nth, height) in page.cut.span.heights().enumerate() {
         let mut record = || {
-            let counts = rest.split_off(..*tx_counts.get(nth)? as usize)?;
+            let counts = *lists.get(nth)?;
             let header = Header {
                 chain_id: u64::from_le_bytes(chain_id),
                 height,
@@ -103,7 +113,7 @@ fn read_page(page: &Chunks<'_>, records: &mut Vec<Record>) -> Result<(), Damage>
                 event_count: counts.iter().map(|&count| u64::from(count)).sum::<u64>().try_into().ok()?,
                 counts_hash: match counts.len() > FEW_COUNTS {
                     true => B256::new(*counts_hashes.split_off_first()?),
-                    false => Header::hash_counts(counts),
+                    false => worked_out.next()?,
                 },
                 content_hash: B256::new(*content_hashes.get(nth)?),
                 fingerprints_hash: B256::new(*fingerprints_hashes.get(nth)?),

@@ -1,10 +1,13 @@
 //! From frames to chunks and back.
 
 use super::packed::{self, Unpacker};
-use super::{Compression, FRAME_HEAD_BYTES, Frame, MAX_CHUNK_BYTES, WireError};
+use super::{BLOCK_KIND, Compression, FRAME_HEAD_BYTES, Frame, MAX_CHUNK_BYTES, WireError};
+use crate::{Block, Header};
 use bytes::{Buf, BufMut, Bytes};
 
 const HEAD_BYTES: usize = 9;
+/// A header, and the number of counts.
+const BLOCK_HEAD_BYTES: usize = Header::BYTES + size_of::<u32>();
 /// A smaller body is cheaper to copy than to send as a part of its own.
 const LEAST_SHARED_BYTES: usize = 16 << 10;
 
@@ -71,8 +74,26 @@ fn plain_parts(frames: &[Frame]) -> Vec<Bytes> {
 #[derive(Default)]
 pub struct Decoder {
     stage: Stage,
-    /// What has come of the bytes that the stage awaits.
-    input: Vec<u8>,
+    input: Input,
+}
+
+/// What has come of the bytes that a stage awaits.
+#[derive(Default)]
+struct Input(Vec<u8>);
+
+impl Input {
+    /// The next `len` bytes of the reply, once they have all come.
+    fn take(&mut self, len: usize, bytes: &mut impl Buf) -> Option<Bytes> {
+        if self.0.is_empty() && bytes.remaining() >= len {
+            return Some(bytes.copy_to_bytes(len));
+        }
+        if bytes.has_remaining() {
+            let missing = len - self.0.len();
+            self.0.reserve_exact(missing);
+            self.0.put(bytes.take(missing));
+        }
+        (self.0.len() == len).then(|| std::mem::take(&mut self.0).into())
+    }
 }
 
 #[derive(Default)]
@@ -83,6 +104,19 @@ enum Stage {
     FrameHead(usize),
     Payload {
         kind: u8,
+        len: usize,
+        left_after: usize,
+    },
+    /// A block is taken in three parts, since a large body is sent apart from its start and then need not be copied.
+    Counts {
+        header: Header,
+        len: usize,
+        body_len: usize,
+        left_after: usize,
+    },
+    Body {
+        header: Header,
+        counts: Vec<u32>,
         len: usize,
         left_after: usize,
     },
@@ -97,7 +131,7 @@ impl Decoder {
         loop {
             self.stage = match self.stage {
                 Stage::ChunkHead => {
-                    let Some(head) = self.take(HEAD_BYTES, bytes) else { return Ok(None) };
+                    let Some(head) = self.input.take(HEAD_BYTES, bytes) else { return Ok(None) };
                     match Head::parse(&head)? {
                         head if head.compression == Compression::Packed => Stage::Packed(head),
                         head if head.stored_len == head.plain_len => plain(head.plain_len),
@@ -106,17 +140,36 @@ impl Decoder {
                 }
                 Stage::FrameHead(left) => {
                     let left = left.checked_sub(FRAME_HEAD_BYTES).ok_or(WireError::Frame)?;
-                    let Some(mut head) = self.take(FRAME_HEAD_BYTES, bytes) else { return Ok(None) };
+                    let Some(mut head) = self.input.take(FRAME_HEAD_BYTES, bytes) else { return Ok(None) };
                     let (kind, len) = (head.get_u8(), head.get_u32_le() as usize);
                     Stage::Payload { kind, len, left_after: left.checked_sub(len).ok_or(WireError::Frame)? }
                 }
+                Stage::Payload { kind: BLOCK_KIND, len, left_after } => {
+                    let rest = len.checked_sub(BLOCK_HEAD_BYTES).ok_or(WireError::Frame)?;
+                    let Some(head) = self.input.take(BLOCK_HEAD_BYTES, bytes) else { return Ok(None) };
+                    let (header, mut transactions) = head.split_first_chunk().expect("it has a header");
+                    let len = (transactions.get_u32_le() as usize).saturating_mul(size_of::<u32>());
+                    let body_len = rest.checked_sub(len).ok_or(WireError::Frame)?;
+                    Stage::Counts { header: Header::from_bytes(header), len, body_len, left_after }
+                }
+                Stage::Counts { header, len, body_len, left_after } => {
+                    let Some(counts) = self.input.take(len, bytes) else { return Ok(None) };
+                    let counts = counts.as_chunks().0.iter().map(|&count| u32::from_le_bytes(count)).collect();
+                    Stage::Body { header, counts, len: body_len, left_after }
+                }
+                Stage::Body { header, ref mut counts, len, left_after } => {
+                    let Some(body) = self.input.take(len, bytes) else { return Ok(None) };
+                    let block = Block { header, counts: std::mem::take(counts), body };
+                    self.stage = plain(left_after);
+                    return Ok(Some(Frame::Block(block)));
+                }
                 Stage::Payload { kind, len, left_after } => {
-                    let Some(payload) = self.take(len, bytes) else { return Ok(None) };
+                    let Some(payload) = self.input.take(len, bytes) else { return Ok(None) };
                     self.stage = plain(left_after);
                     return Frame::parse(kind, payload).map(Some).ok_or(WireError::Frame);
                 }
                 Stage::Packed(head) => {
-                    let Some(stored) = self.take(head.stored_len, bytes) else { return Ok(None) };
+                    let Some(stored) = self.input.take(head.stored_len, bytes) else { return Ok(None) };
                     Stage::Unpacking(Unpacker::new(stored, head.plain_len).into())
                 }
                 Stage::Unpacking(ref unpacker) if unpacker.is_done() => Stage::ChunkHead,
@@ -125,22 +178,9 @@ impl Decoder {
         }
     }
 
-    /// The next `len` bytes of the reply, once they have all come.
-    fn take(&mut self, len: usize, bytes: &mut impl Buf) -> Option<Bytes> {
-        if self.input.is_empty() && bytes.remaining() >= len {
-            return Some(bytes.copy_to_bytes(len));
-        }
-        if bytes.has_remaining() {
-            let missing = len - self.input.len();
-            self.input.reserve_exact(missing);
-            self.input.put(bytes.take(missing));
-        }
-        (self.input.len() == len).then(|| std::mem::take(&mut self.input).into())
-    }
-
     /// Checks that the reply ended between chunks.
     pub fn finish(self) -> Result<(), WireError> {
-        if matches!(self.stage, Stage::ChunkHead) && self.input.is_empty() { Ok(()) } else { Err(WireError::CutShort) }
+        if matches!(self.stage, Stage::ChunkHead) && self.input.0.is_empty() { Ok(()) } else { Err(WireError::CutShort) }
     }
 }
 

@@ -221,17 +221,11 @@ impl Frame {
         Self::parse(kind, take_bytes(input, len as usize)?)
     }
 
+    /// Any frame but a block, which each codec reads in its own way.
     fn parse(kind: u8, mut payload: Bytes) -> Option<Self> {
         let payload = &mut payload;
         let frame = match kind {
             1 => Self::ChainId(payload.try_get_u64_le().ok()?),
-            BLOCK_KIND => {
-                let header = Header::from_bytes(&take_array(payload)?);
-                let transactions = payload.try_get_u32_le().ok()? as usize;
-                let counts = take_bytes(payload, transactions.checked_mul(4)?)?;
-                let counts = counts.as_chunks().0.iter().map(|&count| u32::from_le_bytes(count)).collect();
-                Self::Block(Block { header, counts, body: std::mem::take(payload) })
-            }
             3 => Self::Header(Header::from_bytes(&take_array(payload)?)),
             4 => Self::Checkpoint(take_checkpoint(payload)?),
             5 => Self::Fingerprints(take_numbers(payload)),

@@ -8,6 +8,7 @@ use crate::body::{self, Event, MAX_TOPICS};
 use crate::word::{self, FORMS, Lanes, WORD, Word, padded};
 use crate::{Block, Header, varint};
 use bytes::{Buf, Bytes};
+use fearless_simd::{Level, Simd, dispatch};
 use std::hint::select_unpredictable;
 
 /// The words that a reference can reach. They take 256 KiB, which fits a core's own cache.
@@ -70,7 +71,7 @@ pub fn pack(frames: &[Frame]) -> Option<(Vec<u8>, usize)> {
         let plain = frame.start();
         plain_len += plain.len();
         match frame {
-            Frame::Block(block) => packer.block(block)?,
+            Frame::Block(block) => dispatch!(Level::new(), simd => packer.block(simd, block))?,
             _ => packer.out.extend_from_slice(&plain),
         }
     }
@@ -85,7 +86,8 @@ struct Packer {
 }
 
 impl Packer {
-    fn block(&mut self, block: &Block) -> Option<()> {
+    #[inline(always)]
+    fn block(&mut self, simd: impl Simd, block: &Block) -> Option<()> {
         self.out.push(BLOCK_KIND);
         self.out.extend_from_slice(&block.header.to_bytes());
         varint::put(block.counts.len() as u64, &mut self.out);
@@ -99,28 +101,29 @@ impl Packer {
                 if event_index == 0 {
                     self.out.extend_from_slice(event.tx_hash);
                 }
-                self.event(&event);
+                self.event(simd, &event);
             }
         }
         events.next().is_none().then_some(())
     }
 
     #[inline(always)]
-    fn event(&mut self, event: &Event<'_>) {
+    fn event(&mut self, simd: impl Simd, event: &Event<'_>) {
         let (topic0, topics) = event.topics.split_first().unwrap_or((&[0; WORD], &[]));
-        self.shape(Shape { topic0: *topic0, topics: event.topics.len() as u8, data_len: event.data.len() as u32 });
+        self.shape(simd, Shape { topic0: *topic0, topics: event.topics.len() as u8, data_len: event.data.len() as u32 });
         let lane = |at: usize| u64::from_le_bytes(*event.contract[at..].first_chunk().expect("the lane is inside"));
-        self.word(&word::from_lanes([0, lane(0) << 32, lane(4), lane(12)]));
+        self.word(simd, &word::from_lanes([0, lane(0) << 32, lane(4), lane(12)]));
         let (data, tail) = event.data.as_chunks();
-        topics.iter().for_each(|word| self.word(word));
-        data.iter().for_each(|word| self.word(word));
+        for word in topics.iter().chain(data) {
+            self.word(simd, word);
+        }
         if !tail.is_empty() {
-            self.word(&padded(tail));
+            self.word(simd, &padded(tail));
         }
     }
 
     #[inline(always)]
-    fn shape(&mut self, shape: Shape) {
+    fn shape(&mut self, simd: impl Simd, shape: Shape) {
         let slot = slot(&shape.topic0, u64::from(shape.data_len) << 8 | u64::from(shape.topics), SHAPE_SLOTS.ilog2());
         if self.memory.shapes[slot] == shape {
             return self.out.push(slot as u8);
@@ -128,15 +131,15 @@ impl Packer {
         self.memory.shapes[slot] = shape;
         self.out.extend_from_slice(&[slot as u8 + SHAPE_SLOTS, shape.topics]);
         varint::put(shape.data_len.into(), &mut self.out);
-        self.word(&shape.topic0);
+        self.word(simd, &shape.topic0);
     }
 
     #[inline(always)]
-    fn word(&mut self, word: &Word) {
+    fn word(&mut self, simd: impl Simd, word: &Word) {
         let start = self.out.len();
         let token = body::grow::<LITERAL_BYTES>(&mut self.out);
-        let form = word::trim(word, token.last_chunk_mut().expect("a word fits a literal"));
-        let literal_bytes = word::length(form) + 1;
+        let (form, len) = word::trim(simd, word, token.last_chunk_mut().expect("a word fits a literal"));
+        let literal_bytes = len + 1;
         let known = &mut self.table[slot(word, 0, TABLE_BITS)];
         let old = self.memory.ring[usize::from(*known) % RING_WORDS];
         let difference = old.into_iter().zip(word::lanes(word)).fold(0, |all, (old, new)| all | (old ^ new));

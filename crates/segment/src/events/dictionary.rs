@@ -1,6 +1,7 @@
 //! A page's dictionaries, which give IDs in order of first use.
 
 use super::Shape;
+use crate::decode::types::Word;
 use crate::pages::Values;
 use foldhash::HashMap;
 use std::hint::select_unpredictable;
@@ -13,8 +14,6 @@ const SLOT_BITS: u32 = 15;
 /// Remembers one address for each value of a short hash, so it neither probes nor branches. Two that collide only
 /// repeat an entry.
 pub struct Addresses {
-    /// The page's, in order. They are looked up together, since the table would not stay in the cache between blocks.
-    uses: Vec<[u8; 20]>,
     /// The latest entry with each hash.
     slots: Box<[u16; 1 << SLOT_BITS]>,
     /// Changes with each page, so that two busy addresses do not collide in all of them.
@@ -26,26 +25,21 @@ pub struct Addresses {
 impl Addresses {
     pub fn new() -> Self {
         let slots = vec![0; 1 << SLOT_BITS].try_into().expect("it has that length");
-        Self { uses: Vec::new(), slots, salt: 0, entries: Vec::new(), ids: Vec::new() }
+        Self { slots, salt: 0, entries: Vec::new(), ids: Vec::new() }
     }
 
-    #[inline(always)]
-    pub fn push(&mut self, address: &[u8; 20]) {
-        self.uses.push(*address);
-    }
-
-    /// Takes the page's addresses.
-    pub fn take(&mut self) -> Values<'_> {
+    /// Takes a whole page's addresses, since the table would not stay in the cache between blocks.
+    pub fn encode(&mut self, uses: &[[u8; 20]]) -> Values<'_> {
         let parts = |it: &[u8; 20]| {
             let (whole, rest) = it.as_chunks();
             let last = u32::from_le_bytes(rest.as_chunks().0[0]);
             (u64::from_le_bytes(whole[0]), u64::from_le_bytes(whole[1]), u64::from(last))
         };
-        self.entries.resize(self.entries.len().max(self.uses.len()), [0; 20]);
-        self.ids.resize(self.uses.len(), 0);
+        self.entries.resize(self.entries.len().max(uses.len()), [0; 20]);
+        self.ids.resize(uses.len(), 0);
         let (salt, slots, mut base) = (self.salt, &mut *self.slots, 0u32);
         // A huge page starts afresh before it has more entries than a slot can tell apart.
-        for (uses, ids) in self.uses.chunks(u16::MAX.into()).zip(self.ids.chunks_mut(u16::MAX.into())) {
+        for (uses, ids) in uses.chunks(u16::MAX.into()).zip(self.ids.chunks_mut(u16::MAX.into())) {
             let (entries, mut len) = (&mut self.entries[base as usize..], 0u16);
             slots.fill(0);
             for (address, out) in uses.iter().zip(ids) {
@@ -60,7 +54,6 @@ impl Addresses {
             }
             base += u32::from(len);
         }
-        self.uses.clear();
         self.salt = salt.wrapping_add(MIX);
         Values::Ids(&self.ids, 20, self.entries[..base as usize].as_flattened())
     }
@@ -92,12 +85,15 @@ impl Shapes {
     }
 
     #[inline(always)]
-    pub fn push(&mut self, shape: Shape) {
-        let layout = u64::from(shape.data_len) << 32 | u64::from(shape.addresses) << 3 | u64::from(shape.topics);
-        let hash = (u64::from_le_bytes(shape.topic0.as_chunks().0[3]) ^ layout).wrapping_mul(MIX);
+    pub fn push(&mut self, topic0: &Word, topics: u8, data_len: u32, addresses: u32) {
+        let layout = u64::from(data_len) << 32 | u64::from(addresses) << 3 | u64::from(topics);
+        let hash = (u64::from_le_bytes(topic0.as_chunks().0[3]) ^ layout).wrapping_mul(MIX);
         let slot = (hash >> (u64::BITS - self.recent.len().ilog2())) as usize;
-        if self.shapes.get(self.recent[slot] as usize) != Some(&shape) {
-            self.recent[slot] = self.look_up(shape);
+        let is_recent = self.shapes.get(self.recent[slot] as usize).is_some_and(|it| {
+            it.topic0 == *topic0 && (it.topics, it.data_len, it.addresses) == (topics, data_len, addresses)
+        });
+        if !is_recent {
+            self.recent[slot] = self.look_up(Shape { topic0: *topic0, topics, data_len, addresses });
         }
         self.ids.push(self.recent[slot]);
     }

@@ -5,6 +5,7 @@ use crate::Damage;
 use crate::decode::types::{WORD, Word};
 use crate::error::bad;
 use corvid::body::{self, EVENT_HEAD_BYTES, Event, TX_HEAD_BYTES};
+use fearless_simd::{Level, dispatch};
 
 /// Room for unpacked events, to be used again and again.
 #[derive(Default)]
@@ -20,6 +21,11 @@ impl Unpacked {
     /// The bytes that the events lie in. If they were all of a block's, with every part, this is its body.
     pub fn body(&self) -> &[u8] {
         &self.bytes[..self.len]
+    }
+
+    /// Where the nth event starts in [`Unpacked::body`], if it is the first of a transaction, or else where the last one ends.
+    pub fn border(&self, nth: usize) -> usize {
+        self.heads.get(nth).map_or(self.len, |&head| head as usize - TX_HEAD_BYTES)
     }
 
     #[cold]
@@ -41,6 +47,11 @@ impl Page<'_> {
     /// Replaces what `room` holds with these events. It refuses one with an address that is not stored as one, which a
     /// search would miss.
     pub fn unpack(&self, numbers: impl Iterator<Item = u32>, room: &mut Unpacked) -> Result<(), Damage> {
+        dispatch!(Level::new(), _ => self.unpack_inlined(numbers, room))
+    }
+
+    #[inline(always)]
+    fn unpack_inlined(&self, numbers: impl Iterator<Item = u32>, room: &mut Unpacked) -> Result<(), Damage> {
         let (mut at, mut is_misplaced) = (0usize, false);
         room.heads.clear();
         for number in numbers {

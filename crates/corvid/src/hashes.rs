@@ -1,0 +1,273 @@
+//! The BLAKE3 hashes of many messages at once.
+//!
+//! The library fills a processor's lanes with the chunks of one message, so a block of a few KiB leaves most of them idle,
+//! as do the last chunks and the top of the tree of any block. Here each lane takes the next chunk of whichever message.
+
+// Iterators with closures may be compiled apart from their callers, and so without the processor's vectors.
+#![allow(clippy::needless_range_loop)]
+
+use crate::B256;
+use fearless_simd::{Level, dispatch, prelude::*};
+
+const BLOCK_BYTES: usize = 64;
+const CHUNK_BYTES: usize = 1024;
+/// The lanes of the widest vector. A narrower one takes them in turns.
+const LANES: usize = 16;
+
+const IV: [u32; 8] = [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
+const CHUNK_START: u32 = 1;
+const CHUNK_END: u32 = 2;
+const PARENT: u32 = 4;
+const ROOT: u32 = 8;
+
+/// A node's chaining value. The root's is the hash.
+type Value = [u8; 32];
+
+/// Takes messages one after another, each in any number of pieces, and under 4 TiB.
+#[derive(Default)]
+pub struct Hashes {
+    nodes: Nodes,
+    /// The chunks of each message that has ended.
+    lens: Vec<usize>,
+    /// The open message's chunks, and then the bytes of one more.
+    counter: u32,
+    filled: usize,
+}
+
+impl Hashes {
+    /// Adds to the open message.
+    pub fn update(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            if self.filled == CHUNK_BYTES {
+                self.nodes.push(CHUNK_BYTES, self.counter, CHUNK_END);
+                (self.counter, self.filled) = (self.counter + 1, 0);
+            }
+            let (piece, rest) = bytes.split_at(bytes.len().min(CHUNK_BYTES - self.filled));
+            self.nodes.next()[self.filled..][..piece.len()].copy_from_slice(piece);
+            (self.filled, bytes) = (self.filled + piece.len(), rest);
+        }
+    }
+
+    /// Adds a list of counts as a whole message, whose hash is its `counts_hash`.
+    pub fn add_counts(&mut self, counts: &[u32]) {
+        for some in counts.chunks(LANES) {
+            let mut bytes = [[0; 4]; LANES];
+            bytes.iter_mut().zip(some).for_each(|(bytes, count)| *bytes = count.to_le_bytes());
+            self.update(bytes[..some.len()].as_flattened());
+        }
+        self.end();
+    }
+
+    /// Ends the open message.
+    pub fn end(&mut self) {
+        self.nodes.next()[self.filled..self.filled.max(1).next_multiple_of(BLOCK_BYTES)].fill(0);
+        self.nodes.push(self.filled, self.counter, if self.counter == 0 { CHUNK_END | ROOT } else { CHUNK_END });
+        self.lens.push(self.counter as usize + 1);
+        (self.counter, self.filled) = (0, 0);
+    }
+
+    /// Takes the hashes of the messages so far, which must all have ended.
+    pub fn take(&mut self) -> Vec<B256> {
+        assert_eq!(self.filled, 0, "a message is open");
+        let (mut values, mut lens) = (self.nodes.take(), std::mem::take(&mut self.lens));
+        // Neighbours pair up, level by level, and an odd one rises as it is.
+        while values.len() > lens.len() {
+            let (mut rest, mut odd) = (&values[..], Vec::new());
+            for len in &lens {
+                let (pairs, last) = rest.split_off(..*len).expect("it has them all").as_chunks::<2>();
+                for pair in pairs {
+                    self.nodes.next()[..BLOCK_BYTES].copy_from_slice(pair.as_flattened());
+                    self.nodes.push(BLOCK_BYTES, 0, if *len == 2 { PARENT | ROOT } else { PARENT });
+                }
+                odd.extend_from_slice(last);
+            }
+            let (mut paired, mut odd) = (self.nodes.take().into_iter(), odd.into_iter());
+            values.clear();
+            for len in &mut lens {
+                values.extend(paired.by_ref().take(*len / 2).chain(odd.by_ref().take(*len % 2)));
+                *len = len.div_ceil(2);
+            }
+        }
+        values.into_iter().map(B256::new).collect()
+    }
+}
+
+/// Chunks or parents, which wait until they fill the lanes.
+#[derive(Default)]
+struct Nodes {
+    lanes: Box<Lanes>,
+    waiting: usize,
+    values: Vec<Value>,
+}
+
+#[repr(C, align(64))]
+struct Lanes {
+    /// Each with zeros to the end of its last block.
+    inputs: [[u8; CHUNK_BYTES]; LANES],
+    lens: [u32; LANES],
+    counters: [u32; LANES],
+    /// Of their last blocks.
+    flags: [u32; LANES],
+}
+
+impl Default for Lanes {
+    fn default() -> Self {
+        Self { inputs: [[0; _]; _], lens: [0; _], counters: [0; _], flags: [0; _] }
+    }
+}
+
+impl Nodes {
+    /// Where the next node's input goes.
+    fn next(&mut self) -> &mut [u8; CHUNK_BYTES] {
+        &mut self.lanes.inputs[self.waiting]
+    }
+
+    fn push(&mut self, len: usize, counter: u32, flags: u32) {
+        let (lanes, lane) = (&mut *self.lanes, self.waiting);
+        (lanes.lens[lane], lanes.counters[lane], lanes.flags[lane]) = (len as u32, counter, flags);
+        self.waiting += 1;
+        if self.waiting == LANES {
+            self.flush();
+        }
+    }
+
+    fn take(&mut self) -> Vec<Value> {
+        self.flush();
+        std::mem::take(&mut self.values)
+    }
+
+    fn flush(&mut self) {
+        let count = std::mem::take(&mut self.waiting);
+        dispatch!(Level::new(), simd => self.lanes.hash(simd, count, &mut self.values));
+    }
+}
+
+impl Lanes {
+    /// Appends the values of the first `count`.
+    #[inline(always)]
+    fn hash<S: Simd>(&self, simd: S, count: usize, values: &mut Vec<Value>) {
+        let (width, zero) = (S::u32s::LEN, S::u32s::splat(simd, 0));
+        for first in (0..count).step_by(width) {
+            let (lanes, used) = (first..first + width, width.min(count - first));
+            let counters = S::u32s::from_slice(simd, &self.counters[lanes.clone()]);
+            let last_flags = S::u32s::from_slice(simd, &self.flags[lanes.clone()]);
+            let mut left = S::u32s::from_slice(simd, &self.lens[lanes.clone()]);
+            let mut flags = (last_flags & PARENT).simd_eq(0).select(zero + CHUNK_START, zero);
+            let (inputs, longest) = (&self.inputs[lanes], self.lens[first..][..used].iter().fold(1, |a, &b| a.max(b)));
+            let (mut value, mut is_open) = ([zero; 8], zero.simd_eq(0));
+            for word in 0..8 {
+                value[word] += IV[word];
+            }
+            for block in 0..(longest as usize).min(CHUNK_BYTES).div_ceil(BLOCK_BYTES) {
+                let (len, goes_on) = (left.min(BLOCK_BYTES as u32), left.simd_gt(BLOCK_BYTES as u32));
+                let tail = [counters, zero, len, goes_on.select(flags, flags | last_flags)];
+                let next = compress(simd, &value, message(simd, inputs, block), tail);
+                for word in 0..8 {
+                    value[word] = is_open.select(next[word], value[word]);
+                }
+                (left, flags, is_open) = (left - len, zero, goes_on);
+            }
+            let mut words = [[0; LANES]; 8];
+            for word in 0..8 {
+                value[word].store_slice(&mut words[word][..width]);
+            }
+            for lane in 0..used {
+                let mut bytes = [[0; 4]; 8];
+                for word in 0..8 {
+                    bytes[word] = words[word][lane].to_le_bytes();
+                }
+                values.push(bytes.as_flattened().try_into().expect("it has eight words"));
+            }
+        }
+    }
+}
+
+/// The nth block of each input, as a vector for each of its words.
+#[inline(always)]
+fn message<S: Simd>(simd: S, inputs: &[[u8; CHUNK_BYTES]], block: usize) -> [S::u32s; 16] {
+    let width = S::u32s::LEN;
+    let mut words = [S::u32s::splat(simd, 0); 16];
+    for word in 0..16 {
+        let at = block * BLOCK_BYTES + word / width * S::u8s::LEN;
+        words[word] = S::u8s::from_slice(simd, &inputs[word % width][at..][..S::u8s::LEN]).bitcast();
+    }
+    // Perfect shuffles transpose each square.
+    for _ in 0..width.ilog2() {
+        let rows = words;
+        for pair in 0..8 {
+            let row = 2 * pair / width * width + pair % (width / 2);
+            (words[2 * pair], words[2 * pair + 1]) = rows[row].interleave(rows[row + width / 2]);
+        }
+    }
+    words
+}
+
+/// `tail` is the counter's two halves, the block's length and its flags.
+#[inline(always)]
+fn compress<S: Simd>(simd: S, value: &[S::u32s; 8], mut m: [S::u32s; 16], tail: [S::u32s; 4]) -> [S::u32s; 8] {
+    let mut state = [tail[0]; 16];
+    for word in 0..4 {
+        (state[word], state[4 + word]) = (value[word], value[4 + word]);
+        (state[8 + word], state[12 + word]) = (S::u32s::splat(simd, IV[word]), tail[word]);
+    }
+    // Written out, so that the permutations are only a matter of naming registers.
+    round::<S>(&mut state, &mut m);
+    round::<S>(&mut state, &mut m);
+    round::<S>(&mut state, &mut m);
+    round::<S>(&mut state, &mut m);
+    round::<S>(&mut state, &mut m);
+    round::<S>(&mut state, &mut m);
+    round::<S>(&mut state, &mut m);
+    let mut next = *value;
+    for word in 0..8 {
+        next[word] = state[word] ^ state[word + 8];
+    }
+    next
+}
+
+#[inline(always)]
+fn round<S: Simd>(state: &mut [S::u32s; 16], m: &mut [S::u32s; 16]) {
+    mix::<S, 0, 16, 12>(state, [m[0], m[2], m[4], m[6]]);
+    mix::<S, 0, 8, 7>(state, [m[1], m[3], m[5], m[7]]);
+    mix::<S, 1, 16, 12>(state, [m[8], m[10], m[12], m[14]]);
+    mix::<S, 1, 8, 7>(state, [m[9], m[11], m[13], m[15]]);
+    *m = [m[2], m[6], m[3], m[10], m[7], m[0], m[4], m[13], m[1], m[11], m[12], m[5], m[9], m[14], m[15], m[8]];
+}
+
+/// Half of the function G, on the four columns, or with a `SLANT` of 1 on the diagonals.
+#[inline(always)]
+fn mix<S: Simd, const SLANT: usize, const FIRST: u32, const SECOND: u32>(v: &mut [S::u32s; 16], words: [S::u32s; 4]) {
+    for a in 0..4 {
+        let (b, c, d) = (4 + (a + SLANT) % 4, 8 + (a + 2 * SLANT) % 4, 12 + (a + 3 * SLANT) % 4);
+        v[a] = v[a] + words[a] + v[b];
+        v[d] ^= v[a];
+        v[d] = v[d] >> FIRST | v[d] << (32 - FIRST);
+        v[c] += v[d];
+        v[b] ^= v[c];
+        v[b] = v[b] >> SECOND | v[b] << (32 - SECOND);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn narrow_vectors_give_the_same_values_as_wide_ones() {
+        let mut lanes = Lanes::default();
+        for lane in 0..LANES {
+            let len = 64 * lane + 3;
+            lanes.inputs[lane][..len].fill(lane as u8 + 1);
+            (lanes.lens[lane], lanes.flags[lane]) = (len as u32, CHUNK_END | ROOT);
+        }
+        let hash = |lane: usize| *blake3::hash(&lanes.inputs[lane][..lanes.lens[lane] as usize]).as_bytes();
+        let mut levels = vec![Level::new(), Level::baseline()];
+        #[cfg(target_arch = "x86_64")]
+        levels.extend(Level::new().as_avx2().map(Level::Avx2));
+        for level in levels {
+            let mut values = Vec::new();
+            dispatch!(level, simd => lanes.hash(simd, LANES - 1, &mut values));
+            assert_eq!(values, (0..LANES - 1).map(hash).collect::<Vec<_>>(), "{level:?}");
+        }
+    }
+}
