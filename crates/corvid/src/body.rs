@@ -58,6 +58,23 @@ pub fn contract_in(event_head: &[u8; EVENT_HEAD_BYTES]) -> &[u8; 20] {
     event_head[4..].first_chunk().expect("a head has a contract")
 }
 
+/// An event's number of topics, and the length of its data.
+#[inline(always)]
+pub fn sizes_in(event_head: &[u8; EVENT_HEAD_BYTES]) -> (u8, u32) {
+    (event_head[24], number(&event_head[25..]))
+}
+
+/// A transaction's index, number of events and hash.
+#[inline(always)]
+pub fn read_transaction_head(head: &[u8; TX_HEAD_BYTES]) -> (u32, u32, &[u8; 32]) {
+    (number(head), number(&head[4..]), head.last_chunk().expect("a head has a hash"))
+}
+
+#[inline(always)]
+fn number(head: &[u8]) -> u32 {
+    u32::from_le_bytes(*head.first_chunk().expect("it is inside the head"))
+}
+
 /// Appends the head of a transaction, which `events` calls of [`put_event`] must follow.
 #[inline]
 pub fn put_transaction(body: &mut Vec<u8>, tx_index: u32, events: u32, tx_hash: &[u8; 32]) {
@@ -98,41 +115,86 @@ pub fn encode(events: &[Event<'_>]) -> Vec<u8> {
     body
 }
 
+/// How far a body has been read.
+#[derive(Clone, Copy, Default)]
+pub struct Walk {
+    at: usize,
+    tx_at: usize,
+    left_in_tx: u32,
+}
+
+/// An event that lies whole within its body.
+pub struct Step {
+    /// Where its head is, and its transaction's.
+    pub at: usize,
+    pub tx_at: usize,
+    pub tx_events: u32,
+    pub event_index: u32,
+    pub data_len: u32,
+}
+
+impl Walk {
+    /// Passes the next event. Whether it starts a transaction is as good as random, so no branch asks.
+    #[inline(always)]
+    pub fn step(&mut self, body: &[u8]) -> Option<Step> {
+        let is_first = self.left_in_tx == 0;
+        let tx_at = select_unpredictable(is_first, self.at, self.tx_at);
+        let at = select_unpredictable(is_first, self.at.wrapping_add(TX_HEAD_BYTES), self.at);
+        let head = body.get(at..at.wrapping_add(EVENT_HEAD_BYTES))?.first_chunk()?;
+        let tx_events = read_transaction_head(body.get(tx_at..tx_at.wrapping_add(TX_HEAD_BYTES))?.first_chunk()?).1;
+        let left_in_tx = select_unpredictable(is_first, tx_events, self.left_in_tx).checked_sub(1)?;
+        let (topics, data_len) = sizes_in(head);
+        let end = (at as u64).wrapping_add(EVENT_HEAD_BYTES as u64 + 32 * u64::from(topics) + u64::from(data_len));
+        if usize::from(topics) > MAX_TOPICS || end > body.len() as u64 {
+            return None;
+        }
+        *self = Self { at: end as usize, tx_at, left_in_tx };
+        Some(Step { at, tx_at, tx_events, event_index: number(head), data_len })
+    }
+
+    /// Where the last event ends.
+    #[inline(always)]
+    pub fn at(&self) -> usize {
+        self.at
+    }
+
+    /// The events that the current transaction's head still promises.
+    #[inline(always)]
+    pub fn left_in_transaction(&self) -> u32 {
+        self.left_in_tx
+    }
+
+    #[inline(always)]
+    pub fn is_at_end_of(&self, body: &[u8]) -> bool {
+        (self.at, self.left_in_tx) == (body.len(), 0)
+    }
+}
+
 /// Reads a body's events in the order that they stand. It ends after the first error.
 pub fn events(body: &[u8]) -> Events<'_> {
-    Events { rest: body, from_tx: body, left_in_tx: 0 }
+    Events { body, walk: Walk::default() }
 }
 
 /// See [`events`].
 pub struct Events<'a> {
-    rest: &'a [u8],
-    /// From the head of the current transaction.
-    from_tx: &'a [u8],
-    left_in_tx: u32,
+    body: &'a [u8],
+    walk: Walk,
 }
 
 impl<'a> Events<'a> {
     /// The events that the current transaction's head still promises.
     #[inline]
     pub fn left_in_transaction(&self) -> u32 {
-        self.left_in_tx
+        self.walk.left_in_tx
     }
 
-    /// Whether a transaction starts is as good as random, so no branch asks.
     #[inline(always)]
     fn event(&mut self) -> Option<Event<'a>> {
-        let number = |bytes: &[u8]| u32::from_le_bytes(*bytes.first_chunk().expect("it is inside the head"));
-        let is_first = self.left_in_tx == 0;
-        self.from_tx = select_unpredictable(is_first, self.rest, self.from_tx);
-        let tx: &[u8; TX_HEAD_BYTES] = self.from_tx.first_chunk()?;
-        self.left_in_tx = select_unpredictable(is_first, number(&tx[4..]), self.left_in_tx).checked_sub(1)?;
-        let rest = self.rest.get(select_unpredictable(is_first, TX_HEAD_BYTES, 0)..)?;
-        let (head, mut rest) = rest.split_first_chunk()?;
-        let contract = contract_in(head);
-        let topics = Some(usize::from(head[24])).filter(|&count| count <= MAX_TOPICS)?;
-        let (topics, data) = (rest.split_off(..topics * 32)?.as_chunks().0, rest.split_off(..number(&head[25..]) as usize)?);
-        self.rest = rest;
-        Some(Event { tx_index: number(tx), event_index: number(head), tx_hash: tx.last_chunk()?, contract, topics, data })
+        let Step { at, tx_at, event_index, .. } = self.walk.step(self.body)?;
+        let (tx_index, _, tx_hash) = read_transaction_head(self.body.get(tx_at..)?.first_chunk()?);
+        let (head, rest) = self.body.get(at..self.walk.at)?.split_first_chunk()?;
+        let (topics, data) = rest.split_at_checked(usize::from(sizes_in(head).0) * 32)?;
+        Some(Event { tx_index, event_index, tx_hash, contract: contract_in(head), topics: topics.as_chunks().0, data })
     }
 }
 
@@ -141,7 +203,7 @@ impl<'a> Iterator for Events<'a> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        if self.rest.is_empty() && self.left_in_tx == 0 {
+        if self.walk.is_at_end_of(self.body) {
             return None;
         }
         let event = self.event();

@@ -33,7 +33,15 @@ impl Audit {
     /// Makes room for `events` typical events.
     pub fn new(decoders: usize, events: usize) -> Self {
         let (measured, keys, strays, room, hashes) = Default::default();
-        Self { measured, tallies: vec![[0; 3]; decoders], transfers: Transfers::with_room(events), keys, strays, room, hashes }
+        Self {
+            measured,
+            tallies: vec![[0; 3]; decoders],
+            transfers: Transfers::with_room(events),
+            keys,
+            strays,
+            room,
+            hashes,
+        }
     }
 
     /// Hashes each block of a page that was read whole, and checks each decoder's outcomes against its events. Those that are
@@ -114,7 +122,9 @@ pub fn summarise(claimed: Scope, file: &Bytes, measured: &[(u32, B256)]) -> Resu
     let records = records::read_all(file, claimed)?;
     let counts_hashes = records::hash_counts(records.iter().map(|record| &record.counts[..]));
     let measured_hashes = measured.iter().zip(counts_hashes);
-    for (Record { header, stored_events, .. }, (&(events, content_hash), counts_hash)) in records.iter().zip(measured_hashes) {
+    for (Record { header, stored_events, .. }, (&(events, content_hash), counts_hash)) in
+        records.iter().zip(measured_hashes)
+    {
         let committed = (header.event_count, header.event_count, header.content_hash, header.counts_hash);
         if (events, *stored_events, content_hash, counts_hash) != committed {
             return Err(SealError::ReadBack(header.height));

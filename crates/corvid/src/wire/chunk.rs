@@ -180,7 +180,11 @@ impl Decoder {
 
     /// Checks that the reply ended between chunks.
     pub fn finish(self) -> Result<(), WireError> {
-        if matches!(self.stage, Stage::ChunkHead) && self.input.0.is_empty() { Ok(()) } else { Err(WireError::CutShort) }
+        if matches!(self.stage, Stage::ChunkHead) && self.input.0.is_empty() {
+            Ok(())
+        } else {
+            Err(WireError::CutShort)
+        }
     }
 }
 

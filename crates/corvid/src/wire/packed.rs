@@ -110,7 +110,10 @@ impl Packer {
     #[inline(always)]
     fn event(&mut self, simd: impl Simd, event: &Event<'_>) {
         let (topic0, topics) = event.topics.split_first().unwrap_or((&[0; WORD], &[]));
-        self.shape(simd, Shape { topic0: *topic0, topics: event.topics.len() as u8, data_len: event.data.len() as u32 });
+        self.shape(
+            simd,
+            Shape { topic0: *topic0, topics: event.topics.len() as u8, data_len: event.data.len() as u32 },
+        );
         let lane = |at: usize| u64::from_le_bytes(*event.contract[at..].first_chunk().expect("the lane is inside"));
         self.word(simd, &word::from_lanes([0, lane(0) << 32, lane(4), lane(12)]));
         let (data, tail) = event.data.as_chunks();

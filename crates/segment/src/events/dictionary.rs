@@ -61,65 +61,61 @@ impl Addresses {
 
 /// Exact, with a small cache in front.
 pub struct Shapes {
-    recent: [u32; 1 << 10],
+    recent: Box<[Recent; 1 << 9]>,
     known: HashMap<Shape, u32>,
-    shapes: Vec<Shape>,
     entries: Vec<u8>,
-    ids: Vec<u32>,
+}
+
+#[derive(Clone, Copy)]
+struct Recent {
+    topic0: Word,
+    /// The length of the data and the mask of addresses.
+    layout: u64,
+    topics: u8,
+    id: u32,
+}
+
+/// No event has so many topics.
+const NOTHING: Recent = Recent { topic0: [0; _], layout: 0, topics: u8::MAX, id: 0 };
+
+impl Default for Shapes {
+    fn default() -> Self {
+        Self { recent: [NOTHING; _].into(), known: HashMap::default(), entries: Vec::new() }
+    }
 }
 
 impl Shapes {
-    /// A page's first entry, whether or not it is used.
-    const TRANSFER: u32 = 0;
-
-    pub fn new() -> Self {
-        let (known, shapes, entries, ids) = Default::default();
-        let mut new = Self { recent: [0; _], known, shapes, entries, ids };
-        new.clear();
-        new
-    }
-
     #[inline(always)]
-    pub fn push_transfer(&mut self) {
-        self.ids.push(Self::TRANSFER);
-    }
-
-    #[inline(always)]
-    pub fn push(&mut self, topic0: &Word, topics: u8, data_len: u32, addresses: u32) {
-        let layout = u64::from(data_len) << 32 | u64::from(addresses) << 3 | u64::from(topics);
+    pub fn id(&mut self, topic0: &Word, topics: u8, data_len: u32, addresses: u32) -> u32 {
+        let layout = u64::from(data_len) << 32 | u64::from(addresses);
         let hash = (u64::from_le_bytes(topic0.as_chunks().0[3]) ^ layout).wrapping_mul(MIX);
-        let slot = (hash >> (u64::BITS - self.recent.len().ilog2())) as usize;
-        let is_recent = self.shapes.get(self.recent[slot] as usize).is_some_and(|it| {
-            it.topic0 == *topic0 && (it.topics, it.data_len, it.addresses) == (topics, data_len, addresses)
-        });
-        if !is_recent {
-            self.recent[slot] = self.look_up(Shape { topic0: *topic0, topics, data_len, addresses });
+        let slot = (hash >> (u64::BITS - self.recent.len().ilog2())) as usize ^ usize::from(topics);
+        match &self.recent[slot] {
+            it if it.topic0 == *topic0 && it.layout == layout && it.topics == topics => it.id,
+            _ => {
+                let id = self.look_up(Shape { topic0: *topic0, topics, data_len, addresses });
+                self.recent[slot] = Recent { topic0: *topic0, layout, topics, id };
+                id
+            }
         }
-        self.ids.push(self.recent[slot]);
     }
 
     #[cold]
     fn look_up(&mut self, shape: Shape) -> u32 {
+        let next = self.known.len() as u32;
         *self.known.entry(shape).or_insert_with(|| {
             self.entries.extend_from_slice(&shape.to_bytes());
-            self.shapes.push(shape);
-            self.shapes.len() as u32 - 1
+            next
         })
     }
 
-    pub fn len(&self) -> usize {
-        self.ids.len()
-    }
-
-    pub fn values(&self) -> Values<'_> {
-        Values::Ids(&self.ids, Shape::BYTES, &self.entries)
+    pub fn values<'a>(&'a self, ids: &'a [u32]) -> Values<'a> {
+        Values::Ids(ids, Shape::BYTES, &self.entries)
     }
 
     pub fn clear(&mut self) {
         self.known.clear();
-        self.shapes.clear();
+        self.recent.iter_mut().for_each(|it| it.topics = NOTHING.topics);
         self.entries.clear();
-        self.ids.clear();
-        self.look_up(Shape::TRANSFER);
     }
 }

@@ -6,8 +6,10 @@
 mod columns;
 mod dictionary;
 mod page;
+mod places;
 mod rows;
 mod shape;
+mod split;
 mod write;
 
 pub use columns::{Cells, Part};

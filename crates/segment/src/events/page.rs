@@ -1,5 +1,6 @@
 //! A page whose narrow columns are unpacked, so that any of its events can be found by its number in the page.
 
+use super::places::{self, GROUP};
 use super::{ADDRESS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_COUNT, TX_EVENTS, TX_HASH};
 use crate::Damage;
 use crate::decode::types::{WORD, Word};
@@ -61,6 +62,13 @@ pub struct Layout {
     pub(super) words: u32,
     /// In the chain's form, with its head.
     pub(super) bytes: u64,
+    /// Where its words start, from its head, and the set of its first group that are no addresses.
+    pub(super) words_at: u8,
+    pub(super) numbers: u8,
+    /// Whether `topic1` or `topic2` is no address.
+    pub(super) has_number_for_party: bool,
+    /// Whether that is so, it has more than a group of words, or it ends in part of one.
+    pub(super) is_unusual: bool,
     /// How many of its words are addresses, and how many forms, as in [`Page::starts`].
     counts: u64,
 }
@@ -191,6 +199,30 @@ impl<'a> Page<'a> {
     /// The page's nth word that is no address.
     #[inline(always)]
     pub fn number(&self, nth: usize) -> Word {
+        self.numbers().get(nth)
+    }
+
+    #[inline(always)]
+    pub(super) fn numbers(&self) -> Numbers<'_> {
+        Numbers { forms: &self.forms, offsets: &self.offsets[..self.forms.len()], bytes: self.bytes }
+    }
+
+    /// The event that has the page's nth word that is no address.
+    pub(super) fn event_of_number(&self, nth: u32) -> u32 {
+        self.starts[1..].partition_point(|end| end >> 32 <= nth.into()) as u32
+    }
+}
+
+/// A page's words that are no addresses. A loop that holds this need not load the page's fields again after each store.
+pub(super) struct Numbers<'a> {
+    forms: &'a [u32],
+    offsets: &'a [u32],
+    bytes: &'a [u8],
+}
+
+impl Numbers<'_> {
+    #[inline(always)]
+    pub fn get(&self, nth: usize) -> Word {
         word::restore(self.forms[nth] as u8, &self.bytes[self.offsets[nth] as usize..])
     }
 }
@@ -207,7 +239,12 @@ fn layout(entry: &[u8; Shape::BYTES]) -> Option<Layout> {
     let (words, addresses) = (shape.words() as u32, shape.addresses.count_ones());
     let bytes = (EVENT_HEAD_BYTES + usize::from(shape.topics) * WORD) as u64 + u64::from(shape.data_len);
     let counts = u64::from(words - addresses) << 32 | u64::from(addresses);
-    Some(Layout { shape, is_transfer: shape == Shape::TRANSFER, words, bytes, counts })
+    let words_at = (EVENT_HEAD_BYTES + usize::from(shape.topics.min(1)) * WORD) as u8;
+    let numbers = places::first(words as usize) & !shape.addresses as u8;
+    let has_number_for_party = numbers & places::first(shape.topic_words().min(2)) != 0;
+    let is_unusual = has_number_for_party || words as usize > GROUP || !(shape.data_len as usize).is_multiple_of(WORD);
+    let is_transfer = shape == Shape::TRANSFER;
+    Some(Layout { shape, is_transfer, words, bytes, words_at, numbers, has_number_for_party, is_unusual, counts })
 }
 
 /// Gives `None` if either half could overflow.
@@ -236,7 +273,7 @@ fn offsets(forms: &[u32], len: usize) -> Option<Vec<u32>> {
 
 /// The page's `borders`, `transactions` and `tx_of`. Half of all transactions are silent, so no branch asks which.
 fn positions(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<(Vec<u32>, Vec<Transaction>, Vec<u32>)> {
-    let events: u64 = tx_events.iter().map(|&count| u64::from(count)).sum();
+    let events = tx_events.iter().fold(0, |sum, &count| u64::wrapping_add(sum, count.into()));
     if (tx_count.len() as u64, events) != (cut.span.len(), cut.events.into()) {
         return None;
     }
@@ -248,7 +285,7 @@ fn positions(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<(Vec<u
     for (block, &count) in cut.span.heights().zip(tx_count) {
         for (index, &events) in tx_events.split_off(..count as usize)?.iter().enumerate() {
             transactions[len as usize] = Transaction { block, index: index as u32, first_event, events };
-            tx_of[first_event as usize] = len;
+            tx_of[first_event as usize] = (first_event > 0).into();
             (len, first_event) = (len.wrapping_add((events > 0).into()), first_event.wrapping_add(events));
         }
         borders.push(first_event);
@@ -256,7 +293,7 @@ fn positions(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<(Vec<u
     transactions.truncate(len as usize);
     tx_of.pop();
     tx_of.iter_mut().fold(0, |before, tx| {
-        *tx = before.max(*tx);
+        *tx = u32::wrapping_add(before, *tx);
         *tx
     });
     tx_events.is_empty().then_some((borders, transactions, tx_of))

@@ -1,7 +1,9 @@
 //! What events of one kind have in common.
 
+use super::places::GROUP;
 use crate::decode::types::{WORD, Word};
 use corvid::token::TRANSFER;
+use fearless_simd::{prelude::*, u8x64, u64x8};
 
 /// The words of an event that can be addresses. Later ones never are.
 pub const ADDRESS_SLOTS: usize = u32::BITS as usize;
@@ -16,6 +18,21 @@ pub fn is_address(topics: usize, slot: usize, word: &Word) -> bool {
     let (head, next) = (u64::from_le_bytes(word.as_chunks().0[0]), u64::from_le_bytes(word.as_chunks().0[1]));
     let is_party = (slot < 2) & (slot.wrapping_add(1) < topics);
     (head | next << 32 == 0) & (is_party | (next != 0)) & (slot < ADDRESS_SLOTS)
+}
+
+/// The set of the words from `slot` on, a multiple of [`GROUP`], for which [`is_address`] holds.
+#[inline(always)]
+pub fn addresses_among<S: Simd>(simd: S, topics: u8, slot: usize, words: &[u8; GROUP * WORD]) -> u8 {
+    let mut pairs = [u64x8::splat(simd, 0); GROUP / 2];
+    for (pair, bytes) in pairs.iter_mut().zip(words.as_chunks().0) {
+        *pair = u8x64::load_array_ref(simd, bytes).bitcast();
+    }
+    // The first eight bytes of each word, and the next eight.
+    let head = pairs[0].unzip_low(pairs[1]).unzip_low(pairs[2].unzip_low(pairs[3]));
+    let next = pairs[0].unzip_high(pairs[1]).unzip_low(pairs[2].unzip_high(pairs[3]));
+    let parties = if slot == 0 { 0b11 >> 3u8.saturating_sub(topics) } else { 0 };
+    let found = (head | next << 32).simd_eq(0).to_bitmask() as u8 & (!next.simd_eq(0).to_bitmask() as u8 | parties);
+    if slot < ADDRESS_SLOTS { found } else { 0 }
 }
 
 /// All of an event's layout. A page has about a hundred, so an event's is a short ID.
@@ -67,5 +84,25 @@ impl Shape {
     #[inline]
     pub(crate) fn words(&self) -> usize {
         self.topic_words() + (self.data_len as usize).div_ceil(WORD)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fearless_simd::{Level, dispatch};
+
+    #[test]
+    fn a_group_is_classed_as_its_words_are() {
+        for (topics, slot, shift) in (0..5 * 6 * 33).map(|nth| (nth % 5, nth / 5 % 6 * GROUP, nth / 30)) {
+            let word = |nth: usize| std::array::from_fn(|byte| u8::from(byte == (shift + 5 * nth) % 33));
+            let words: [Word; GROUP] = std::array::from_fn(word);
+            let each = (0..GROUP).map(|nth| u8::from(is_address(topics, slot + nth, &words[nth])) << nth);
+            let group = words.as_flattened().try_into().unwrap();
+            assert_eq!(
+                dispatch!(Level::new(), simd => addresses_among(simd, topics as u8, slot, group)),
+                each.sum::<u8>()
+            );
+        }
     }
 }

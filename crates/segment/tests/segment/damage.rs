@@ -129,17 +129,22 @@ fn patched(file: &[u8], old: &[u8], new: &[u8]) -> Bytes {
 /// Such a file gives back every block, but a search for the address would miss its event.
 #[tokio::test]
 async fn a_scrub_finds_an_address_that_is_stored_as_a_number() {
-    let sealed = |high| {
-        let mut data = word(5);
-        (data[11], data[15]) = high;
-        seal::<Decoder>(&blocks(&[vec![vec![Log { data: data.to_vec(), ..Log::default() }]]]), &[], &[]).unwrap()
-    };
-    let (number, address) = (sealed((0x77, 0x66)), sealed((0, 0x66)));
-    // The number is stored as a map of its bytes that are not zero, and then those.
-    let events = patched(&number.events, &[0x77, 0x66, 5], &[0, 0x66, 5]);
-    let events = patched(&events, &number.summary.last_hash[..], &address.summary.last_hash[..]);
-    let error = verify(&Stored::new(&address).await.segment, &address.records, &events, &[]).unwrap_err();
-    assert!(error.to_string().contains("not stored as one"), "{error}");
+    let in_data = |word: [u8; 32]| Log { data: word.to_vec(), ..Log::default() };
+    let in_topic = |word: [u8; 32]| Log { topics: vec![[1; 32], word], ..Log::default() };
+    // As a party, even a small number is an address.
+    for (log, byte) in [(in_data as fn(_) -> _, 15), (in_topic, 30)] {
+        let sealed = |high| {
+            let mut data = word(5);
+            (data[11], data[byte]) = high;
+            seal::<Decoder>(&blocks(&[vec![vec![log(data)]]]), &[], &[]).unwrap()
+        };
+        let (number, address) = (sealed((0x77, 0x66)), sealed((0, 0x66)));
+        // The number is stored as a map of its bytes that are not zero, and then those.
+        let events = patched(&number.events, &[0x77, 0x66, 5], &[0, 0x66, 5]);
+        let events = patched(&events, &number.summary.last_hash[..], &address.summary.last_hash[..]);
+        let error = verify(&Stored::new(&address).await.segment, &address.records, &events, &[]).unwrap_err();
+        assert!(error.to_string().contains("not stored as one"), "{error}");
+    }
 }
 
 /// Only a page's first transfer is checked against the rules, and the others must have its outcome.
