@@ -73,8 +73,8 @@ pub(crate) fn from_lanes(lanes: Lanes) -> Word {
 
 /// The number of bytes that go with a form.
 #[inline]
-pub fn length(form: u8) -> usize {
-    LENGTHS[usize::from(form)].into()
+pub const fn length(form: u8) -> usize {
+    LENGTHS[form as usize] as usize
 }
 
 /// A map whose bit n says that the word's byte n is not `byte`.

@@ -4,7 +4,7 @@
 //! word takes one look-up. Whether it matches is as good as random, so neither direction branches on that.
 
 use super::{BLOCK_KIND, FRAME_HEAD_BYTES, Frame};
-use crate::body::{self, Event, MAX_TOPICS};
+use crate::body::{self, EVENT_HEAD_BYTES, Event, MAX_TOPICS, TX_HEAD_BYTES};
 use crate::word::{self, FORMS, Lanes, WORD, Word, padded};
 use crate::{Block, Header, varint};
 use bytes::{Buf, Bytes};
@@ -23,6 +23,18 @@ const REFERENCE_BYTES: usize = 2;
 const LITERAL_BYTES: usize = 1 + WORD;
 /// Enough for most events with their share of a transaction's head, so that a body is rarely moved.
 const TYPICAL_EVENT_BYTES: usize = 220;
+/// The bytes of a body that are cleared at once, before they are written.
+const GROWTH_BYTES: usize = 8 << 10;
+
+/// The length of a literal or a reference, by its first byte.
+const TOKEN_BYTES: [u8; 256] = {
+    let (mut lengths, mut form) = ([REFERENCE_BYTES as u8; 256], 0);
+    while form < FORMS {
+        lengths[form as usize] = 1 + word::length(form) as u8;
+        form += 1;
+    }
+    lengths
+};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Shape {
@@ -34,7 +46,8 @@ struct Shape {
 
 /// What both ends remember of a chunk so far.
 struct Memory {
-    ring: Box<[Lanes; RING_WORDS]>,
+    /// And one more place, through which the unpacker passes each literal.
+    ring: Box<[Lanes; RING_WORDS + 1]>,
     /// The place in `ring` that the next word is written to.
     next: usize,
     shapes: [Shape; SHAPE_SLOTS as usize],
@@ -42,16 +55,16 @@ struct Memory {
 
 impl Memory {
     fn new() -> Self {
-        let ring = vec![[0; 4]; RING_WORDS].try_into().expect("the length is the array's");
+        let ring = vec![[0; 4]; RING_WORDS + 1].try_into().expect("the length is the array's");
         Self { ring, next: 0, shapes: [Shape::default(); SHAPE_SLOTS as usize] }
     }
+}
 
-    /// Notes a word that took `bytes`. It stays only if a reference to it would be shorter.
-    #[inline(always)]
-    fn note(&mut self, word: Lanes, bytes: usize) {
-        self.ring[self.next % RING_WORDS] = word;
-        self.next = self.next.wrapping_add(usize::from(bytes > REFERENCE_BYTES)) % RING_WORDS;
-    }
+/// Notes a word that took `bytes`. It stays only if a reference to it would be shorter.
+#[inline(always)]
+fn note(ring: &mut [Lanes; RING_WORDS + 1], next: &mut usize, word: Lanes, bytes: usize) {
+    ring[*next % RING_WORDS] = word;
+    *next = next.wrapping_add(usize::from(bytes > REFERENCE_BYTES)) % RING_WORDS;
 }
 
 /// The top `bits` of a hash. A collision costs only bytes, so it needs no secret.
@@ -152,7 +165,7 @@ impl Packer {
         *known = select_unpredictable(is_known, *known, self.memory.next as u16);
         let bytes = select_unpredictable(is_known, REFERENCE_BYTES, literal_bytes);
         self.out.truncate(start.wrapping_add(bytes));
-        self.memory.note(word::lanes(word), bytes);
+        note(&mut self.memory.ring, &mut self.memory.next, word::lanes(word), bytes);
     }
 }
 
@@ -193,16 +206,16 @@ impl Unpacker {
         let room = self.plain_left.checked_sub(before_body)?;
         let counts: Vec<u32> = (0..transactions).map(|_| varint::take(&mut rest)).collect::<Option<_>>()?;
         let mut body = std::mem::take(&mut self.last_body).try_into_mut().map_or(Vec::new(), Vec::from);
-        body.clear();
         // Not the header's count: a block that opens has these events, so it cannot hold memory that it never fills.
-        let events: usize = counts.iter().map(|&count| count as usize).sum();
-        body.reserve(room.min(events.saturating_mul(TYPICAL_EVENT_BYTES)));
-        let mut reader = Reader { memory: &mut self.memory, rest, body, room };
-        for (tx_index, &count) in (0..).zip(&counts).filter(|&(_, &count)| count > 0) {
-            body::put_transaction(&mut reader.body, tx_index, count, reader.rest.split_off(..WORD)?.first_chunk()?);
-            (0..count).try_for_each(|event_index| reader.event(event_index))?;
-        }
-        let (taken, body) = (self.stored.len() - reader.rest.len(), Bytes::from(reader.body));
+        let events = counts.iter().fold(0, |sum, &count| usize::wrapping_add(sum, count as usize));
+        body.reserve(room.min(events.saturating_mul(TYPICAL_EVENT_BYTES)).saturating_sub(body.len()));
+        let Memory { ring, next, shapes } = &mut self.memory;
+        // Made within the dispatch, the reader stays in registers.
+        (*next, rest) = dispatch!(Level::new(), _ => {
+            let mut reader = Reader { ring, next: *next, rest };
+            reader.body(&counts, shapes, &mut body, room).map(|()| (reader.next, reader.rest))
+        })?;
+        let (taken, body) = (self.stored.len() - rest.len(), Bytes::from(body));
         self.stored.advance(taken);
         (self.plain_left, self.last_body) = (room - body.len(), body.clone());
         Some(Block { header, counts, body })
@@ -211,57 +224,88 @@ impl Unpacker {
 
 /// Reads one block's events.
 struct Reader<'a> {
-    memory: &'a mut Memory,
+    /// As in [`Memory`].
+    ring: &'a mut [Lanes; RING_WORDS + 1],
+    next: usize,
     rest: &'a [u8],
-    body: Vec<u8>,
-    /// The most that `body` may take.
-    room: usize,
 }
 
 impl Reader<'_> {
+    /// Replaces `body`, with at most `room` bytes.
     #[inline(always)]
-    fn event(&mut self, event_index: u32) -> Option<()> {
-        let slot = self.shape()?;
-        let Shape { topics, data_len, .. } = self.memory.shapes[slot];
-        let contract = self.word()?;
-        body::put_event_head(&mut self.body, event_index, word::from_lanes(contract).last_chunk()?, topics, data_len);
-        let end =
-            Some(self.body.len() + usize::from(topics) * WORD + data_len as usize).filter(|&end| end <= self.room)?;
-        if topics > 0 {
-            self.body.extend_from_slice(&self.memory.shapes[slot].topic0);
+    fn body(
+        &mut self,
+        counts: &[u32],
+        shapes: &mut [Shape; SHAPE_SLOTS as usize],
+        body: &mut Vec<u8>,
+        room: usize,
+    ) -> Option<()> {
+        let mut at = 0usize;
+        for (tx_index, &count) in counts.iter().enumerate().filter(|&(_, &count)| count > 0) {
+            let hash = self.rest.split_off(..WORD)?.first_chunk()?;
+            body::write_transaction_head(
+                part(body, at, TX_HEAD_BYTES).first_chunk_mut()?,
+                tx_index as u32,
+                count,
+                hash,
+            );
+            at += TX_HEAD_BYTES;
+            for event_index in 0..count {
+                let shape = self.shape(shapes)?;
+                let len = usize::from(shape.topics) * WORD + shape.data_len as usize;
+                let end = Some(at + EVENT_HEAD_BYTES + len).filter(|&end| end <= room)?;
+                let (head, words) =
+                    part(body, at, EVENT_HEAD_BYTES + len.next_multiple_of(WORD)).split_first_chunk_mut()?;
+                body::write_event_head(head, event_index, self.word()?.last_chunk()?, shape.topics, shape.data_len);
+                let mut words = words.as_chunks_mut().0;
+                if shape.topics > 0 {
+                    *words.split_off_first_mut()? = shape.topic0;
+                }
+                for word in words {
+                    *word = self.word()?;
+                }
+                at = end;
+            }
         }
-        while self.body.len() < end {
-            *body::grow(&mut self.body) = word::from_lanes(self.word()?);
-        }
-        self.body.truncate(end);
+        body.truncate(at);
         Some(())
     }
 
-    /// Reads a shape, and gives its slot.
     #[inline(always)]
-    fn shape(&mut self) -> Option<usize> {
+    fn shape<'a>(&mut self, shapes: &'a mut [Shape; SHAPE_SLOTS as usize]) -> Option<&'a Shape> {
         let byte = *self.rest.split_off_first()?;
-        let slot = usize::from(byte % SHAPE_SLOTS);
+        let shape = &mut shapes[usize::from(byte % SHAPE_SLOTS)];
         if byte >= SHAPE_SLOTS {
             let topics = *self.rest.split_off_first().filter(|&&topics| usize::from(topics) <= MAX_TOPICS)?;
-            let data_len = varint::take(&mut self.rest)?;
-            let topic0 = self.word()?;
-            self.memory.shapes[slot] = Shape { topic0: word::from_lanes(topic0), topics, data_len };
+            let mut rest = self.rest;
+            let data_len = varint::take(&mut rest)?;
+            self.rest = rest;
+            *shape = Shape { topic0: self.word()?, topics, data_len };
         }
-        Some(slot)
+        Some(shape)
     }
 
-    /// In lanes, since bytes that were just stored in pieces stall the processor when they are loaded whole.
+    /// Every word is restored as if it were a literal, and then loaded from one place or the other.
     #[inline(always)]
-    fn word(&mut self) -> Option<Lanes> {
+    fn word(&mut self) -> Option<Word> {
         let (&form, after) = self.rest.split_first()?;
-        let is_reference = form >= FORMS;
         let place = u16::from_be_bytes([form.wrapping_sub(FORMS), after.first().copied().unwrap_or(0)]);
-        let (known, literal) = (self.memory.ring[usize::from(place) % RING_WORDS], word::restore_lanes(form, after));
-        let lanes = std::array::from_fn(|lane| select_unpredictable(is_reference, known[lane], literal[lane]));
-        let bytes = select_unpredictable(is_reference, REFERENCE_BYTES, word::length(form) + 1);
+        self.ring[RING_WORDS] = word::restore_lanes(form, after);
+        let lanes = self.ring[select_unpredictable(form >= FORMS, usize::from(place) % RING_WORDS, RING_WORDS)];
+        let bytes = usize::from(TOKEN_BYTES[usize::from(form)]);
         self.rest = self.rest.get(bytes..)?;
-        self.memory.note(lanes, bytes);
-        Some(lanes)
+        note(self.ring, &mut self.next, lanes, bytes);
+        Some(word::from_lanes(lanes))
     }
+}
+
+/// The `len` bytes of `body` from `at` on, for which it grows if need be.
+#[inline(always)]
+fn part(body: &mut Vec<u8>, at: usize, len: usize) -> &mut [u8] {
+    let end = at.wrapping_add(len);
+    if end > body.len() {
+        std::hint::cold_path();
+        body.resize(end.max(body.capacity().min(end + GROWTH_BYTES)), 0);
+    }
+    &mut body[at..end]
 }
