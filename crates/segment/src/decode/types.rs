@@ -80,18 +80,26 @@ impl Scalar {
         }
     }
 
+    #[inline]
     pub fn padding(self) -> Padding {
-        let (value, mut mask) = (self.bytes(), [0xff; WORD]);
+        // A window on one of these has the mask, so that none need be put together for each value.
+        const EDGES: &[u8] = [[0xff; WORD], [0; WORD], [0xff; WORD]].as_flattened();
+        const BOOL: &[u8] = [[0xff; WORD], [0xfe; WORD]].as_flattened();
+        let value = self.bytes();
+        let window = match self {
+            Self::Bool => &BOOL[1..],
+            _ if value.start > 0 => &EDGES[WORD - value.start..],
+            _ => &EDGES[2 * WORD - value.end..],
+        };
         let sign = matches!(self, Self::Int(_)).then_some(value.start);
-        mask[value].fill(if self == Self::Bool { 0xfe } else { 0 });
-        Padding { mask, sign }
+        Padding { mask: window.first_chunk().expect("the window has a word"), sign }
     }
 }
 
 /// The bits of a word that must be zero, or else repeat the value's sign.
 #[derive(Debug)]
 pub struct Padding {
-    mask: Word,
+    mask: &'static Word,
     /// The byte that has the sign.
     sign: Option<usize>,
 }
@@ -100,7 +108,7 @@ impl Padding {
     #[inline]
     pub fn is_in(&self, word: &Word) -> bool {
         let fill = self.sign.map_or(0, |at| (word[at] >> 7).wrapping_neg());
-        word.iter().zip(&self.mask).fold(0, |all, (byte, mask)| all | ((byte ^ fill) & mask)) == 0
+        word.iter().zip(self.mask).fold(0, |all, (byte, mask)| all | ((byte ^ fill) & mask)) == 0
     }
 }
 
