@@ -10,6 +10,7 @@ mod pool;
 mod server;
 pub mod testing;
 mod threads;
+mod tls;
 mod upload;
 mod wire;
 
@@ -17,6 +18,7 @@ pub use client::{CallError, Peers, Pulse};
 pub use credentials::{Authority, Credentials, CredentialsError};
 pub use server::{Routes, Server};
 pub use threads::Threads;
+pub use tls::BATCH_BYTES;
 pub use upload::Upload;
 pub use wire::{MAX_MESSAGE_BYTES, PULSE_INTERVAL};
 

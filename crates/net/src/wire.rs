@@ -3,13 +3,15 @@
 //! The caller sends one `Call` frame, and then the raw bytes of its upload, if any. The callee sends any number of
 //! `Pulse` and `Item` frames, and ends with `Reply` or `Refusal`. The connection is then free for the next call.
 
+use crate::tls::BATCH_BYTES;
 use serde::Serialize;
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::{net::TcpStream, runtime::Handle, task::yield_now};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::{runtime::Handle, task::yield_now};
 
 /// The most that one encoded call, reply or streamed item may take. It leaves room for a snapshot of the ledger.
 pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
@@ -20,29 +22,43 @@ pub const PULSE_INTERVAL: Duration = Duration::from_millis(40);
 /// The TLS application protocol. Its version covers every call, so nodes that would misread each other never connect.
 pub(crate) const CALLS: &[u8] = b"ledgerproof/2";
 
-/// rustls asks its socket for a few KiB at a time, which would be a system call each.
-const READ_BUFFER_BYTES: usize = 64 << 10;
-
 /// Idle time after which the kernel probes a connection, so that those of a machine that lost power are freed.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
-/// What is encrypted or decrypted before other tasks get a turn. It takes about 0.1 ms.
-const SLICE_BYTES: usize = 128 << 10;
-
 const HEADER_BYTES: usize = 5;
 
-pub(crate) type Socket = BufReader<TcpStream>;
+/// Connects to the first of `address`'s IP addresses that accepts.
+pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
+    let mut failure = io::Error::new(ErrorKind::NotFound, "its name has no address");
+    for address in lookup_host(address).await? {
+        let attempt = async {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            prepare(&socket)?;
+            socket.connect(address).await
+        };
+        match attempt.await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
 
-pub(crate) fn socket(stream: TcpStream) -> io::Result<Socket> {
-    stream.set_nodelay(true)?;
-    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+/// Sets the options of a socket that is yet to connect, or of a listener, whose connections inherit them.
+pub(crate) fn prepare(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    // Where BBR is the default, its pacing doubles the kernel's work, and stays on if it is replaced after connecting.
+    // Every kernel allows Reno, and CUBIC acts the same over the short paths within a cluster.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_congestion(b"reno")?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))
 }
 
 /// Has `runtime` watch the socket from now on.
-pub(crate) fn move_to(socket: &mut Socket, runtime: &Handle) -> io::Result<()> {
+pub(crate) fn move_to(socket: &mut TcpStream, runtime: &Handle) -> io::Result<()> {
     let _entered = runtime.enter();
-    *socket.get_mut() = TcpStream::from_std(socket.get_ref().as_fd().try_clone_to_owned()?.into())?;
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())
 }
 
@@ -86,7 +102,7 @@ impl Frame {
     }
 
     pub async fn send(&self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        write(to, &self.0, SLICE_BYTES).await?;
+        write(to, &self.0).await?;
         to.flush().await
     }
 }
@@ -112,11 +128,11 @@ pub(crate) async fn read_onto(
     length: usize,
 ) -> io::Result<()> {
     buffer.reserve_exact(length);
-    for start in (0..length).step_by(SLICE_BYTES) {
+    for start in (0..length).step_by(BATCH_BYTES) {
         if start > 0 {
             yield_now().await;
         }
-        let mut slice = from.take(SLICE_BYTES.min(length - start) as u64);
+        let mut slice = from.take(BATCH_BYTES.min(length - start) as u64);
         while slice.limit() > 0 {
             if slice.read_buf(buffer).await? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
@@ -127,9 +143,10 @@ pub(crate) async fn read_onto(
 }
 
 /// Unlike `write_all`, it lets other tasks run after each slice, although the socket keeps up.
-pub(crate) async fn write(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8], slice_bytes: usize) -> io::Result<()> {
-    for (nth, slice) in bytes.chunks(slice_bytes).enumerate() {
+pub(crate) async fn write(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    for (nth, slice) in bytes.chunks(BATCH_BYTES).enumerate() {
         if nth > 0 {
+            to.flush().await?;
             yield_now().await;
         }
         to.write_all(slice).await?;

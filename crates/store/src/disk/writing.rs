@@ -8,7 +8,7 @@ use crate::chunks::{Summers, Sums};
 use crate::load::Intake;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use net::Upload;
+use net::{BATCH_BYTES, Upload};
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::{fs, sync::Arc, time::Duration};
@@ -17,9 +17,6 @@ use tokio::time::timeout;
 /// The threads that sync the tip's files at once. The file system then covers them with one commit of its journal.
 /// Bulk files are synced by one thread, which takes longer and costs less.
 const TIP_SYNCS: usize = 8;
-
-/// What is received and then hashed while it is still in the core's cache.
-const SLICE_BYTES: usize = 128 << 10;
 
 /// The silence after which an upload gives its place to another.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
@@ -65,8 +62,9 @@ impl Batch {
         while !self.is_complete() {
             let end = start + self.next_piece_bytes();
             buffer.truncate(start);
-            for from in (start..end).step_by(SLICE_BYTES) {
-                buffer = timeout(UPLOAD_PATIENCE, upload.fill(buffer, SLICE_BYTES.min(end - from))).await??;
+            for from in (start..end).step_by(BATCH_BYTES) {
+                buffer = timeout(UPLOAD_PATIENCE, upload.fill(buffer, BATCH_BYTES.min(end - from))).await??;
+                // They are still in the core's cache.
                 self.sums.update(&buffer[from..]);
             }
             (self, buffer) = self.step(move |batch| batch.write(&buffer[start..]).map(|()| buffer)).await?;

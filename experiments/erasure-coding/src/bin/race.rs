@@ -177,8 +177,8 @@ impl Node {
         let ((mut buffer, start), mut file, mut sums) = (aligned(WRITE_BYTES), self.create()?, Vec::new());
         while upload.bytes_left() > 0 {
             buffer.truncate(start);
-            for from in (start..start + WRITE_BYTES).step_by(2 * CHUNK_BYTES) {
-                buffer = upload.fill(buffer, 2 * CHUNK_BYTES).await?;
+            for from in (start..start + WRITE_BYTES).step_by(net::BATCH_BYTES) {
+                buffer = upload.fill(buffer, net::BATCH_BYTES).await?;
                 sums.extend(sums_of(&buffer[from..]));
             }
             (file, buffer) =
