@@ -3,6 +3,7 @@
 use crate::disk::{Disk, Stored, blames_the_disk};
 use crate::hedging::Hedges;
 use crate::load::Meter;
+use crate::survey::Choice;
 use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
 use crate::{blocking, lower_priority};
 use async_trait::async_trait;
@@ -41,13 +42,16 @@ pub struct Config {
 /// Adds the store's routes and starts its background work, which lasts as long as the routes or the result.
 pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> io::Result<Arc<dyn Store>> {
     Disk::prepare(&config.dir)?;
-    let (meter, listed, suspects) = Default::default();
+    let (meter, choice, listed, suspects) = Default::default();
     let read_hedges = Hedges::after(crate::read::HEDGE_AFTER);
-    let node = Arc::new(Local { config, ledger, peers, read_hedges, meter, listed, disk: SetOnce::new(), suspects });
+    let disk = SetOnce::new();
+    let node = Arc::new(Local { config, ledger, peers, read_hedges, meter, choice, listed, disk, suspects });
     let bulk_threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_BULK_THREAD);
     let bulk_threads = Threads::new("bulk-copies", bulk_threads, || lower_priority(BULK_NICENESS))?;
     let tip_thread = Threads::new("tip-copies", 1, || {})?;
     let mut background = JoinSet::new();
+    let repairing = node.clone();
+    background.spawn(bulk_threads.run(async move { repair::run(&repairing, repairing.disk.wait().await).await }));
     background.spawn(node.clone().run());
     let store = Arc::new(ClusterStore { node, tip_thread, bulk_threads, _background: background });
     calls::add_routes(&store, routes);
@@ -87,6 +91,8 @@ pub(crate) struct Local {
     pub peers: Peers,
     pub read_hedges: Hedges,
     pub meter: Meter,
+    /// Where large writes go for now.
+    pub choice: Mutex<Option<Choice>>,
     /// The copies that the ledger lists on this node, as collection last saw them.
     pub listed: Mutex<OrdMap<CopyName, Stored>>,
     disk: SetOnce<Arc<Disk>>,
@@ -127,7 +133,7 @@ impl Local {
                 tokio::join!(disk.clone().watch(self.ledger.vitals()), self.report_capacity(&disk));
             }
         };
-        tokio::join!(watch, collect::run(&self, &disk), repair::run(&self, &disk), scrub::run(&self, &disk));
+        tokio::join!(watch, collect::run(&self, &disk), scrub::run(&self, &disk));
     }
 
     /// A refused folder has the grace of a node that is down. Then its copies are reported lost, and so made elsewhere.

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use ledger::{Command, Epoch, Node, NodeName, Nodes};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A large write chooses from up to this many of its writer's own sets, and as many others.
 const SETS_ASKED: usize = 2;
@@ -24,6 +24,11 @@ const DETOUR_COST: f64 = 4.0;
 /// The writer's own partners get [`BULK_PATIENCE`]: one that is merely busy must not cause a detour, which adds to the load.
 const SURVEY_PATIENCE: Duration = Duration::from_millis(200);
 
+/// A chosen set stands for this long and this many writes, unless it meets trouble. Most writes then wait for no answers,
+/// and a node keeps connections to few others.
+const CHOICE_TIME: Duration = Duration::from_secs(5);
+const CHOICE_WRITES: u32 = 8;
+
 /// How long the question stands, so that a slow handshake still ends in a connection for next time.
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -35,6 +40,12 @@ const CAPACITY_SHARE: u64 = 32;
 const CAPACITY_BYTES: u64 = 64 << 20;
 const CAPACITY_INTERVAL: Duration = Duration::from_secs(5);
 
+pub(crate) struct Choice {
+    set: Vec<NodeName>,
+    at: Instant,
+    writes: u32,
+}
+
 impl Local {
     /// The set for a small write. It stays the same while its stores are well, so their connections stay open.
     pub fn usual_set(&self) -> Vec<NodeName> {
@@ -42,10 +53,25 @@ impl Local {
         self.fit_sets(&nodes, 0).first().map_or(Vec::new(), |set| names(set).cloned().collect())
     }
 
-    /// The set whose stores are best placed to take `bytes` now, of a few that depend on `lease`.
+    /// The set whose stores were lately best placed to take `bytes`, of a few that depend on `lease`.
     pub async fn choose_set(&self, lease: Epoch, bytes: u64) -> Vec<NodeName> {
         let nodes = self.ledger.view().nodes.clone();
         let sets = self.fit_sets(&nodes, lease.0);
+        if let Some(choice) = &mut *self.choice.lock()
+            && choice.at.elapsed() < CHOICE_TIME
+            && choice.writes < CHOICE_WRITES
+            && sets.iter().any(|set| names(set).eq(&choice.set))
+        {
+            choice.writes += 1;
+            return choice.set.clone();
+        }
+        let set = self.survey(&sets, bytes).await;
+        *self.choice.lock() = Some(Choice { set: set.clone(), at: Instant::now(), writes: 1 });
+        set
+    }
+
+    /// The best of the first few of this node's own `sets`, and of the others.
+    async fn survey(&self, sets: &[CopySet<'_>], bytes: u64) -> Vec<NodeName> {
         let (own, others) = sets.split_at(sets.partition_point(|set| includes(set, self.name())));
         let choices: Vec<&CopySet> = own.iter().take(SETS_ASKED).chain(others.iter().take(SETS_ASKED)).collect();
         let patience = |store: &Node| match own.iter().any(|set| includes(set, &store.info.name)) {

@@ -28,9 +28,10 @@ use tokio::time::{sleep, sleep_until};
 const IDLE_REST: Duration = Duration::from_millis(250);
 const FAILED_REST: Duration = Duration::from_secs(3);
 
-/// The most that a node sends for each core, if files are short of copies. Look-ups need the rest of its link and CPU.
-const URGENT_BYTES_PER_MICROSECOND: u64 = 40;
-const URGENT_CORES: RangeInclusive<u64> = 2..=4;
+/// The most that a node sends for each core, if files are short of copies. Only two nodes can rebuild a lost one.
+/// Look-ups rank above the threads that do it, and need the rest of the link.
+const URGENT_BYTES_PER_MICROSECOND: u64 = 80;
+const URGENT_CORES: RangeInclusive<u64> = 1..=4;
 
 /// The most that a node sends for other files.
 const CALM_BYTES_PER_MICROSECOND: u64 = 40;

@@ -26,7 +26,7 @@ const TIGHT: f64 = 0.03;
 const SHUNNING: Duration = Duration::from_secs(60);
 
 /// What one round may do. It ends in one commit.
-const ROUND_BYTES: u64 = 512 << 20;
+const ROUND_BYTES: u64 = 1 << 30;
 const ROUND_FILES: usize = 512;
 
 /// A change to one file's copies. With both parts, it is a move.
