@@ -7,11 +7,10 @@ from datetime import date, timedelta
 
 from checker.chain import TRANSFER
 
-from .cluster import Cluster
+from .cluster import Cluster, Rows
 
-SAMPLES = 8
-SAMPLE_TRANSFERS = 5000
-"""Of each sample. A token that is missing from nearly all of them has a few thousand transfers on the full chain."""
+SAMPLES = 40
+SAMPLE_TRANSFERS = 1000
 COMMON_RANK = 100
 
 
@@ -37,14 +36,18 @@ class Subjects:
         }
         funds = [row[0] for row in cluster.rows("select fund from funds group by fund order by count(*), fund")]
         self._funds = funds[len(funds) * 45 // 100 : len(funds) * 55 // 100 + 1]
-        sample = []
+        sample: Rows = []
+        places: Counter[str] = Counter()
         for start in self._chance.sample(range(block // 2, block), SAMPLES):
-            sample += cluster.rows(
+            rows = cluster.rows(
                 f"""select token, sender, tx_hash from transfers where block >= {start}
                 order by block, tx_index, event_index limit {SAMPLE_TRANSFERS}"""
             )
+            sample += rows
+            places.update(sorted({row[0] for row in rows}))
         tokens, senders = (Counter(row[nth] for row in sample).most_common() for nth in (0, 1))
-        self._tokens = [token for token, _ in tokens]
+        # A token may be busy for one transaction alone, so places count before transfers.
+        self._tokens = sorted((token for token, _ in tokens), key=lambda token: -places[token])
         self._rare = [token for token, count in tokens if count == tokens[-1][1]]
         self._wallets = [wallet for wallet, count in senders if count == 1]
         self._hashes = [row[2] for row in sample]
