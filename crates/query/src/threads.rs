@@ -106,4 +106,8 @@ impl Store for HomeStore {
         let read = run_on(&self.home, async move { Ok(store.read(&wanted, range).await) });
         read.await.map_err(|error| StoreError::Unreadable { file: file.id, cause: error.to_string() })?
     }
+
+    fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
+        self.store.read_cached(file, range)
+    }
 }

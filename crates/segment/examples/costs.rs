@@ -41,12 +41,16 @@ impl Store for Checking {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.read_cached(file, range).ok_or(StoreError::Unreadable { file: file.id, cause: "it is lost".into() })
+    }
+
+    fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
         let chunk = store::CHUNK_BYTES as u64;
         let (start, end) = (range.start / chunk * chunk, range.end.next_multiple_of(chunk).min(file.bytes));
-        let copy = Bytes::copy_from_slice(&self.0.read(file, start..end).await?);
+        let copy = Bytes::copy_from_slice(&self.0.read_cached(file, start..end)?);
         copy.chunks(chunk as usize).for_each(|it| _ = std::hint::black_box(corvid::Header::hash_content(it)));
         READS.iter().zip([1, end - start]).for_each(|(sum, more)| _ = sum.fetch_add(more, Relaxed));
-        Ok(copy.slice((range.start - start) as usize..(range.end - start) as usize))
+        Some(copy.slice((range.start - start) as usize..(range.end - start) as usize))
     }
 }
 

@@ -32,6 +32,11 @@ pub trait Store: Send + Sync {
     /// Reads part of a file from any copy, the local one first, in a bounded time. Every byte is checked.
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError>;
 
+    /// A short [`Store::read`] on the caller's thread, if this node has the bytes in memory. It never waits.
+    fn read_cached(&self, _file: &File, _range: Range<u64>) -> Option<Bytes> {
+        None
+    }
+
     async fn read_all(&self, file: &File) -> Result<Bytes, StoreError> {
         self.read(file, 0..file.bytes).await
     }

@@ -51,8 +51,12 @@ impl Store for MemoryStore {
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
         crate::interface::check_range(file, &range)?;
-        let bytes = self.files.lock().get(&file.id).cloned();
-        let bytes = bytes.ok_or_else(|| StoreError::Unreadable { file: file.id, cause: "it is lost".into() })?;
-        Ok(bytes.slice(range.start as usize..range.end as usize))
+        self.read_cached(file, range)
+            .ok_or_else(|| StoreError::Unreadable { file: file.id, cause: "it is lost".into() })
+    }
+
+    fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
+        crate::interface::check_range(file, &range).ok()?;
+        Some(self.files.lock().get(&file.id)?.slice(range.start as usize..range.end as usize))
     }
 }

@@ -82,6 +82,11 @@ impl Store for ClusterStore {
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
         self.node.read(file, range).await
     }
+
+    fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
+        crate::interface::check_range(file, &range).ok()?;
+        self.node.disk.get()?.read_cached(&Stored::named(file.copy_on(self.node.name())?.name, file), range)
+    }
 }
 
 /// The node that this process is.

@@ -3,6 +3,7 @@
 use crate::error::bad;
 use crate::pages::{Content, Directory, File, Scope, Tail};
 use crate::{ReadError, Reader};
+use bytes::Bytes;
 use corvid::B256;
 use futures::future::try_join_all;
 use ledger::FileId;
@@ -10,7 +11,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
-use store::{Store, blocking};
+use store::{CHUNK_BYTES, Store, blocking};
 
 /// The bytes first read of a file's end: all of a small file, and the directory of almost any.
 const TAIL_BYTES: u64 = 96 << 10;
@@ -44,9 +45,15 @@ pub struct Remote<'a> {
     pub listed: &'a ledger::File,
     /// The directory, and whatever came with it.
     pub head: File,
+    /// What [`Remote::cached_page`] has read that later pages may need, each under its offset.
+    recent: Vec<(u64, Bytes)>,
 }
 
 impl<'a> Remote<'a> {
+    fn new(store: &'a dyn Store, listed: &'a ledger::File, head: File) -> Self {
+        Self { store, listed, head, recent: Vec::new() }
+    }
+
     /// One in the released format is converted.
     pub async fn open(reader: Reader<'a>, id: FileId, content: Content) -> Result<Self, ReadError> {
         let (store, listed, scope) = (reader.store, reader.listed(id)?, Scope::from(&reader.segment.summary));
@@ -65,7 +72,7 @@ impl<'a> Remote<'a> {
         }
         let head =
             converted.map(|it| it.0).filter(|(file, checked)| (file.directory.content, *checked) == (content, scope));
-        Ok(Self { store, listed, head: head.ok_or_else(|| bad("file in format 1"))?.0 })
+        Ok(Self::new(store, listed, head.ok_or_else(|| bad("file in format 1"))?.0))
     }
 
     /// Gives `None` for one in the released format.
@@ -74,7 +81,7 @@ impl<'a> Remote<'a> {
         if let Some(((directory, checked), _)) = DIRECTORIES.get(&listed.hash)
             && (directory.content, checked) == (content, scope)
         {
-            return Ok(Some(Self { store, listed, head: File::new(directory) }));
+            return Ok(Some(Self::new(store, listed, File::new(directory))));
         }
         let mut start = listed.bytes.saturating_sub(TAIL_BYTES);
         loop {
@@ -91,7 +98,7 @@ impl<'a> Remote<'a> {
                     let mut head = File::new(directory.into());
                     DIRECTORIES.insert(listed.hash, ((head.directory.clone(), scope), size));
                     head.add(start, tail);
-                    return Ok(Some(Self { store, listed, head }));
+                    return Ok(Some(Self::new(store, listed, head)));
                 }
             }
         }
@@ -104,15 +111,7 @@ impl<'a> Remote<'a> {
     /// Some columns of some pages, both in rising order.
     pub async fn pages(&self, pages: impl Iterator<Item = usize>, columns: &[usize]) -> Result<File, ReadError> {
         let mut file = self.head.clone();
-        let ranges = pages.flat_map(|page| columns.iter().map(move |&column| self.directory().range(page, column)));
-        let mut ranges: Vec<Range<u64>> = ranges.filter(|range| file.get(range).is_none()).collect();
-        ranges.dedup_by(|next, joined| {
-            let is_near = next.start <= joined.end + NEAR_BYTES;
-            if is_near {
-                joined.end = next.end;
-            }
-            is_near
-        });
+        let ranges = lacking(&file, pages, columns);
         let parts = try_join_all(ranges.iter().map(|range| self.store.read(self.listed, range.clone()))).await?;
         for (range, part) in ranges.into_iter().zip(parts) {
             if part.len() as u64 != range.end - range.start {
@@ -122,4 +121,38 @@ impl<'a> Remote<'a> {
         }
         Ok(file)
     }
+
+    /// Some columns of one page, if this node has them in memory. Pages should be asked for in rising order.
+    pub fn cached_page(&mut self, page: usize, columns: &[usize]) -> Option<File> {
+        let (mut file, page_start, chunk) =
+            (self.head.clone(), self.directory().range(page, 0).start, CHUNK_BYTES as u64);
+        self.recent.retain(|(start, part)| start + part.len() as u64 > page_start);
+        for (start, part) in &self.recent {
+            if file.get(&(*start..start + part.len() as u64)).is_none() {
+                file.add(*start, part.clone());
+            }
+        }
+        for range in lacking(&file, std::iter::once(page), columns) {
+            // The store checks whole chunks, and the rest of these may spare a read.
+            let whole = range.start / chunk * chunk..range.end.next_multiple_of(chunk).min(self.listed.bytes);
+            let part = self.store.read_cached(self.listed, whole.clone())?;
+            file.add(whole.start, part.clone());
+            self.recent.push((whole.start, part));
+        }
+        Some(file)
+    }
+}
+
+/// What to read for `file` to have these columns of these pages.
+fn lacking(file: &File, pages: impl Iterator<Item = usize>, columns: &[usize]) -> Vec<Range<u64>> {
+    let ranges = pages.flat_map(|page| columns.iter().map(move |&column| file.directory.range(page, column)));
+    let mut ranges: Vec<Range<u64>> = ranges.filter(|range| file.get(range).is_none()).collect();
+    ranges.dedup_by(|next, joined| {
+        let is_near = next.start <= joined.end + NEAR_BYTES;
+        if is_near {
+            joined.end = next.end;
+        }
+        is_near
+    });
+    ranges
 }

@@ -120,7 +120,10 @@ pub fn scan(
         let wanted: Vec<_> = wanted.iter().filter(|it| !it.is_exact_by_id()).cloned().collect();
         let query = Query { span, keep, needs: scan.needs(), sieves, is_limited: scan.is_limited };
         let (mut search, mut few) = (Search::start(reader, query).await?, Vec::new());
-        while let Some(step) = search.next().await? {
+        loop {
+            let cached = search.next_cached()?;
+            let Some(step) = (if cached.is_some() { cached } else { search.next().await? }) else { break };
+            tokio::task::coop::consume_budget().await;
             for &page in &step.pages {
                 let mut batches = Vec::new();
                 step.visit(page, |picked| add_batches(&scan, &wanted, picked, &mut batches))?;

@@ -23,6 +23,8 @@ const STEP_BYTES: u64 = 4 << 20;
 const GROWTH: usize = 4;
 /// The most events that are looked through on the caller's thread, for less than it costs to wake another.
 const FEW_EVENTS: u32 = 16_384;
+/// Sieves' columns are no longer read first once so many more pages have passed than not.
+const COMMON_SURPLUS: i32 = 3;
 
 /// Which outcomes a search wants.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +62,8 @@ pub struct Search<'a> {
     most_pages: usize,
     /// Whether so few pages pass the sieves that their columns are best read first, by themselves.
     is_rare: bool,
+    /// Of the cached pages that were read so, how many more passed than did not.
+    surplus: i32,
 }
 
 /// Some pages, with all that the search needs of them.
@@ -109,12 +113,38 @@ impl<'a> Search<'a> {
             reader.store.read(events.listed, 0..1).await?;
         }
         let (most_pages, is_rare) = (if query.is_limited { 1 } else { STEP_PAGES }, !query.sieves.is_empty());
-        Ok(Self { events, outcomes, query: query.into(), pages: pages.collect(), most_pages, is_rare })
+        Ok(Self { events, outcomes, query: query.into(), pages: pages.collect(), most_pages, is_rare, surplus: 0 })
     }
 
     /// Leaves out the pages whose blocks are not wanted.
     pub fn retain(&mut self, is_wanted: impl Fn(Span) -> bool) {
         self.pages.retain(|&page| is_wanted(self.events.directory().cuts[page].span));
+    }
+
+    /// The next page alone, if this node has it in memory. It is then read, checked and unpacked within one core's cache.
+    pub fn next_cached(&mut self) -> Result<Option<Step>, Damage> {
+        let Some(&page) = self.pages.front() else { return Ok(None) };
+        let query = self.query.clone();
+        if self.is_rare && self.pages.len() > 1 {
+            for sieve in &query.sieves {
+                let Some(events) = self.events.cached_page(page, &sieve.columns) else { return Ok(None) };
+                if sieve.hits(&events.page(page))?.is_none() {
+                    (_, self.surplus) = (self.pages.pop_front(), self.surplus - 1);
+                    return Ok(Some(Step { query, events, outcomes: None, pages: Vec::new() }));
+                }
+            }
+            self.surplus += 1;
+            self.is_rare = self.surplus < COMMON_SURPLUS;
+        }
+        let mut step = || {
+            let events = self.events.cached_page(page, &query.needs.columns())?;
+            let outcomes = match &mut self.outcomes {
+                Some(file) => Some(file.cached_page(page, &[outcomes::OUTCOME])?),
+                None => None,
+            };
+            Some(Step { query: query.clone(), events, outcomes, pages: Vec::from_iter(self.pages.pop_front()) })
+        };
+        Ok(step())
     }
 
     /// The next few pages, in chain order.

@@ -39,13 +39,16 @@ pub(crate) fn blames_the_disk(error: &io::Error) -> bool {
 impl Disk {
     /// `range` must be within the copy.
     pub async fn read(self: &Arc<Self>, copy: Stored, range: Range<u64>) -> Result<Bytes, ReadError> {
+        if let Some(bytes) = self.read_cached(&copy, range.clone()) {
+            return Ok(bytes);
+        }
         let whole = chunks::covering(&range, copy.bytes);
-        let wanted = (range.start - whole.start) as usize..(range.end - whole.start) as usize;
-        let bytes = match self.read_from_memory(&copy, &whole) {
-            Some(bytes) => bytes,
-            None => self.read_from_disk(copy, whole).await?,
-        };
-        Ok(Bytes::from(bytes).slice(wanted))
+        Ok(part(self.read_from_disk(copy, whole.clone()).await?, whole.start, range))
+    }
+
+    pub fn read_cached(&self, copy: &Stored, range: Range<u64>) -> Option<Bytes> {
+        let whole = chunks::covering(&range, copy.bytes);
+        Some(part(self.read_from_memory(copy, &whole)?, whole.start, range))
     }
 
     /// A short read that cannot wait for the disk needs no other thread. Whatever goes wrong is left to the long way.
@@ -132,6 +135,11 @@ impl Disk {
             fs::write(self.sums_path(copy.name), &sums.0).ok();
         }
     }
+}
+
+/// `range` of a file, from its `bytes` that begin at `start`.
+fn part(bytes: Vec<u8>, start: u64, range: Range<u64>) -> Bytes {
+    Bytes::from(bytes).slice((range.start - start) as usize..(range.end - start) as usize)
 }
 
 fn scan(file: &fs::File, bytes: u64) -> io::Result<Sums> {
