@@ -159,14 +159,16 @@ pub(crate) fn write_word(word: &[u8; 32], is_signed: bool, out: &mut Vec<u8>) {
     }
 }
 
-/// The value in a row that is not NULL, if it is whole, not negative, and below 2^120, as nearly every amount is.
+/// The value in a row that is not NULL, if it is whole and has at most 120 bits, as nearly every amount is.
 #[inline]
 pub(crate) fn short_at(numbers: &LargeBinaryArray, row: usize) -> Option<i128> {
     let (bytes, &[start, end]) = (numbers.value_data(), numbers.value_offsets()[row..].first_chunk()?);
-    let len = bytes.get(start as usize)?.wrapping_sub(ZERO);
+    let head = *bytes.get(start as usize)?;
+    let sign = -i128::from(head < ZERO);
+    let len = (head ^ sign as u8).wrapping_sub(ZERO);
     // One load of a fixed size, which takes in the rows before.
     let window = i128::from_be_bytes(*bytes[..end as usize].last_chunk()?);
-    (len < 16 && end - start == i64::from(len) + 1).then(|| window & ((1 << (8 * len)) - 1))
+    (len < 16 && end.wrapping_sub(start) == i64::from(len) + 1).then(|| (window ^ sign) & !(-1 << (8 * len)) ^ sign)
 }
 
 pub(crate) fn write_decimal(value: &BigDecimal, out: &mut Vec<u8>) -> Result<(), QueryError> {
@@ -239,7 +241,7 @@ mod tests {
         };
         let numbers = LargeBinaryArray::from_iter_values(words.iter().zip([true, false].repeat(2500)).map(encode));
         let shorts: Vec<_> = (0..words.len()).filter_map(|row| Some((row, short_at(&numbers, row)?))).collect();
-        assert!(shorts.len() > 1000);
+        assert!(shorts.len() > 1000 && shorts.iter().any(|&(_, short)| short < 0));
         assert!(shorts.iter().all(|&(row, short)| I256::try_from(short) == Ok(words[row])));
     }
 

@@ -95,7 +95,7 @@ impl AggregateUDFImpl for Summing {
     }
 
     fn create_groups_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Box::new(Grouped { output: self.output(&args), totals: Vec::new() }))
+        Ok(Box::new(Grouped { output: self.output(&args), totals: Vec::new(), longs: 0 }))
     }
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
@@ -168,42 +168,63 @@ pub(super) fn as_terms(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
     }
 }
 
+/// It is small, since each row of a `GROUP BY` fetches one from memory.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Total {
+    /// Whole terms, for as long as they fit.
+    short: i128,
+    long: Option<Box<Long>>,
+    pub count: i64,
+}
+
+/// The other terms.
+#[derive(Clone, Debug, Default)]
+struct Long {
     /// Floors of up to 256 bits and fractions of up to [`PLACES`], which is nearly all of them.
     wide: Wide,
     fractions: i128,
     rest: Option<Box<BigDecimal>>,
-    pub count: i64,
+}
+
+impl Long {
+    fn add(&mut self, number: Number<'_>, subtracts: bool) {
+        let floor = Number { fraction: &[], ..number }.to_be_bytes::<40>().filter(|_| number.floor.len() <= 32);
+        match floor.map(Wide::from_be_bytes).zip(number.fraction_in(PLACES)) {
+            Some((floor, fraction)) if subtracts => {
+                (self.wide, self.fractions) = (self.wide.wrapping_sub(floor), self.fractions - fraction)
+            }
+            Some((floor, fraction)) => {
+                (self.wide, self.fractions) = (self.wide.wrapping_add(floor), self.fractions + fraction)
+            }
+            None => **self.rest.get_or_insert_default() += number.to_decimal() * if subtracts { -1 } else { 1 },
+        }
+    }
 }
 
 impl Total {
     /// Adds the value in one row, which stands for `count` rows, or takes it away if `count` is negative.
-    #[inline]
     pub fn add_row(&mut self, values: &LargeBinaryArray, row: usize, count: i64) -> Result<(), QueryError> {
-        match number::short_at(values, row) {
+        if self.add_short(values, row, count) { Ok(()) } else { self.add(values.value(row), count) }
+    }
+
+    /// Whether the row needed no more than this.
+    #[inline(always)]
+    fn add_short(&mut self, values: &LargeBinaryArray, row: usize, count: i64) -> bool {
+        match number::short_at(values, row).and_then(|short| self.short.checked_add(short)) {
             _ if values.is_null(row) => {}
-            Some(short) if count > 0 => {
-                (self.wide, self.count) = (self.wide.wrapping_add(Wide::from(short as u128)), self.count + count)
-            }
-            _ => self.add(values.value(row), count)?,
+            Some(sum) if count > 0 => (self.short, self.count) = (sum, self.count + count),
+            _ => return false,
         }
-        Ok(())
+        true
     }
 
     #[inline(never)]
     fn add(&mut self, bytes: &[u8], count: i64) -> Result<(), QueryError> {
         let number = Number::read(bytes)?;
         self.count += count;
-        let floor = Number { fraction: &[], ..number }.to_be_bytes::<40>().filter(|_| number.floor.len() <= 32);
-        match floor.map(Wide::from_be_bytes).zip(number.fraction_in(PLACES)) {
-            Some((floor, fraction)) if count < 0 => {
-                (self.wide, self.fractions) = (self.wide.wrapping_sub(floor), self.fractions - fraction)
-            }
-            Some((floor, fraction)) => {
-                (self.wide, self.fractions) = (self.wide.wrapping_add(floor), self.fractions + fraction)
-            }
-            None => **self.rest.get_or_insert_default() += number.to_decimal() * count.signum(),
+        match number.to_i128().and_then(|short| self.short.checked_add(if count < 0 { -short } else { short })) {
+            Some(sum) => self.short = sum,
+            None => self.long.get_or_insert_default().add(number, count < 0),
         }
         Ok(())
     }
@@ -212,12 +233,18 @@ impl Total {
         if self.count == 0 {
             return Ok(());
         }
-        if self.rest.is_none() && self.fractions == 0 && matches!(summing, Summing::Sum | Summing::SumOfInt4) {
-            match i128::try_from(self.wide) {
-                Ok(short) => number::write_i128(short, out),
-                Err(_) => number::write_whole(self.wide.bit(Wide::BITS - 1), &self.wide.to_be_bytes::<40>(), out),
+        match (summing, self.long.as_deref()) {
+            (Summing::Sum | Summing::SumOfInt4, None) => {
+                number::write_i128(self.short, out);
+                return Ok(());
             }
-            return Ok(());
+            (Summing::Sum | Summing::SumOfInt4, Some(Long { wide, fractions: 0, rest: None })) => {
+                let short = Wide::from(self.short.unsigned_abs());
+                let whole = if self.short < 0 { wide.wrapping_sub(short) } else { wide.wrapping_add(short) };
+                number::write_whole(whole.bit(Wide::BITS - 1), &whole.to_be_bytes::<40>(), out);
+                return Ok(());
+            }
+            _ => {}
         }
         let result = match summing {
             Summing::Average => divide(&self.value(), &self.count.into()),
@@ -228,8 +255,9 @@ impl Total {
     }
 
     pub fn value(&self) -> BigDecimal {
-        let floors = BigDecimal::from(BigInt::from_signed_bytes_be(&self.wide.to_be_bytes::<40>()));
-        floors + BigDecimal::new(self.fractions.into(), PLACES as i64) + *self.rest.clone().unwrap_or_default()
+        let Some(Long { wide, fractions, rest }) = self.long.as_deref() else { return self.short.into() };
+        let floors = BigDecimal::from(BigInt::from_signed_bytes_be(&wide.to_be_bytes::<40>()) + self.short);
+        floors + BigDecimal::new((*fractions).into(), PLACES as i64) + *rest.clone().unwrap_or_default()
     }
 }
 
@@ -254,6 +282,28 @@ fn operands(values: &ArrayRef, filter: Option<&BooleanArray>) -> Result<ArrayRef
 struct Grouped {
     output: Output,
     totals: Vec<Total>,
+    /// How many of them have a [`Long`].
+    longs: usize,
+}
+
+impl Grouped {
+    fn add(&mut self, values: &LargeBinaryArray, groups: &[usize], count: impl Fn(usize) -> i64) -> Result<()> {
+        for (row, &group) in groups.iter().enumerate() {
+            let total = &mut self.totals[group];
+            if !total.add_short(values, row, count(row)) {
+                let was_short = total.long.is_none();
+                total.add(values.value(row), count(row))?;
+                self.longs += usize::from(was_short && total.long.is_some());
+            }
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, emit: EmitTo) -> Vec<Total> {
+        let taken = emit.take_needed(&mut self.totals);
+        self.longs -= taken.iter().filter(|total| total.long.is_some()).count();
+        taken
+    }
 }
 
 impl GroupsAccumulator for Grouped {
@@ -265,25 +315,22 @@ impl GroupsAccumulator for Grouped {
         group_count: usize,
     ) -> Result<()> {
         self.totals.resize_with(group_count, Total::default);
-        let operands = operands(&values[0], filter)?;
-        let operands = operands.as_binary();
-        for (row, &group) in groups.iter().enumerate() {
-            self.totals[group].add_row(operands, row, 1)?;
-        }
-        Ok(())
+        self.add(operands(&values[0], filter)?.as_binary(), groups, |_| 1)
     }
 
     fn merge_batch(&mut self, state: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
         self.totals.resize_with(group_count, Total::default);
-        merge(state, &mut self.totals, groups.iter().copied())
+        let counts = state[1].as_primitive::<Int64Type>().values();
+        self.add(state[0].as_binary(), groups, |row| counts[row])
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        self.output.of(&emit.take_needed(&mut self.totals))
+        let totals = self.take(emit);
+        self.output.of(&totals)
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
-        partial_state(&emit.take_needed(&mut self.totals))
+        partial_state(&self.take(emit))
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
@@ -291,7 +338,7 @@ impl GroupsAccumulator for Grouped {
     }
 
     fn size(&self) -> usize {
-        self.totals.capacity() * size_of::<Total>()
+        self.totals.capacity() * size_of::<Total>() + self.longs * size_of::<Long>()
     }
 }
 
