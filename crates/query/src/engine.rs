@@ -9,7 +9,7 @@ use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, scopes::BareNames, stars::SharedFirst};
 use crate::scatter::{self, Cluster, RunFragment};
 use crate::stop::CheckStopped;
-use crate::tables::series::SeriesFunction;
+use crate::tables::{holders::Holders, series::SeriesFunction};
 use crate::threads::{HomeStore, Threads};
 use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
 use admission::{Account, Budget, Limits, Turns};
@@ -107,6 +107,7 @@ pub struct Engine {
     pub(crate) wide: Lane,
     pub(crate) ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
+    holders: Arc<Holders>,
     scattering: scatter::Node,
     runtime: RuntimeEnv,
     memory: Budget,
@@ -140,9 +141,12 @@ impl Engine {
         spilling::limit(&runtime.disk_manager, &config.dir, config.spill_bytes)?;
         let disk = Arc::downgrade(&runtime.disk_manager);
         quick.threads.handle.spawn(spilling::follow_room(disk, config.dir.clone(), config.spill_bytes));
+        let holders =
+            Holders::start(ledger.clone(), store.clone(), peers.clone(), quick.threads.handle.clone(), routes);
         let scattering = scatter::Node::new(ledger.clone(), store.clone(), peers, &wide.threads, config.task_pieces);
         let (memory, shares) = (Budget::new("memory for questions and answers", config.memory_bytes), Mutex::default());
-        let engine = Arc::new(Self { config, quick, wide, ledger, store, scattering, runtime, memory, shares });
+        let engine =
+            Arc::new(Self { config, quick, wide, ledger, store, holders, scattering, runtime, memory, shares });
         let serving = engine.clone();
         routes.handle_stream(move |call: RunFragment| serving.share(&call.user).cluster.clone().serve(call));
         Ok(engine)
@@ -172,7 +176,11 @@ impl Engine {
 
     /// Confirms the ledger's state with a quorum, and fixes the bound that `ask` names in it.
     pub async fn pin(&self, ask: Ask) -> Result<Snapshot, QueryError> {
-        Snapshot::new(self.ledger.confirmed_view().await?, self.store.clone(), self.config.locator.clone(), ask).await
+        self.snapshot(self.ledger.confirmed_view().await?, ask).await
+    }
+
+    async fn snapshot(&self, view: View, ask: Ask) -> Result<Snapshot, QueryError> {
+        Snapshot::new(view, self.store.clone(), self.config.locator.clone(), self.holders.clone(), ask).await
     }
 
     pub fn session(self: &Arc<Self>, snapshot: Snapshot, user: &User) -> Session {
@@ -190,8 +198,7 @@ impl Engine {
         user: &User,
         extra: Vec<Extra>,
     ) -> Result<Answer, QueryError> {
-        let session =
-            self.session(Snapshot::new(view, self.store.clone(), self.config.locator.clone(), ask).await?, user);
+        let session = self.session(self.snapshot(view, ask).await?, user);
         extra.into_iter().try_for_each(|table| session.add_table(table))?;
         session.run(text, Vec::new()).await
     }

@@ -12,6 +12,7 @@ mod error;
 mod exact;
 mod fences;
 mod gaps;
+mod groups;
 mod memory;
 mod plan;
 mod render;

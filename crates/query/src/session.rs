@@ -218,7 +218,9 @@ impl Session {
             let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(columns.clone(), batch.columns().to_vec(), &options)?)
         };
-        Ok(execute_stream(plan, self.state.task_ctx())?.map(move |batch| rename(batch?)).boxed())
+        Ok(execute_stream(crate::groups::with_quick_groups(plan)?, self.state.task_ctx())?
+            .map(move |batch| rename(batch?))
+            .boxed())
     }
 
     /// Joins, series and recursion can make much work of few rows. Such a query ends on the low-priority threads. If it

@@ -1,6 +1,7 @@
 //! Everything that stays fixed while a statement, or a transaction, runs.
 
 use crate::plan::limits::Horizon;
+use crate::tables::holders::Holders;
 use crate::{Ask, Bound, QueryError, Stamp, bound::time_of};
 use ledger::View;
 use locator::Locator;
@@ -16,6 +17,7 @@ pub struct Snapshot {
     pub(crate) view: View,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) locator: Option<Arc<Locator>>,
+    pub(crate) holders: Arc<Holders>,
     pub(crate) decoder: Arc<Decoder>,
     /// Limits past this are refused. A provisional query has none.
     pub(crate) horizon: Option<Horizon>,
@@ -27,6 +29,7 @@ impl Snapshot {
         view: View,
         store: Arc<dyn Store>,
         locator: Option<Arc<Locator>>,
+        holders: Arc<Holders>,
         ask: Ask,
     ) -> Result<Self, QueryError> {
         let versions @ (.., decoder_version) = ask.versions(&view)?;
@@ -43,7 +46,7 @@ impl Snapshot {
             let block = view.log.certified_end() - 1;
             horizon = Some(Horizon { block, time: time_of(&view, &*store, block).await? });
         }
-        Ok(Self { stamp, ask, view, store, locator, decoder, horizon, bound })
+        Ok(Self { stamp, ask, view, store, locator, holders, decoder, horizon, bound })
     }
 
     /// Fails while no block can be answered for.

@@ -6,6 +6,7 @@ use super::float;
 use super::letters::Case;
 use super::pattern::{self, with_backslashes};
 use super::regex::Search;
+use super::runs::ByRuns;
 use super::time::Clock;
 use crate::error::invalid;
 use crate::memory::values::Size;
@@ -27,6 +28,7 @@ pub(crate) enum Exact {
     Apply(Operation),
     Cast(#[serde(serialize_with = "write_type", deserialize_with = "read_type")] DataType),
     Time(Clock),
+    ByRuns(ByRuns),
     /// A `LIKE` pattern with this escape character, as one with a backslash.
     Pattern(char),
     Search(Search),
@@ -107,6 +109,7 @@ impl ScalarUDFImpl for Exact {
             Self::Apply(operation) => operation.name(),
             Self::Time(Clock::ToWall(name) | Clock::FromWall(name)) => name,
             Self::Time(_) => "exact_time",
+            Self::ByRuns(_) => "by_runs",
             Self::Pattern(_) => "pattern",
             Self::Search(_) => "search",
             Self::Part => "part",
@@ -143,6 +146,7 @@ impl ScalarUDFImpl for Exact {
             Self::Apply(operation) => operation.result_type(args),
             Self::Cast(to) => to.clone(),
             Self::Time(clock) => clock.result_type(&args[0]),
+            Self::ByRuns(by_runs) => by_runs.function().return_type(args)?,
             Self::Pattern(_) | Self::Part | Self::Case(_) | Self::Places(_) => DataType::Utf8,
             Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
@@ -154,6 +158,9 @@ impl ScalarUDFImpl for Exact {
 
     /// Those that are put into a finished plan must not change what it says of NULL.
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        if let Self::ByRuns(by_runs) = self {
+            return by_runs.function().return_field_from_args(call);
+        }
         let types: Vec<_> = call.arg_fields.iter().map(|arg| arg.data_type().clone()).collect();
         let keeps_nulls = matches!(
             self,
@@ -172,8 +179,9 @@ impl ScalarUDFImpl for Exact {
             ColumnarValue::Array(array) => Ok(array),
             ColumnarValue::Scalar(value) => value.to_array_of_size(copies),
         };
-        let args = call.args.into_iter().map(array).collect::<Result<Vec<ArrayRef>>>()?;
+        let args = call.args.iter().cloned().map(array).collect::<Result<Vec<ArrayRef>>>()?;
         let result = match self {
+            Self::ByRuns(by_runs) => return by_runs.invoke(call),
             Self::Cast(to) => convert(&args[0], to)?,
             Self::Time(clock) => clock.apply(&args)?,
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,

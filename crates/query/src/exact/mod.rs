@@ -13,6 +13,7 @@ mod pattern;
 pub(crate) mod percentile;
 pub(crate) mod picking;
 pub(crate) mod regex;
+pub(crate) mod runs;
 pub(crate) mod spread;
 pub(crate) mod sum;
 pub(crate) mod time;

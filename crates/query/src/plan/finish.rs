@@ -3,7 +3,8 @@
 use super::{budget, guards, moves, postponing::postponed, repeats};
 use crate::exact::number::{Number, POWERS_OF_TEN};
 use crate::exact::{ADDRESS, HASH, NUMERIC, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
-use crate::exact::{arithmetic::Operation, sum::Summing};
+use crate::exact::{arithmetic::Operation, runs::ByRuns, sum::Summing};
+use crate::tables::legs::with_shared_scans;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -12,7 +13,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, utils::merge_sc
 use std::sync::Arc;
 
 pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
-    let keyed = moves::with_all_keys(postponed(plan.clone())?)?;
+    let keyed = moves::with_all_keys(postponed(with_shared_scans(plan.clone())?)?)?;
     let ordered = rewritten(keyed, &mut |expr, schema| expr.transform_up(|part| repeats::each_key_once(part, schema)))?;
     let quickened = rewritten(ordered, &mut |expr, schema| expr.transform_up(|part| quicker(part, schema)))?;
     budget::shared(rewritten(quickened, &mut |expr, _| guards::guarded(expr))?)
@@ -61,6 +62,10 @@ fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 && let Some(places) = zeros_of(unit) =>
         {
             (call.func, call.params.args) = (Arc::new(Summing::Shifted(places).into()), vec![amount.clone()]);
+            Ok(Transformed::yes(expr))
+        }
+        Expr::ScalarFunction(call) if let Some(by_runs) = ByRuns::of(&call.func) => {
+            call.func = Arc::new(Exact::ByRuns(by_runs).into());
             Ok(Transformed::yes(expr))
         }
         Expr::Cast(cast)

@@ -69,7 +69,7 @@ impl Cluster {
     ) -> Result<Batches, QueryError> {
         let _turn = self.node.turns.wait(&self.user).await;
         let plan = Codec { source, pieces: pieces.into() }.decode(fragment, &self.context)?;
-        let mut batches = plan.execute(0, self.context.clone())?.fuse();
+        let mut batches = crate::groups::with_quick_groups(plan)?.execute(0, self.context.clone())?.fuse();
         Ok(stream::iter(batches.next().await).chain(batches).err_into().boxed())
     }
 
@@ -90,12 +90,7 @@ impl Cluster {
     pub(crate) fn serve(self: Arc<Self>, call: RunFragment) -> impl Stream<Item = Progress> {
         let rows = produce_on(&self.node.workers.clone(), async move |sender| {
             let view = self.node.ledger.view();
-            let piece = |&(span, last_hash): &(Span, B256)| match view.log.segment_at(span.start) {
-                Some(segment) if segment.summary.last_hash == last_hash && segment.span().covers(span) => {
-                    Ok(Piece { segment: segment.clone(), span })
-                }
-                _ => Err(QueryError::Unavailable(format!("this node lists another segment for {span}"))),
-            };
+            let piece = |&(span, last_hash): &(Span, B256)| Piece::listed(&view, span, last_hash);
             let pieces = call.pieces.iter().map(piece).collect::<Result<_, _>>()?;
             let batches =
                 self.clone().run_here(call.fragment, Source { store: self.node.store.clone(), view }, pieces).await?;

@@ -1,6 +1,6 @@
 //! A table whose rows come from segments, cut off at the bound.
 
-use super::scan::{Piece, Reading, ScanExec, Source, sql_schema};
+use super::scan::{Piece, Reading, ScanExec, Source, sql_schema, with_leg};
 use super::selection;
 use crate::{QueryError, Snapshot, bound::blocks_through};
 use async_trait::async_trait;
@@ -18,11 +18,18 @@ pub(crate) struct ChainTable {
     snapshot: Snapshot,
     table: Arc<Table>,
     schema: SchemaRef,
+    legs: usize,
 }
 
 impl ChainTable {
     pub fn new(snapshot: Snapshot, table: Arc<Table>) -> Self {
-        Self { snapshot, schema: sql_schema(&table), table }
+        Self { snapshot, schema: sql_schema(&table), table, legs: 1 }
+    }
+
+    /// With each row once for each of `legs`. Its scans must ask for the leg's number last.
+    pub(super) fn in_legs(&self, legs: usize) -> Option<Self> {
+        let (snapshot, table) = (self.snapshot.clone(), self.table.clone());
+        (self.legs == 1).then(|| Self { snapshot, table, schema: with_leg(&self.schema), legs })
     }
 
     /// Provisional `blocks` lists every record, across holes too.
@@ -123,10 +130,13 @@ impl TableProvider for ChainTable {
         let any_of = filters.iter().filter_map(|filter| selection::values(filter, &self.table));
         let any_of: Vec<AnyOf> = any_of.map(|passing| passing.values).collect();
         let spans = self.located(self.spans(filters).await?, &any_of).await;
+        let mut columns = projection.cloned().unwrap_or_else(|| (0..self.schema.fields().len()).collect());
+        columns.pop_if(|_| self.legs > 1);
         let reading = Reading {
             decoder: self.snapshot.decoder.version(),
             table: self.table.name.clone(),
-            columns: projection.cloned().unwrap_or_else(|| (0..self.schema.fields().len()).collect()),
+            columns,
+            legs: self.legs,
             any_of: any_of.into_iter().map(|filter| (filter.columns, filter.values)).collect(),
             order: None,
             wanted: limit,
@@ -134,6 +144,6 @@ impl TableProvider for ChainTable {
         let source = Source { store: self.snapshot.store.clone(), view: self.snapshot.view.clone() };
         let pieces = self.pieces(spans)?;
         let scan = ScanExec::new(source, reading, pieces.into(), session.config().target_partitions())?;
-        Ok(Arc::new(scan.counted().await?))
+        Ok(Arc::new(scan.searched_by(&self.snapshot.holders).counted().await?))
     }
 }

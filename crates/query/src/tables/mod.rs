@@ -2,7 +2,9 @@
 
 pub(crate) mod chain;
 pub(crate) mod count;
+pub(crate) mod holders;
 pub(crate) mod index;
+pub(crate) mod legs;
 pub(crate) mod order;
 pub(crate) mod registries;
 pub(crate) mod scan;

@@ -42,7 +42,7 @@ fn ordered(
     order: Order,
     wanted: Option<usize>,
 ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
-    if let Some(scan) = plan.downcast_ref::<ScanExec>() {
+    if let Some(scan) = plan.downcast_ref::<ScanExec>().filter(|scan| scan.reading.legs == 1) {
         return Ok(Some(Arc::new(scan.ordered(order, wanted.or(scan.reading.wanted))?)));
     }
     let input = match () {

@@ -1,20 +1,22 @@
 //! The small tables that come from the ledger's state or with a request.
 
-use crate::exact::{ADDRESS, HASH, NUMERIC, convert::convert};
+use super::selection;
+use crate::exact::{ADDRESS, HASH, NUMERIC, convert::convert, convert::strict_cast};
 use crate::{QueryError, Snapshot};
 use async_trait::async_trait;
 use corvid::{Address, Height};
 use datafusion::arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
-use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::{MemTable, Session, TableProvider};
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, TableType};
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{FutureExt, future::BoxFuture};
 use ledger::User;
 use std::{fmt, sync::Arc};
 
 pub(crate) const NAMES: [&str; 3] = ["funds", "tokens", "gaps"];
+const FUND: &str = "fund";
 
 /// More rows than this are not held in memory at once. `GET /v1/gaps` pages through any number.
 const MAX_GAP_ROWS: usize = 5_000_000;
@@ -24,8 +26,11 @@ type Columns = Result<Vec<ArrayRef>, QueryError>;
 /// A table whose rows are made only if a query reads it.
 struct Lazy {
     schema: SchemaRef,
-    columns: Box<dyn Fn() -> BoxFuture<'static, Columns> + Send + Sync>,
+    /// It may leave out rows that do not pass the filters.
+    columns: Box<Maker>,
 }
+
+type Maker = dyn Fn(&[Expr]) -> BoxFuture<'static, Columns> + Send + Sync;
 
 pub(super) fn lazy<F>(
     fields: &[(&str, DataType)],
@@ -34,7 +39,7 @@ pub(super) fn lazy<F>(
 where
     F: Future<Output = Columns> + Send + 'static,
 {
-    Arc::new(Lazy { schema: schema(fields), columns: Box::new(move || columns().boxed()) })
+    Arc::new(Lazy { schema: schema(fields), columns: Box::new(move |_| columns().boxed()) })
 }
 
 pub(super) fn schema(fields: &[(&str, DataType)]) -> SchemaRef {
@@ -44,7 +49,12 @@ pub(super) fn schema(fields: &[(&str, DataType)]) -> SchemaRef {
 
 /// Converts each column to its type in `schema`.
 pub(super) fn batch(schema: SchemaRef, columns: Vec<ArrayRef>) -> Result<RecordBatch, QueryError> {
-    let columns = columns.iter().zip(schema.fields()).map(|(column, field)| convert(column, field.data_type()));
+    let typed = |(column, field): (&ArrayRef, &FieldRef)| match column.data_type() {
+        // These have their width already, which Arrow checks.
+        DataType::Binary => strict_cast(column, field.data_type()),
+        _ => convert(column, field.data_type()),
+    };
+    let columns = columns.iter().zip(schema.fields()).map(typed);
     Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
 }
 
@@ -64,14 +74,19 @@ impl TableProvider for Lazy {
         TableType::Base
     }
 
+    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+        use TableProviderFilterPushDown::{Inexact, Unsupported};
+        Ok(filters.iter().map(|filter| selection::texts(filter, FUND).map_or(Unsupported, |_| Inexact)).collect())
+    }
+
     async fn scan(
         &self,
         session: &dyn Session,
         projection: Option<&Vec<usize>>,
-        _: &[Expr],
+        filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let rows = batch(self.schema(), (self.columns)().await?)?;
+        let rows = batch(self.schema(), (self.columns)(filters).await?)?;
         MemTable::try_new(self.schema(), vec![vec![rows]])?.scan(session, projection, &[], limit).await
     }
 }
@@ -89,10 +104,12 @@ pub(super) fn integers(values: impl Iterator<Item = Option<Height>>) -> ArrayRef
     Arc::new(values.map(|value| Some(i64::try_from(value?).unwrap_or(i64::MAX))).collect::<Int64Array>())
 }
 
+type Registry = fn(&Snapshot, &User, &[Expr]) -> Columns;
+
 pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<dyn TableProvider>> {
     use DataType::{Int64, Utf8};
-    let (fields, columns): (&[_], fn(&Snapshot, &User) -> Columns) = match name {
-        "funds" => (&[("fund", Utf8), ("wallet", ADDRESS), ("from_block", Int64), ("to_block", Int64)], funds),
+    let (fields, columns): (&[_], Registry) = match name {
+        "funds" => (&[(FUND, Utf8), ("wallet", ADDRESS), ("from_block", Int64), ("to_block", Int64)], funds),
         "tokens" => (&[("token", ADDRESS), ("symbol", Utf8), ("decimals", Int64)], tokens),
         "gaps" => (
             &[
@@ -109,12 +126,17 @@ pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<
         _ => return None,
     };
     let (snapshot, user) = (snapshot.clone(), user.clone());
-    Some(lazy(fields, move || std::future::ready(columns(&snapshot, &user))))
+    let columns = move |filters: &[Expr]| std::future::ready(columns(&snapshot, &user, filters)).boxed();
+    Some(Arc::new(Lazy { schema: schema(fields), columns: Box::new(columns) }))
 }
 
-fn funds(snapshot: &Snapshot, user: &User) -> Columns {
-    let funds = snapshot.view.funds.iter(snapshot.stamp.funds_version).filter(|(fund, _)| user.may_see(fund));
-    let funds: Vec<_> = funds.collect();
+fn funds(snapshot: &Snapshot, user: &User, filters: &[Expr]) -> Columns {
+    let (list, version) = (&snapshot.view.funds, snapshot.stamp.funds_version);
+    let mut funds: Vec<_> = match filters.iter().find_map(|filter| selection::texts(filter, FUND)) {
+        Some(names) => names.into_iter().filter_map(|name| Some((name, list.get(name, version)?.1))).collect(),
+        None => list.iter(version).collect(),
+    };
+    funds.retain(|(fund, _)| user.may_see(fund));
     let rows: Vec<_> = funds.iter().flat_map(|(fund, wallets)| wallets.iter().map(move |held| (fund, held))).collect();
     Ok(vec![
         texts(rows.iter().map(|(fund, _)| Some(fund))),
@@ -124,7 +146,7 @@ fn funds(snapshot: &Snapshot, user: &User) -> Columns {
     ])
 }
 
-fn tokens(snapshot: &Snapshot, _: &User) -> Columns {
+fn tokens(snapshot: &Snapshot, _: &User, _: &[Expr]) -> Columns {
     let tokens: Vec<_> = snapshot.view.tokens.iter(snapshot.stamp.tokens_version).collect();
     Ok(vec![
         bytes(tokens.iter().map(|(address, _)| Some(*address))),
@@ -133,7 +155,7 @@ fn tokens(snapshot: &Snapshot, _: &User) -> Columns {
     ])
 }
 
-fn gaps(snapshot: &Snapshot, _: &User) -> Columns {
+fn gaps(snapshot: &Snapshot, _: &User, _: &[Expr]) -> Columns {
     let crate::GapPage { gaps, next: None } = crate::gaps(&snapshot.view, None, MAX_GAP_ROWS) else {
         return Err(QueryError::Limit(format!("there are over {MAX_GAP_ROWS} gaps: page through them over HTTP")));
     };

@@ -1,11 +1,12 @@
 //! Reads pieces of segments as one table. Piece `n` goes to partition `n` modulo their number.
 
+use super::{holders::Holders, legs::LEG};
 use crate::exact::{NUMERIC, convert::from_words, convert::strict_cast, time::instant_type};
 use crate::{QueryError, error::invalid, threads::run_on};
 use corvid::{B256, Millis, Span};
-use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
 use datafusion::arrow::compute::{SortOptions, take_record_batch};
-use datafusion::arrow::datatypes::{Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
+use datafusion::arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::stats::Precision;
 use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -15,7 +16,7 @@ use datafusion::physical_plan::limit::LimitStream;
 use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream, stream::BoxStream};
 use ledger::{DecoderVersion, Segment, View};
 use segment::{AnyOf, Decoder, Kind, Reader, Table};
 use serde::{Deserialize, Serialize};
@@ -34,8 +35,16 @@ const ROWS_PER_MATCH: u64 = 1000;
 const SHORT_EVENTS: u64 = 16_384;
 /// The short pieces of a search that are read at once.
 const SHORT_AT_ONCE: usize = 16;
+/// The same if their holders search them, and send only rows.
+const HELD_AT_ONCE: usize = 128;
+/// The most addresses or hashes that are sent with each such piece.
+const MAX_VALUES_SENT: usize = 256;
+/// What such a piece costs, in rows read.
+const HELD_COST: u64 = 500;
 /// How many times cheaper it is to rule a row out by its address than to build it.
 const SEARCH_SAVING: u64 = 8;
+
+type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
 
 /// A table's columns as SQL sees them.
 pub(crate) fn sql_schema(table: &Table) -> SchemaRef {
@@ -52,6 +61,12 @@ pub(crate) fn sql_schema(table: &Table) -> SchemaRef {
     Arc::new(Schema::new(table.columns.iter().map(field).chain(time).collect::<Vec<_>>()))
 }
 
+/// The columns of a scan that has several legs.
+pub(super) fn with_leg(schema: &Schema) -> SchemaRef {
+    let leg = Arc::new(Field::new(LEG, DataType::Int64, false));
+    Arc::new(Schema::new(schema.fields().iter().cloned().chain([leg]).collect::<Vec<_>>()))
+}
+
 #[derive(Clone)]
 pub(crate) struct Source {
     pub store: Arc<dyn Store>,
@@ -66,6 +81,17 @@ pub(crate) struct Piece {
 }
 
 impl Piece {
+    /// The piece that another node means. The hash of its segment's last block vouches for all before it, so any view
+    /// will do that has the same, confirmed or not.
+    pub fn listed(view: &View, span: Span, last_hash: B256) -> Result<Self, QueryError> {
+        match view.log.segment_at(span.start) {
+            Some(segment) if segment.summary.last_hash == last_hash && segment.span().covers(span) => {
+                Ok(Self { segment: segment.clone(), span })
+            }
+            _ => Err(QueryError::Unavailable(format!("this node lists another segment for {span}"))),
+        }
+    }
+
     /// Splits off the last few blocks, for a query that reads backwards and may want no more.
     fn short_end_first(self) -> impl Iterator<Item = Self> {
         let (Span { start, end }, short) = (self.span, self.span.len().div_ceil(32));
@@ -100,6 +126,8 @@ pub(crate) struct Reading {
     pub table: String,
     /// Indexes into [`sql_schema`].
     pub columns: Vec<usize>,
+    /// If it is above 1, each batch comes so many times, with a last column that numbers them. See [`super::legs`].
+    pub legs: usize,
     /// The fields of each [`AnyOf`].
     pub any_of: Vec<(Vec<usize>, Vec<B256>)>,
     /// The order that each partition promises, if the plan relies on one.
@@ -115,6 +143,9 @@ pub(crate) struct ScanExec {
     pub pieces: Arc<[Piece]>,
     decoder: Arc<Decoder>,
     table: Arc<Table>,
+    /// Of the reading's columns.
+    pub(super) read_schema: SchemaRef,
+    holders: Option<Arc<Holders>>,
     properties: Arc<PlanProperties>,
     rows: Precision<usize>,
 }
@@ -125,7 +156,8 @@ impl ScanExec {
         let Some(table) = decoder.table(&reading.table).cloned() else {
             return invalid!("there is no table {}", reading.table);
         };
-        let schema = Arc::new(sql_schema(&table).project(&reading.columns)?);
+        let read_schema = Arc::new(sql_schema(&table).project(&reading.columns)?);
+        let schema = if reading.legs > 1 { with_leg(&read_schema) } else { read_schema.clone() };
         let ordering = reading.order.map(|order| {
             let options = SortOptions::new(order == Order::Reversed, order == Order::Reversed);
             let keys = ["block", "tx_index", "event_index"].into_iter().map_while(|name| col(name, &schema).ok());
@@ -139,16 +171,24 @@ impl ScanExec {
             EmissionType::Incremental,
             Boundedness::Bounded,
         ));
-        let reading = Arc::new(reading);
-        let mut scan = Self { source, reading, pieces, decoder, table, properties, rows: Precision::Absent };
+        let (reading, rows) = (Arc::new(reading), Precision::Absent);
+        let mut scan = Self { source, reading, pieces, decoder, table, read_schema, holders: None, properties, rows };
         let per_match = if scan.reading.any_of.is_empty() { 1 } else { ROWS_PER_MATCH };
-        scan.rows = Precision::Inexact((scan.rows_read() / per_match) as usize + 1);
+        scan.rows = Precision::Inexact((scan.rows_read() / per_match) as usize * scan.reading.legs + 1);
         Ok(scan)
     }
 
     pub fn ordered(&self, order: Order, wanted: Option<usize>) -> Result<Self> {
         let reading = Reading { order: Some(order), wanted, ..Reading::clone(&self.reading) };
-        Self::new(self.source.clone(), reading, self.pieces.clone(), self.properties.partitioning.partition_count())
+        let partitions = self.properties.partitioning.partition_count();
+        let scan = Self::new(self.source.clone(), reading, self.pieces.clone(), partitions)?;
+        Ok(Self { holders: self.holders.clone(), ..scan })
+    }
+
+    /// Leaves the short pieces of a search to the nodes that have them.
+    pub(super) fn searched_by(self, holders: &Arc<Holders>) -> Self {
+        let values = self.reading.any_of.iter().map(|(_, values)| values.len()).sum();
+        Self { holders: (1..=MAX_VALUES_SENT).contains(&values).then(|| holders.clone()), ..self }
     }
 
     /// For `count(*)`: takes the rows of whole segments from the ledger, which checked them, and counts the rest.
@@ -167,7 +207,9 @@ impl ScanExec {
             }
         };
         let unlisted = || self.pieces.iter().filter(|piece| listed(piece).is_none());
-        if self.reading.columns.is_empty() && self.reading.any_of.is_empty() && unlisted().count() <= MAX_PIECES_COUNTED
+        if self.schema().fields().is_empty()
+            && self.reading.any_of.is_empty()
+            && unlisted().count() <= MAX_PIECES_COUNTED
         {
             let rows = self.pieces.iter().filter_map(listed).sum::<u64>() as usize;
             let batches = self.read_all(unlisted().cloned().collect());
@@ -192,7 +234,10 @@ impl ScanExec {
         let (short, long): (Vec<&Piece>, _) = self.pieces.iter().partition(|piece| piece.is_short());
         // Most located pages have a row that passes.
         let short = short.into_iter().take(self.reading.wanted.unwrap_or(usize::MAX));
-        let searched = short.map(|piece| PIECE_COST + piece.estimated_events() / SEARCH_SAVING);
+        let searched = short.map(|piece| match self.holders {
+            Some(_) => HELD_COST,
+            None => PIECE_COST + piece.estimated_events() / SEARCH_SAVING,
+        });
         searched.chain(long.into_iter().map(Piece::work)).sum()
     }
 
@@ -212,24 +257,23 @@ impl ScanExec {
         !self.reading.any_of.is_empty() && piece.is_short()
     }
 
-    fn read_all(&self, pieces: Vec<Piece>) -> BoxStream<'static, Result<RecordBatch, QueryError>> {
+    fn read_all(&self, pieces: Vec<Piece>) -> Batches {
         let scan = Arc::new(self.clone());
         let start = move |piece: Piece| {
-            let is_read_ahead = scan.is_read_ahead(&piece);
-            let batches = stream::once(scan.clone().read(piece)).try_flatten().boxed();
-            if !is_read_ahead {
-                return std::future::ready(Ok(batches)).boxed();
-            }
-            let whole = run_on(&Handle::current(), batches.try_collect::<Vec<_>>());
+            let whole = match scan.holders.clone() {
+                _ if !scan.is_read_ahead(&piece) => return std::future::ready(Ok(scan.clone().read(piece))).boxed(),
+                Some(holders) => holders.search(scan.clone(), piece).boxed(),
+                None => scan.clone().read(piece).try_collect().boxed(),
+            };
+            let whole = run_on(&Handle::current(), whole);
             whole.map(|whole| Ok::<_, QueryError>(stream::iter(whole?).map(Ok).boxed())).boxed()
         };
-        stream::iter(pieces).map(start).buffered(SHORT_AT_ONCE).try_flatten().boxed()
+        let most = if self.holders.is_some() { HELD_AT_ONCE } else { SHORT_AT_ONCE };
+        let at_once = self.reading.wanted.unwrap_or(most).clamp(SHORT_AT_ONCE, most);
+        stream::iter(pieces).map(start).buffered(at_once).try_flatten().boxed()
     }
 
-    async fn read(
-        self: Arc<Self>,
-        piece: Piece,
-    ) -> Result<BoxStream<'static, Result<RecordBatch, QueryError>>, QueryError> {
+    pub(super) fn read(self: Arc<Self>, piece: Piece) -> Batches {
         let Source { store, view } = self.source.clone();
         let stored = self.table.columns.len();
         // The block's time is looked up by the block's number, which is column 0.
@@ -253,12 +297,14 @@ impl ScanExec {
             }
         });
         if !is_reversed {
-            return Ok(batches.boxed());
+            return batches.boxed();
         }
         let reverse = |batch: RecordBatch| {
             Ok(take_record_batch(&batch, &UInt32Array::from_iter_values((0..batch.num_rows() as u32).rev()))?)
         };
-        Ok(stream::iter(batches.try_collect::<Vec<_>>().await?.into_iter().rev().map(reverse)).boxed())
+        let reversed =
+            batches.try_collect::<Vec<_>>().map_ok(move |all| stream::iter(all.into_iter().rev().map(reverse)));
+        reversed.try_flatten_stream().boxed()
     }
 
     /// The time of each of a piece's blocks, if a column needs them.
@@ -287,7 +333,22 @@ impl ScanExec {
         };
         let columns = self.reading.columns.iter().map(column).collect::<Result<_, _>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-        Ok(RecordBatch::try_new_with_options(self.schema(), columns, &options)?)
+        Ok(RecordBatch::try_new_with_options(self.read_schema.clone(), columns, &options)?)
+    }
+
+    fn in_legs(&self, batches: Batches) -> Batches {
+        let (schema, legs) = (self.schema(), self.reading.legs as i64);
+        if legs == 1 {
+            return batches;
+        }
+        let repeat = move |batch: RecordBatch| {
+            let schema = schema.clone();
+            stream::iter(0..legs).map(move |leg| {
+                let number: ArrayRef = Arc::new(Int64Array::from_value(leg, batch.num_rows()));
+                Ok(RecordBatch::try_new(schema.clone(), [batch.columns(), &[number]].concat())?)
+            })
+        };
+        batches.map_ok(repeat).try_flatten().boxed()
     }
 }
 
@@ -299,8 +360,11 @@ pub(crate) fn work(plan: &Arc<dyn ExecutionPlan>) -> u64 {
 impl fmt::Debug for ScanExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let blocks: u64 = self.pieces.iter().map(|piece| piece.span.len()).sum();
-        let Reading { table, any_of, order, .. } = &*self.reading;
+        let Reading { table, any_of, order, legs, .. } = &*self.reading;
         write!(f, "ScanExec: {table}, segments={}, blocks={blocks}, filters={}", self.pieces.len(), any_of.len())?;
+        if *legs > 1 {
+            write!(f, ", legs={legs}")?;
+        }
         order.map_or(Ok(()), |order| write!(f, ", order={order:?}"))
     }
 }
@@ -344,7 +408,8 @@ impl ExecutionPlan for ScanExec {
     leaf_plan!("ScanExec");
 
     fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = RecordBatchStreamAdapter::new(self.schema(), self.read_all(self.pieces_of(partition)).err_into());
+        let batches = self.in_legs(self.read_all(self.pieces_of(partition)));
+        let batches = RecordBatchStreamAdapter::new(self.schema(), batches.err_into());
         let unreported = BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), partition);
         Ok(Box::pin(LimitStream::new(Box::pin(batches), 0, self.reading.wanted, unreported)))
     }

@@ -10,6 +10,7 @@ use jiff::{Timestamp, tz::Offset};
 use locator::Spans;
 use segment::{AnyOf, Kind, Table};
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice::from_ref;
 
 const DAY_MILLIS: i128 = 86_400_000;
 
@@ -116,8 +117,9 @@ pub(crate) fn values(filter: &Expr, table: &Table) -> Option<Passing<AnyOf>> {
     let mut is_exact = true;
     for alternative in split_binary(filter, Operator::Or) {
         let conditions = split_conjunction(alternative);
-        let (column, values) = conditions.iter().find_map(|condition| equality(condition, table))?;
-        wanted.entry(column).or_default().extend(values);
+        for (column, values) in conditions.iter().find_map(|condition| equalities(condition, table))? {
+            wanted.entry(column).or_default().extend(values);
+        }
         is_exact &= conditions.len() == 1;
     }
     let all: BTreeSet<B256> = wanted.values().flatten().copied().collect();
@@ -128,20 +130,40 @@ pub(crate) fn values(filter: &Expr, table: &Table) -> Option<Passing<AnyOf>> {
     })
 }
 
-fn equality(condition: &Expr, table: &Table) -> Option<(usize, Vec<B256>)> {
-    let (column, values) = match condition {
-        Expr::BinaryExpr(binary) if binary.op == Operator::Eq => match (&*binary.left, &*binary.right) {
-            (Expr::Column(column), value) | (value, Expr::Column(column)) => (column, std::slice::from_ref(value)),
-            _ => return None,
-        },
-        Expr::InList(list) if !list.negated => (list.expr.try_as_col()?, &list.list[..]),
-        _ => return None,
-    };
-    let column =
-        table.column(&column.name).filter(|&nth| matches!(table.columns[nth].kind, Kind::Address | Kind::Hash))?;
+/// The columns that `condition` compares with constants, if it passes a row just when one of them is equal to one.
+fn equalities(condition: &Expr, table: &Table) -> Option<Vec<(usize, Vec<B256>)>> {
+    let (columns, values) = compared(condition)?;
     let word = |value: &Expr| match value.as_literal()? {
         ScalarValue::FixedSizeBinary(_, Some(bytes)) => Some(B256::left_padding_from(bytes)),
         _ => None,
     };
-    Some((column, values.iter().map(word).collect::<Option<_>>()?))
+    let values: Vec<_> = values.iter().map(word).collect::<Option<_>>()?;
+    let with_values = |column: &Expr| {
+        let nth = table.column(&column.try_as_col()?.name)?;
+        matches!(table.columns[nth].kind, Kind::Address | Kind::Hash).then(|| (nth, values.clone()))
+    };
+    columns.iter().map(with_values).collect()
+}
+
+/// The two sides of `=` or `IN`, with a side that is one constant second.
+fn compared(condition: &Expr) -> Option<(&[Expr], &[Expr])> {
+    let (left, right) = match condition {
+        Expr::BinaryExpr(binary) if binary.op == Operator::Eq => (&*binary.left, from_ref(&*binary.right)),
+        Expr::InList(list) if !list.negated && !list.list.is_empty() => (&*list.expr, &list.list[..]),
+        _ => return None,
+    };
+    Some(if left.as_literal().is_some() { (right, from_ref(left)) } else { (from_ref(left), right) })
+}
+
+/// The texts that a filter lets `column` have, if it names them.
+pub(crate) fn texts<'a>(filter: &'a Expr, column: &str) -> Option<BTreeSet<&'a str>> {
+    let mut texts = BTreeSet::new();
+    for alternative in split_binary(filter, Operator::Or) {
+        let is_it = |it: &Expr| it.try_as_col().is_some_and(|it| it.name == column);
+        let (_, values) = compared(alternative).filter(|(columns, _)| columns.iter().all(is_it))?;
+        for value in values {
+            texts.extend(value.as_literal()?.try_as_str()?);
+        }
+    }
+    Some(texts)
 }

@@ -10,6 +10,9 @@ fn queries() -> Vec<(String, bool)> {
     let mut queries = vec![
         (format!("select block, amount from transfers where sender = '{ALICE}' order by block desc limit 5"), true),
         (format!("select count(*) from transfers where sender = '{BOB}' or recipient = '{BOB}'"), true),
+        (format!("select count(*), max(block_time) from transfers where '{BOB}' in (sender, recipient)"), true),
+        (format!("select count(*) from transfers where '{BOB}' not in (sender, recipient)"), false),
+        (format!("select count(*) from transfers where '{BOB}' in (sender, '{BOB}')"), false),
         (format!("select count(*) from transfers where token = '{EDGE}' and recipient = '{BOB}' and block > 20"), true),
         (format!("select count(*) from events where contract in ('{EDGE}', '{ALICE}')"), true),
         (
@@ -74,4 +77,21 @@ async fn holders_probe_their_own_runs_and_silent_ones_are_gone_round() {
     assert!(holders.iter().any(|node| node.disk.reads.load(SeqCst) > 0));
     let _stalled = (holders[0].disk.stall.write().await, holders[1].disk.stall.write().await);
     assert_eq!((cluster.rows(&sql(BOB)).await, segments_read(&cluster, &sql(BOB)).await), (expected, 2));
+}
+
+#[tokio::test]
+async fn a_located_page_is_searched_by_its_holder_or_else_fetched() {
+    let mut cluster = Cluster::new().await.located().await;
+    let sql = format!("select *, block_time from transfers where sender = '{ALICE}' order by block desc limit 9");
+    let expected = Cluster::new().await.rows(&sql).await;
+    assert_eq!(cluster.rows(&sql).await, expected);
+    cluster.nodes[0].disk.reads.store(0, SeqCst);
+    assert_eq!((cluster.rows(&sql).await, cluster.nodes[0].disk.reads.load(SeqCst)), (expected.clone(), 0));
+    let stalled = (cluster.nodes[1].disk.stall.write().await, cluster.nodes[2].disk.stall.write().await);
+    assert_eq!(cluster.rows(&sql).await, expected);
+    drop(stalled);
+    for node in cluster.nodes.split_off(1) {
+        node.server.stop().await;
+    }
+    assert_eq!(cluster.rows(&sql).await, expected);
 }

@@ -155,3 +155,69 @@ async fn counts_from_the_ledger_equal_counts_of_the_rows() {
         assert_eq!(count("count(*)").await, count("sum(block * 0 + 1)").await, "{table}");
     }
 }
+
+#[tokio::test]
+async fn branches_of_a_union_that_scan_the_same_rows_share_one_scan() {
+    let edge = format!("token = '{EDGE}'");
+    for cluster in [Cluster::new().await, Cluster::wide().await] {
+        for (first, second, is_shared) in [
+            ("recipient as k, amount as v from transfers".into(), "sender, -amount from transfers".into(), true),
+            (
+                format!("recipient as k, amount as v from transfers where {edge}"),
+                format!("sender, -amount from transfers t where t.{edge}"),
+                true,
+            ),
+            (
+                "block as k, tx_index as v from transfers where block < 99".into(),
+                "tx_index, 100 / (event_index + 1) from transfers where block < 99".into(),
+                true,
+            ),
+            ("1 as k, 2 as v from events".into(), "3, 4 from events".into(), true),
+            ("topic1 as k, block as v from events".into(), "topic3, 1 from events".into(), true),
+            ("block_time as k, 1 as v from transfers".into(), "block_time, 2 from approvals".into(), false),
+            (format!("sender as k, amount as v from transfers where {edge}"), "sender, 1 from transfers".into(), false),
+        ] {
+            let totals = |rows: String| format!("select k, count(*), sum(v) from ({rows}) legs group by 1 order by 1");
+            let sql = totals(format!("select {first} union all select {second}"));
+            let apart = totals(format!("select {first} union all (select {second} limit 1000000)"));
+            let plan = cluster.rows(&format!("explain {sql}")).await.to_string();
+            assert_eq!(plan.contains("legs=2"), is_shared, "{sql}: {plan}");
+            assert_eq!(cluster.rows(&sql).await, cluster.rows(&apart).await, "{sql}");
+        }
+        let legs = "(select block, 1 as leg from blocks union all select block, 2 from blocks) legs";
+        cluster
+            .expect(&[
+                (format!("select count(*) from {legs}"), "1024"),
+                (format!("select count(*) from (select * from {legs} limit 600) t"), "600"),
+                (format!("select sum(block) from (select block from {legs} order by block limit 5) t"), "4"),
+            ])
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn functions_of_a_blocks_time_are_the_same_for_each_of_its_rows() {
+    let parts = "date_trunc('hour', block_time), extract(minute from block_time), to_char(block_time, 'Mon DD HH24')";
+    let cluster = Cluster::wide().await;
+    let of_rows = format!("select distinct block, {parts} from tx_counts where block < 40 order by 1");
+    let of_rows = cluster.rows(&of_rows).await;
+    assert!(of_rows.as_array().unwrap().len() > 3);
+    for row in of_rows.as_array().unwrap() {
+        let time = format!("timestamptz '{}'", time(row[0].as_u64().unwrap(), 0));
+        assert_eq!(cluster.rows(&format!("select {}, {}", row[0], parts.replace("block_time", &time))).await[0], *row);
+    }
+}
+
+#[tokio::test]
+async fn a_filter_on_the_funds_name_keeps_just_its_rows() {
+    let count = |filter: &str| format!("select count(*) from funds where {filter}");
+    let cases = [
+        ("fund = 'alpha'", "1"),
+        ("fund in ('beta', 'alpha', 'beta', null, 'gamma')", "2"),
+        ("'beta' in (fund, 'beta')", "2"),
+        ("fund = 'alpha' or from_block = 0", "2"),
+        ("fund = 'alpha' and fund in ('beta', 'c', 'd', 'e')", "0"),
+        ("fund not in ('alpha', 'c', 'd', 'e')", "1"),
+    ];
+    Cluster::new().await.expect(&cases.map(|(filter, rows)| (count(filter), rows))).await;
+}
