@@ -62,6 +62,8 @@ pub struct Sizes {
     pub range_blocks: u64,
     /// Bytes of raw blocks after which a segment is closed, whatever its range was thought to hold.
     pub segment_bytes: usize,
+    /// Bytes of raw blocks up to which a window that is sealed as it arrives makes one segment. They are not held.
+    pub window_bytes: usize,
 }
 
 impl Default for Sizes {
@@ -71,6 +73,7 @@ impl Default for Sizes {
             least_range_events: 64_000,
             range_blocks: 16_384,
             segment_bytes: 144 << 20,
+            window_bytes: 448 << 20,
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::pack::Packed;
 use crate::source::SourceError;
 use crate::{Class, Ingest};
 use corvid::wire::{Compression, Frame, Request};
-use corvid::{Block, Checkpoint, Height, Span, ends_on_checkpoint};
+use corvid::{Block, CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
 use segment::{Decode, Sealer};
 use std::sync::Arc;
@@ -116,7 +116,7 @@ impl Intake {
     /// Whether it links to the block before is left to sealing.
     fn add_block(&mut self, block: Block) -> Option<()> {
         self.bytes += weight(&block);
-        let is_window_too_large = self.bytes - self.signed_bytes > self.ingest.sizes.segment_bytes;
+        let is_window_too_large = self.bytes - self.signed_bytes > self.ingest.sizes.window_bytes;
         if block.header.height != self.next || self.awaits_checkpoint() || is_window_too_large {
             return None;
         }
@@ -147,9 +147,12 @@ impl Intake {
             let view = self.ingest.ledger.view();
             let decoders: Vec<_> = view.decoders.wanted().iter().map(|&it| self.ingest.decoder(&view, it)).collect();
             let sampled: u64 = self.held.iter().map(|block| u64::from(block.header.event_count)).sum();
-            let events = sampled.saturating_mul(self.span.len()) / self.held.len() as u64;
+            let guess = |blocks: u64| sampled.saturating_mul(blocks) / self.held.len() as u64;
+            // A range has a whole window, however large.
+            let usual = self.ingest.sizes.range_events;
+            let events = guess(self.span.len()).min(guess(CHECKPOINT_INTERVAL).clamp(usual, 4 * usual));
             // Room that is not used costs little, and growing copies everything.
-            Sealer::new(&decoders, events.min(self.ingest.sizes.range_events) as usize * 5 / 4)
+            Sealer::new(&decoders, events as usize * 5 / 4)
         });
         self.held.drain(..).try_for_each(|block| sealer.push(&block)).ok()
     }

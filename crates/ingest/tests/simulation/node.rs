@@ -21,8 +21,13 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 /// Small enough that a short chain has many ranges, and windows too large for one segment.
-pub const SIZES: Sizes =
-    Sizes { range_events: 1500, least_range_events: 100, range_blocks: 512, segment_bytes: 64 << 10 };
+pub const SIZES: Sizes = Sizes {
+    range_events: 1500,
+    least_range_events: 100,
+    range_blocks: 512,
+    segment_bytes: 64 << 10,
+    window_bytes: 96 << 10,
+};
 
 pub struct Node {
     world: Arc<World>,

@@ -126,7 +126,7 @@ async fn a_wholly_broken_source_makes_a_bounded_report() {
 #[tokio::test]
 async fn a_window_too_large_to_hold_is_stored_in_pieces_that_stand_or_fall_together() {
     let mut rig = Rig::history(1).await;
-    (rig.sizes.segment_bytes, rig.compress) = (64 << 10, Some(true));
+    (rig.sizes.segment_bytes, rig.sizes.window_bytes, rig.compress) = (64 << 10, 64 << 10, Some(true));
     let (block, tx, _) = rig.busy_transaction(170);
     rig.control_all("withhold", json!({"block": block, "tx_index": tx, "event_index": 1})).await;
     rig.start();
@@ -135,4 +135,13 @@ async fn a_window_too_large_to_hold_is_stored_in_pieces_that_stand_or_fall_toget
     rig.release().await;
     let view = rig.certifies(HISTORY).await;
     assert!(view.log.segments.values().all(|segment| segment.span().len() < 48));
+}
+
+#[tokio::test]
+async fn a_faultless_window_too_large_to_hold_is_sealed_whole_as_it_arrives() {
+    let mut rig = Rig::history(1).await;
+    rig.sizes.segment_bytes = 64 << 10;
+    rig.start();
+    let view = rig.certifies(HISTORY).await;
+    assert!(view.log.segments.range(..HISTORY).all(|(_, segment)| segment.span().len() == 64));
 }
