@@ -55,3 +55,6 @@ The browser test caught none of these; screenshots did.
   failed every second Reconcile. A file handle can be read again, but only Chromium gives one, so other browsers get the dialog reopened.
 - **A streamed answer has no length**, so the limit of 64 MiB did not apply to exactly the answers that it was for. It is now counted as the
   bytes come, and lists of tokens are fetched in pages. The balance chart asked for all of a fund's holdings 49 times, and now asks for one token's.
+
+With a fund of 983,000 tokens, the longest task on the page's thread was 120 ms for holdings, 215 ms for a statement and 317 ms for the
+chart (one run, on a busy machine).

@@ -21,6 +21,10 @@ A replay's memory is not bounded: it keeps a sum for each fund and token. It use
 report, and now keeps one unless the report is a statement. A random linear fingerprint of the balances would need no memory, but the
 cluster would have to commit to the books before the reader drew it, which takes the list again.
 
+Eight funds of 983,000 tokens each, 7.9 million lines and 558 MB of books with eight breaks, gave a file of 7,298 bytes. `verify` took
+44 MB at its peak, the Python verifier 25 MB, and a replay 1,164 MB. That was one run of a debug build on a busy machine, so its times
+(62 s to certify, 91 s to replay) say little.
+
 ## Cut-offs
 
 A certificate for 31 March named only a block, and nothing showed that a later block was not also in March. The file already had the

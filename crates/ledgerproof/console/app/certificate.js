@@ -9,6 +9,9 @@ import { load, notice } from "./states.js";
 /** A certificate names its log within this many bytes of its start. All of a giant fund's would freeze the tab. */
 const HEAD_BYTES = 4096;
 
+/** The page of a larger certificate would freeze it too. */
+const MAX_PRINTED_BYTES = 8 << 20;
+
 /**
  * @param {Stamp} stamp The answer's bound, which the certificate gets too.
  * @param {string} kind
@@ -42,7 +45,14 @@ export function certificateTools(stamp, kind, { params, body, signal: page }) {
   }
 
   async function print(/** @type {AbortSignal} */ signal) {
-    const asPage = { ...order, log_size: (await issue(signal)).logSize, format: "html" };
+    const { file, logSize } = await issue(signal);
+    if (file.size > MAX_PRINTED_BYTES)
+      return notice(
+        "warning",
+        "It is too long to print from here",
+        "Download it: “ledgerproof verify --html” draws its page.",
+      );
+    const asPage = { ...order, log_size: logSize, format: "html" };
     const printable = await getFile("certificate", { params: asPage, body, signal });
     const tab = open(addressOf(printable));
     tab?.addEventListener("load", () => tab.print());

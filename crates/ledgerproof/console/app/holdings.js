@@ -31,6 +31,7 @@ export function holdingsTab(panel, question, page) {
       words: tokenWords,
       tools: buttons,
     });
+    table.element.classList.add("many-amounts");
     return bounded(answer, extent, outcome, table.element);
   });
 }

@@ -139,7 +139,7 @@ export function tokenPages(panel, list, question, page, draw) {
       notice(
         "warning",
         `These are only tokens ${span(before + 1, before + rows.length)}, in order of address`,
-        "The search and the warnings cover no others. “Only this token” finds any, and a certificate has them all.",
+        "The search and the warnings cover no others. “Only this token” finds any.",
         h("div", { class: "buttons" }, ...turns),
       );
     return draw({ answer, rows: bySymbol(rows), extent: extent || onlyToken(answer, question) }, signal);

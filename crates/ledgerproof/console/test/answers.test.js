@@ -258,8 +258,13 @@ test("a typed block is kept between tabs and pages, and on reload", async () => 
   }
 });
 
-test("every column of a statement and of its movements fits in 1280 px", async () => {
-  for (const [tab, last] of Object.entries({ statement: "Internal", movements: "Balance after" })) {
+test("every column of a statement, its movements and its balances fits in 1280 px", async () => {
+  for (const [tab, last] of Object.entries({
+    statement: "Internal",
+    movements: "Balance after",
+    holdings: "Contract",
+    wallets: "Wallet",
+  })) {
     await user.visit(`/fund?fund=wide&tab=${tab}&after=20&at=120`);
     await page.getByRole("columnheader", { name: last }).waitFor();
     await user.photograph(`wide-${tab}`);
