@@ -235,7 +235,7 @@ impl IndexFunction {
             }
             Some(fund) if user.may_see(&fund) => vec![Owner::Fund(fund)],
             Some(fund) => return Err(QueryError::Forbidden(format!("{} may not see the fund {fund}", user.name))),
-            None if matches!(function, Function::Holdings | Function::WalletBalances) => {
+            None if *function == Function::Holdings => {
                 return invalid!("{name} takes one fund, and NULL is none");
             }
             None => {

@@ -76,6 +76,7 @@ async fn a_limited_user_sees_only_their_funds_and_their_own_books() {
     let all = "select fund, as_of, block, amount, unexplained, unexplained_events from fund_balances(null, 7, '9') order by 3";
     assert_eq!(ask(all).await, Ok(json!([["alpha", "7", 7, "-7", true, 3], ["alpha", "9", 9, "-9", true, 3]])));
     assert_eq!(ask("select wallet from wallet_balances('alpha')").await, Ok(json!([[ALICE]])));
+    assert_eq!(ask("select fund, wallet from wallet_balances(null)").await, Ok(json!([["alpha", ALICE]])));
     assert_eq!(ask("select * from fund_balances(null, 99999999)").await.unwrap_err().code(), "past_watermark");
     assert_eq!(cluster.outcome("select * from books", Ask::default()).await, "invalid");
 }
