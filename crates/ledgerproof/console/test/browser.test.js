@@ -236,7 +236,9 @@ test("SQL keeps 64-bit integers exact, and exports the answer on the screen", as
 
 test("an export that fails midway saves nothing, and says why", async () => {
   await user.visit("/sql");
-  await page.getByLabel("Query").fill("select n * n, 1 / (n - 399999) from generate_series(1, 400000) as series(n)");
+  await page
+    .getByLabel("Query")
+    .fill("select n::bigint * n, 1 / (n - 399999) from generate_series(1, 400000) as series(n)");
   await user.press("Run to CSV");
   await user.sees(/division by zero/i);
   assert.equal(await page.getByText("Saved as").count(), 0);
