@@ -53,6 +53,12 @@ impl Amount {
         U256::from_limbs([a, b, c, d])
     }
 
+    /// In two's complement.
+    #[inline]
+    pub fn to_be_bytes(&self) -> [u8; 40] {
+        self.0.to_be_bytes()
+    }
+
     #[inline]
     fn absolute(&self) -> Magnitude {
         if self.is_negative() { -*self } else { *self }.0.into_raw()
@@ -60,14 +66,14 @@ impl Amount {
 
     /// The absolute value, least significant byte first.
     #[inline]
-    pub(crate) fn magnitude(&self) -> ([u8; 40], usize) {
+    pub fn magnitude(&self) -> ([u8; 40], usize) {
         let magnitude = self.absolute();
         (magnitude.to_le_bytes(), magnitude.byte_len())
     }
 
     /// The inverse of [`Amount::magnitude`], from the first `length` of `bytes`. `None` if it does not fit.
     #[inline]
-    pub(crate) fn from_magnitude(bytes: &[u8], length: usize, is_negative: bool) -> Option<Self> {
+    pub fn from_magnitude(bytes: &[u8], length: usize, is_negative: bool) -> Option<Self> {
         // Most amounts take one masked load. Copying `length` bytes would cost a call and a stalled read.
         let value = match bytes.first_chunk() {
             Some(&word) if length < 16 => {

@@ -17,6 +17,9 @@ const SHARDS: usize = 32;
 /// Facts whose places are loaded together.
 const BATCH: usize = 64;
 
+/// Probes that are made under one taking of the locks, for which the threads of large answers contend.
+const LOCKED_BATCH: usize = 1024;
+
 /// 80 bits of a hash of a contract's address, at the top.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Emitter(u128);
@@ -104,13 +107,27 @@ impl FirstBlocks {
         firsts
     }
 
-    /// Calls `each` with the first of each kind.
+    /// Calls `each` with an emitter's place and its first of each kind.
     #[inline]
-    pub fn of(&self, emitter: Emitter, each: impl FnMut(Fact)) {
-        let table = self.0[emitter.shard()].read();
-        let (before, after) = table.slots.split_at(emitter.home(table.slots.len()));
-        let run = after.iter().chain(before).copied().take_while(|&fact| fact != NONE);
-        run.filter(|fact| fact.emitter() == emitter).for_each(each);
+    pub fn of(&self, emitters: &[Emitter], mut each: impl FnMut(usize, Fact)) {
+        for (round, emitters) in emitters.chunks(LOCKED_BATCH).enumerate() {
+            let needed = emitters.iter().fold(0u64, |needed, emitter| needed | 1 << emitter.shard());
+            // In rising order, since a reader waits behind a writer that waits.
+            let locks: [_; SHARDS] = std::array::from_fn(|nth| (needed >> nth & 1 == 1).then(|| self.0[nth].read()));
+            let halves = |emitter: &Emitter| {
+                let slots = &locks[emitter.shard()].as_ref().expect("it is needed").slots;
+                slots.split_at(emitter.home(slots.len()))
+            };
+            for (start, batch) in (round * LOCKED_BATCH..).step_by(BATCH).zip(emitters.chunks(BATCH)) {
+                let lines = batch.iter().map(|it| halves(it).1).flat_map(|after| [after.first(), after.get(3)]);
+                std::hint::black_box(lines.fold(0, |all, one| all ^ one.map_or(0, |fact| fact.0)));
+                for (nth, emitter) in (start..).zip(batch) {
+                    let (before, after) = halves(emitter);
+                    let run = after.iter().chain(before).copied().take_while(|&fact| fact != NONE);
+                    run.filter(|fact| fact.emitter() == *emitter).for_each(|fact| each(nth, fact));
+                }
+            }
+        }
     }
 
     pub fn all(&self, is_wanted: impl Fn(Fact) -> bool) -> Vec<Fact> {
@@ -185,9 +202,8 @@ mod tests {
                 prop_assert_eq!(firsts, expected.collect::<Vec<_>>());
             }
             let mut found = BTreeMap::new();
-            for nth in 0..400 {
-                table.of(Emitter::new(&contract(nth)), |it| assert!(found.insert((nth, it.kind().1), it.block()).is_none()));
-            }
+            let emitters: Vec<_> = (0..2000).rev().map(|nth| Emitter::new(&contract(nth))).collect();
+            table.of(&emitters, |nth, it| assert!(found.insert((1999 - nth as u64, it.kind().1), it.block()).is_none()));
             prop_assert_eq!(table.all(|_| true).len(), model.len());
             prop_assert_eq!(found, model);
         }

@@ -221,7 +221,7 @@ impl Folder {
         let (definitions, detail) = (batch.to_vec(), Detail::SumsBelow(level));
         let order = Order { view: view.clone(), definitions, decoder, span, detail, shard: Shard::ALL, share };
         let pieces = self.gatherer.for_fold(order.clone()).await?;
-        let mut sums = section::combine_each(pieces, move |pieces| section::sum(pieces, span)).await?;
+        let mut sums = section::sum_each(pieces, span).await?;
         for (sum, list) in sums.iter_mut().zip(batch).filter(|(_, it)| it.name.lists_emitters()) {
             let mut earlier = Vec::new();
             for span in spans_before(view, level, span) {

@@ -80,7 +80,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { long_scan_pages: 2048, shard_bytes: 1 << 20 }
+        Self { long_scan_pages: 2048, shard_bytes: 256 << 10 }
     }
 }
 

@@ -40,7 +40,8 @@ impl Extent {
         let pieces = filled.into_iter().filter(|(_, section)| !section.is_empty());
         let pieces = pieces.map(|((nth, sources), section)| (nth, Piece { section, sources })).into_group_map();
         let (numbers, pieces): (Vec<usize>, _) = pieces.into_iter().unzip();
-        let sections = section::combine_each(pieces, move |pieces| self.detail.combine(pieces, self.span)).await?;
+        let sections =
+            section::combine_each(pieces, self.shard, move |pieces| self.detail.combine(pieces, self.span)).await?;
         Ok(numbers.into_iter().map(|nth| (nth, self.span)).zip(sections).collect())
     }
 }

@@ -11,6 +11,7 @@ mod amount;
 mod audit;
 pub mod cache;
 mod claims;
+pub mod cpu;
 pub mod definition;
 mod error;
 pub mod file;

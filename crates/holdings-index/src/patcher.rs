@@ -110,7 +110,7 @@ impl Folder {
             let (definitions, detail) = (batch.to_vec(), Detail::SUMS);
             let order = Order { view: view.clone(), definitions, decoder, span, detail, shard: Shard::ALL, share };
             let pieces = self.gatherer.for_fold(order).await?;
-            let sums = section::combine_each(pieces, move |pieces| section::sum(pieces, span)).await?;
+            let sums = section::sum_each(pieces, span).await?;
             sections.extend(batch.iter().map(|definition| definition.key).zip(sums));
         }
         let (file, bytes) = (grant.next_name(), blocking(move || file::write(&sections)).await);

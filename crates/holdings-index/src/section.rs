@@ -22,9 +22,6 @@ const TABLE_BYTES: usize = 4 * FINEST;
 /// The most that comes before a section's first token.
 pub(crate) const HEAD_BYTES: usize = 10 + TABLE_BYTES;
 
-/// Pieces smaller than this together are summed on the async thread. It takes less time than changing threads.
-const INLINE_BYTES: usize = 32 << 10;
-
 /// Bytes that passed the store's hash check and still cannot be read: they are of a later format, or written wrongly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a file of the holdings index is malformed, or was written by a later version")]
@@ -300,14 +297,19 @@ pub fn net(pieces: &[Piece], span: Span, until: Height) -> Result<Bytes, Malform
     sum_as(pieces, span, until, counted_as, |sum| !sum.amount.is_zero() || sum.count != 0)
 }
 
-/// Applies `combine` to each definition's pieces, off the async thread unless there is next to nothing to do.
+/// The [`sum`] of each definition's pieces, for a file of the index.
+pub async fn sum_each(pieces: Vec<Vec<Piece>>, span: Span) -> Result<Vec<Bytes>, Malformed> {
+    store::blocking(move || pieces.iter().map(|pieces| sum(pieces, span)).collect()).await
+}
+
+/// Applies `combine` to each definition's pieces of a question's shard.
 pub async fn combine_each<T: Send + 'static>(
     pieces: Vec<Vec<Piece>>,
+    shard: Shard,
     combine: impl Fn(&[Piece]) -> Result<T, Malformed> + Send + 'static,
 ) -> Result<Vec<T>, Malformed> {
-    let is_small = pieces.iter().flatten().map(|piece| piece.section.len()).sum::<usize>() < INLINE_BYTES;
-    let work = move || pieces.iter().map(|pieces| combine(pieces)).collect();
-    if is_small { work() } else { store::blocking(work).await }
+    let bytes = pieces.iter().flatten().map(|piece| piece.section.len()).sum();
+    crate::cpu::compute(bytes, shard, move || pieces.iter().map(|pieces| combine(pieces)).collect()).await
 }
 
 fn sum_as(

@@ -40,10 +40,15 @@ pub struct Warnings {
 impl Warnings {
     /// Takes in those of other tokens, or of other wallets.
     pub fn add(&mut self, other: &Warnings) {
-        self.undecoded.wallet_events += other.undecoded.wallet_events;
+        self.add_wallets(other);
         self.undecoded.tokens += other.undecoded.tokens;
-        self.unexplained.wallet_events += other.unexplained.wallet_events;
         self.unexplained.tokens += other.unexplained.tokens;
+    }
+
+    /// The same without the counts of tokens.
+    pub(crate) fn add_wallets(&mut self, other: &Warnings) {
+        self.undecoded.wallet_events += other.undecoded.wallet_events;
+        self.unexplained.wallet_events += other.unexplained.wallet_events;
     }
 
     /// Each of an answer's tokens is counted once.

@@ -4,14 +4,14 @@
 //! tells the nodes that take questions only the news.
 
 use crate::{AsOf, HoldingsError, keepers};
-use corvid::{Address, Height, Span, token::Form};
+use corvid::{Address, Height, Span};
 use futures::future::{self, BoxFuture, FutureExt, Shared};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdings_index::definition::{EMITTER_SHARDS, Name};
 use holdings_index::first_blocks::{Emitter, Fact, FirstBlocks};
 use holdings_index::gather::{Gatherer, Order, PATIENCE};
 use holdings_index::plan::{self, Detail};
-use holdings_index::posting::{Kind, Share};
+use holdings_index::posting::Share;
 use holdings_index::section;
 use holdings_index::shard::Shard;
 use itertools::Itertools;
@@ -128,28 +128,28 @@ pub struct Emitted {
 }
 
 impl Emitted {
-    /// Gives the first block of each kind but undecoded, and perhaps a later one too.
+    /// Gives a contract's place with the first block of each kind but undecoded, and perhaps a later one too.
     #[inline]
-    pub fn each(&self, contract: &Address, mut each: impl FnMut(Kind, Form, Height)) {
-        self.facts(&self.tokens, Emitter::new(contract), |fact| each(fact.kind().0, fact.kind().1, fact.block()));
+    pub fn each(&self, contracts: &[Address], each: impl FnMut(usize, Fact)) {
+        self.facts(&self.tokens, &contracts.iter().map(Emitter::new).collect_vec(), each);
+    }
+
+    /// Gives the place of each contract that has emitted an undecoded event, perhaps twice.
+    #[inline]
+    pub fn each_undecoded(&self, contracts: &[Address], mut each: impl FnMut(usize)) {
+        let emitters = contracts.iter().map(|contract| Emitter::under(self.decoder, contract)).collect_vec();
+        self.facts(&self.undecoded, &emitters, |nth, _| each(nth));
     }
 
     #[inline]
-    pub fn has_undecoded(&self, contract: &Address) -> bool {
-        let mut has_any = false;
-        self.facts(&self.undecoded, Emitter::under(self.decoder, contract), |_| has_any = true);
-        has_any
-    }
-
-    #[inline]
-    fn facts(&self, certified: &Known, emitter: Emitter, mut each: impl FnMut(Fact)) {
-        certified.firsts.of(emitter, |fact| {
+    fn facts(&self, certified: &Known, emitters: &[Emitter], mut each: impl FnMut(usize, Fact)) {
+        certified.firsts.of(emitters, |nth, fact| {
             if fact.block() < self.certified_end {
-                each(fact);
+                each(nth, fact);
             }
         });
         if let Some(provisional) = &self.above_watermark {
-            provisional.firsts.of(emitter, each);
+            provisional.firsts.of(emitters, each);
         }
     }
 }

@@ -98,7 +98,8 @@ impl Holdings {
             Ok(cursor.page(self.rows(&asked, outline, wanted).await?, wanted, end, |row| row.block))
         };
         let ((mut movements, next), mut warnings) = futures::try_join!(page, asked.clone().wallets_warnings())?;
-        movements.iter_mut().for_each(|row| row.label = tokens.label(&row.token));
+        let labels = tokens.labels(movements.iter().map(|row| row.token));
+        movements.iter_mut().zip(labels).for_each(|(row, label)| row.label = label);
         movements.iter().unique_by(|row| row.token).for_each(|row| warnings.count_token(row.label.marks));
         Ok(Movements { movements, next, warnings })
     }

@@ -1,10 +1,14 @@
 //! Net balances from block 0, remembered at the borders of folds, so that a look-up adds only what came since one.
 
+use crate::sheet::Sheet;
+use crate::tokens::{Rules, Tokens};
 use crate::{AsOf, HoldingsError, keepers};
 use bytes::Bytes;
 use corvid::{Height, Span};
-use futures::{FutureExt, future::try_join_all};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
 use holdings_index::cache::weight;
+use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, Key, Name};
 use holdings_index::gather::{Gatherer, Order};
 use holdings_index::plan::Detail;
@@ -12,10 +16,10 @@ use holdings_index::posting::Share;
 use holdings_index::section::{self, Piece};
 use holdings_index::shard::Shard;
 use itertools::Itertools;
-use ledger::{DecoderVersion, IndexEdition, State, View};
+use ledger::{DecoderVersion, IndexEdition, State, TokensVersion, View};
 use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, sync::Arc};
+use std::{hash::Hash, ops::Range, sync::Arc};
 use store::Patience;
 
 /// Balances are remembered at the borders of these levels of folds. A higher one has too few folds to matter.
@@ -42,6 +46,12 @@ struct Cut {
 }
 
 impl Cut {
+    /// The certified blocks below `end`.
+    fn of(AsOf { view, decoder, block, .. }: &AsOf, shard: Shard, end: Height) -> Self {
+        let end = end.min(view.log.watermark_end());
+        Self { decoder: *decoder, end, until: *block, shard, edition: view.index_edition }
+    }
+
     fn piece(self, section: Bytes) -> Piece {
         Piece { section, sources: Span::new(0, self.end) }
     }
@@ -59,7 +69,17 @@ impl Cut {
     async fn net(self, pieces: Vec<Vec<Piece>>) -> Result<Vec<Bytes>, HoldingsError> {
         // A copy has no spare capacity, so the cache's weights are true.
         let net = move |pieces: &[Piece]| section::net(pieces, Span::new(0, self.end), self.until);
-        Ok(section::combine_each(pieces, move |pieces| Ok(Bytes::copy_from_slice(&net(pieces)?))).await?)
+        Ok(section::combine_each(pieces, self.shard, move |pieces| Ok(Bytes::copy_from_slice(&net(pieces)?))).await?)
+    }
+
+    async fn drafts(
+        self,
+        view: &State,
+        tokens: TokensVersion,
+        pieces: Vec<Vec<Piece>>,
+    ) -> Result<Vec<Sheet>, HoldingsError> {
+        let rules = Rules::new(&view.tokens, tokens);
+        Ok(section::combine_each(pieces, self.shard, move |pieces| Sheet::draft(&rules, pieces, self.until)).await?)
     }
 }
 
@@ -75,15 +95,60 @@ impl net::Call for Net {
     type Reply = Result<Vec<Bytes>, HoldingsError>;
 }
 
+/// The reply has the draft of a sheet at the cut's last block for each name.
+#[derive(Serialize, Deserialize)]
+pub struct Draft(Net, TokensVersion);
+
+impl net::Call for Draft {
+    const NAME: &'static str = "holdings.draft";
+    type Reply = Result<Vec<Sheet>, HoldingsError>;
+}
+
+/// A keeper remembers drafts, and the node that is asked what it made of them.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Stage {
+    Draft,
+    Marked,
+}
+
+/// Certified blocks never change, so nothing here is stale for its edition of the index.
 pub struct Openings {
     gatherer: Arc<Gatherer>,
-    /// Certified blocks never change, so nothing here is stale for its edition of the index.
     kept: Cache<(Key, Cut), Bytes>,
+    sheets: Cache<(Key, (Cut, TokensVersion, Stage)), Sheet>,
 }
 
 impl Openings {
     pub fn new(gatherer: Arc<Gatherer>, cache_bytes: u64) -> Self {
-        Self { gatherer, kept: Cache::builder().max_capacity(cache_bytes).weigher(|_, bytes| weight(bytes)).build() }
+        let kept = Cache::builder().max_capacity(cache_bytes / 2).weigher(|_, bytes| weight(bytes)).build();
+        let sheets = Cache::builder().max_capacity(cache_bytes / 2).weigher(|_, sheet: &Sheet| sheet.weight()).build();
+        Self { gatherer, kept, sheets }
+    }
+
+    /// Each definition's balances at the bound. `tokens` is awaited while they are summed.
+    pub async fn sheets(
+        &self,
+        as_of: &AsOf,
+        definitions: &[Arc<Definition>],
+        shard: Shard,
+        tokens: impl Future<Output = Result<Tokens, HoldingsError>> + Send,
+    ) -> Result<(Vec<Sheet>, Tokens), HoldingsError> {
+        let (AsOf { view, block, tokens: version, .. }, tokens) = (as_of, tokens.boxed().shared());
+        let cut = Cut::of(as_of, shard, block + 1);
+        let marked = async |drafts: BoxFuture<'_, Result<Vec<Sheet>, HoldingsError>>| {
+            let (drafts, tokens) = futures::try_join!(drafts, tokens.clone())?;
+            let bytes = drafts.iter().map(Sheet::bytes).sum();
+            Ok(compute(bytes, shard, move || drafts.into_iter().map(|it| it.marked(&tokens)).collect()).await)
+        };
+        let sheets = if cut.end <= *block {
+            let pieces = self.pieces(as_of, definitions, shard, block + 1);
+            marked(async { cut.drafts(view, *version, pieces.await?).await }.boxed()).await?
+        } else {
+            let here = async { cut.drafts(view, *version, self.certified(view, definitions, cut).await?).await };
+            let drafts = self.ask_keeper(view, definitions, cut, |net| Draft(net, *version), here.boxed()).boxed();
+            remembered(&self.sheets, definitions, (cut, *version, Stage::Marked), marked(drafts)).await?
+        };
+        Ok((sheets, tokens.await?))
     }
 
     /// Each definition's pieces for the blocks below `end`, with what is yet to take effect by the bound.
@@ -96,74 +161,63 @@ impl Openings {
         shard: Shard,
         end: Height,
     ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
-        let AsOf { view, decoder, block, .. } = as_of;
-        let cut = Cut {
-            decoder: *decoder,
-            end: end.min(view.log.watermark_end()),
-            until: *block,
-            shard,
-            edition: view.index_edition,
-        };
+        let (view, cut) = (&as_of.view, Cut::of(as_of, shard, end));
+        let here = async { cut.net(self.certified(view, definitions, cut).await?).await }.boxed();
+        let certified =
+            remembered(&self.kept, definitions, cut, self.ask_keeper(view, definitions, cut, |net| net, here));
         let provisional = self.gather(view, definitions, cut, Span::new(cut.end, end));
-        let (certified, mut pieces) = futures::try_join!(self.ask_keeper(view, definitions, cut), provisional)?;
+        let (certified, mut pieces) = futures::try_join!(certified, provisional)?;
         pieces.iter_mut().zip(certified).for_each(|(pieces, section)| pieces.push(cut.piece(section)));
         Ok(pieces)
     }
 
-    pub async fn serve(&self, Net { names, cut }: Net) -> Result<Vec<Bytes>, HoldingsError> {
-        let view = keepers::view_for(&self.gatherer.remote, cut.end, cut.decoder, cut.edition).await?;
-        let definitions = self.gatherer.define(&view, names).await?;
-        self.remembered(&definitions, cut, self.work_out(&view, &definitions, cut)).await
+    pub async fn serve_net(&self, net: Net) -> Result<Vec<Bytes>, HoldingsError> {
+        let (cut, (view, definitions)) = (net.cut, self.resolve(net).await?);
+        let work = async { cut.net(self.certified(&view, &definitions, cut).await?).await };
+        remembered(&self.kept, &definitions, cut, work).await
     }
 
-    async fn ask_keeper(
-        &self,
-        view: &View,
-        definitions: &[Arc<Definition>],
-        cut: Cut,
-    ) -> Result<Vec<Bytes>, HoldingsError> {
-        let ask = async {
-            let names = || definitions.iter().map(|definition| &definition.name);
-            let key = definitions.first().map_or(0, |definition| definition.key);
-            let keepers =
-                if names().all(|name| cut.is_indexed(view, name)) { keepers::of_index(view) } else { Vec::new() };
-            let keeper = keepers::choose(keepers, key, (cut.end / ERA_BLOCKS, cut.shard));
-            let call = || Net { names: names().cloned().collect(), cut };
-            self.gatherer
-                .remote
-                .call_or(keeper, call, Patience::LookUp, self.work_out(view, definitions, cut).boxed())
-                .await
-        };
-        self.remembered(definitions, cut, ask).await
-    }
-
-    /// One definition is a look-up, and is kept. Many are a sweep, which would only evict those.
-    async fn remembered(
-        &self,
-        definitions: &[Arc<Definition>],
-        cut: Cut,
-        work: impl Future<Output = Result<Vec<Bytes>, HoldingsError>>,
-    ) -> Result<Vec<Bytes>, HoldingsError> {
-        let [only] = definitions else { return work.await };
-        if let Some(section) = self.kept.get(&(only.key, cut)) {
-            return Ok(vec![section]);
+    pub async fn serve_draft(&self, Draft(net, tokens): Draft) -> Result<Vec<Sheet>, HoldingsError> {
+        let (cut, (view, definitions)) = (net.cut, self.resolve(net).await?);
+        if view.tokens.version < tokens {
+            return Err(store::Behind.into());
         }
-        let sections = work.await?;
-        self.kept.insert((only.key, cut), sections[0].clone());
-        Ok(sections)
+        let work = async { cut.drafts(&view, tokens, self.certified(&view, &definitions, cut).await?).await };
+        remembered(&self.sheets, &definitions, (cut, tokens, Stage::Draft), work).await
     }
 
-    async fn work_out(
+    async fn resolve(&self, Net { names, cut }: Net) -> Result<(View, Vec<Arc<Definition>>), HoldingsError> {
+        let view = keepers::view_for(&self.gatherer.remote, cut.end, cut.decoder, cut.edition).await?;
+        self.gatherer.define(&view, names).await.map(|definitions| (view, definitions))
+    }
+
+    async fn ask_keeper<T, C: net::Call<Reply = Result<T, HoldingsError>>>(
         &self,
         view: &View,
         definitions: &[Arc<Definition>],
         cut: Cut,
-    ) -> Result<Vec<Bytes>, HoldingsError> {
-        let pieces = match definitions {
-            [only] => vec![self.by_stages(view, only, cut).await?],
-            _ => self.gather(view, definitions, cut, Span::new(0, cut.end)).await?,
-        };
-        cut.net(pieces).await
+        call: impl FnOnce(Net) -> C,
+        here: BoxFuture<'_, C::Reply>,
+    ) -> C::Reply {
+        let names = || definitions.iter().map(|definition| &definition.name);
+        let key = definitions.first().map_or(0, |definition| definition.key);
+        let keepers = if names().all(|name| cut.is_indexed(view, name)) { keepers::of_index(view) } else { Vec::new() };
+        let keeper = keepers::choose(keepers, key, (cut.end / ERA_BLOCKS, cut.shard));
+        let call = || call(Net { names: names().cloned().collect(), cut });
+        self.gatherer.remote.call_or(keeper, call, Patience::LookUp, here).await
+    }
+
+    /// Each definition's pieces of the cut, gathered from this node.
+    async fn certified(
+        &self,
+        view: &View,
+        definitions: &[Arc<Definition>],
+        cut: Cut,
+    ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+        match definitions {
+            [only] => Ok(vec![self.by_stages(view, only, cut).await?]),
+            _ => self.gather(view, definitions, cut, Span::new(0, cut.end)).await,
+        }
     }
 
     /// Starts from the nearest balances that are remembered, and leaves those at each level's last border for others.
@@ -209,6 +263,20 @@ impl Openings {
         };
         self.gatherer.for_question(order).boxed().await
     }
+}
+
+/// One definition is a look-up, and is kept. Many are a sweep, which would only evict those.
+async fn remembered<K: Copy + Eq + Hash + Send + Sync + 'static, V: Clone + Send + Sync + 'static>(
+    cache: &Cache<(Key, K), V>,
+    definitions: &[Arc<Definition>],
+    which: K,
+    work: impl Future<Output = Result<Vec<V>, HoldingsError>>,
+) -> Result<Vec<V>, HoldingsError> {
+    let [only] = definitions else { return work.await };
+    if let Some(known) = cache.get(&(only.key, which)) {
+        return Ok(vec![known]);
+    }
+    work.await.inspect(|made| cache.insert((only.key, which), made[0].clone()))
 }
 
 /// Where a level's folds end, going back from `end`.

@@ -1,12 +1,14 @@
 //! Balances and statements, whole, in pages, or a shard of tokens at a time.
 
+use crate::sheet::{Rows, Sheet};
 use crate::tokens::Tokens;
-use crate::totals::{self, Page, Totals};
-use crate::{AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError};
+use crate::totals::{self, Page};
+use crate::{AsOf, Balances, BalancesPage, Cursor, Holdings, HoldingsError};
 use crate::{Statement, StatementLine, Subject, Warnings, keepers};
 use corvid::{Address, Height, Span};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use holdings_index::cpu::compute;
 use holdings_index::definition::Definition;
 use holdings_index::gather::Order;
 use holdings_index::plan::Detail;
@@ -17,9 +19,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// The shards of one answer that are under way at once: one for each keeper, within these limits. They bound its memory,
-/// and where this node does the keepers' work, its share of the cores.
+/// and what a small answer's calls may find queued on this node's link.
 const SHARDS_AT_ONCE: RangeInclusive<usize> = 4..=MOST_PARTS_AHEAD;
-pub const MOST_PARTS_AHEAD: usize = 32;
+pub const MOST_PARTS_AHEAD: usize = 16;
 
 /// Some rows of an answer, as the caller rendered them, and their share of its warnings. They come in token order.
 pub type Parts<T> = BoxStream<'static, Result<(T, Warnings), HoldingsError>>;
@@ -36,7 +38,7 @@ pub(crate) struct Asked {
 
 impl Holdings {
     pub async fn holdings(self: &Arc<Self>, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {
-        let (holdings, warnings) = whole(self.holdings_in_parts(as_of, subject, |rows| rows).await?).await?;
+        let (holdings, warnings) = whole(self.holdings_in_parts(as_of, subject, |rows| rows.collect()).await?).await?;
         Ok(Balances { holdings, warnings })
     }
 
@@ -45,15 +47,11 @@ impl Holdings {
         self: &Arc<Self>,
         as_of: &AsOf,
         subject: &Subject,
-        render: fn(Vec<Holding>) -> T,
+        render: fn(Rows) -> T,
     ) -> Result<Parts<T>, HoldingsError> {
-        let block = as_of.block;
         Ok(self.asked(as_of, subject).await?.by_shard(move |asked, shard| async move {
-            let part = move |tokens: &Tokens, pieces: &[Piece]| {
-                let Page { holdings, warnings, .. } = Page::at(tokens, pieces, block, Address::ZERO, usize::MAX)?;
-                Ok((render(holdings), warnings))
-            };
-            asked.at_bound(shard, part).await
+            let (sheet, tokens) = asked.sheet(shard).await?;
+            Ok(compute(sheet.bytes(), shard, move || (render(sheet.rows(&tokens)), sheet.warnings)).await)
         }))
     }
 
@@ -166,6 +164,12 @@ impl Asked {
         Order { view, definitions: vec![self.definition.clone()], decoder, span, detail, shard, share: Share::All }
     }
 
+    async fn sheet(&self, shard: Shard) -> Result<(Sheet, Tokens), HoldingsError> {
+        let (Self { service, as_of, .. }, definitions) = (self, std::slice::from_ref(&self.definition));
+        let (mut sheets, tokens) = service.openings.sheets(as_of, definitions, shard, service.tokens(as_of)).await?;
+        Ok((sheets.remove(0), tokens))
+    }
+
     /// What `make` makes of the pieces through the bound.
     pub async fn at_bound<T: Send + 'static>(
         &self,
@@ -174,7 +178,7 @@ impl Asked {
     ) -> Result<T, HoldingsError> {
         let (pieces, tokens) =
             futures::try_join!(self.below(shard, self.as_of.block + 1), self.service.tokens(&self.as_of))?;
-        Ok(section::combine_each(vec![pieces], move |pieces| make(&tokens, pieces)).await?.remove(0))
+        Ok(section::combine_each(vec![pieces], shard, move |pieces| make(&tokens, pieces)).await?.remove(0))
     }
 
     /// A shard's lines from the start of `from_block` through the bound.
@@ -194,17 +198,14 @@ impl Asked {
         let part = move |pieces: &[Piece]| {
             totals::roll_forward(&tokens, pieces, from_block, block).map(|(lines, warnings)| (render(lines), warnings))
         };
-        Ok(section::combine_each(vec![pieces], part).await?.remove(0))
+        Ok(section::combine_each(vec![pieces], shard, part).await?.remove(0))
     }
 
     /// The events through the bound that name the wallets.
     pub async fn wallets_warnings(self) -> Result<Warnings, HoldingsError> {
-        let block = self.as_of.block;
-        let parts = self.by_shard(move |asked, shard| async move {
-            asked.at_bound(shard, move |tokens, pieces| Ok(Totals::at(tokens, pieces, block)?.warnings)).await
-        });
+        let parts = self.by_shard(async |asked, shard| asked.sheet(shard).await.map(|(sheet, _)| sheet.warnings));
         let mut warnings = Warnings::default();
-        parts.try_collect::<Vec<_>>().await?.iter().for_each(|part| warnings.add(part));
+        parts.try_collect::<Vec<_>>().await?.iter().for_each(|part| warnings.add_wallets(part));
         Ok(warnings)
     }
 

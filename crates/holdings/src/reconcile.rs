@@ -1,15 +1,19 @@
 //! Compares books with the chain.
 
 use crate::keepers;
+use crate::sheet::Sheet;
 use crate::tokens::Tokens;
-use crate::totals::Totals;
-use crate::{Amount, AsOf, Break, BreakKind, Holdings, HoldingsError, Marks, Reconciliation, Subject, Warnings};
+use crate::{
+    Amount, AsOf, Break, BreakKind, Holding, Holdings, HoldingsError, Marks, Reconciliation, Subject, Warnings,
+};
 use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, Name};
 use holdings_index::section::rank;
 use holdings_index::shard::Shard;
 use itertools::{EitherOrBoth, Itertools};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -42,9 +46,20 @@ type Batch = (Shard, Vec<(Arc<Definition>, Booked)>);
 struct Compared {
     matched: u64,
     breaks: Vec<Break>,
-    /// Of its wallets only, since funds share tokens.
     warnings: Warnings,
-    marked: Vec<(Address, Marks)>,
+}
+
+/// The marks of the tokens that were compared, each once though funds share them. It is cut by a token's first byte, so
+/// that threads seldom meet, and each part fits the processor's cache.
+struct Marked([Mutex<foldhash::HashMap<Address, Marks>>; 256]);
+
+impl Marked {
+    /// They should be in order.
+    fn add(&self, tokens: &[(Address, Marks)]) {
+        for close in tokens.chunk_by(|a, b| a.0[0] == b.0[0]) {
+            self.0[usize::from(close[0].0[0])].lock().extend(close.iter().copied());
+        }
+    }
 }
 
 impl Holdings {
@@ -57,20 +72,21 @@ impl Holdings {
         let definitions = self.gatherer.define(&as_of.view, names.collect::<Result<_, _>>()?).await?;
         let tokens = self.tokens(as_of).await?;
 
-        let funds = books.funds.len() as u64;
+        let (funds, marked) = (books.funds.len() as u64, Arc::new(Marked(std::array::from_fn(|_| Mutex::default()))));
         let compare_batch = |(shard, batch): Batch| {
-            let (block, tokens) = (as_of.block, tokens.clone());
+            let (tokens, marked) = (future::ok(tokens.clone()), marked.clone());
             let (definitions, books): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             async move {
-                let pieces = self.openings.pieces(as_of, &definitions, shard, block + 1).await?;
-                let compare = move |(pieces, booked): (Vec<_>, Booked)| {
+                let (sheets, tokens) = self.openings.sheets(as_of, &definitions, shard, tokens).await?;
+                let compare = move |(sheet, booked): (Sheet, Booked)| {
                     let (fund, books) = &*booked;
                     let books = &books[..books.partition_point(|it| !shard.is_below(&it.0))];
                     let books = &books[books.partition_point(|it| !shard.has(&it.0))..];
-                    let compared = compare(&tokens, fund, books, Totals::at(&tokens, &pieces, block)?);
-                    Ok::<_, HoldingsError>(((fund.clone(), shard), compared))
+                    ((fund.clone(), shard), compare(&tokens, fund, books, sheet, &marked))
                 };
-                blocking(|| pieces.into_iter().zip(books).map(compare).collect::<Result<Vec<_>, _>>()).await
+                let bytes = sheets.iter().map(Sheet::bytes).sum();
+                let compared = compute(bytes, shard, || sheets.into_iter().zip(books).map(compare).collect_vec());
+                Ok::<_, HoldingsError>(compared.await)
             }
             .boxed()
         };
@@ -88,7 +104,7 @@ impl Holdings {
             }
             compared.extend(batch);
         }
-        Ok(blocking(move || report(funds, compared, not_in_books)).await)
+        Ok(blocking(move || report(funds, compared, &marked, not_in_books)).await)
     }
 
     async fn batches(
@@ -111,33 +127,43 @@ impl Holdings {
     }
 }
 
-fn compare(tokens: &Tokens, fund: &str, books: &[(Address, Amount)], chain: Totals) -> Compared {
-    let mut compared = Compared { warnings: chain.warnings, ..Compared::default() };
-    for pair in books.iter().copied().merge_join_by(chain.balances, |books, chain| rank(&books.0).cmp(&rank(&chain.0)))
-    {
-        let (token, kind, books, chain) = match pair {
-            EitherOrBoth::Both((token, books), (_, chain)) => (token, BreakKind::Differs, books, chain),
-            EitherOrBoth::Left((token, books)) => (token, BreakKind::OnlyInBooks, books, Amount::ZERO),
-            EitherOrBoth::Right((token, chain)) => (token, BreakKind::OnlyOnChain, Amount::ZERO, chain),
-        };
-        let marks = tokens.marks(&token);
-        compared.marked.extend((marks != Marks::default()).then_some((token, marks)));
+fn compare(tokens: &Tokens, fund: &str, books: &[(Address, Amount)], chain: Sheet, all_marked: &Marked) -> Compared {
+    let (mut compared, mut marked, mut unheld) = (Compared::default(), Vec::new(), Vec::new());
+    compared.warnings.add_wallets(&chain.warnings);
+    let mut note = |kind, books: Amount, Holding { token, amount: chain, label }| {
+        marked.extend((label.marks != Marks::default()).then_some((token, label.marks)));
         if books == chain {
             compared.matched += 1;
         } else {
-            let (fund, difference, label) = (fund.to_owned(), books - chain, tokens.label(&token));
+            let (fund, difference) = (fund.to_owned(), books - chain);
             compared.breaks.push(Break { fund, token, kind, books, chain, difference, label });
         }
+    };
+    for pair in books.iter().merge_join_by(chain.rows(tokens), |books, chain| rank(&books.0).cmp(&rank(&chain.token))) {
+        match pair {
+            EitherOrBoth::Both((_, books), chain) => note(BreakKind::Differs, *books, chain),
+            EitherOrBoth::Left(books) => unheld.push(*books),
+            EitherOrBoth::Right(chain) => note(BreakKind::OnlyOnChain, Amount::ZERO, chain),
+        }
     }
+    for (&(token, books), label) in unheld.iter().zip(tokens.labels(unheld.iter().map(|it| it.0))) {
+        note(BreakKind::OnlyInBooks, books, Holding { token, amount: Amount::ZERO, label });
+    }
+    compared.breaks.sort_by_key(|it| rank(&it.token));
+    all_marked.add(&marked);
     compared
 }
 
-fn report(funds: u64, mut parts: Vec<((String, Shard), Compared)>, not_in_books: Vec<String>) -> Reconciliation {
+fn report(
+    funds: u64,
+    mut parts: Vec<((String, Shard), Compared)>,
+    marked: &Marked,
+    not_in_books: Vec<String>,
+) -> Reconciliation {
     parts.sort_unstable_by(|a, b| a.0.cmp(&b.0));
     let all = || parts.iter().map(|(_, compared)| compared);
     let mut warnings = Warnings::default();
-    let marked: foldhash::HashMap<Address, Marks> = all().flat_map(|fund| fund.marked.iter().copied()).collect();
-    marked.into_values().for_each(|marks| warnings.count_token(marks));
+    marked.0.iter().for_each(|part| part.lock().values().for_each(|&marks| warnings.count_token(marks)));
     all().for_each(|part| warnings.add(&part.warnings));
     Reconciliation {
         funds,

@@ -1,7 +1,7 @@
 //! A node's holdings service.
 
 use crate::emitters::{Emitters, News};
-use crate::openings::{Net, Openings};
+use crate::openings::{Draft, Net, Openings};
 use crate::pick::Pick;
 use crate::tokens::Tokens;
 use crate::{AsOf, HoldingsError, Subject};
@@ -37,7 +37,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             folds: true,
-            cache_bytes: 512 << 20,
+            cache_bytes: 640 << 20,
             look_up_silence: Duration::from_millis(120),
             scan_silence: Duration::from_millis(1500),
             emitters_interval: Duration::from_secs(1),
@@ -65,11 +65,10 @@ impl Holdings {
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let remote = Remote::new(ledger.clone(), peers, [config.look_up_silence, config.scan_silence]);
-        let gatherer =
-            Arc::new(Gatherer::new(remote, store.clone(), locator, config.cache_bytes / 8 * 5, config.limits));
+        let gatherer = Arc::new(Gatherer::new(remote, store.clone(), locator, config.cache_bytes / 2, config.limits));
         let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {
-            let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(16));
+            let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(20));
             tokio::spawn(
                 Folder { ledger, store, gatherer: gatherer.clone(), agenda: agenda.clone(), batch_bytes }.run(),
             );
@@ -77,12 +76,13 @@ impl Holdings {
         let holdings = Arc::new(Self {
             store,
             emitters: Emitters::new(gatherer.clone()),
-            openings: Openings::new(gatherer.clone(), config.cache_bytes / 8 * 3),
+            openings: Openings::new(gatherer.clone(), config.cache_bytes / 2),
             gatherer,
             agenda,
         });
         holdings.serve(routes, |this, read: Read| async move { this.gatherer.holders.serve(&read).await });
-        holdings.serve(routes, |this, net: Net| async move { this.openings.serve(net).await });
+        holdings.serve(routes, |this, net: Net| async move { this.openings.serve_net(net).await });
+        holdings.serve(routes, |this, draft: Draft| async move { this.openings.serve_draft(draft).await });
         holdings.serve(routes, |this, news: News| async move { this.emitters.serve(news).await });
         holdings.serve(routes, |this, scan: Scan| async move {
             let view = scan.view(&this.gatherer.remote).await?;

@@ -2,56 +2,106 @@
 
 use crate::emitters::Emitted;
 use crate::{AsOf, Label, Marks};
-use corvid::{Address, Height};
+use corvid::{Address, Height, token::Form};
 use foldhash::HashMap;
+use holdings_index::first_blocks::Fact;
 use holdings_index::posting::{Kind, Posting};
-use holdings_index::section::{self, Malformed, Piece};
+use holdings_index::section::{self, Malformed, Piece, rank};
 use ledger::{TokenRule, TokensVersion};
 use std::sync::Arc;
+
+/// The rules other than the standard one, in one version of the list.
+#[derive(Clone)]
+pub struct Rules(Arc<HashMap<Address, TokenRule>>);
+
+impl Rules {
+    pub fn new(list: &ledger::Tokens, version: TokensVersion) -> Self {
+        Self(Arc::new(list.rules(version).collect()))
+    }
+
+    #[inline]
+    pub fn of(&self, token: &Address) -> TokenRule {
+        self.0.get(token).copied().unwrap_or_default()
+    }
+}
+
+/// Whether a posting comes from an event that only tokens emit. That spares a probe of the list of emitters.
+#[inline]
+pub fn shows_token(posting: &Posting) -> bool {
+    posting.form != Form::Other
+}
 
 #[derive(Clone)]
 pub struct Tokens {
     list: ledger::Tokens,
     version: TokensVersion,
-    /// Those other than the standard one.
-    rules: Arc<HashMap<Address, TokenRule>>,
+    rules: Rules,
     emitted: Emitted,
 }
 
 impl Tokens {
     pub fn new(as_of: &AsOf, emitted: Emitted) -> Self {
         let (list, version) = (as_of.view.tokens.clone(), as_of.tokens);
-        Self { rules: Arc::new(list.rules(version).collect()), list, version, emitted }
+        Self { rules: Rules::new(&list, version), list, version, emitted }
     }
 
     #[inline]
     pub fn rule(&self, token: &Address) -> TokenRule {
-        self.rules.get(token).copied().unwrap_or_default()
+        self.rules.of(token)
     }
 
-    pub fn label(&self, token: &Address) -> Label {
-        let (listed, rule) = (self.list.get(token, self.version), self.rule(token));
+    pub fn labels(&self, tokens: impl Iterator<Item = Address>) -> Vec<Label> {
+        let tokens: Vec<Address> = tokens.collect();
+        tokens.iter().zip(self.marks(&tokens)).map(|(token, marks)| self.label(token, marks)).collect()
+    }
+
+    pub fn label(&self, token: &Address, marks: Marks) -> Label {
+        let listed = self.list.get(token, self.version);
         Label {
             symbol: listed.map(|it| it.symbol.clone()),
             decimals: listed.map(|it| it.decimals),
-            rule: Some(rule).filter(|&rule| rule != TokenRule::Standard),
-            marks: self.marks(token),
+            rule: listed.map(|it| it.rule).filter(|&rule| rule != TokenRule::Standard),
+            marks,
         }
     }
 
-    pub fn marks(&self, token: &Address) -> Marks {
-        Marks { undecoded: self.emitted.has_undecoded(token), unexplained: self.first_unexplained(token).is_some() }
+    /// Tells of contracts that come in rising order whether the list has them, at a look-up for each that it does.
+    pub fn is_listed_in_order(&self) -> impl FnMut(&Address) -> bool {
+        let mut next = self.list.first_from(&Address::ZERO);
+        move |contract| {
+            if next.is_some_and(|next| rank(next) < rank(contract)) {
+                next = self.list.first_from(contract);
+            }
+            next == Some(contract) && self.list.get(contract, self.version).is_some()
+        }
+    }
+
+    /// Many at once take far less time for each.
+    pub fn marks(&self, tokens: &[Address]) -> Vec<Marks> {
+        let mut marks = vec![Marks::default(); tokens.len()];
+        self.emitted.each_undecoded(tokens, |nth| marks[nth].undecoded = true);
+        self.emitted.each(tokens, |nth, fact| marks[nth].unexplained |= self.is_unexplained(&tokens[nth], fact));
+        marks
     }
 
     /// The block of the token's first event that is neither harmless nor in its balances.
     pub fn first_unexplained(&self, token: &Address) -> Option<Height> {
-        let (rule, mut first) = (self.rule(token), None);
-        self.emitted.each(token, |kind, form, block| {
-            if kind == Kind::Irregular && !rule.counts(form) && first.is_none_or(|first| block < first) {
-                first = Some(block);
-            }
-        });
-        first
+        let mut blocks = Vec::new();
+        self.emitted.each(&[*token], |_, fact| blocks.extend(self.is_unexplained(token, fact).then(|| fact.block())));
+        blocks.into_iter().min()
+    }
+
+    #[inline]
+    fn is_unexplained(&self, token: &Address, fact: Fact) -> bool {
+        let (kind, form) = fact.kind();
+        kind == Kind::Irregular && !self.rule(token).counts(form)
+    }
+
+    /// Which of some contracts, in rising order, are tokens.
+    pub fn are_tokens(&self, contracts: &[Address]) -> Vec<bool> {
+        let mut are_tokens: Vec<bool> = contracts.iter().map(self.is_listed_in_order()).collect();
+        self.emitted.each(contracts, |nth, fact| are_tokens[nth] |= fact.kind().0 == Kind::Token);
+        are_tokens
     }
 
     /// Like [`section::merge`], with each token's rule, and without the postings that it makes idle: legs that enter no
@@ -62,21 +112,17 @@ impl Tokens {
         mut each: impl FnMut(Address, TokenRule, &mut Vec<Posting>),
     ) -> Result<(), Malformed> {
         section::merge(pieces, |token, postings| {
-            let (rule, mut is_token) = (self.rule(&token), None);
+            let (rule, mut is_token) = (self.rule(&token), postings.iter().any(shows_token).then_some(true));
             postings.retain(|posting| match posting.kind {
                 Kind::Undecoded => true,
-                Kind::Irregular => !rule.counts(posting.form) && *is_token.get_or_insert_with(|| self.is_token(&token)),
+                Kind::Irregular => {
+                    !rule.counts(posting.form) && *is_token.get_or_insert_with(|| self.are_tokens(&[token])[0])
+                }
                 _ => rule.counts(posting.form),
             });
             if !postings.is_empty() {
                 each(token, rule, postings);
             }
         })
-    }
-
-    fn is_token(&self, contract: &Address) -> bool {
-        let mut is_token = false;
-        self.emitted.each(contract, |kind, _, _| is_token |= kind == Kind::Token);
-        is_token || self.list.get(contract, self.version).is_some()
     }
 }

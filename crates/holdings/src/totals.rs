@@ -1,4 +1,4 @@
-//! Balances and statements from pieces.
+//! Pages of balances, and statements, from pieces.
 
 use crate::tokens::Tokens;
 use crate::{Amount, Holding, Label, StatementLine, Warnings};
@@ -6,27 +6,6 @@ use corvid::{Address, Height};
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::{Malformed, Piece, rank};
 use ledger::TokenRule;
-
-/// What a definition holds at a block.
-#[derive(Default)]
-pub struct Totals {
-    /// By token, without zeros.
-    pub balances: Vec<(Address, Amount)>,
-    /// Of the wallets only: no token is counted yet.
-    pub warnings: Warnings,
-}
-
-impl Totals {
-    /// `pieces` must cover the blocks from 0 through `block`.
-    pub fn at(tokens: &Tokens, pieces: &[Piece], block: Height) -> Result<Self, Malformed> {
-        let mut balances = Vec::new();
-        let warnings = through(tokens, pieces, block, |token, rule, postings| {
-            let balance = balance(rule, postings);
-            balances.extend((!balance.is_zero()).then_some((token, balance)));
-        })?;
-        Ok(Self { balances, warnings })
-    }
-}
 
 /// The balances of a range of tokens, and the warnings of the contracts in that range.
 #[derive(Default)]
@@ -76,9 +55,10 @@ impl Page {
             }
             count_events(&mut page.warnings, postings);
         })?;
-        for holding in &mut page.holdings {
-            holding.label = tokens.label(&holding.token);
-            page.warnings.count_token(holding.label.marks);
+        let labels = tokens.labels(page.holdings.iter().map(|holding| holding.token));
+        for (holding, label) in page.holdings.iter_mut().zip(labels) {
+            page.warnings.count_token(label.marks);
+            holding.label = label;
         }
         Ok(page)
     }
@@ -108,32 +88,22 @@ pub fn roll_forward(
     first: Height,
     last: Height,
 ) -> Result<(Vec<StatementLine>, Warnings), Malformed> {
-    let mut lines = Vec::new();
-    let mut warnings = through(tokens, pieces, last, |token, rule, postings| {
+    let (mut lines, mut warnings) = (Vec::new(), Warnings::default());
+    tokens.merge(pieces, |token, rule, postings| {
+        postings.retain(|posting| posting.effective <= last);
+        count_events(&mut warnings, postings);
         let line = line(token, rule, postings, first);
         let amounts = [line.opening, line.inflow, line.outflow, line.joined, line.left, line.internal];
         if amounts.iter().any(|amount| !amount.is_zero()) {
-            lines.push(StatementLine { label: tokens.label(&token), ..line });
+            lines.push(line);
         }
     })?;
-    lines.iter().for_each(|line| warnings.count_token(line.label.marks));
+    let labels = tokens.labels(lines.iter().map(|line| line.token));
+    for (line, label) in lines.iter_mut().zip(labels) {
+        warnings.count_token(label.marks);
+        line.label = label;
+    }
     Ok((lines, warnings))
-}
-
-/// Gives `each` a token's postings that count by `block`, and adds up the events that name the wallets.
-fn through(
-    tokens: &Tokens,
-    pieces: &[Piece],
-    block: Height,
-    mut each: impl FnMut(Address, TokenRule, &[Posting]),
-) -> Result<Warnings, Malformed> {
-    let mut warnings = Warnings::default();
-    tokens.merge(pieces, |token, rule, postings| {
-        postings.retain(|posting| posting.effective <= block);
-        count_events(&mut warnings, postings);
-        each(token, rule, postings);
-    })?;
-    Ok(warnings)
 }
 
 fn line(token: Address, rule: TokenRule, postings: &[Posting], first: Height) -> StatementLine {

@@ -60,6 +60,11 @@ impl Tokens {
         at(self.by_address.get(address)?, version)
     }
 
+    /// The lowest token from `address` on that some version has.
+    pub fn first_from(&self, address: &Address) -> Option<&Address> {
+        self.by_address.get_next(address).map(|(address, _)| address)
+    }
+
     /// Every token in `version`, by address.
     pub fn iter(&self, version: TokensVersion) -> impl Iterator<Item = (&Address, &Token)> {
         self.by_address.iter().filter_map(move |(address, all)| Some((address, at(all, version)?)))

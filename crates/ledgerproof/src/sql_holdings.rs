@@ -3,7 +3,7 @@
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use holdings::{Amount, AsOf, Cursor, Holding, Holdings, HoldingsError, Label, MAX_PAGE_ROWS, Movement, MovementKind};
-use holdings::{StatementLine, Subject, Warnings};
+use holdings::{Rows, StatementLine, Subject, Warnings};
 use query::{Bound, Cells, HoldingsSource, List, Listed, Owner, QueryError};
 use std::sync::Arc;
 
@@ -35,7 +35,13 @@ impl HoldingsSource for SqlHoldings {
 
 async fn parts(service: Arc<Holdings>, as_of: AsOf, subject: Subject, list: List) -> Result<Parts, HoldingsError> {
     let parts = match list {
-        List::Balances => service.holdings_in_parts(&as_of, &subject, of_balances).await?,
+        List::Balances => {
+            // Every row has the counts of all parts.
+            let parts: Vec<_> = service.holdings_in_parts(&as_of, &subject, of_balances).await?.try_collect().await?;
+            let mut warnings = Warnings::default();
+            parts.iter().for_each(|(_, theirs)| warnings.add(theirs));
+            return Ok(stream::iter(parts).map(move |(columns, _)| Ok(listed(columns, &warnings))).boxed());
+        }
         List::Statement { from_block } => service.statement_in_parts(&as_of, &subject, from_block, of_lines).await?,
         List::Movements { from_block } => {
             let first = Cursor::first(&as_of, Some(subject), from_block, None);
@@ -57,17 +63,18 @@ fn listed(columns: Vec<Cells>, warnings: &Warnings) -> Listed {
 }
 
 fn amounts<T>(rows: &[T], amount: fn(&T) -> Amount) -> Cells {
-    Cells::texts(rows.iter().map(|row| Some(amount(row))))
+    Cells::numbers(rows.iter().map(|row| amount(row).to_be_bytes()))
 }
 
 /// A list's own columns, between the token and its marks.
 fn marked<T>(rows: &[T], key: fn(&T) -> (corvid::Address, &Label), own: impl IntoIterator<Item = Cells>) -> Vec<Cells> {
     let marks = || rows.iter().map(|row| key(row).1.marks);
     let marks = [Cells::flags(marks().map(|it| it.undecoded)), Cells::flags(marks().map(|it| it.unexplained))];
-    [Cells::bytes(rows.iter().map(|row| Some(key(row).0)))].into_iter().chain(own).chain(marks).collect()
+    [Cells::addresses(rows.iter().map(|row| key(row).0))].into_iter().chain(own).chain(marks).collect()
 }
 
-fn of_balances(rows: Vec<Holding>) -> Vec<Cells> {
+fn of_balances(rows: Rows) -> Vec<Cells> {
+    let rows: Vec<Holding> = rows.collect();
     marked(&rows, |row| (row.token, &row.label), [amounts(&rows, |row| row.amount)])
 }
 

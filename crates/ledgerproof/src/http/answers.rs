@@ -241,7 +241,7 @@ async fn get_holdings(
                 }
                 if !is_paged {
                     let (stamp, rows) =
-                        (bound.stamp(), node.holdings.holdings_in_parts(&as_of, &subject, parts::render));
+                        (bound.stamp(), node.holdings.holdings_in_parts(&as_of, &subject, parts::balances));
                     let reply = parts::reply(
                         stamp,
                         "holdings",

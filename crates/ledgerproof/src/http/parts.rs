@@ -9,7 +9,7 @@ use admission::Account;
 use axum::http::Version;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdings::{MOST_PARTS_AHEAD, Parts, Warnings};
+use holdings::{Holding, Label, MOST_PARTS_AHEAD, Parts, Rows, Warnings};
 use serde::Serialize;
 
 /// About what a row takes, so that a part's buffer seldom has to grow.
@@ -20,6 +20,38 @@ pub fn render<T: Serialize>(rows: Vec<T>) -> Vec<u8> {
     let mut text = Vec::with_capacity(2 + rows.len() * ROW_BYTES);
     serde_json::to_writer(&mut text, &rows).expect("rows are plain data");
     text
+}
+
+/// The same for balances, of which there may be a million.
+pub fn balances(rows: Rows) -> Vec<u8> {
+    let mut text = Vec::with_capacity(2 + rows.len() * ROW_BYTES);
+    text.push(b'[');
+    for row in rows {
+        write_balance(&row, &mut text);
+        text.push(b',');
+    }
+    text.pop_if(|last| *last == b',');
+    text.push(b']');
+    text
+}
+
+/// What serde writes, in a quarter of the time if the token is not listed.
+#[inline]
+fn write_balance(row: &Holding, text: &mut Vec<u8>) {
+    let Holding { token, amount, label: Label { symbol: None, decimals: None, rule: None, marks } } = row else {
+        return serde_json::to_writer(text, row).expect("rows are plain data");
+    };
+    text.extend_from_slice(br#"{"token":""#);
+    text.extend_from_slice(const_hex::Buffer::<20, true>::new().format(&token.0.0).as_bytes());
+    text.extend_from_slice(br#"","amount":"#);
+    serde_json::to_writer(&mut *text, amount).expect("an amount is plain data");
+    if marks.undecoded {
+        text.extend_from_slice(br#","undecoded":true"#);
+    }
+    if marks.unexplained {
+        text.extend_from_slice(br#","unexplained":true"#);
+    }
+    text.push(b'}');
 }
 
 /// The fields of `head`, the rows under the name `list`, and the warnings.
@@ -107,6 +139,18 @@ mod tests {
                 Ok(Some(bytes)) => text.extend(bytes),
                 end => return (text, end.is_ok()),
             }
+        }
+    }
+
+    #[test]
+    fn a_balance_is_written_as_serde_writes_it() {
+        for (nth, amount) in (0..8).zip(["-7".to_owned(), "9".repeat(80)].iter().cycle()) {
+            let marks = holdings::Marks { undecoded: nth & 1 != 0, unexplained: nth & 2 != 0 };
+            let label = Label { symbol: (nth & 4 != 0).then(|| "A\"".into()), marks, ..Label::default() };
+            let row = Holding { token: [0xa0 + nth; 20].into(), amount: amount.parse().unwrap(), label };
+            let mut text = Vec::new();
+            write_balance(&row, &mut text);
+            assert_eq!(text, serde_json::to_vec(&row).unwrap());
         }
     }
 

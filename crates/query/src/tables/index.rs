@@ -1,11 +1,11 @@
 //! The functions that read the holdings index: balances, statements and movements, for the funds that a user may see.
 
 use super::registries::{batch, bytes, integers, lazy, schema, texts};
-use crate::exact::{ADDRESS, HASH, NUMERIC};
+use crate::exact::{self, ADDRESS, HASH, NUMERIC};
 use crate::threads::{forward, produce_on, run_on};
 use crate::{Ask, At, Bound, QueryError, Snapshot, error::invalid};
 use corvid::{Address, Height};
-use datafusion::arrow::array::{ArrayRef, BooleanArray, RecordBatch, StringBuilder};
+use datafusion::arrow::array::{ArrayRef, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder};
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::DataType::{self, Boolean, Int64, Utf8};
 use datafusion::arrow::datatypes::SchemaRef;
@@ -28,7 +28,7 @@ const MAX_MOMENTS: usize = 400;
 
 /// A table is read in this many partitions, each with this many lists under way.
 const PARTITIONS: usize = 4;
-const LISTS_AT_ONCE: usize = 8;
+const LISTS_AT_ONCE: usize = 16;
 
 /// What the functions give, but for `holdings`. Its `block` may no more be limited past W than that of the chain's tables.
 pub(crate) type IndexTable = StreamingTable;
@@ -48,7 +48,7 @@ pub enum List {
     Movements { from_block: Height },
 }
 
-/// The values of one of [`List::fields`]. Amounts are given as text.
+/// The values of one of [`List::fields`]. Text is converted to the field's type.
 pub struct Cells(ArrayRef);
 
 impl Cells {
@@ -61,6 +61,20 @@ impl Cells {
             }
         }
         Self(Arc::new(texts.finish()))
+    }
+
+    /// Whole numbers, in big-endian two's complement.
+    pub fn numbers(mut values: impl ExactSizeIterator<Item = [u8; 40]>) -> Self {
+        let numbers = exact::numbers(values.len(), |_, out| {
+            values.next().into_iter().for_each(|value| exact::number::write_whole(value[0] >= 0x80, &value, out));
+            Ok(())
+        });
+        Self(numbers.expect("no row fails"))
+    }
+
+    pub fn addresses(values: impl Iterator<Item = Address>) -> Self {
+        let bytes = values.map(|address| address.0.0).collect::<Vec<_>>().into_flattened();
+        Self(Arc::new(FixedSizeBinaryArray::new(size_of::<Address>() as i32, bytes.into(), None)))
     }
 
     pub fn bytes<T: AsRef<[u8]>>(values: impl Iterator<Item = Option<T>>) -> Self {
