@@ -1,13 +1,19 @@
 //! Has another node do a piece of work, and finds another way if that node fails or is slow.
 
 use crate::Hedges;
-use futures::FutureExt;
+use futures::{FutureExt, future::FusedFuture};
 use ledger::{Ledger, Node, NodeName, State, View};
-use net::Pulse;
-use std::{sync::Arc, time::Duration};
+use net::{CallError, PULSE_INTERVAL, Peers, Pulse};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 /// How long a node may take over one call, even if it shows that it is working.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A node is not called while a call that it lost to another way has had no sign from it for this long.
+const STALLED: Duration = PULSE_INTERVAL.saturating_mul(3);
 
 /// An error in a call's reply.
 pub trait RemoteError: std::fmt::Display {
@@ -29,15 +35,17 @@ pub enum Patience {
 #[derive(Clone)]
 pub struct Remote {
     pub ledger: Arc<dyn Ledger>,
-    peers: net::Peers,
+    peers: Peers,
     /// For each [`Patience`].
     hedges: Arc<[Hedges; 2]>,
+    /// For each node, one call whose work was finished another way, for as long as it goes on.
+    overtaken: Arc<Mutex<HashMap<NodeName, Weak<Pulse>>>>,
 }
 
 impl Remote {
     /// `silences` has one for each [`Patience`].
-    pub fn new(ledger: Arc<dyn Ledger>, peers: net::Peers, silences: [Duration; 2]) -> Self {
-        Self { ledger, peers, hedges: Arc::new(silences.map(Hedges::after)) }
+    pub fn new(ledger: Arc<dyn Ledger>, peers: Peers, silences: [Duration; 2]) -> Self {
+        Self { ledger, peers, hedges: Arc::new(silences.map(Hedges::after)), overtaken: Arc::default() }
     }
 
     pub fn here(&self) -> &NodeName {
@@ -46,7 +54,8 @@ impl Remote {
 
     /// Gives `node`'s reply, or the result of `otherwise` if that fails or is no other node. Both do the same work.
     ///
-    /// If the node is silent for too long, `otherwise` starts, and the first to finish counts.
+    /// If the node is silent for too long, `otherwise` starts, and the first to finish counts. The call then goes on, to
+    /// tell when the node is back. So only the first to meet a paused node wait for it, and not all until it is listed as down.
     pub async fn call_or<C, T, E: RemoteError>(
         &self,
         node: Option<&Node>,
@@ -57,26 +66,35 @@ impl Remote {
     where
         C: net::Call<Reply = Result<T, E>>,
     {
-        let Some(node) = node.filter(|node| node.info.name != *self.here()) else { return otherwise.await };
-        let pulse = Pulse::default();
-        let there = self.call(node, call(), &pulse).map(|reply| reply.ok_or(())).left_future();
-        let attempts = vec![there, otherwise.map(Ok).right_future()];
+        let Some(node) = node.filter(|node| node.info.name != *self.here() && !self.is_stalled(&node.info.name)) else {
+            return otherwise.await;
+        };
+        let pulse = Arc::<Pulse>::default();
+        let mut there = Box::pin(ask(self.peers.clone(), node.info.address.clone(), call(), pulse.clone())).fuse();
+        let judged = (&mut there).map(|reply| {
+            let cause = match reply {
+                Ok(Err(error)) if !error.is_final() => error.to_string(),
+                Ok(answer) => return Ok(answer),
+                Err(error) => error.to_string(),
+            };
+            tracing::debug!(node = %node.info.name, call = C::NAME, cause, "a call failed, and its work is done another way");
+            Err(())
+        });
+        let attempts = vec![judged.left_future(), otherwise.map(Ok).right_future()];
         let first = self.hedges[patience as usize].race(attempts, 1, |_| pulse.silence()).await;
+        if !there.is_terminated() {
+            let mut overtaken = self.overtaken.lock();
+            let watched = overtaken.entry(node.info.name.clone()).or_default();
+            if watched.strong_count() == 0 {
+                *watched = Arc::downgrade(&pulse);
+                tokio::spawn(async move { drop(there.await) });
+            }
+        }
         first.expect("the other way always ends the race").remove(0)
     }
 
-    /// `None` if the work is still to be done.
-    async fn call<C, T, E: RemoteError>(&self, node: &Node, call: C, pulse: &Pulse) -> Option<Result<T, E>>
-    where
-        C: net::Call<Reply = Result<T, E>>,
-    {
-        let cause = match self.peers.upload(&node.info.address, &call, &[], pulse, CALL_TIMEOUT).await {
-            Ok(Err(error)) if !error.is_final() => error.to_string(),
-            Ok(answer) => return Some(answer),
-            Err(error) => error.to_string(),
-        };
-        tracing::debug!(node = %node.info.name, call = C::NAME, cause, "a call failed, and its work is done another way");
-        None
+    fn is_stalled(&self, node: &NodeName) -> bool {
+        self.overtaken.lock().get(node).and_then(Weak::upgrade).is_some_and(|pulse| pulse.silence() >= STALLED)
     }
 
     /// Waits up to `limit` for this node to learn what a caller's view already had.
@@ -90,4 +108,8 @@ impl Remote {
         };
         tokio::time::timeout(limit, caught_up).await.map_err(|_| Behind)
     }
+}
+
+async fn ask<C: net::Call>(peers: Peers, address: String, call: C, pulse: Arc<Pulse>) -> Result<C::Reply, CallError> {
+    peers.upload(&address, &call, &[], &pulse, CALL_TIMEOUT).await
 }

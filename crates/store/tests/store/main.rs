@@ -7,3 +7,4 @@ mod faults;
 mod healing;
 mod placement;
 mod regaining;
+mod remote;

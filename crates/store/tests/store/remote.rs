@@ -1,0 +1,54 @@
+//! Work that is sent to another node, and done here if that one stalls.
+
+use crate::cluster::{PATIENCE, info};
+use ledger::{Command, Ledger, LocalLedger};
+use serde::{Deserialize, Serialize};
+use std::{cell::Cell, time::Duration};
+use store::{Patience, Remote, RemoteError};
+use tokio::{sync::watch, time::sleep};
+
+#[derive(Serialize, Deserialize)]
+struct Where;
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("it failed")]
+struct Failed;
+
+impl RemoteError for Failed {
+    fn is_final(&self) -> bool {
+        false
+    }
+}
+
+impl net::Call for Where {
+    const NAME: &'static str = "where";
+    type Reply = Result<String, Failed>;
+}
+
+#[tokio::test]
+async fn a_stalled_node_is_not_called_again_until_it_answers() {
+    let ((wake, is_awake), mut routes) = (watch::channel(false), net::Routes::default());
+    routes.handle(move |Where| {
+        let mut is_awake = is_awake.clone();
+        async move { is_awake.wait_for(|it| *it).await.map(|_| "there".to_owned()).or(Err(Failed)) }
+    });
+    let ((peers, address), ledger) = (net::testing::pair(routes).await, LocalLedger::new(info("w0", String::new())));
+    ledger.apply(Command::Found(Box::default())).unwrap();
+    ledger.join(info("n1", address));
+    let (view, calls) = (ledger.view(), Cell::new(0));
+    let remote = Remote::new(ledger, peers, [Duration::from_millis(200); 2]);
+    let ask = async || {
+        let call = || (calls.set(calls.get() + 1), Where).1;
+        remote.call_or(view.nodes.get(&"n1".into()), call, Patience::LookUp, async { Ok("here".into()) }).await.unwrap()
+    };
+    assert_eq!([ask().await, ask().await, ask().await], ["here"; 3]);
+    assert_eq!(calls.get(), 1);
+
+    wake.send(true).unwrap();
+    let back = async {
+        while ask().await != "there" {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, back).await.unwrap();
+}
