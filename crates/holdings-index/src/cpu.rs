@@ -12,14 +12,14 @@ const INLINE_BYTES: usize = 32 << 10;
 const LARGE_BYTES: usize = 4 << 20;
 
 /// Large answers give way to small ones, and backfill and wide SQL give way to them.
-const NICENESS: i32 = 5;
+pub const LARGE_NICENESS: i32 = 5;
 
 /// Some cores are left free, since a thread that wakes may otherwise wait for another's time slice to end.
 static LARGE: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let mut pool = Builder::new_current_thread();
     pool.thread_name("large-answers").max_blocking_threads(cores - cores / 4);
-    pool.on_thread_start(|| store::lower_priority(NICENESS)).build().expect("it opens nothing")
+    pool.on_thread_start(|| store::lower_priority(LARGE_NICENESS)).build().expect("it opens nothing")
 });
 
 /// Runs `work`, which goes through `bytes` of one shard. If it is dropped before its turn, it never runs.

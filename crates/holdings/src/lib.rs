@@ -24,6 +24,7 @@ mod unexplained;
 
 pub use answer::*;
 pub use cursor::{Cursor, MAX_PAGE_ROWS};
+pub use holdings_index::cpu::LARGE_NICENESS;
 pub use holdings_index::gather::Limits;
 pub use holdings_index::{Amount, HoldingsError, NotAnAmount, Subject};
 pub use parts::{MOST_PARTS_AHEAD, Parts};

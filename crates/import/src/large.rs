@@ -6,7 +6,6 @@ use crate::table::{self, read_rows};
 use crate::text::{Dialect, Text};
 use crate::{ImportError, Options};
 use parking_lot::Mutex;
-use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 /// What a thread reads at once. No row may be longer.
@@ -14,6 +13,9 @@ const STRETCH_BYTES: u64 = 2 << 20;
 
 /// Workbooks and UTF-16 text are read whole, so they may have no more than this.
 const MAX_WHOLE_BYTES: u64 = 128 << 20;
+
+/// A read may wait for its bytes to arrive.
+type File = dyn FileExt + Sync;
 
 /// Where a file's bytes are.
 #[derive(Clone, Copy)]

@@ -188,7 +188,8 @@ fn is_total(fund: Cell, token: Cell, wallet: Cell, funds: &FundNames, tokens: &T
 fn sum_by_token(fund: &str, mut rows: Vec<Balance>) -> Result<Vec<(Address, Amount)>, ImportError> {
     let prefix = |row: &Balance| u128::from_be_bytes(*row.token.first_chunk().expect("16 of 20 bytes"));
     let rest = |row: &Balance| (row.token, row.wallet, row.line);
-    rows.sort_unstable_by(|a, b| prefix(a).cmp(&prefix(b)).then_with(|| rest(a).cmp(&rest(b))));
+    // A stable sort merges the runs that a sorted file gives each thread.
+    rows.sort_by(|a, b| prefix(a).cmp(&prefix(b)).then_with(|| rest(a).cmp(&rest(b))));
     let mut sums = Vec::with_capacity(rows.chunk_by(|a, b| a.token == b.token).count());
     for rows in rows.chunk_by(|a, b| a.token == b.token) {
         let (token, mut sum) = (rows[0].token, rows[0].amount);

@@ -389,7 +389,7 @@ async fn reconcile(
     question.check_takes(&[])?;
     let caller = &upload.caller;
     logged(&node, caller, with_sha256(uri, upload.sha256), async {
-        let read = question.books(caller, &params, upload.input())?;
+        let read = question.books(caller, &params, &upload)?;
         let titles = read.titles.clone();
         let (bound, result) = question.reconcile(&node, caller, read).await?;
         block_in_place(|| stamped(&bound, result)).map(|(stamp, reply)| (stamp, with_titles(&titles, reply)))

@@ -1,10 +1,13 @@
 //! Receives the books of a reconciliation, which may be far larger than any other request.
 //!
-//! A large file goes to disk as it arrives. Only its balances are held in memory, and its sender is charged for those.
+//! A large file goes to disk as it arrives, and is [read meanwhile](early). Only its balances are held in memory, and its sender is charged for those.
+
+mod early;
 
 use super::MAX_BOOKS_BYTES;
 use super::error::{ApiError, Result};
 use super::export::Spooled;
+use super::files::{FileParams, HasBooks, WithFileParams};
 use super::request::{self, Caller, Upload};
 use crate::node::Node;
 use admission::Held;
@@ -12,11 +15,13 @@ use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use bytes::Bytes;
 use corvid::B256;
-use futures::StreamExt;
-use import::Input;
-use ledger::User;
+use early::Early;
+use futures::TryStreamExt;
+use import::{BooksFile, ImportError, Input, Lists};
+use ledger::{Ledger, User};
+use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 /// A file that is declared to be no larger stays in memory.
 const SMALL_BYTES: u64 = 4 << 20;
@@ -33,14 +38,17 @@ pub struct BooksUpload {
 
 enum Received {
     Memory(Bytes),
-    Disk { file: Spooled, _balances: Held },
+    Disk { file: Spooled, early: Mutex<Option<Early>>, _balances: Held },
 }
 
-impl BooksUpload {
-    pub fn input(&self) -> Input<'_> {
+impl HasBooks for &BooksUpload {
+    fn read(self, params: &FileParams, lists: Lists) -> std::result::Result<BooksFile, ImportError> {
         match &self.file {
-            Received::Memory(bytes) => Input::Memory(bytes),
-            Received::Disk { file, .. } => Input::Disk(&file.file, file.length),
+            Received::Memory(bytes) => Input::Memory(bytes).read(params, lists),
+            Received::Disk { file, early, .. } => {
+                let early = early.lock().take().and_then(|early| early.result_under(lists));
+                early.unwrap_or_else(|| Input::Disk(&file.file, file.length).read(params, lists))
+            }
         }
     }
 }
@@ -60,33 +68,43 @@ impl FromRequest<Arc<Node>> for BooksUpload {
         }
         let (mut parts, body) = request.into_parts();
         let mut chunks = body.into_data_stream();
-        let received =
-            async { receive(&mut chunks, declared.lower(), &request::sender(&parts, node).await?, node).await };
+        let received = async {
+            let sender = request::sender(&parts, node).await?;
+            let WithFileParams::<HashMap<String, String>>(_, params) =
+                WithFileParams::from_request_parts(&mut parts, node).await?;
+            receive(&mut chunks, declared.exact(), &sender, params, node).await
+        };
         let (file, sha256) = received.await.inspect_err(|_| request::discard(Body::from_stream(chunks)))?;
         Ok(Self { caller: Caller::from_request_parts(&mut parts, node).await?, sha256, file })
     }
 }
 
-async fn receive(chunks: &mut BodyDataStream, declared: u64, sender: &User, node: &Node) -> Result<(Received, B256)> {
+async fn receive(
+    chunks: &mut BodyDataStream,
+    declared: Option<u64>,
+    sender: &User,
+    params: FileParams,
+    node: &Node,
+) -> Result<(Received, B256)> {
     let too_large = || ApiError::too_large("a books file", MAX_BOOKS_BYTES);
-    if declared > MAX_BOOKS_BYTES as u64 {
+    if declared > Some(MAX_BOOKS_BYTES as u64) {
         return Err(too_large());
     }
-    let memory = node.engine.memory(&sender.name);
-    let (mut held, mut hash, mut bytes, mut endings) = (memory.hold(0), Sha256::new(), 0, [0; 2]);
-    let measured = chunks.map(|chunk| {
-        let chunk = chunk.map_err(ApiError::invalid)?;
-        bytes += chunk.len();
+    let (memory, mut file) = (node.engine.memory(&sender.name), node.export_spool.create()?);
+    let (early, progress) =
+        declared.and_then(|length| Early::start(&file.file, length, &node.ledger.view(), sender, params)).unzip();
+    let (mut held, mut hash, mut endings) = (memory.hold(0), Sha256::new(), [0; 2]);
+    while let Some(chunk) = chunks.try_next().await.map_err(ApiError::invalid)? {
         endings = [0, 1].map(|nth| endings[nth] + memchr::memchr_iter(b"\n\r"[nth], &chunk).count());
         let most_lines = memory.limit() / LINE_BYTES;
         match endings[0].max(endings[1]) {
-            _ if bytes > MAX_BOOKS_BYTES => return Err(too_large()),
+            _ if file.length as usize + chunk.len() > MAX_BOOKS_BYTES => return Err(too_large()),
             lines if lines <= most_lines => held.try_grow_to(lines * LINE_BYTES)?,
             _ => return Err(ApiError::limit(format!("this node takes books of {most_lines} lines: send fewer funds"))),
         }
         hash.update(&chunk);
-        Ok(chunk)
-    });
-    let file = node.export_spool.write(measured).await?;
-    Ok((Received::Disk { file, _balances: held }, B256::new(hash.finalize().into())))
+        node.export_spool.append(&mut file, &chunk)?;
+        progress.iter().for_each(|progress| _ = progress.send(file.length));
+    }
+    Ok((Received::Disk { file, early: Mutex::new(early), _balances: held }, B256::new(hash.finalize().into())))
 }

@@ -149,7 +149,7 @@ async fn certify_books(
         let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {
             return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
         };
-        let read = question.books(caller, &params, upload.input())?;
+        let read = question.books(caller, &params, &upload)?;
         let (books, titles) = (block_in_place(|| report::KeptBooks::of(&read.books)), read.titles.clone());
         let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
         let (bound, result) = question.reconcile(&node, caller, read).await?;

@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, Query};
 use axum::http::{Uri, request::Parts};
 use axum::response::{IntoResponse, Response};
 use holdings::HoldingsError;
-use import::{BooksFile, Input, Lists, TitleLines, Unit};
+use import::{BooksFile, ImportError, Input, Lists, TitleLines, Unit};
 use query::{Ask, At, Bound};
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::task::block_in_place;
@@ -45,6 +45,17 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for WithFileParams<T> {
     }
 }
 
+/// Something that has a books file. Reading it blocks.
+pub trait HasBooks {
+    fn read(self, params: &FileParams, lists: Lists) -> std::result::Result<BooksFile, ImportError>;
+}
+
+impl HasBooks for Input<'_> {
+    fn read(self, params: &FileParams, lists: Lists) -> std::result::Result<BooksFile, ImportError> {
+        import::books_from(self, &params.options(), params.unit, lists)
+    }
+}
+
 impl FileParams {
     fn options(&self) -> import::Options {
         let ignore_columns = self.ignore_columns.iter().flat_map(|list| list.split(',')).map(Into::into).collect();
@@ -69,14 +80,14 @@ impl FileParams {
 
     /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one. Each fund
     /// that remains is registered, and the caller may see it.
-    pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: Input) -> Result<BooksFile> {
+    pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: impl HasBooks) -> Result<BooksFile> {
         let view = &caller.view;
         let version = ask.funds_version.unwrap_or(view.funds.version);
         let registered = view.funds.names(version).map(|(name, _)| name);
         let funds: Vec<&str> = registered.filter(|name| caller.user.may_see(name)).collect();
         let tokens_version = ask.tokens_version.unwrap_or(view.tokens.version);
         let lists = Lists { funds: &funds, tokens: &view.tokens, tokens_version };
-        let mut file = block_in_place(|| import::books_from(file, &self.options(), self.unit, lists))?;
+        let mut file = block_in_place(|| file.read(self, lists))?;
         if let Some(fund) = fund {
             let balances = file.books.funds.remove(fund);
             if balances.is_none() && funds.contains(&fund) {

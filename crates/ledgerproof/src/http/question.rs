@@ -1,13 +1,13 @@
 //! What a question names: whose balances, and at which bound. The caller's right to a fund is checked here.
 
 use super::error::{ApiError, Result};
-use super::files::{FileParams, dated};
+use super::files::{FileParams, HasBooks, dated};
 use super::request::Caller;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use corvid::{Address, Height};
 use holdings::{Cursor, Reconciliation, Subject};
-use import::{BooksFile, Input, UnitCheck};
+use import::{BooksFile, UnitCheck};
 use ledger::{Pin, TokensVersion};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
@@ -92,7 +92,7 @@ impl Question {
     }
 
     /// The books in `file` of the fund that is asked about, or else of all.
-    pub fn books(&self, caller: &Caller, params: &FileParams, file: Input) -> Result<BooksFile> {
+    pub fn books(&self, caller: &Caller, params: &FileParams, file: impl HasBooks) -> Result<BooksFile> {
         params.books(caller, self.ask(None), self.fund.as_deref(), file)
     }
 

@@ -2,14 +2,16 @@
 
 use super::Parts;
 use crate::http::error::{ApiError, Result};
-use bytes::{Bytes, BytesMut};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use bytes::BytesMut;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::block_in_place;
 
 /// The disk that all of a node's waiting files may take.
 const SPOOL_BYTES: usize = 16 << 30;
@@ -37,29 +39,32 @@ impl Spool {
         Self { dir, room: Arc::new(Semaphore::new(SPOOL_BYTES)) }
     }
 
-    /// Reads `parts` to their end.
-    pub async fn write(&self, mut parts: impl Stream<Item = Result<Bytes>> + Unpin) -> Result<Spooled> {
-        let file = tokio::task::block_in_place(|| tempfile::tempfile_in(&self.dir));
-        let mut file = File::from_std(file.map_err(disk_failure)?);
-        let (mut room, mut length) = (Vec::new(), 0);
-        while let Some(part) = parts.try_next().await? {
-            let taken = u32::try_from(part.len()).ok().map(|bytes| self.room.clone().try_acquire_many_owned(bytes));
-            room.push(taken.and_then(|taken| taken.ok()).ok_or_else(too_large)?);
-            if tokio::task::block_in_place(|| store::room_on_disk(&self.dir)).map_err(disk_failure)? < part.len() as u64
-            {
-                return Err(disk_failure(std::io::ErrorKind::StorageFull.into()));
-            }
-            file.write_all(&part).await.map_err(disk_failure)?;
-            length += part.len() as u64;
-        }
-        file.flush().await.map_err(disk_failure)?;
-        file.rewind().await.map_err(disk_failure)?;
-        Ok(Spooled { file: file.into_std().await, length, room })
+    /// An empty file.
+    pub fn create(&self) -> Result<Spooled> {
+        let file = block_in_place(|| tempfile::tempfile_in(&self.dir)).map_err(disk_failure)?;
+        Ok(Spooled { file, length: 0, room: Vec::new() })
+    }
+
+    /// The part can be read on return. The file's own position stays at its start.
+    pub fn append(&self, spooled: &mut Spooled, part: &[u8]) -> Result<()> {
+        let taken = u32::try_from(part.len()).ok().map(|bytes| self.room.clone().try_acquire_many_owned(bytes));
+        spooled.room.push(taken.and_then(|taken| taken.ok()).ok_or_else(too_large)?);
+        let write = || match store::room_on_disk(&self.dir)? < part.len() as u64 {
+            true => Err(std::io::ErrorKind::StorageFull.into()),
+            false => spooled.file.write_all_at(part, spooled.length),
+        };
+        block_in_place(write).map_err(disk_failure)?;
+        spooled.length += part.len() as u64;
+        Ok(())
     }
 
     /// Reads `parts` to their end, and gives the same bytes again, with their number.
-    pub(super) async fn hold(&self, parts: Parts) -> Result<(Parts, u64)> {
-        let Spooled { file, length, room } = self.write(parts).await?;
+    pub(super) async fn hold(&self, mut parts: Parts) -> Result<(Parts, u64)> {
+        let mut spooled = self.create()?;
+        while let Some(part) = parts.try_next().await? {
+            self.append(&mut spooled, &part)?;
+        }
+        let Spooled { file, length, room } = spooled;
         let mut file = File::from_std(file);
 
         // In a task, because a reply's body is not polled while its client reads nothing.
@@ -97,6 +102,7 @@ fn too_large() -> ApiError {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use bytes::Bytes;
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_file_past_the_room_is_refused_and_gives_back_what_it_took() {
