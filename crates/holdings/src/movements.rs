@@ -112,11 +112,12 @@ impl Holdings {
             let all = outline.carried.iter();
             all.filter(|((block, ..), amount)| outline.span.contains(*block) && !amount.is_zero()).take(count)
         };
-        let blocks = outline.transfers.keys().copied().chain(carried().map(|(&(block, ..), _)| block)).collect();
-        let (found, times) = futures::try_join!(
+        let blocks = carried().map(|(&(block, ..), _)| block).collect();
+        let ((found, mut times), of_carried) = futures::try_join!(
             picking.run(&self.gatherer.remote, wanted.collect()),
             times::of(&*self.store, picking.view, blocks),
         )?;
+        times.extend(of_carried);
         let transfers = found.into_iter().filter_map(|it| movement(&asked.definition, &outline, &times, it));
         let transfers = transfers.collect_vec();
         if transfers.len() != outline.transfers.values().map(Vec::len).sum::<usize>() {

@@ -1,11 +1,13 @@
 //! Fetches the transfers whose blocks and amounts the index gave, on the nodes that hold their segments.
 
 use crate::HoldingsError;
+use crate::times::{self, Times};
 use corvid::{Address, B256, Height, Position, U256, token::Form};
-use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::BoxFuture, stream};
 use holdings_index::holders::Found;
 use holdings_index::scan::{CATCH_UP, listed, usual_holder};
 use itertools::Itertools;
+use jiff::Timestamp;
 use ledger::{File, FileId, Revision, State};
 use segment::{Reader, WholeTransfer};
 use serde::{Deserialize, Serialize};
@@ -17,8 +19,8 @@ const SEGMENTS_AT_ONCE: usize = 16;
 /// A segment's events, and the block and amount of each transfer wanted there. It has at least one.
 type Item = (FileId, Vec<(Height, U256)>);
 
-/// A [`WholeTransfer`], as it is sent.
-type Row = (Position, B256, [Address; 3], u8, U256);
+/// A [`WholeTransfer`], as it is sent, and its block's time.
+type Row = (Position, B256, [Address; 3], u8, U256, Timestamp);
 
 #[derive(Serialize, Deserialize)]
 pub struct Pick {
@@ -46,8 +48,12 @@ pub struct Picking<'a> {
 }
 
 impl Picking<'_> {
-    /// Every transfer whose block and amount are among `wanted`. Both are in chain order.
-    pub async fn run(&self, remote: &Remote, wanted: Vec<(Height, U256)>) -> Found<WholeTransfer> {
+    /// Every transfer whose block and amount are among `wanted`, and those blocks' times. Both are in chain order.
+    pub async fn run(
+        &self,
+        remote: &Remote,
+        wanted: Vec<(Height, U256)>,
+    ) -> Result<(Vec<WholeTransfer>, Times), HoldingsError> {
         let (mut items, mut rest) = (Vec::new(), &wanted[..]);
         while let Some(&(block, _)) = rest.first() {
             let absent = || HoldingsError::Unavailable(format!("block {block} is not stored"));
@@ -57,7 +63,7 @@ impl Picking<'_> {
             rest = beyond;
         }
         let rows = store::on_holders(remote, self.view, self, items).try_concat().await?;
-        let transfer = |(position, tx_hash, [token, sender, recipient], form, amount): Row| WholeTransfer {
+        let transfer = |(position, tx_hash, [token, sender, recipient], form, amount, _): Row| WholeTransfer {
             position,
             tx_hash,
             token,
@@ -66,15 +72,20 @@ impl Picking<'_> {
             recipient,
             amount,
         };
-        Ok(rows.into_iter().sorted_unstable_by_key(|row| row.0).map(transfer).collect())
+        let times = rows.iter().map(|&(position, .., time)| (position.block, time)).collect();
+        Ok((rows.into_iter().sorted_unstable_by_key(|row| row.0).map(transfer).collect(), times))
     }
 
     async fn read(&self, (events, wanted): Item) -> Found<Row> {
         let reader = Reader::new(self.store, self.view, listed(self.view, wanted[0].0, events)?);
-        let row = |it: WholeTransfer| {
-            (it.position, it.tx_hash, [it.token, it.sender, it.recipient], it.form as u8, it.amount)
+        let times = times::within(reader, wanted.iter().map(|it| it.0).collect());
+        let (transfers, times) =
+            futures::try_join!(reader.transfers_of(wanted.into_iter().collect()).err_into(), times)?;
+        let times = Times::from_iter(times);
+        let row = |WholeTransfer { position, tx_hash, token, form, sender, recipient, amount }| {
+            (position, tx_hash, [token, sender, recipient], form as u8, amount, times[&position.block])
         };
-        Ok(reader.transfers_of(wanted.into_iter().collect()).await?.into_iter().map(row).collect())
+        Ok(transfers.into_iter().map(row).collect())
     }
 }
 

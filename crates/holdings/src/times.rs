@@ -25,7 +25,7 @@ pub async fn of(store: &dyn Store, view: &State, mut blocks: BTreeSet<Height>) -
     Ok(stream::iter(reads).buffer_unordered(SEGMENTS_AT_ONCE).try_concat().await?.into_iter().collect())
 }
 
-async fn within(segment: Reader<'_>, blocks: BTreeSet<Height>) -> Result<Vec<(Height, Timestamp)>, HoldingsError> {
+pub async fn within(segment: Reader<'_>, blocks: BTreeSet<Height>) -> Result<Vec<(Height, Timestamp)>, HoldingsError> {
     let (Some(&first), Some(&last)) = (blocks.first(), blocks.last()) else { return Ok(Vec::new()) };
     let times = segment.times(Span::new(first, last + 1)).await?;
     let dated = |block: Height| {
