@@ -2,24 +2,10 @@
 
 use datafusion::arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
-use query::QueryError;
+use query::{Mistake, QueryError};
 use std::fmt::Display;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
-
-/// The SQLSTATE of each kind of invalid statement, by words in the engine's message. The first match counts.
-const INVALID_STATES: [(&str, &str); 10] = [
-    ("sql parser error", "42601"),
-    ("' not found", "42P01"),
-    ("No field named", "42703"),
-    ("Ambiguous reference", "42702"),
-    ("Invalid function", "42883"),
-    ("by zero", "22012"),
-    ("does not fit", "22003"),
-    ("not implemented", "0A000"),
-    ("Error during planning", "42000"),
-    ("Schema error", "42000"),
-];
 
 #[derive(Clone, Debug)]
 pub struct Error {
@@ -63,13 +49,23 @@ impl From<QueryError> for Error {
     fn from(error: QueryError) -> Self {
         let state = match &error {
             QueryError::PastWatermark(_) => "55000",
-            QueryError::Forbidden(message) if message.contains("read-only") => "25006",
+            QueryError::ReadOnly => "25006",
             QueryError::Forbidden(_) => "42501",
             QueryError::Unavailable(_) | QueryError::Busy(_) => "57P03",
             QueryError::Limit(_) => "54000",
-            QueryError::Invalid(message) => {
-                INVALID_STATES.iter().find(|(words, _)| message.contains(words)).map_or("22000", |(_, state)| state)
-            }
+            QueryError::Invalid(_) => "22000",
+            QueryError::Mistaken(mistake, _) => match mistake {
+                Mistake::Syntax => "42601",
+                Mistake::Unsupported => "0A000",
+                Mistake::UnknownTable => "42P01",
+                Mistake::UnknownColumn => "42703",
+                Mistake::UnknownType => "42P18",
+                Mistake::AmbiguousColumn => "42702",
+                Mistake::Statement => "42000",
+                Mistake::BadText => "22P02",
+                Mistake::DivisionByZero => "22012",
+                Mistake::OutOfRange => "22003",
+            },
         };
         Self::new(state, error.code(), &error)
     }

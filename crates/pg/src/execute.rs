@@ -3,7 +3,7 @@
 use crate::catalog::{self, Rewritten};
 use crate::connection::{Connection, MAX_OPEN, Portal, Stage, not_prepared};
 use crate::error::{Error, Result};
-use crate::lists;
+use crate::params::check_copies;
 use crate::rows::{Columns, Rows};
 use crate::statement::Statement;
 use crate::transaction::describe;
@@ -98,7 +98,9 @@ impl Connection {
     /// Without `params`, it is only to be described.
     async fn session(&mut self, query: &mut Ast, params: Option<&[Param]>) -> Result<(Session, bool)> {
         self.check_not_failed()?;
-        lists::spell_out(query, params.unwrap_or_default())?;
+        check_copies(query, params.unwrap_or_default())?;
+        // The catalogue's types are read only in casts of single items.
+        query::lists::spell_out(query, params.unwrap_or_default())?;
         let Rewritten { reads_catalog, has_bound } = catalog::rewrite(query, &self.seat, self.transaction.settings())?;
         let snapshot = match has_bound && params.is_some() {
             true => self.transaction.snapshot(&self.seat).await?,

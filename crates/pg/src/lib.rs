@@ -10,7 +10,6 @@ mod cells;
 mod connection;
 mod error;
 mod execute;
-mod lists;
 mod logging;
 mod numeric;
 mod params;

@@ -3,15 +3,15 @@
 use crate::cells::{EPOCH_MICROS, type_of};
 use crate::error::{Error, Result};
 use crate::wire::{self, Formats};
-use crate::{lists, numeric, settings};
+use crate::{numeric, settings};
 use bytes::{Buf, Bytes};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{self, CastKind, ExactNumberInfo, Expr, Statement, TimezoneInfo, Value};
 use fallible_iterator::FallibleIterator;
 use pgwire::api::Type;
 use postgres_types::Kind;
-use query::Param;
-use std::ops::ControlFlow;
+use query::lists::{self, position};
+use query::{Param, walk::Tree};
 
 /// Each type of array that a column's values can be listed in. Any other column's is `text[]`.
 pub const ARRAYS: [Type; 12] = [
@@ -37,17 +37,23 @@ pub struct Parameter {
     is_list: bool,
 }
 
-/// Which parameter `expr` is, from 0.
-pub fn position(expr: &Expr) -> Option<usize> {
-    let Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. }) = expr else { return None };
-    usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
+/// A parameter is copied to each place that uses it. This has room for a list of any addresses that fit a message.
+const MAX_COPIED_BYTES: usize = 32 << 20;
+
+pub fn check_copies(query: &mut Statement, params: &[Param]) -> Result<()> {
+    let (sizes, mut bytes): (Vec<_>, _) = (params.iter().map(size).collect(), 0);
+    query.each_expr(|expr| bytes += position(expr).and_then(|nth| sizes.get(nth)).unwrap_or(&0));
+    let most = MAX_COPIED_BYTES >> 20;
+    let too_many = || Error::limit(format_args!("parameters may take {most} MiB, counting each use of one"));
+    (bytes <= MAX_COPIED_BYTES).then_some(()).ok_or_else(too_many)
 }
 
-fn rewrite(query: &mut Statement, mut rule: impl FnMut(&mut Expr)) {
-    let ControlFlow::<std::convert::Infallible>::Continue(()) = ast::visit_expressions_mut(query, |expr| {
-        rule(expr);
-        ControlFlow::Continue(())
-    });
+fn size(param: &Param) -> usize {
+    match param {
+        Param::List(items) => items.iter().map(size).sum(),
+        Param::Text(text) | Param::Number(text) => size_of::<Param>() + text.len(),
+        Param::Null | Param::Bool(_) => size_of::<Param>(),
+    }
 }
 
 pub fn quoted(text: &str) -> Expr {
@@ -72,9 +78,10 @@ fn written_type(data_type: &ast::DataType) -> Option<Type> {
         Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TIMESTAMPTZ,
         Timestamp(..) => Type::TIMESTAMP,
         Interval { fields: None, .. } => Type::INTERVAL,
-        _ if lists::item_type(data_type) == Some(&Text) => Type::TEXT_ARRAY,
+        Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) if **item == Text => Type::TEXT_ARRAY,
         _ if data_type.to_string().eq_ignore_ascii_case("oid[]") => Type::OID_ARRAY,
-        _ => return array_of(&written_type(lists::item_type(data_type)?)?),
+        Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => return array_of(&written_type(item)?),
+        _ => return None,
     })
 }
 
@@ -104,7 +111,7 @@ pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
     let kind = |&oid| Type::from_oid(oid).filter(|kind| *kind != Type::UNKNOWN);
     let mut parameters: Vec<_> = oids.iter().map(|oid| Parameter { kind: kind(oid), is_list: false }).collect();
     let Some(query) = query else { return parameters };
-    rewrite(query, |expr| {
+    query.each_expr(|expr| {
         if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr
             && let Some(nth) = position(lists::uncast(right).0)
         {
@@ -136,7 +143,7 @@ pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
 
 /// Rewrites a query to be planned without values, so that the planner sees declared types and infers those of lists.
 pub fn stand_in(query: &mut Statement, parameters: &[Parameter]) {
-    rewrite(query, |expr| match expr {
+    query.each_expr(|expr| match expr {
         Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right }
             if position(lists::uncast(right).0).is_some() =>
         {
@@ -144,8 +151,8 @@ pub fn stand_in(query: &mut Statement, parameters: &[Parameter]) {
             *expr = Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right };
         }
         // The items of a list will be cast one by one, which the engine can do where it cannot cast the whole.
-        Expr::Cast { expr: list, data_type, .. }
-            if lists::item_type(data_type).is_some() && position(lists::uncast(list).0).is_some() =>
+        Expr::Cast { expr: list, data_type: ast::DataType::Array(_), .. }
+            if position(lists::uncast(list).0).is_some() =>
         {
             **list = lists::uncast(list).0.clone();
         }

@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{
     CloseCursor, ContextModifier, CopyLegacyCsvOption, CopyLegacyOption, CopyOption, CopySource, CopyTarget, Declare,
     DiscardObject, Expr, FetchDirection, Ident, Reset, Set, Statement as Ast, Value,
 };
-use query::{QueryError, normalized};
+use query::normalized;
 
 #[derive(Clone)]
 pub enum Statement {
@@ -51,10 +51,7 @@ pub enum Statement {
 
 /// Each statement of `sql`, with its text.
 pub fn parse(sql: &str) -> Result<Vec<(String, Result<Statement>)>> {
-    let parsed = query::parse(sql).map_err(|error| match error {
-        QueryError::Invalid(message) => Error::invalid("42601", message),
-        other => other.into(),
-    })?;
+    let parsed = query::parse(sql)?;
     let is_alone = parsed.len() == 1;
     Ok(parsed.into_iter().map(|ast| (if is_alone { sql.into() } else { ast.to_string() }, sort(ast))).collect())
 }

@@ -1,9 +1,6 @@
 //! One node's query engine: its threads, memory and admission.
 
-use crate::exact::{
-    collecting::Collecting, distinct::CountDistinct, percentile::Percentile, picking::Picking, spread::Spread,
-    sum::Summing,
-};
+use crate::exact::{collecting::Collecting, distinct::CountDistinct, picking::Picking, spread::Spread, sum::Summing};
 use crate::memory::{Pool, spilling};
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, scopes::BareNames, stars::SharedFirst};
@@ -224,7 +221,7 @@ fn plain_state(runtime: RuntimeEnv) -> SessionState {
     // A fragment names its aggregates, and the later of two with one name stands.
     let ours = [
         CountDistinct.into(),
-        Percentile.into(),
+        Picking::Interpolated.into(),
         Picking::Percentile.into(),
         Picking::Mode.into(),
         Collecting::Text.into(),
@@ -246,7 +243,7 @@ fn exact_state(plain: SessionState) -> SessionState {
     let mut aggregates = Defaults::default_aggregate_functions();
     let summings = [Summing::Sum, Summing::Average].into_iter().chain(Spread::ALL.map(Summing::Spread));
     let every = AggregateUDF::clone(&bool_and_udaf()).with_aliases(["every"]);
-    let ours = [Percentile.into(), Picking::Percentile.into(), Picking::Mode.into(), every];
+    let ours = [Picking::Interpolated.into(), Picking::Percentile.into(), Picking::Mode.into(), every];
     for function in summings.map(AggregateUDF::from).chain(ours) {
         aggregates.retain(|theirs| theirs.name() != function.name());
         aggregates.push(Arc::new(function));

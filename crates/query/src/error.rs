@@ -1,9 +1,9 @@
 //! Why a question got no answer.
 
 use datafusion::arrow::error::ArrowError;
-use datafusion::error::DataFusionError;
+use datafusion::common::{DataFusionError, SchemaError};
 use serde::{Deserialize, Serialize};
-use std::error::Error;
+use std::{error::Error, fmt::Display};
 
 /// What DataFusion's messages call our types, and what users know them as.
 const TYPE_NAMES: [(&str, &str); 3] =
@@ -31,6 +31,32 @@ pub enum QueryError {
     /// Nothing is wrong but the load. Ask again in a moment, or on another node.
     #[error("{0}")]
     Busy(String),
+    /// As `Invalid`, of a kind that PostgreSQL's clients tell apart.
+    #[error("{1}")]
+    Mistaken(Mistake, String),
+    #[error("SQL is read-only here: only queries and EXPLAIN are run")]
+    ReadOnly,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mistake {
+    Syntax,
+    Unsupported,
+    UnknownTable,
+    UnknownColumn,
+    UnknownType,
+    AmbiguousColumn,
+    /// Any other in the statement itself.
+    Statement,
+    BadText,
+    DivisionByZero,
+    OutOfRange,
+}
+
+impl Mistake {
+    pub(crate) fn of(self, message: impl Display) -> QueryError {
+        QueryError::Mistaken(self, message.to_string())
+    }
 }
 
 impl QueryError {
@@ -38,8 +64,8 @@ impl QueryError {
     pub fn code(&self) -> &'static str {
         match self {
             Self::PastWatermark(_) => "past_watermark",
-            Self::Invalid(_) => "invalid",
-            Self::Forbidden(_) => "forbidden",
+            Self::Invalid(_) | Self::Mistaken(..) => "invalid",
+            Self::Forbidden(_) | Self::ReadOnly => "forbidden",
             Self::Unavailable(_) | Self::Busy(_) => "unavailable",
             Self::Limit(_) => "limit",
         }
@@ -48,8 +74,8 @@ impl QueryError {
     pub fn http_status(&self) -> u16 {
         match self {
             Self::PastWatermark(_) => 409,
-            Self::Invalid(_) => 400,
-            Self::Forbidden(_) => 403,
+            Self::Invalid(_) | Self::Mistaken(..) => 400,
+            Self::Forbidden(_) | Self::ReadOnly => 403,
             Self::Unavailable(_) | Self::Busy(_) => 503,
             Self::Limit(_) => 422,
         }
@@ -89,8 +115,11 @@ impl From<QueryError> for DataFusionError {
 impl From<DataFusionError> for QueryError {
     fn from(error: DataFusionError) -> Self {
         let mut causes = std::iter::successors(Some(&error as &(dyn Error + 'static)), |&cause| cause.source());
-        let message = match (causes.find_map(|cause| cause.downcast_ref::<Self>()), error.find_root()) {
-            (Some(Self::Invalid(message)), _) => message.clone(),
+        let named =
+            |message: String| TYPE_NAMES.iter().fold(message, |message, (arrow, sql)| message.replace(arrow, sql));
+        let root = error.find_root();
+        let mistake = match (causes.find_map(|cause| cause.downcast_ref::<Self>()), root) {
+            (Some(Self::Invalid(message)), _) => return Self::Invalid(named(message.clone())),
             (Some(ours), _) => return ours.clone(),
             (None, DataFusionError::ResourcesExhausted(cause)) => {
                 tracing::debug!(cause, "a query ran out of memory");
@@ -98,19 +127,20 @@ impl From<DataFusionError> for QueryError {
                     "the query needs more memory than is free for queries: narrow it, or ask again".into(),
                 );
             }
-            (None, root @ (DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_))) => {
+            (None, DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_)) => {
                 return Self::Unavailable(root.strip_backtrace());
             }
-            (None, DataFusionError::NotImplemented(what)) if what.contains("<subquery>") => UNSUPPORTED_SUBQUERY.into(),
-            (None, DataFusionError::SchemaError(..)) if error.to_string().contains("scalar_subquery_to_join") => {
-                UNSUPPORTED_SUBQUERY.into()
-            }
-            (None, DataFusionError::Plan(what)) if what.contains("does not satisfy order requirements") => {
-                "rows cannot be ordered by this expression here: compute it in a subquery".into()
-            }
-            (None, root) => root.strip_backtrace(),
+            (None, DataFusionError::SQL(..)) => Mistake::Syntax,
+            (None, DataFusionError::NotImplemented(_)) => Mistake::Unsupported,
+            (None, DataFusionError::SchemaError(cause, _)) => match **cause {
+                SchemaError::FieldNotFound { .. } => Mistake::UnknownColumn,
+                SchemaError::AmbiguousReference { .. } => Mistake::AmbiguousColumn,
+                _ => Mistake::Statement,
+            },
+            (None, DataFusionError::Plan(_)) => Mistake::Statement,
+            (None, _) => return Self::Invalid(named(root.strip_backtrace())),
         };
-        Self::Invalid(TYPE_NAMES.iter().fold(message, |message, (arrow, sql)| message.replace(arrow, sql)))
+        mistake.of(named(root.strip_backtrace()))
     }
 }
 
@@ -120,8 +150,12 @@ impl From<ArrowError> for QueryError {
     }
 }
 
-/// Makes a [`QueryError::Invalid`] from a format string, as whichever error type the caller needs.
+/// Makes a [`QueryError::Invalid`] from a format string, or a [`Mistake`] that is named before that, as whichever
+/// error type the caller needs.
 macro_rules! invalid {
+    ($mistake:ident: $($message:tt)+) => {
+        Err($crate::Mistake::$mistake.of(format_args!($($message)+)).into())
+    };
     ($($message:tt)+) => {
         Err($crate::QueryError::Invalid(format!($($message)+)).into())
     };

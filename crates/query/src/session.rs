@@ -138,8 +138,8 @@ impl Session {
     pub async fn describe(&self, sql: impl Into<Sql>) -> Result<Description, QueryError> {
         let (session, sql) = (self.clone(), sql.into());
         let describing = async move {
-            let statement = sql.statement()?;
-            crate::supported::syntax::check(&statement)?;
+            let mut statement = sql.statement()?;
+            crate::supported::syntax::check(&mut statement)?;
             let (plan, _memory) = session.parse(statement, None).await?;
             let mut types = plan.get_parameter_types()?;
             let plan = session.coerce(exactness::make_exact(plan)?)?;
@@ -280,8 +280,8 @@ impl Session {
     }
 
     async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
-        let statement = sql.statement()?;
-        let reads_clock = crate::supported::syntax::check(&statement)?.reads_clock;
+        let mut statement = sql.statement()?;
+        let reads_clock = crate::supported::syntax::check(&mut statement)?;
         let (plan, memory) = self.parse(statement, Some(&params)).await?;
         let plan = exactness::make_exact(plan)?;
         let plan = zones::localize(plan, &self.zone)?.data;

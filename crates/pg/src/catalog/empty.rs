@@ -6,12 +6,11 @@
 use super::functions;
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
-    Statement, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+    Statement, TableFactor, TableWithJoins, Value,
 };
-use query::normalized;
 use query::supported::{Form, TABLE};
+use query::{normalized, walk::Tree};
 use std::collections::HashSet;
-use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 const PG_CATALOG: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast pg_collation pg_constraint \
@@ -145,43 +144,19 @@ pub fn fold_select(select: &mut Select) {
 
 /// Replaces each aggregate with its value over no rows, and returns whether there was one.
 fn total_nothing(items: &mut Vec<SelectItem>) -> bool {
-    let mut totals = Totals::default();
-    _ = items.visit(&mut totals);
-    totals.found
-}
-
-#[derive(Default)]
-struct Totals {
-    /// An aggregate in a subquery belongs to that.
-    subqueries: usize,
-    found: bool,
-}
-
-impl VisitorMut for Totals {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+    let mut is_found = false;
+    // An aggregate in a subquery belongs to that.
+    items.each_own_expr(|expr| {
         if let Expr::Function(call) = expr
             && let name = call.name.to_string().to_lowercase()
             && is_aggregate(&name)
             && call.over.is_none()
-            && self.subqueries == 0
         {
             *expr = Expr::value(if name == "count" { Value::Number("0".into(), false) } else { Value::Null });
-            self.found = true;
+            is_found = true;
         }
-        ControlFlow::Continue(())
-    }
+    });
+    is_found
 }
 
 /// Whether `select` gives a row for each that it reads.

@@ -3,10 +3,10 @@
 
 use crate::cells::TYPES;
 use crate::settings::SERVER_VERSION;
-use datafusion::sql::sqlparser::ast::{Expr, Value, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{Expr, Value};
 use datafusion::sql::sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
-use std::ops::ControlFlow;
+use query::walk::Tree;
 
 /// These give the name of the user. Plain `user` is left out, since it would silently hide a column of that name.
 pub const USER: [&str; 3] = ["current_user", "session_user", "current_role"];
@@ -99,12 +99,10 @@ pub fn cast(to: &str, is_written: bool) -> Option<String> {
 pub fn expand(definition: &str, mut argument: Option<Expr>) -> Expr {
     let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(definition).and_then(|mut parser| parser.parse_expr());
     let mut expanded = parsed.expect("definitions are constants that parse");
-    _ = visit_expressions_mut(&mut expanded, |expr| match expr {
-        Expr::Value(value) if matches!(value.value, Value::Placeholder(_)) => {
+    expanded.each_expr(|expr| {
+        if query::lists::position(expr).is_some() {
             *expr = argument.take().unwrap_or(Expr::value(Value::Null));
-            ControlFlow::Break(())
         }
-        _ => ControlFlow::Continue(()),
     });
     expanded
 }

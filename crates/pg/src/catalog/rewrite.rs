@@ -2,18 +2,16 @@
 
 use super::{SCHEMA, asyncpg, empty, functions, lookup};
 use crate::error::{Error, Result};
-use crate::lists::array;
 use crate::params::{cast, quoted};
 use crate::server::Seat;
 use crate::settings::Settings;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
-    Ident, ObjectName, OrderByExpr, Query, Select, SelectItem, Statement, TableAlias, TableFactor, Value, Visit,
-    VisitMut, Visitor, VisitorMut,
+    Ident, ObjectName, OrderByExpr, Query, Select, SelectItem, Statement, TableAlias, TableFactor, Value,
 };
-use query::normalized;
+use query::walk::{Node, Step, Step::*, Tree};
+use query::{lists::array, normalized};
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 const INFORMATION_SCHEMA: &str = "information_schema";
@@ -38,14 +36,12 @@ pub struct Rewritten {
 pub fn rewrite(statement: &mut Statement, seat: &Seat, settings: &Settings) -> Result<Rewritten> {
     asyncpg::answer(statement);
     let mut survey = Survey::default();
-    _ = Visit::visit(statement, &mut survey);
+    statement.walk(|step| survey.visit(step));
     if survey.system_tables > MAX_SYSTEM_TABLES {
         return Err(Error::limit(format_args!("a statement may read {MAX_SYSTEM_TABLES} system tables")));
     }
     let mut rewriter = Rewriter { survey: &survey, seat, settings, reads_catalog: survey.system_tables > 0 };
-    if let ControlFlow::Break(error) = VisitMut::visit(statement, &mut rewriter) {
-        return Err(error);
-    }
+    statement.try_walk(|step| rewriter.visit(step))?;
     Ok(Rewritten { reads_catalog: rewriter.reads_catalog, has_bound: survey.reads_data || !rewriter.reads_catalog })
 }
 
@@ -77,35 +73,24 @@ impl Survey {
     fn system_table(&self, name: &ObjectName) -> Option<(&'static str, String)> {
         system_table(name).filter(|(_, table)| name.0.len() > 1 || !self.defined.contains(table))
     }
-}
 
-impl Visitor for Survey {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        self.defined
-            .extend(query.with.iter().flat_map(|with| &with.cte_tables).map(|table| normalized(&table.alias.name)));
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
-        match factor {
-            TableFactor::Table { name, .. } if self.system_table(name).is_some() => self.system_tables += 1,
-            TableFactor::Table { name, args: Some(_), .. }
-                if unqualified(name).is_some_and(|name| !query::is_index_function(&name)) => {}
-            TableFactor::Table { .. } | TableFactor::Function { .. } => self.reads_data = true,
+    fn visit(&mut self, step: Step) {
+        match step {
+            Enter(Node::Query(Query { with: Some(with), .. })) => {
+                self.defined.extend(with.cte_tables.iter().map(|table| normalized(&table.alias.name)))
+            }
+            Enter(Node::Relation(factor)) => match factor {
+                TableFactor::Table { name, .. } if self.system_table(name).is_some() => self.system_tables += 1,
+                TableFactor::Table { name, args: Some(_), .. }
+                    if unqualified(name).is_some_and(|name| !query::is_index_function(&name)) => {}
+                TableFactor::Table { .. } | TableFactor::Function { .. } => self.reads_data = true,
+                _ => {}
+            },
+            Enter(Node::Expr(Expr::CompoundIdentifier(path))) if let [.., table, column] = &path[..] => {
+                self.columns.insert((normalized(table), normalized(column)));
+            }
             _ => {}
         }
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        if let Expr::CompoundIdentifier(path) = expr
-            && let [.., table, column] = &path[..]
-        {
-            self.columns.insert((normalized(table), normalized(column)));
-        }
-        ControlFlow::Continue(())
     }
 }
 
@@ -116,73 +101,50 @@ struct Rewriter<'a> {
     reads_catalog: bool,
 }
 
-fn flow(result: Result<()>) -> ControlFlow<Error> {
-    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
-}
-
-impl VisitorMut for Rewriter<'_> {
-    type Break = Error;
-
-    /// A column keeps the name of the function that it was written with.
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        let mut taken = HashSet::new();
-        for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr) = item
-                && let Some(name) = called(expr).filter(|name| functions::definition(name).is_some())
-                && taken.insert(name.clone())
-            {
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
-            }
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        if self.survey.system_tables > 0 {
-            empty::fold_select(select);
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        if self.survey.system_tables > 0 {
-            empty::fold_query(query);
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        flow(self.replace_table(factor))
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        name_again(expr);
-        if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr
-            && let Expr::Subquery(query) = &mut **right
-            && self.survey.system_tables > 0
+/// A column keeps the name of the function that it was written with.
+fn keep_names(select: &mut Select) {
+    let mut taken = HashSet::new();
+    for item in &mut select.projection {
+        if let SelectItem::UnnamedExpr(expr) = item
+            && let Some(name) = called(expr).filter(|name| functions::definition(name).is_some())
+            && taken.insert(name.clone())
         {
-            lookup::mark_as_set(query);
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
         }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        simplify_syntax(expr);
-        if self.survey.system_tables > 0 {
-            empty::fold_expr(expr);
-            if let Expr::Subquery(query) = expr
-                && !self.survey.reads_data
-            {
-                lookup::aggregate(query);
-            } else if !self.survey.reads_data {
-                order_by_value(expr);
-            }
-        }
-        flow(self.replace_call(expr))
     }
 }
 
 impl Rewriter<'_> {
+    fn visit(&mut self, step: Step) -> Result<()> {
+        let has_system_table = self.survey.system_tables > 0;
+        match step {
+            Enter(Node::Select(select)) => keep_names(select),
+            Leave(Node::Select(select)) if has_system_table => empty::fold_select(select),
+            Leave(Node::Query(query)) if has_system_table => empty::fold_query(query),
+            Leave(Node::Relation(factor)) => self.replace_table(factor)?,
+            Enter(Node::Expr(Expr::AnyOp { right, .. } | Expr::AllOp { right, .. })) if has_system_table => {
+                if let Expr::Subquery(query) = &mut **right {
+                    lookup::mark_as_set(query);
+                }
+            }
+            Enter(Node::Expr(expr)) => name_again(expr),
+            Leave(Node::Expr(expr)) => {
+                simplify_syntax(expr);
+                if has_system_table {
+                    empty::fold_expr(expr);
+                    match expr {
+                        _ if self.survey.reads_data => {}
+                        Expr::Subquery(query) => lookup::aggregate(query),
+                        _ => order_by_value(expr),
+                    }
+                }
+                self.replace_call(expr)?
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn replace_table(&self, factor: &mut TableFactor) -> Result<()> {
         let TableFactor::Table { name, alias, .. } = factor else { return Ok(()) };
         let Some((schema, table)) = self.survey.system_table(name) else {

@@ -152,7 +152,7 @@ impl Operation {
     fn on_any(self, a: BigDecimal, b: BigDecimal) -> Result<BigDecimal, QueryError> {
         let rounded = |mode| Ok(a.with_scale_round(small_whole(&b, "the number of places")?, mode));
         match self {
-            Self::Divide | Self::Remainder | Self::Div if b.is_zero() => invalid!("division by zero"),
+            Self::Divide | Self::Remainder | Self::Div if b.is_zero() => invalid!(DivisionByZero: "division by zero"),
             Self::Add => Ok(a + b),
             Self::Subtract => Ok(a - b),
             Self::Multiply => Ok(a * b),
@@ -167,7 +167,7 @@ impl Operation {
             Self::Floor => rounded(RoundingMode::Floor),
             Self::Ceil => rounded(RoundingMode::Ceiling),
             Self::Fit if a.is_zero() || b > a.order_of_magnitude() => Ok(a),
-            Self::Fit => invalid!("numeric field overflow: this numeric(p, s) holds less than 10^{b}"),
+            Self::Fit => invalid!(OutOfRange: "numeric field overflow: this numeric(p, s) holds less than 10^{b}"),
         }
     }
 }
@@ -175,8 +175,7 @@ impl Operation {
 pub(super) fn check_bits(integers: &ArrayRef, bits: u8) -> Result<(), QueryError> {
     let (integers, end) = (strict_cast(integers, &DataType::Int64)?, 1i64 << (bits - 1));
     if integers.as_primitive::<Int64Type>().iter().flatten().any(|integer| !(-end..end).contains(&integer)) {
-        return invalid!(
-            "a number does not fit in the {bits} bits that PostgreSQL gives it: cast an operand to bigint"
+        return invalid!(OutOfRange: "a number does not fit in the {bits} bits that PostgreSQL gives it: cast an operand to bigint"
         );
     }
     Ok(())

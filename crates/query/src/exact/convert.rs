@@ -111,7 +111,7 @@ fn to_integers<T: ArrowPrimitiveType<Native: TryFrom<i128>>>(
 pub(super) fn fitted<T: TryFrom<i128>>(value: Option<i128>) -> Result<T, QueryError> {
     let value = value.filter(|value| value.unsigned_abs() < number::POWERS_OF_TEN[38] as u128);
     let room = if size_of::<T>() == size_of::<i64>() { "64 bits" } else { "38 digits" };
-    let too_large = || invalid!("a number does not fit in {room}: cast it, or an operand, to NUMERIC");
+    let too_large = || invalid!(OutOfRange: "a number does not fit in {room}: cast it, or an operand, to NUMERIC");
     value.and_then(|value| value.try_into().ok()).map_or_else(too_large, Ok)
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 pub(crate) fn finite(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
     each(values, |value| match value.is_finite() {
         true => Ok(value + 0.0),
-        false => invalid!("division by zero, or another result that no float can hold"),
+        false => invalid!(DivisionByZero: "division by zero, or another result that no float can hold"),
     })
 }
 

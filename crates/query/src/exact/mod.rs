@@ -10,7 +10,6 @@ pub(crate) mod interval;
 pub(crate) mod letters;
 pub(crate) mod number;
 mod pattern;
-pub(crate) mod percentile;
 pub(crate) mod picking;
 pub(crate) mod regex;
 pub(crate) mod runs;

@@ -1,31 +1,35 @@
-//! `percentile_disc` and `mode`. Each gives one of its values, so it is exact for any type.
+//! `percentile_disc` and `mode`, which give one of their values and so are exact for any type, and `percentile_cont`.
+//! DataFusion's own cuts the weight of two neighbours to six digits.
 
 use super::function::AS_GIVEN;
 use crate::error::invalid;
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::compute::{filter, is_not_null};
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
 use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::{Result, ScalarValue, utils::SingleRowListArrayBuilder};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::format_state_name;
-use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, Signature};
+use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, Signature, Volatility};
 use datafusion::physical_expr::expressions::Literal;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Picking {
     Percentile,
+    Interpolated,
     Mode,
 }
 
 impl AggregateUDFImpl for Picking {
     fn name(&self) -> &str {
-        if *self == Self::Mode { "mode" } else { "percentile_disc" }
+        ["percentile_disc", "percentile_cont", "mode"][*self as usize]
     }
 
     fn signature(&self) -> &Signature {
-        &AS_GIVEN
+        static FLOATS: LazyLock<Signature> =
+            LazyLock::new(|| Signature::exact(vec![DataType::Float64; 2], Volatility::Immutable));
+        if *self == Self::Interpolated { &FLOATS } else { &AS_GIVEN }
     }
 
     fn return_type(&self, args: &[DataType]) -> Result<DataType> {
@@ -41,13 +45,15 @@ impl AggregateUDFImpl for Picking {
         let [key] = args.order_bys else { return invalid!("{} takes one key in WITHIN GROUP", self.name()) };
         let constant = args.exprs.get(1).and_then(|fraction| fraction.downcast_ref::<Literal>());
         let fraction = match (self, args.exprs.len(), constant.map(|it| it.value().cast_to(&DataType::Float64))) {
-            (Self::Mode, 1, _) => None,
-            (Self::Percentile, 2, Some(Ok(ScalarValue::Float64(Some(fraction @ 0.0..=1.0))))) => Some(fraction),
-            _ => return invalid!("percentile_disc takes a constant from 0 to 1, and mode takes nothing"),
+            (Self::Mode, 1, _) => 0.0,
+            (Self::Percentile | Self::Interpolated, 2, Some(Ok(ScalarValue::Float64(Some(fraction @ 0.0..=1.0))))) => {
+                fraction
+            }
+            _ => return invalid!("a percentile takes a constant from 0 to 1, and mode takes nothing"),
         };
         let data_type = args.return_type().clone();
         let converter = RowConverter::new(vec![SortField::new_with_options(data_type.clone(), key.options)])?;
-        Ok(Box::new(Values { rows: converter.empty_rows(0, 0), converter, data_type, fraction }))
+        Ok(Box::new(Values { rows: converter.empty_rows(0, 0), converter, data_type, picking: *self, fraction }))
     }
 
     fn supports_within_group_clause(&self) -> bool {
@@ -61,8 +67,8 @@ struct Values {
     rows: Rows,
     converter: RowConverter,
     data_type: DataType,
-    /// With none, the first of the most frequent values is picked.
-    fraction: Option<f64>,
+    picking: Picking,
+    fraction: f64,
 }
 
 impl Accumulator for Values {
@@ -81,14 +87,23 @@ impl Accumulator for Values {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let mut rows = Vec::from_iter(&self.rows);
-        rows.sort_unstable();
-        let picked = match self.fraction {
-            Some(fraction) => rows.get(((fraction * rows.len() as f64).ceil() as usize).saturating_sub(1)),
-            None => rows.chunk_by(PartialEq::eq).rev().max_by_key(|run| run.len()).map(|run| &run[0]),
+        let Some(last) = rows.len().checked_sub(1) else { return ScalarValue::try_from(&self.data_type) };
+        let (place, nth) = (self.fraction * last as f64, (self.fraction * rows.len() as f64).ceil() as usize);
+        let picked = match self.picking {
+            Picking::Percentile => vec![*rows.select_nth_unstable(nth.saturating_sub(1)).1],
+            Picking::Interpolated => {
+                [place.floor(), place.ceil()].map(|nth| *rows.select_nth_unstable(nth as usize).1).into()
+            }
+            // The first of the most frequent.
+            Picking::Mode => {
+                rows.sort_unstable();
+                Vec::from_iter(rows.chunk_by(PartialEq::eq).rev().max_by_key(|run| run.len()).map(|run| run[0]))
+            }
         };
-        match picked {
-            Some(&row) => ScalarValue::try_from_array(&self.converter.convert_rows([row])?[0], 0),
-            None => ScalarValue::try_from(&self.data_type),
+        let picked = self.converter.convert_rows(picked)?.remove(0);
+        match picked.as_primitive_opt::<Float64Type>().map(|floats| &floats.values()[..]) {
+            Some([low, high]) => Ok((low + place.fract() * (high - low)).into()),
+            _ => ScalarValue::try_from_array(&picked, 0),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::interval::{intervals, postgres_interval, scaled};
 use super::{convert::strict_cast, written::EPOCH, written::Written, zone::Zone, zone::instant_of};
-use crate::{QueryError, error::invalid};
+use crate::{Mistake, QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringArray};
 use datafusion::arrow::compute::{kernels::cmp::eq, max, min, nullif, try_binary};
 use datafusion::arrow::datatypes::{
@@ -131,8 +131,10 @@ impl Clock {
             Self::Split => return Ok(Arc::new(intervals(values)?)),
             Self::Scale { divides } => {
                 let scale = |interval, by: f64| {
-                    scaled(interval, |part| if *divides { part / by } else { part * by })
-                        .ok_or_else(|| ArrowError::ComputeError("an interval is too long, or divided by zero".into()))
+                    scaled(interval, |part| if *divides { part / by } else { part * by }).ok_or_else(|| {
+                        let mistake = if by == 0.0 { Mistake::DivisionByZero } else { Mistake::OutOfRange };
+                        ArrowError::ExternalError(mistake.of("an interval is too long, or divided by zero").into())
+                    })
                 };
                 let factors = args[1].as_primitive::<Float64Type>();
                 return Ok(Arc::<IntervalMonthDayNanoArray>::new(try_binary(&intervals(values)?, factors, scale)?));

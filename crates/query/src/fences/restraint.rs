@@ -1,10 +1,10 @@
 //! Holds back the steps of a plan that would pass the limits on time and memory.
 
 use super::{Fence, FenceExec, Plan};
-use crate::memory::Copying;
+use crate::{error::invalid, memory::Copying};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, config::ConfigOptions};
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::{PhysicalOptimizerRule, sanity_checker::SanityCheckPlan};
 use datafusion::physical_plan::{coop::CooperativeExec, unnest::UnnestExec};
 use std::sync::Arc;
 
@@ -12,7 +12,11 @@ use std::sync::Arc;
 pub(crate) struct Restrain;
 
 impl PhysicalOptimizerRule for Restrain {
-    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+    fn optimize(&self, plan: Plan, config: &ConfigOptions) -> Result<Plan> {
+        // It fails where DataFusion has lost track of an order, with the whole plan as its message.
+        let Ok(plan) = SanityCheckPlan::new().optimize(plan, config) else {
+            return invalid!("rows cannot be ordered by this expression here: compute it in a subquery");
+        };
         let restrain = |node: Plan| {
             let mut copyings = Copying::of(&node).into_iter();
             let node = node.map_children(|input| match copyings.next().flatten() {

@@ -7,11 +7,14 @@ use super::lookups;
 use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
 use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{JoinType, Result};
+use datafusion::common::{DataFusionError, JoinType, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     Distinct, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, ident, when,
 };
+use datafusion::optimizer::decorrelate_lateral_join::DecorrelateLateralJoin;
+use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
+use datafusion::optimizer::scalar_subquery_to_join::ScalarSubqueryToJoin;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use std::sync::Arc;
 
@@ -149,47 +152,51 @@ pub(super) fn on_columns(filter: Filter) -> Result<LogicalPlan> {
     }
 }
 
-/// Comes before the rules that turn subqueries into joins, since simplifying can make a constant of a result.
-#[derive(Debug)]
-pub(crate) struct CheckSimplified;
-
-impl OptimizerRule for CheckSimplified {
-    fn name(&self) -> &str {
-        "check_simplified"
-    }
-
-    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let check_value = |expr: &Expr| match expr {
-            Expr::ScalarSubquery(value) => check(value, false).map(|()| TreeNodeRecursion::Continue),
-            _ => Ok(TreeNodeRecursion::Continue),
-        };
-        plan.apply_with_subqueries(|step| {
-            for input in step.inputs() {
-                if let LogicalPlan::Subquery(lateral) = input {
-                    check(lateral, false)?;
-                }
+/// Simplifying can make a constant of a result.
+fn check_simplified(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let check_value = |expr: &Expr| match expr {
+        Expr::ScalarSubquery(value) => check(value, false).map(|()| TreeNodeRecursion::Continue),
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    plan.apply_with_subqueries(|step| {
+        for input in step.inputs() {
+            if let LogicalPlan::Subquery(lateral) = input {
+                check(lateral, false)?;
             }
-            step.apply_expressions(|expr| expr.apply(check_value))
-        })?;
-        Ok(Transformed::no(plan))
-    }
+        }
+        step.apply_expressions(|expr| expr.apply(check_value))
+    })?;
+    Ok(plan)
 }
 
-/// Follows the rules that turn subqueries into joins. What they leave, a later pass would try again after its
-/// conditions have moved inside, where a table may have the same name as the outer one.
+/// DataFusion's rules that turn subqueries into joins. One that they cannot turn is left, or loses a column.
 #[derive(Debug)]
-pub(crate) struct NoCorrelationLeft;
+pub(crate) struct Decorrelate;
 
-impl OptimizerRule for NoCorrelationLeft {
+impl OptimizerRule for Decorrelate {
     fn name(&self) -> &str {
-        "no_correlation_left"
+        "decorrelate"
     }
 
-    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        plan.apply_with_subqueries(|step| match step {
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let mut plan = Transformed::no(check_simplified(plan)?);
+        let rules: [&dyn OptimizerRule; 3] =
+            [&DecorrelatePredicateSubquery::new(), &ScalarSubqueryToJoin::new(), &DecorrelateLateralJoin::new()];
+        for rule in rules {
+            let rewritten =
+                plan.transform_data(|plan| plan.transform_down_with_subqueries(|step| rule.rewrite(step, config)));
+            plan = match rewritten {
+                Err(error) if matches!(error.find_root(), DataFusionError::SchemaError(..)) => {
+                    return invalid!("{UNSUPPORTED_SUBQUERY}");
+                }
+                other => other?,
+            };
+        }
+        // A later pass would try again after the conditions have moved inside, where a table may have the outer one's name.
+        plan.data.apply_with_subqueries(|step| match step {
             LogicalPlan::Filter(_) if step.contains_outer_reference() => invalid!("{UNSUPPORTED_SUBQUERY}"),
             _ => Ok(TreeNodeRecursion::Continue),
         })?;
-        Ok(Transformed::no(plan))
+        Ok(plan)
     }
 }

@@ -1,24 +1,33 @@
 //! Where DataFusion would misread a `WITH`.
 
 use super::names::{all_of, normalized};
+use super::walk::{Node, Step::*, Tree};
 use super::{lineage, widths};
 use crate::exact::{NUMERIC, function::Exact, is_whole};
 use crate::{QueryError, error::invalid, type_name};
 use datafusion::arrow::datatypes::DataType::{Date32, Timestamp};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
-use datafusion::sql::sqlparser::ast::{Cte, Query, SetExpr, TableFactor, visit_relations};
-use std::ops::ControlFlow;
+use datafusion::sql::sqlparser::ast::{Cte, Query, SetExpr, TableFactor};
 
 pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
     for cte in query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables) {
-        keep_clauses(cte)?;
-        // DataFusion casts the step's results to the first rows' types. In a subquery, they keep their own.
-        let is_recursive = times_named(cte, &cte.query) > 0;
-        if let (SetExpr::SetOperation { right, .. }, true) = (&mut *cte.query.body, is_recursive) {
-            let step = |subquery| TableFactor::Derived { lateral: false, subquery, alias: None, sample: None };
-            let mut subquery = all_of(None);
-            subquery.body.clone_from(right);
-            *right = all_of(Some(step(subquery))).body;
+        let is_recursive = names_itself(cte);
+        let Query { with, body, order_by, limit_clause, fetch, .. } = &mut *cte.query;
+        let has_clauses = with.is_some() || order_by.is_some() || limit_clause.is_some() || fetch.is_some();
+        let in_brackets = |body: &SetExpr| Box::new(Query { body: body.clone().into(), ..*all_of(None) });
+        match &mut **body {
+            SetExpr::SetOperation { .. } if is_recursive && has_clauses => {
+                return invalid!("{} is recursive, so it cannot have its own WITH, ORDER BY or LIMIT", cte.alias.name);
+            }
+            // DataFusion casts the step's results to the first rows' types. In a subquery, they keep their own.
+            SetExpr::SetOperation { right, .. } if is_recursive => {
+                let step =
+                    TableFactor::Derived { lateral: false, subquery: in_brackets(right), alias: None, sample: None };
+                *right = all_of(Some(step)).body;
+            }
+            // It drops the clauses around any other union, unless that is in parentheses.
+            union @ SetExpr::SetOperation { .. } if has_clauses => *union = SetExpr::Query(in_brackets(union)),
+            _ => {}
         }
     }
     Ok(())
@@ -57,25 +66,12 @@ pub(super) fn with_first_types(mut query: RecursiveQuery) -> datafusion::common:
     Ok(LogicalPlan::RecursiveQuery(query))
 }
 
-fn times_named(cte: &Cte, query: &Query) -> usize {
-    let (name, mut uses) = (Some(normalized(&cte.alias.name)), 0);
-    let ControlFlow::Continue(()) = visit_relations(query, |table| {
-        uses += usize::from(table.0.last().and_then(|part| part.as_ident()).map(normalized) == name);
-        ControlFlow::<std::convert::Infallible>::Continue(())
+fn names_itself(cte: &mut Cte) -> bool {
+    let (own, mut is_named) = (Some(normalized(&cte.alias.name)), false);
+    cte.query.walk(|step| {
+        if let Enter(Node::Relation(TableFactor::Table { name, .. })) = step {
+            is_named |= name.0.last().and_then(|part| part.as_ident()).map(normalized) == own;
+        }
     });
-    uses
-}
-
-/// Under `WITH RECURSIVE`, DataFusion drops the clauses around any union, unless the union is in parentheses.
-fn keep_clauses(cte: &mut Cte) -> Result<(), QueryError> {
-    let Query { with, body, order_by, limit_clause, fetch, .. } = &*cte.query;
-    let has_clauses = with.is_some() || order_by.is_some() || limit_clause.is_some() || fetch.is_some();
-    if !has_clauses || !matches!(**body, SetExpr::SetOperation { .. }) {
-        return Ok(());
-    } else if times_named(cte, &cte.query) > 0 {
-        return invalid!("{} is recursive, so it cannot have its own WITH, ORDER BY or LIMIT", cte.alias.name);
-    }
-    let union = Query { with: None, order_by: None, limit_clause: None, fetch: None, ..Query::clone(&cte.query) };
-    *cte.query.body = SetExpr::Query(Box::new(union));
-    Ok(())
+    is_named
 }

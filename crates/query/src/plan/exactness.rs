@@ -19,7 +19,6 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, WindowFunction};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, Union, WindowFrameUnits,
@@ -52,7 +51,6 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     let inputs: Vec<&LogicalPlan> = inputs.iter().collect();
     let (schema, scope) = (merge_schema(&inputs), [&inputs, outer].concat());
     let plan = plan.data.map_subqueries(|subquery| subquery.map_children(|it| exact_plan(it, &scope)))?.data;
-    let names = NamePreserver::new(&plan);
     let has_results = matches!(plan, LogicalPlan::Projection(_));
     let exact_part = |part| {
         let mut part = retyped(part, outer);
@@ -62,15 +60,9 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
         let part = widths::bounded(exact_expr(part, &schema)?, &scope, &schema);
         Ok(Transformed::yes(if has_results { as_result(part, &schema)? } else { part }))
     };
-    let exact_whole = |expr: Expr| {
-        let name = names.save(&expr);
-        let exact = expr.transform_up(exact_part)?.data.transform_up(|part| numerics::with_places(part, &scope))?;
-        Ok(Transformed::yes(name.restore(exact.data)))
-    };
-    // The parts of a grouping set are found by their names, and it cannot have one itself.
-    let plan = plan.map_expressions(|expr| match expr {
-        Expr::GroupingSet(_) => expr.map_children(exact_whole),
-        _ => exact_whole(expr),
+    let plan = super::names::rewrite_step(plan, &mut |expr, _| {
+        expr.transform_up(exact_part)?
+            .transform_data(|exact| exact.transform_up(|part| numerics::with_places(part, &scope)))
     })?;
     let plan = match plan.data {
         LogicalPlan::Subquery(lateral) => {
@@ -129,7 +121,8 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
                 }
                 if let Expr::Cast(Cast { expr, field }) = expr {
                     let (from, to) = (expr.get_type(&schema)?, field.data_type());
-                    if !from.is_null() && !from.equals_datatype(to) && (holds_ours(&from) || holds_ours(to)) {
+                    let is_null = from.is_null() || matches!(&from, DataType::List(item) if item.data_type().is_null());
+                    if !is_null && !from.equals_datatype(to) && (holds_ours(&from) || holds_ours(to)) {
                         return invalid!("{from} cannot stand for {to} here: cast it first");
                     }
                 }
@@ -146,7 +139,6 @@ fn holds_ours(data_type: &DataType) -> bool {
     match data_type {
         List(item) => holds_ours(item.data_type()),
         Struct(fields) => fields.iter().any(|field| holds_ours(field.data_type())),
-        Dictionary(_, values) => holds_ours(values),
         other => is_ours(other),
     }
 }
@@ -249,7 +241,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(expr)
 }
 
-fn is_comparison(operator: Operator) -> bool {
+pub(super) fn is_comparison(operator: Operator) -> bool {
     use Operator::*;
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }

@@ -3,11 +3,12 @@
 
 use super::lineage::{self, Scope, Source};
 use super::names::{name_of, normalized};
+use super::walk::{Node, Step::*, Tree};
 use crate::QueryError;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{self as planned, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{Expr, Query, Statement, TableFactor, Visit, Visitor};
-use std::{collections::HashMap, ops::ControlFlow};
+use datafusion::sql::sqlparser::ast::{Expr, Query, Statement, TableFactor};
+use std::collections::HashMap;
 
 /// Names and operators, with all their copies.
 const MAX_TERMS: usize = 100_000;
@@ -23,32 +24,42 @@ fn too_large() -> QueryError {
     ))
 }
 
-pub(super) fn check_statement(statement: &Statement) -> Result<(), QueryError> {
-    statement.visit(&mut Terms::default()).continue_value().ok_or_else(too_large)
-}
-
-#[derive(Default)]
-struct Terms {
-    /// For each open node, the terms of each of its parts so far.
-    open: Vec<Vec<usize>>,
-    /// The name of each CTE, by the address of its query.
-    names: HashMap<*const Query, String>,
-    ctes: HashMap<String, usize>,
-}
-
-impl Terms {
-    fn enter(&mut self) -> ControlFlow<()> {
-        self.open.push(Vec::new());
-        ControlFlow::Continue(())
-    }
-
-    /// Gives the terms of the node that ends. `added` gives those that it has beyond one copy of each part.
-    fn leave(&mut self, added: impl FnOnce(&[usize]) -> usize) -> ControlFlow<(), usize> {
-        let parts = self.open.pop().unwrap_or_default();
-        let terms = parts.iter().sum::<usize>() + added(&parts);
-        self.open.last_mut().into_iter().for_each(|siblings| siblings.push(terms));
-        if terms > MAX_TERMS { ControlFlow::Break(()) } else { ControlFlow::Continue(terms) }
-    }
+pub(super) fn check_statement(statement: &mut Statement) -> Result<(), QueryError> {
+    // For each open node, the terms of each of its parts so far.
+    let mut open: Vec<Vec<usize>> = Vec::new();
+    // The name of each CTE by the address of its query, and its terms by its name.
+    let (mut names, mut ctes) = (HashMap::<*const Query, String>::new(), HashMap::<String, usize>::new());
+    statement.try_walk(|step| {
+        let node = match step {
+            Enter(node) => {
+                if let Node::Query(Query { with: Some(with), .. }) = node {
+                    names
+                        .extend(with.cte_tables.iter().map(|cte| (&raw const *cte.query, normalized(&cte.alias.name))));
+                }
+                open.push(Vec::new());
+                return Ok(());
+            }
+            Leave(node) => node,
+        };
+        let parts = open.pop().unwrap_or_default();
+        let mut terms = parts.iter().sum::<usize>();
+        terms += match &node {
+            Node::Relation(TableFactor::Table { name, .. }) => {
+                name.0.last().and_then(|name| ctes.get(&normalized(name.as_ident()?))).copied().unwrap_or(1)
+            }
+            Node::Expr(expr) => added_by(expr, &parts),
+            other => usize::from(matches!(other, Node::Query(_) | Node::Relation(_))),
+        };
+        match node {
+            _ if terms > MAX_TERMS => return Err(too_large()),
+            // It counts where it is named.
+            Node::Query(query) if let Some(name) = names.remove(&&raw const *query) => {
+                ctes.entry(name).and_modify(|known| *known = terms.max(*known)).or_insert(terms);
+            }
+            _ => open.last_mut().into_iter().for_each(|siblings| siblings.push(terms)),
+        }
+        Ok(())
+    })
 }
 
 fn is_row(operand: &Expr) -> bool {
@@ -72,44 +83,6 @@ fn added_by(expr: &Expr, operands: &[usize]) -> usize {
             1 + all - operands.last().unwrap_or(&0)
         }
         _ => 1,
-    }
-}
-
-impl Visitor for Terms {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.names.extend(ctes.map(|cte| (&raw const *cte.query, normalized(&cte.alias.name))));
-        self.enter()
-    }
-
-    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        let terms = self.leave(|_| 1)?;
-        if let Some(name) = self.names.remove(&&raw const *query) {
-            // It counts where it is named.
-            self.open.last_mut().and_then(Vec::pop);
-            self.ctes.entry(name).and_modify(|known| *known = terms.max(*known)).or_insert(terms);
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<()> {
-        self.enter()
-    }
-
-    fn post_visit_table_factor(&mut self, relation: &TableFactor) -> ControlFlow<()> {
-        let name = if let TableFactor::Table { name, .. } = relation { name.0.last() } else { None };
-        let cte = name.and_then(|name| self.ctes.get(&normalized(name.as_ident()?))).copied();
-        self.leave(|_| cte.unwrap_or(1)).map_continue(drop)
-    }
-
-    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
-        self.enter()
-    }
-
-    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        self.leave(|operands| added_by(expr, operands)).map_continue(drop)
     }
 }
 

@@ -1,6 +1,8 @@
 //! The last rewrites of an optimised plan. Each would hide something from the optimiser.
 
+use super::names::{self, Rewrite};
 use super::{budget, guards, moves, postponing::postponed, repeats};
+use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
 use crate::exact::number::{Number, POWERS_OF_TEN};
 use crate::exact::{ADDRESS, HASH, NUMERIC, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
 use crate::exact::{arithmetic::Operation, runs::ByRuns, sum::Summing};
@@ -8,43 +10,32 @@ use crate::tables::legs::with_shared_scans;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, utils::merge_schema};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use std::sync::Arc;
 
 pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
     let keyed = moves::with_all_keys(postponed(with_shared_scans(plan.clone())?)?)?;
-    let ordered = rewritten(keyed, &mut |expr, schema| expr.transform_up(|part| repeats::each_key_once(part, schema)))?;
-    let quickened = rewritten(ordered, &mut |expr, schema| expr.transform_up(|part| quicker(part, schema)))?;
-    budget::shared(rewritten(quickened, &mut |expr, _| guards::guarded(expr))?)
+    budget::shared(rewritten(keyed, &mut |expr, schema| {
+        let quickened =
+            expr.transform_up(|part| repeats::each_key_once(part, schema)?.transform_data(|it| quicker(it, schema)))?;
+        quickened.transform_data(guards::guarded)
+    })?)
 }
 
-/// Rewrites each expression that is evaluated for rows, given the columns that it may name. Results keep their names.
-pub(super) fn rewritten(
-    plan: LogicalPlan,
-    rewrite: &mut dyn FnMut(Expr, &DFSchema) -> Result<Transformed<Expr>>,
-) -> Result<LogicalPlan> {
-    let in_step = |step: LogicalPlan| {
-        if matches!(step, LogicalPlan::Values(_) | LogicalPlan::TableScan(_)) {
-            return Ok(Transformed::no(step));
-        }
-        let (schema, names) = (merge_schema(&step.inputs()), NamePreserver::new(&step));
-        step.map_expressions(|expr| {
-            // Its parts are found by their names, and it cannot have one itself.
-            if matches!(expr, Expr::GroupingSet(_)) {
-                return Ok(Transformed::no(expr));
-            }
-            let name = names.save(&expr);
-            let expr = rewrite(expr, &schema)?;
-            Ok(if expr.transformed { expr.update_data(|expr| name.restore(expr)) } else { expr })
-        })
+/// Rewrites each expression that is evaluated for rows.
+pub(super) fn rewritten(plan: LogicalPlan, rewrite: &mut Rewrite) -> Result<LogicalPlan> {
+    let in_step = |step: LogicalPlan| match step {
+        LogicalPlan::Values(_) | LogicalPlan::TableScan(_) => Ok(Transformed::no(step)),
+        _ => names::rewrite_step(step, rewrite),
     };
     Ok(plan.transform_up_with_subqueries(in_step)?.data)
 }
 
-/// Puts a kernel of ours in place of one that is far slower on the chain's types.
+/// Puts a kernel of ours in place of one that is far slower on the chain's types. Refuses a subquery that has none.
 fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     match &mut expr {
+        Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => invalid!("{UNSUPPORTED_SUBQUERY}"),
+        Expr::ScalarSubquery(value) if !value.outer_ref_columns.is_empty() => invalid!("{UNSUPPORTED_SUBQUERY}"),
         Expr::AggregateFunction(call)
             if call.func.name() == "count"
                 && call.params.distinct

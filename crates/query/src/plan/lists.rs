@@ -1,63 +1,119 @@
 //! Arrays as PostgreSQL writes and treats them.
 
-use crate::{QueryError, error::invalid, exact::function::Exact};
+use super::syntax::{Param, cast, literal};
+use super::walk::{Node, Step::Enter, Tree};
+use crate::{Mistake, QueryError, error::invalid, exact::function::Exact};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, expr::ScalarFunction};
-use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, Value};
+use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef::SquareBracket, BinaryOperator, Statement, Value};
+use std::borrow::Cow;
 
-/// A list's type is copied to each item.
+/// A list's casts are copied to each item. One may come from a parameter's declared type.
+const MAX_CASTS: usize = 3;
 const MAX_TYPE_BYTES: usize = 64;
 
-/// Reads `'{a,b}'` where it stands for a list, and casts a list of quoted items one by one. DataFusion would take the
-/// whole text for one item, and read the items in its own way.
-pub(super) fn spell_out(
-    expr: &mut ast::Expr,
-    cast: impl Fn(ast::Expr, ast::DataType) -> Result<ast::Expr, QueryError>,
-) -> Result<(), QueryError> {
-    use ast::Expr::{AllOp, AnyOp, Array, Cast};
-    match expr {
-        // Text compares with other types rightly only for equality.
-        AnyOp { compare_op: BinaryOperator::Eq, right, .. }
-        | AllOp { compare_op: BinaryOperator::NotEq, right, .. } => read_quoted(right)?,
-        Cast { expr: list, data_type: ast::DataType::Array(ArrayElemTypeDef::SquareBracket(item_type, _)), .. } => {
-            read_quoted(list)?;
-            let is_quoted = |item: &ast::Expr| quoted(item).is_some() || *item == ast::Expr::value(Value::Null);
-            if let Array(ast::Array { elem, .. }) = &**list
-                && !elem.is_empty()
-                && elem.iter().all(is_quoted)
-                && item_type.to_string().len() <= MAX_TYPE_BYTES
-            {
-                let items = elem.iter().map(|item| cast(item.clone(), *item_type.clone()));
-                *expr = array(items.collect::<Result<Vec<_>, _>>()?.into_iter());
+/// Writes each list that is a parameter, or `'{a,b}'`, or has quoted items, as `ARRAY[...]` with its casts on each item.
+/// DataFusion would take the whole text for one item, and read the items in its own way.
+pub fn spell_out(statement: &mut Statement, params: &[Param]) -> Result<(), QueryError> {
+    statement.try_walk(|step| {
+        let Enter(Node::Expr(expr)) = step else { return Ok(()) };
+        let (written, operator) = match expr {
+            ast::Expr::AnyOp { compare_op, right, .. } | ast::Expr::AllOp { compare_op, right, .. } => {
+                (&mut **right, Some(&*compare_op))
             }
+            ast::Expr::Cast { data_type: ast::DataType::Array(_), .. } => (expr, None),
+            _ => return Ok(()),
+        };
+        let (list, types) = uncast(written);
+        let items = match (list, position(list).and_then(|nth| params.get(nth))) {
+            (_, Some(Param::List(items))) => Cow::Borrowed(&items[..]),
+            (_, Some(Param::Null)) if operator.is_some() => {
+                *written = literal(&Param::Null);
+                return Ok(());
+            }
+            (ast::Expr::Array(list), _)
+                if !types.is_empty()
+                    && let Some(items) = list.elem.iter().map(quoted).collect::<Option<Vec<_>>>() =>
+            {
+                items.into()
+            }
+            _ if let Some(Param::Text(text)) = quoted(list) => {
+                split(&text)?.into_iter().map(|item| item.map_or(Param::Null, Param::Text)).collect()
+            }
+            _ => return Ok(()),
+        };
+        if types.len() > MAX_CASTS || types.iter().any(|data_type| data_type.to_string().len() > MAX_TYPE_BYTES) {
+            return Err(QueryError::Limit(format!("a list may have {MAX_CASTS} casts of {MAX_TYPE_BYTES} bytes")));
         }
-        _ => {}
-    }
-    Ok(())
+        let is_text = types.is_empty() && items.iter().any(|item| matches!(item, Param::Text(_)));
+        *written = match (operator, types.last()) {
+            // Text compares with other types rightly only for equality.
+            (Some(operator), _) if is_text && !matches!(operator, BinaryOperator::Eq | BinaryOperator::NotEq) => {
+                return Err(
+                    Mistake::UnknownType.of(format_args!("a list after {operator} needs a type, such as ::bigint[]"))
+                );
+            }
+            (None, Some(last)) if items.is_empty() => {
+                cast(array(Vec::new()), ast::DataType::Array(SquareBracket(last.clone().into(), None)))
+            }
+            _ => array(items.iter().map(|item| typed(item, &types, operator.is_some())).collect()),
+        };
+        Ok(())
+    })
 }
 
-fn quoted(expr: &ast::Expr) -> Option<&str> {
+/// Text gets no first cast to text, so that it can still be an address. A whole number to compare with stays an integer.
+fn typed(item: &Param, types: &[ast::DataType], is_compared: bool) -> ast::Expr {
+    use ast::{DataType::*, ExactNumberInfo};
+    let types = match (item, types) {
+        (Param::Text(_), [Text | Varchar(None), rest @ ..]) => rest,
+        (Param::Number(_), [Numeric(ExactNumberInfo::None), rest @ ..]) if is_compared => rest,
+        (Param::Null, _) if is_compared => &[],
+        _ => types,
+    };
+    types.iter().cloned().fold(literal(item), cast)
+}
+
+fn quoted(expr: &ast::Expr) -> Option<Param> {
     match expr {
-        ast::Expr::Nested(inner) => quoted(inner),
-        ast::Expr::Value(value) if let Value::SingleQuotedString(text) = &value.value => Some(text),
+        ast::Expr::Value(value) if let Value::SingleQuotedString(text) = &value.value => {
+            Some(Param::Text(text.clone()))
+        }
+        ast::Expr::Value(value) if value.value == Value::Null => Some(Param::Null),
         _ => None,
     }
 }
 
-fn array(items: impl Iterator<Item = ast::Expr>) -> ast::Expr {
-    ast::Expr::Array(ast::Array { elem: items.collect(), named: true })
+/// What stands within a list's casts, and the types that they give its items in turn.
+pub fn uncast(list: &ast::Expr) -> (&ast::Expr, Vec<ast::DataType>) {
+    match list {
+        ast::Expr::Nested(inner) => uncast(inner),
+        ast::Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. } => {
+            let (list, mut types) = uncast(expr);
+            types.push(*item.clone());
+            (list, types)
+        }
+        _ => (list, Vec::new()),
+    }
 }
 
-fn read_quoted(list: &mut ast::Expr) -> Result<(), QueryError> {
-    let Some(text) = quoted(list) else { return Ok(()) };
-    let Some(items) = list_items(text) else { return invalid!("'{text:.100}' is not an array of one dimension") };
-    *list = array(items.into_iter().map(|item| ast::Expr::value(item.map_or(Value::Null, Value::SingleQuotedString))));
-    Ok(())
+/// Which parameter `expr` is, from 0.
+pub fn position(expr: &ast::Expr) -> Option<usize> {
+    let ast::Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. }) = expr else { return None };
+    usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
+}
+
+pub fn array(elem: Vec<ast::Expr>) -> ast::Expr {
+    ast::Expr::Array(ast::Array { elem, named: true })
 }
 
 /// The items of `{a,"b c",NULL}`.
-pub fn list_items(text: &str) -> Option<Vec<Option<String>>> {
+pub fn split(text: &str) -> Result<Vec<Option<String>>, QueryError> {
+    items_of(text).ok_or_else(|| Mistake::BadText.of(format_args!("'{text:.100}' is not an array of one dimension")))
+}
+
+fn items_of(text: &str) -> Option<Vec<Option<String>>> {
     let mut rest = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
     let mut items = Vec::new();
     while !rest.is_empty() {

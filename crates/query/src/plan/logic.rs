@@ -1,10 +1,10 @@
 //! Keeps a condition unknown, as it is simplified, where an operand makes it so.
 
+use super::names::rewrite_step;
 use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, utils::merge_schema};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -32,18 +32,7 @@ impl OptimizerRule for SimplifyWithUnknowns {
         if !has_logic {
             return SimplifyExpressions::new().rewrite(plan, config);
         }
-        let schema = match &plan {
-            LogicalPlan::TableScan(scan) => {
-                DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
-            }
-            other => merge_schema(&other.inputs()),
-        };
-        let names = NamePreserver::new(&plan);
-        let hide_in = |expr: Expr| {
-            let name = names.save(&expr);
-            Ok(expr.transform_up(|expr| hide(expr, &schema))?.update_data(|expr| name.restore(expr)))
-        };
-        let hidden = plan.map_expressions(hide_in)?.data;
+        let hidden = rewrite_step(plan, &mut |expr, schema| expr.transform_up(|part| hide(part, schema)))?.data;
         let show = |expr| match expr {
             Expr::ScalarFunction(mut call) if call.func.inner().downcast_ref() == Some(&Exact::Hidden) => {
                 Ok(Transformed::yes(call.args.remove(0)))

@@ -1,13 +1,11 @@
 //! Subqueries that DataFusion cannot plan as they are written, rewritten as ones that it can.
 
-use super::names::hidden;
+use super::names::{hidden, rewrite_step};
 use crate::exact::function::Exact;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::functions_aggregate::expr_fn::{array_agg, first_value};
-use datafusion::logical_expr::{
-    Expr, LogicalPlan, LogicalPlanBuilder, Subquery, expr_rewriter::NamePreserver, ident, lit,
-};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, ident, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator as Op, SetExpr, TableAliasColumnDef, TableFactor};
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 use std::sync::Arc;
@@ -49,7 +47,7 @@ fn is_aggregate(plan: &LogicalPlan) -> bool {
 /// Works out the subqueries of an aggregate step below it, as results. DataFusion makes no joins for them within it.
 pub(super) fn below_aggregate(plan: LogicalPlan) -> Result<LogicalPlan> {
     let LogicalPlan::Aggregate(step) = &plan else { return Ok(plan) };
-    let (input, names, mut moved) = (step.input.clone(), NamePreserver::new(&plan), Vec::new());
+    let (input, mut moved) = (step.input.clone(), Vec::new());
     let mut moved_down = |part: Expr| match &part {
         Expr::ScalarSubquery(value) if value.outer_ref_columns.is_empty() => Ok(Transformed::no(part)),
         Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_) => {
@@ -59,13 +57,7 @@ pub(super) fn below_aggregate(plan: LogicalPlan) -> Result<LogicalPlan> {
         }
         _ => Ok(Transformed::no(part)),
     };
-    let plan = plan.map_expressions(|expr| {
-        let name = names.save(&expr);
-        match expr {
-            Expr::GroupingSet(_) => Ok(Transformed::no(expr)),
-            _ => Ok(expr.transform_down(&mut moved_down)?.update_data(|expr| name.restore(expr))),
-        }
-    })?;
+    let plan = rewrite_step(plan, &mut |expr, _| expr.transform_down(&mut moved_down))?;
     if moved.is_empty() {
         return Ok(plan.data);
     }

@@ -1,8 +1,10 @@
 //! Column names as PostgreSQL gives them. DataFusion's are its own notation, and it refuses two that are alike.
 
 use datafusion::arrow::datatypes::FieldRef;
-use datafusion::common::{Column, Result};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::{self as planned, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{expr_rewriter::NamePreserver, utils::merge_schema};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
     ObjectName, Query, SelectItem, SetExpr, TableAlias, TableAliasColumnDef, TableFactor,
@@ -25,6 +27,30 @@ pub(crate) fn shown(name: &str) -> &str {
 /// An alias that a client sees as `name`, and that hides no column.
 pub(super) fn hidden(name: &str, nth: usize) -> Ident {
     Ident::with_quote('"', format!("{name}{SEPARATOR}{nth}"))
+}
+
+/// It is given the columns that the expression may name.
+pub(super) type Rewrite<'a> = dyn FnMut(planned::Expr, &DFSchema) -> Result<Transformed<planned::Expr>> + 'a;
+
+/// Rewrites each expression of a step. Results keep their names, by which the steps above find them.
+pub(super) fn rewrite_step(step: LogicalPlan, rewrite: &mut Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let schema = match &step {
+        LogicalPlan::TableScan(scan) => {
+            DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
+        }
+        other => merge_schema(&other.inputs()),
+    };
+    let names = NamePreserver::new(&step);
+    let mut whole = |expr| {
+        let name = names.save(&expr);
+        let expr = rewrite(expr, &schema)?;
+        Ok(if expr.transformed { expr.update_data(|expr| name.restore(expr)) } else { expr })
+    };
+    // The parts of a grouping set are found by their names, and it cannot have one itself.
+    step.map_expressions(|expr| match expr {
+        planned::Expr::GroupingSet(_) => expr.map_children(&mut whole),
+        _ => whole(expr),
+    })
 }
 
 /// A subquery or CTE, with each result under the name that a client would see. A name that several have means none.
@@ -79,10 +105,6 @@ pub(super) fn name_function(relation: &mut TableFactor) {
     if alias.columns.is_empty() {
         alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
     }
-}
-
-pub(super) fn is_function(relation: &TableFactor) -> bool {
-    matches!(relation, TableFactor::Table { args: Some(_), .. } | TableFactor::Function { .. })
 }
 
 /// Puts a table function in a subquery, under a name with this number. DataFusion's plans leave out its arguments, so it

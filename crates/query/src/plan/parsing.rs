@@ -1,7 +1,7 @@
 //! From text to statements, within limits that keep the parser quick and its stack safe.
 
 use super::dialect::{Bounded, MAX_NESTING};
-use crate::QueryError;
+use crate::{Mistake, QueryError};
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -21,7 +21,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
         return Err(QueryError::Limit(format!("SQL may have at most {MAX_SQL_BYTES} bytes")));
     }
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
-    let tokens = tokens.map_err(|error| QueryError::Invalid(error.to_string()))?;
+    let tokens = tokens.map_err(|error| Mistake::Syntax.of(error))?;
     let tokens: Vec<_> = tokens.into_iter().flat_map(with_sign_apart).flatten().collect();
     let is_flat = |token: &Token| {
         use Token::*;
@@ -59,8 +59,8 @@ fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> 
     match Parser::new(&dialect).with_tokens_with_locations(tokens).parse_statements() {
         _ if dialect.is_spent() => Err(too_nested()),
         Err(ParserError::RecursionLimitExceeded) => Err(too_nested()),
-        Err(error) => Err(QueryError::Invalid(error.to_string())),
-        Ok(statements) => statements.iter().try_for_each(super::size::check_statement).map(|()| statements),
+        Err(error) => Err(Mistake::Syntax.of(error)),
+        Ok(mut statements) => statements.iter_mut().try_for_each(super::size::check_statement).map(|()| statements),
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Each is here because a query cannot run without it, or an ordinary one would read or hold far more.
 
-use super::correlated::{CheckSimplified, NoCorrelationLeft};
+use super::correlated::Decorrelate;
 use super::keys::ForgetKeys;
 use super::logic::SimplifyWithUnknowns;
 use super::moves::{FindEqualKeys, PushFiltersToTotals, ReorderPlainJoins};
@@ -18,11 +18,7 @@ pub(crate) fn logical() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(SimplifyWithUnknowns),
         Arc::new(ForgetKeys),
         Arc::new(logical::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()),
-        Arc::new(CheckSimplified),
-        Arc::new(logical::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()),
-        Arc::new(logical::scalar_subquery_to_join::ScalarSubqueryToJoin::new()),
-        Arc::new(logical::decorrelate_lateral_join::DecorrelateLateralJoin::new()),
-        Arc::new(NoCorrelationLeft),
+        Arc::new(Decorrelate),
         Arc::new(FindEqualKeys),
         Arc::new(ForgetKeys),
         Arc::new(logical::eliminate_duplicated_expr::EliminateDuplicatedExpr::new()),
@@ -51,7 +47,6 @@ pub(crate) fn physical() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
         Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode()),
         Arc::new(physical::limit_pushdown::LimitPushdown::new()),
         Arc::new(physical::ensure_coop::EnsureCooperative::new()),
-        Arc::new(physical::sanity_checker::SanityCheckPlan::new()),
         Arc::new(Restrain),
     ]
 }

@@ -3,57 +3,36 @@
 //! DataFusion looks outward when a name is ambiguous, and its plan does not show whether the outer table was named. So
 //! each bare name in a subquery's conditions is put before an operator of ours, which [`BareNames`] checks and drops.
 
+use super::walk::{Node, Step, Step::*, Tree};
 use crate::error::invalid;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::Expr::OuterReferenceColumn;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Query, Select, Value, VisitMut, VisitorMut};
-use std::{convert::Infallible, ops::ControlFlow};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Select, Value};
 
 const BARE: &str = "is bare";
 
 pub(super) fn mark(subquery: &mut Select) {
-    let mut marker = Marker { depth: 0 };
-    let ControlFlow::Continue(()) = subquery.from.visit(&mut marker);
-    let ControlFlow::Continue(()) = subquery.selection.visit(&mut marker);
-    let ControlFlow::Continue(()) = subquery.having.visit(&mut marker);
-}
-
-struct Marker {
-    /// The open queries, which are marked in their own turn, and the open expressions that DataFusion reads by their form.
-    depth: usize,
-}
-
-fn is_read_by_form(expr: &Expr) -> bool {
-    matches!(expr, Expr::Tuple(_) | Expr::Interval(_) | Expr::CompoundFieldAccess { .. })
-}
-
-impl VisitorMut for Marker {
-    type Break = Infallible;
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-        self.depth += usize::from(is_read_by_form(expr));
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-        self.depth -= usize::from(is_read_by_form(expr));
-        if let (Expr::Identifier(_), 0) = (&*expr, self.depth) {
-            let [left, right] = [expr.clone(), Expr::value(Value::Null)].map(Box::new);
-            *expr = Expr::BinaryOp { left, op: BinaryOperator::Custom(BARE.into()), right };
+    // The open queries, which are marked in their own turn, and the open expressions that DataFusion reads by their form.
+    let mut depth = 0;
+    let mut mark = |step: Step| match step {
+        Enter(Node::Query(_) | Node::Expr(Expr::Tuple(_) | Expr::Interval(_) | Expr::CompoundFieldAccess { .. })) => {
+            depth += 1
         }
-        ControlFlow::Continue(())
-    }
+        Leave(Node::Query(_) | Node::Expr(Expr::Tuple(_) | Expr::Interval(_) | Expr::CompoundFieldAccess { .. })) => {
+            depth -= 1
+        }
+        Leave(Node::Expr(name @ Expr::Identifier(_))) if depth == 0 => {
+            let [left, right] = [name.clone(), Expr::value(Value::Null)].map(Box::new);
+            *name = Expr::BinaryOp { left, op: BinaryOperator::Custom(BARE.into()), right };
+        }
+        _ => {}
+    };
+    subquery.from.walk(&mut mark);
+    [&mut subquery.selection, &mut subquery.having]
+        .into_iter()
+        .flatten()
+        .for_each(|condition| condition.walk(&mut mark));
 }
 
 #[derive(Debug)]

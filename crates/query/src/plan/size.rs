@@ -1,12 +1,11 @@
 //! Limits on a statement's shape. Its tree is cloned, walked and dropped on the stack, so one too deep would end the node.
 
+use super::walk::{Node, Step::*, Tree};
 use crate::QueryError;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::sqlparser::ast::{
-    Expr, Function, GroupByExpr, Query, Select, SetExpr, Statement, TableFactor, Visit, Visitor, WindowSpec, WindowType,
-};
-use std::{collections::HashSet, ops::ControlFlow};
+use datafusion::sql::sqlparser::ast::{Expr, Function, GroupByExpr, Query, SetExpr, Statement, WindowSpec, WindowType};
+use std::collections::HashSet;
 
 /// Of expressions and set operations together.
 pub(super) const MAX_DEPTH: usize = 500;
@@ -25,14 +24,50 @@ const TERM_BYTES: usize = 2 << 10;
 /// A plan with fewer is charged nothing: its turn bounds it.
 const FREE_TERMS: usize = 512;
 
-pub(super) fn check_statement(statement: &Statement) -> Result<(), QueryError> {
-    match statement.visit(&mut Gauge::default()) {
-        ControlFlow::Continue(()) => super::expansion::check_statement(statement),
-        ControlFlow::Break(()) => Err(QueryError::Limit(format!(
-            "a statement may be {MAX_DEPTH} deep, name {MAX_RELATIONS} tables, and have {MAX_COLUMNS} columns, \
-             {MAX_GROUPING_SETS} grouping sets and {MAX_WINDOW_STEPS} different windows"
-        ))),
-    }
+pub(super) fn check_statement(statement: &mut Statement) -> Result<(), QueryError> {
+    // For each query and `SELECT` that is open, `windows` has its windows without their frames.
+    let (mut depth, mut relations, mut windows) = (0, 0, Vec::<HashSet<String>>::new());
+    statement.try_walk(|step| {
+        let mut fits = true;
+        match step {
+            Enter(Node::Query(query)) => {
+                windows.push(HashSet::new());
+                depth += set_operations(query)
+            }
+            Leave(Node::Query(query)) => {
+                windows.pop();
+                depth -= set_operations(query)
+            }
+            Enter(Node::Select(select)) => {
+                windows.push(HashSet::new());
+                let keys = if let GroupByExpr::Expressions(keys, _) = &select.group_by { &keys[..] } else { &[] };
+                let sets = keys.iter().map(grouping_sets).fold(1, usize::saturating_mul);
+                fits = select.projection.len() <= MAX_COLUMNS && sets <= MAX_GROUPING_SETS;
+            }
+            Leave(Node::Select(_)) => drop(windows.pop()),
+            Enter(Node::Relation(_)) => relations += 1,
+            Enter(Node::Expr(expr)) => depth += levels(expr),
+            Leave(Node::Expr(expr)) => {
+                if let (Expr::Function(Function { over: Some(window), .. }), Some(seen)) = (&*expr, windows.last_mut())
+                {
+                    seen.insert(match window {
+                        WindowType::WindowSpec(spec) => WindowSpec { window_frame: None, ..spec.clone() }.to_string(),
+                        named => named.to_string(),
+                    });
+                    fits = seen.len() <= MAX_WINDOW_STEPS;
+                }
+                depth -= levels(expr)
+            }
+            _ => {}
+        }
+        (fits && depth <= MAX_DEPTH && relations <= MAX_RELATIONS).then_some(()).ok_or_else(|| {
+            QueryError::Limit(format!(
+                "a statement may be {MAX_DEPTH} deep, name {MAX_RELATIONS} tables, and have {MAX_COLUMNS} columns, \
+                 {MAX_GROUPING_SETS} grouping sets and {MAX_WINDOW_STEPS} different windows"
+            ))
+        })
+    })?;
+    super::expansion::check_statement(statement)
 }
 
 pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<(), QueryError> {
@@ -74,25 +109,6 @@ pub(crate) fn planning_bytes(plan: &LogicalPlan) -> Result<usize, QueryError> {
     Ok(terms.saturating_sub(FREE_TERMS) * TERM_BYTES)
 }
 
-#[derive(Default)]
-struct Gauge {
-    depth: usize,
-    relations: usize,
-    /// For each query and `SELECT` that is open, its windows without their frames.
-    windows: Vec<HashSet<WindowType>>,
-}
-
-impl Gauge {
-    fn deepen(&mut self, levels: usize) -> ControlFlow<()> {
-        self.depth += levels;
-        if self.depth > MAX_DEPTH || self.relations > MAX_RELATIONS {
-            ControlFlow::Break(())
-        } else {
-            ControlFlow::Continue(())
-        }
-    }
-}
-
 /// Arithmetic is planned as nested calls, whose cost grows with the cube of their depth.
 fn levels(expr: &Expr) -> usize {
     use datafusion::sql::sqlparser::ast::BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
@@ -117,59 +133,4 @@ fn set_operations(query: &Query) -> usize {
         }
     }
     count
-}
-
-impl Visitor for Gauge {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        self.windows.push(HashSet::new());
-        self.deepen(set_operations(query))
-    }
-
-    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        self.windows.pop();
-        self.depth -= set_operations(query);
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
-        self.windows.push(HashSet::new());
-        if select.projection.len() > MAX_COLUMNS {
-            return ControlFlow::Break(());
-        }
-        let GroupByExpr::Expressions(keys, _) = &select.group_by else { return ControlFlow::Continue(()) };
-        let sets = keys.iter().map(grouping_sets).fold(1, usize::saturating_mul);
-        if sets > MAX_GROUPING_SETS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    }
-
-    fn post_visit_select(&mut self, _: &Select) -> ControlFlow<()> {
-        self.windows.pop();
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<()> {
-        self.relations += 1;
-        self.deepen(0)
-    }
-
-    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        self.deepen(levels(expr))
-    }
-
-    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        if let Expr::Function(Function { over: Some(window), .. }) = expr
-            && let Some(windows) = self.windows.last_mut()
-        {
-            windows.insert(match window.clone() {
-                WindowType::WindowSpec(spec) => WindowType::WindowSpec(WindowSpec { window_frame: None, ..spec }),
-                named => named,
-            });
-            if windows.len() > MAX_WINDOW_STEPS {
-                return ControlFlow::Break(());
-            }
-        }
-        self.depth -= levels(expr);
-        ControlFlow::Continue(())
-    }
 }

@@ -2,11 +2,11 @@
 //! an expression means a column of the input. DataFusion looks among the results first in both cases.
 
 use super::names::{hidden, name_of, normalized, shown};
+use super::walk::Tree;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, UnaryOperator, Value, visit_expressions,
+    Distinct, Expr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, UnaryOperator, Value,
 };
-use std::ops::ControlFlow;
 
 /// `ORDER BY (1)` means the first result, as it does without the parentheses.
 pub(super) fn unwrap_keys(query: &mut Query) -> Result<(), QueryError> {
@@ -46,11 +46,10 @@ pub(super) fn uncover_columns(query: &mut Query) {
 /// The name of each column in `expr`, and whether its table is named too.
 fn columns(expr: &Expr) -> Vec<(String, bool)> {
     let mut found = Vec::new();
-    let ControlFlow::Continue(()) = visit_expressions(expr, |part| {
+    expr.clone().each_expr(|part| {
         if let Expr::Identifier(_) | Expr::CompoundIdentifier(_) = part {
             found.extend(name_of(part).map(|name| (name, matches!(part, Expr::CompoundIdentifier(_)))));
         }
-        ControlFlow::<std::convert::Infallible>::Continue(())
     });
     found
 }

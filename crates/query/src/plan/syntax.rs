@@ -1,14 +1,16 @@
 //! The rewrites that must come before DataFusion reads a statement.
 
-use super::refusals;
+use super::walk::{Node, Step, Step::*, Tree};
+use super::{
+    conditions, ctes, functions, groupings, keys, lists, lookups, names, refusals, scopes, sorting, stars, using,
+};
 use crate::supported::{Form, find};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Fetch, Interval, LimitClause,
-    Query, SetExpr, Statement, TableFactor, TimezoneInfo, TypedString, UnaryOperator, Value, VisitMut, VisitorMut,
-    visit_expressions_mut,
+    Query, SetExpr, Statement, TableFactor, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
-use std::{collections::HashMap, convert::Infallible, ops::ControlFlow};
+use std::collections::HashMap;
 
 /// The value of a `$1` parameter.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,10 +26,9 @@ pub enum Param {
 
 /// For a statement that is supported: fills in `params` if they are given, and keeps every literal exact.
 pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
-    statement
-        .visit(&mut Preparer { params, enclosing: 0, numbers: HashMap::new() })
-        .break_value()
-        .map_or_else(|| super::windows::check_inherited(statement), Err)
+    lists::spell_out(statement, params.unwrap_or_default())?;
+    let mut preparer = Preparer { params, enclosing: 0, numbers: HashMap::new() };
+    statement.try_walk(|step| preparer.visit(step))
 }
 
 struct Preparer<'a> {
@@ -38,85 +39,57 @@ struct Preparer<'a> {
     numbers: HashMap<String, usize>,
 }
 
-fn is_lateral(relation: &TableFactor) -> bool {
-    matches!(relation, TableFactor::Derived { lateral: true, .. })
-}
-
-fn flow(result: Result<(), QueryError>) -> ControlFlow<QueryError> {
-    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
-}
-
-impl VisitorMut for Preparer<'_> {
-    type Break = QueryError;
-
-    fn pre_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
-        super::names::name_columns(&mut select.projection);
-        select.selection.iter_mut().for_each(super::lookups::rows_as_exists);
-        flow(super::sorting::name_distinct_keys(select))
-    }
-
-    fn post_visit_select(&mut self, select: &mut datafusion::sql::sqlparser::ast::Select) -> ControlFlow<QueryError> {
-        if self.enclosing > 0 {
-            super::scopes::mark(select);
-        }
-        super::stars::mark(select);
-        flow(super::groupings::spell_out(select).and_then(|()| super::windows::inherit(select)))
-    }
-
-    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
-        flow(super::sorting::unwrap_keys(query))?;
-        flow(super::ctes::prepare(query))?;
-        flow(super::using::resolve(&mut query.body, query.order_by.as_mut()))?;
-        super::sorting::uncover_columns(query);
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
-        self.enclosing += usize::from(is_lateral(relation));
-        super::names::name_function(relation);
-        flow(super::using::check_nested(relation))
-    }
-
-    fn post_visit_table_factor(&mut self, relation: &mut TableFactor) -> ControlFlow<QueryError> {
-        self.enclosing -= usize::from(is_lateral(relation));
-        if super::names::is_function(relation) {
-            let nth = self.number_of(relation.to_string());
-            super::names::number_function(relation, nth);
-        }
-        super::keys::mark(relation);
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<QueryError> {
-        fetch_as_limit(query);
-        if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
-            for count in limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value)) {
-                if is_quoted(count) {
-                    *count = cast(count.clone(), DataType::BigInt(None));
-                }
-            }
-        }
-        flow(super::sorting::name_keys(query))?;
-        widen_values(&mut query.body);
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<QueryError> {
-        self.enclosing += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<QueryError> {
-        self.enclosing -= 1;
-        self.number_tests(expr);
-        let typed = |item: Expr, to: DataType| self.rewrite(cast(item, to));
-        flow(super::lists::spell_out(expr, typed))?;
-        let written = std::mem::replace(expr, Expr::value(Value::Null));
-        flow(self.rewrite(written).map(|rewritten| *expr = rewritten))
-    }
-}
-
 impl Preparer<'_> {
+    fn visit(&mut self, step: Step) -> Result<(), QueryError> {
+        match &step {
+            Enter(Node::Expr(_) | Node::Relation(TableFactor::Derived { lateral: true, .. })) => self.enclosing += 1,
+            Leave(Node::Expr(_) | Node::Relation(TableFactor::Derived { lateral: true, .. })) => self.enclosing -= 1,
+            _ => {}
+        }
+        match step {
+            Enter(Node::Query(query)) => {
+                sorting::unwrap_keys(query)?;
+                ctes::prepare(query)?;
+                using::resolve(&mut query.body, query.order_by.as_mut())?;
+                sorting::uncover_columns(query);
+            }
+            Leave(Node::Query(query)) => {
+                plain_limit(query);
+                sorting::name_keys(query)?;
+                widen_values(&mut query.body);
+            }
+            Enter(Node::Select(select)) => {
+                names::name_columns(&mut select.projection);
+                select.selection.iter_mut().for_each(lookups::rows_as_exists);
+                sorting::name_distinct_keys(select)?;
+            }
+            Leave(Node::Select(select)) => {
+                if self.enclosing > 0 {
+                    scopes::mark(select);
+                }
+                stars::mark(select);
+                groupings::spell_out(select)?;
+            }
+            Enter(Node::Relation(relation)) => {
+                names::name_function(relation);
+                using::check_nested(relation)?;
+            }
+            Leave(Node::Relation(relation)) => {
+                if let TableFactor::Table { args: Some(_), .. } | TableFactor::Function { .. } = relation {
+                    let nth = self.number_of(relation.to_string());
+                    names::number_function(relation, nth);
+                }
+                keys::mark(relation);
+            }
+            Leave(Node::Expr(expr)) => {
+                self.number_tests(expr);
+                *expr = self.rewrite(std::mem::replace(expr, Expr::value(Value::Null)))?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn number_of(&mut self, written: String) -> usize {
         let next = self.numbers.len();
         *self.numbers.entry(written).or_insert(next)
@@ -125,39 +98,35 @@ impl Preparer<'_> {
     /// DataFusion finds an aggregate by a name that leaves out its subqueries, so two that differ in one would clash.
     fn number_tests(&mut self, total: &mut Expr) {
         let is_total = |name: String| find(&[Form::Aggregate, Form::Window], &name).is_some();
-        if !matches!(total, Expr::Function(_)) || !super::names::name_of(total).is_some_and(is_total) {
+        if !matches!(total, Expr::Function(_)) || !names::name_of(total).is_some_and(is_total) {
             return;
         }
-        let ControlFlow::Continue(()) = visit_expressions_mut(total, |test| {
+        total.each_expr(|test| {
             if let Expr::InSubquery { .. } | Expr::Exists { .. } = test {
                 let nth = self.number_of(test.to_string()).to_string();
-                *test = super::names::call(super::functions::NUMBERED, vec![test.clone(), number(nth)]);
+                *test = names::call(functions::NUMBERED, vec![test.clone(), number(nth)]);
             }
-            ControlFlow::<Infallible>::Continue(())
         });
     }
 
     fn rewrite(&self, expr: Expr) -> Result<Expr, QueryError> {
         refusals::check_expr(&expr)?;
         Ok(match expr {
-            Expr::AtTimeZone { timestamp, time_zone } => {
-                super::names::call(super::functions::TIMEZONE, vec![*time_zone, *timestamp])
-            }
-            Expr::Value(value) => match (value.value, self.params) {
-                (Value::Number(digits, _), _) => number(digits),
+            Expr::AtTimeZone { timestamp, time_zone } => names::call(functions::TIMEZONE, vec![*time_zone, *timestamp]),
+            Expr::Value(ref value) => match (&value.value, self.params) {
+                (Value::Number(digits, _), _) => number(digits.clone()),
                 (Value::Placeholder(name), Some(params)) => {
-                    let nth = name.strip_prefix('$').and_then(|nth| nth.parse::<usize>().ok()?.checked_sub(1));
-                    match nth.and_then(|nth| params.get(nth)) {
+                    match lists::position(&expr).and_then(|nth| params.get(nth)) {
                         Some(param) => literal(param),
                         None => return invalid!("no value is given for {name}"),
                     }
                 }
-                (other, _) => Expr::value(other),
+                _ => expr,
             },
             Expr::UnaryOp { op: UnaryOperator::Plus, expr } => *expr,
             // DataFusion's own negation wraps, and knows no exact numbers.
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !takes_sign(&expr) => {
-                super::names::call(super::functions::NEGATE, vec![*expr])
+                names::call(functions::NEGATE, vec![*expr])
             }
             Expr::TypedString(typed) if fitting(&typed.data_type).is_some() => {
                 self.rewrite(cast(Expr::Value(typed.value), typed.data_type))?
@@ -182,23 +151,23 @@ impl Preparer<'_> {
             }
             Expr::Function(ref call)
                 if call.name.to_string().eq_ignore_ascii_case("date")
-                    && let [Some(time)] = super::names::arguments(call).collect::<Vec<_>>()[..] =>
+                    && let [Some(time)] = names::arguments(call).collect::<Vec<_>>()[..] =>
             {
                 cast(time.clone(), DataType::Date)
             }
             // Unlike `extract`, it gives a float.
-            Expr::Function(_) if super::names::name_of(&expr).is_some_and(|name| name == "date_part") => {
+            Expr::Function(_) if names::name_of(&expr).is_some_and(|name| name == "date_part") => {
                 cast(expr, DataType::DoublePrecision)
             }
             Expr::Cast { kind, expr, data_type, array, format } => {
                 let fitting = fitting(&data_type);
                 let cast = Expr::Cast { kind, expr, data_type, array, format };
                 let fit = |value, (function, size): (&str, i128)| {
-                    super::names::call(function, vec![value, number(size.to_string())])
+                    names::call(function, vec![value, number(size.to_string())])
                 };
                 fitting.into_iter().flatten().fold(cast, fit)
             }
-            other => super::conditions::rewrite(other)?,
+            other => conditions::rewrite(other)?,
         })
     }
 }
@@ -212,7 +181,7 @@ fn takes_sign(expr: &Expr) -> bool {
     matches!(expr, Expr::Value(value) if !matches!(&value.value, Value::Number(digits, _) if digits.starts_with('-')))
 }
 
-fn cast(expr: Expr, data_type: DataType) -> Expr {
+pub(super) fn cast(expr: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, array: false, format: None }
 }
 
@@ -227,16 +196,13 @@ fn number(digits: String) -> Expr {
     }
 }
 
-fn literal(param: &Param) -> Expr {
+pub(super) fn literal(param: &Param) -> Expr {
     match param {
         Param::Null => Expr::value(Value::Null),
         Param::Bool(value) => Expr::value(Value::Boolean(*value)),
         Param::Number(digits) => number(digits.clone()),
         Param::Text(text) => Expr::value(Value::SingleQuotedString(text.clone())),
-        Param::List(items) => Expr::Array(datafusion::sql::sqlparser::ast::Array {
-            elem: items.iter().map(literal).collect(),
-            named: true,
-        }),
+        Param::List(items) => lists::array(items.iter().map(literal).collect()),
     }
 }
 
@@ -259,14 +225,18 @@ fn fitting(data_type: &DataType) -> Option<Vec<(&'static str, i128)>> {
     Some(vec![("round", places), ("fit", i128::from(digits) - places)])
 }
 
-/// DataFusion has no `FETCH FIRST`.
-fn fetch_as_limit(query: &mut Query) {
+/// DataFusion has no `FETCH FIRST`, and takes no quoted count.
+fn plain_limit(query: &mut Query) {
     if let Some(Fetch { quantity, .. }) = &query.fetch {
         let none = LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
         if let LimitClause::LimitOffset { limit: limit @ None, .. } = query.limit_clause.get_or_insert(none) {
             *limit = Some(quantity.clone().unwrap_or_else(|| number("1".into())));
             query.fetch = None;
         }
+    }
+    if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
+        let counts = limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value));
+        counts.filter(|count| is_quoted(count)).for_each(|count| *count = cast(count.clone(), DataType::BigInt(None)));
     }
 }
 
@@ -281,9 +251,7 @@ fn widen_values(body: &mut SetExpr) {
             }
             Expr::Nested(inner) => is_numeric(inner),
             Expr::Function(call) => match &*call.name.to_string() {
-                super::functions::NEGATE | "round" => {
-                    super::names::arguments(call).next().flatten().is_some_and(is_numeric)
-                }
+                functions::NEGATE | "round" => names::arguments(call).next().flatten().is_some_and(is_numeric),
                 name => ["power", "fit"].contains(&name),
             },
             _ => false,

@@ -4,13 +4,14 @@
 //! fills with NULL, and in `WHERE` it calls the name ambiguous. So the name is replaced with what it stands for.
 
 use super::names::{arguments, call, name_columns, name_of, normalized, shown};
+use super::walk::Tree;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, Ident, Join, JoinConstraint, JoinOperator, OrderBy, OrderByKind, Query,
+    BinaryOperator, Distinct, Expr, Ident, Join, JoinConstraint, JoinOperator, OrderBy, OrderByKind,
     ReplaceSelectElement, ReplaceSelectItem, Select, SelectItem, SetExpr, Spanned, TableAlias, TableFactor,
-    TableWithJoins, VisitMut, VisitorMut,
+    TableWithJoins,
 };
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Side {
@@ -29,7 +30,6 @@ struct Shared {
     has_null_left: bool,
     /// `*` would list a shared column twice, or take it from a side that is not known.
     star_is_unsafe: bool,
-    subquery_depth: usize,
 }
 
 pub(super) fn resolve(body: &mut SetExpr, order: Option<&mut OrderBy>) -> Result<(), QueryError> {
@@ -61,7 +61,7 @@ fn resolve_select(select: &mut Select, order: Option<&mut OrderBy>) -> Result<()
     if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order {
         keys.iter_mut()
             .filter(|key| !matches!(&key.expr, Expr::Identifier(name) if is_alias(name) || is_column(name)))
-            .for_each(|key| shared.replace_in(key));
+            .for_each(|key| shared.replace_in(&mut key.expr));
     }
     let mut distinct = select.distinct.take();
     if let Some(Distinct::On(keys)) = &mut distinct {
@@ -91,8 +91,9 @@ impl Shared {
                     return invalid!("NATURAL is not supported after a right or full join with USING: write USING");
                 }
                 JoinConstraint::None => return invalid!("a join needs ON or USING, unless it is a CROSS JOIN"),
-                other => {
-                    self.replace_in(other);
+                JoinConstraint::Natural => continue,
+                JoinConstraint::On(condition) => {
+                    self.replace_in(condition);
                     continue;
                 }
             };
@@ -175,31 +176,14 @@ impl Shared {
         Ok(())
     }
 
-    fn replace_in(&mut self, node: &mut impl VisitMut) {
-        let ControlFlow::Continue(()) = node.visit(self);
-    }
-}
-
-impl VisitorMut for Shared {
-    type Break = std::convert::Infallible;
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
-        self.subquery_depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
-        self.subquery_depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
-        if let (Expr::Identifier(name), 0) = (&*expr, self.subquery_depth)
-            && let Some(meaning) = self.meanings.get(&normalized(name))
-        {
-            *expr = meaning.clone();
-        }
-        ControlFlow::Continue(())
+    fn replace_in(&self, node: &mut impl Tree) {
+        node.each_own_expr(|expr| {
+            if let Expr::Identifier(name) = expr
+                && let Some(meaning) = self.meanings.get(&normalized(name))
+            {
+                *expr = meaning.clone();
+            }
+        })
     }
 }
 

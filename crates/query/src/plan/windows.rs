@@ -1,59 +1,12 @@
 //! Windows that DataFusion would misread.
 
-use super::names::normalized;
-use crate::error::{QueryError, invalid};
+use crate::error::invalid;
 use crate::exact::function::Exact;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Window, WindowFrameBound, WindowFrameUnits, cast};
-use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Select, WindowSpec, WindowType, visit_expressions_mut};
-use std::{ops::ControlFlow, sync::Arc};
-
-/// Fills in what `OVER (w ORDER BY ...)` takes from `w`, which DataFusion would ignore.
-///
-/// The subqueries of `select` must have had their turn, so that no window is left in them to be filled from outside.
-pub(super) fn inherit(select: &mut Select) -> Result<(), QueryError> {
-    let mut known = Vec::new();
-    for window in &mut select.named_window {
-        if let NamedWindowExpr::WindowSpec(spec) = &mut window.1 {
-            fill(spec, &known)?;
-            known.push((normalized(&window.0), spec.clone()));
-        }
-    }
-    let in_call = |expr: &mut ast::Expr| match expr {
-        ast::Expr::Function(ast::Function { over: Some(WindowType::WindowSpec(spec)), .. }) => {
-            fill(spec, &known).map_or_else(ControlFlow::Break, ControlFlow::Continue)
-        }
-        _ => ControlFlow::Continue(()),
-    };
-    visit_expressions_mut(&mut select.projection, in_call).break_value().map_or(Ok(()), Err)
-}
-
-fn fill(spec: &mut WindowSpec, known: &[(String, WindowSpec)]) -> Result<(), QueryError> {
-    let Some(name) = spec.window_name.take() else { return Ok(()) };
-    let Some((_, base)) = known.iter().find(|(known, _)| *known == normalized(&name)) else {
-        return invalid!("there is no window {name}");
-    };
-    let is_ordered_twice = !base.order_by.is_empty() && !spec.order_by.is_empty();
-    if base.window_frame.is_some() || !spec.partition_by.is_empty() || is_ordered_twice {
-        return invalid!("a window can only add an order or a frame to {name}, which must have no frame");
-    }
-    spec.partition_by.clone_from(&base.partition_by);
-    spec.order_by.extend(base.order_by.iter().cloned());
-    Ok(())
-}
-
-/// Refuses a window that [`inherit`] did not reach, such as one in `ORDER BY`.
-pub(super) fn check_inherited(statement: &ast::Statement) -> Result<(), QueryError> {
-    let found = ast::visit_expressions(statement, |expr| match expr {
-        ast::Expr::Function(ast::Function { over: Some(WindowType::WindowSpec(spec)), .. }) => {
-            spec.window_name.clone().map_or(ControlFlow::Continue(()), ControlFlow::Break)
-        }
-        _ => ControlFlow::Continue(()),
-    });
-    found.break_value().map_or(Ok(()), |name| invalid!("the window {name} can be extended only in the list of results"))
-}
+use std::sync::Arc;
 
 pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()> {
     let (name, args) = (call.fun.name(), &call.params.args);

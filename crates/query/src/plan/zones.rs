@@ -4,6 +4,7 @@
 //! a call that names it, as `AT TIME ZONE` does. The check of limits and the nodes that run fragments then need no setting.
 
 use super::intervals::is_span;
+use super::names::rewrite_step;
 use super::times::{clock, now, unit_of};
 use crate::error::invalid;
 use crate::exact::{function::Exact, time::Clock, written::Written, zone::Zone};
@@ -11,10 +12,7 @@ use datafusion::arrow::datatypes::DataType::{self, Date32, Int64, List, Timestam
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, LogicalPlan, Operator, WindowFrameBound, cast, expr_rewriter::NamePreserver,
-    utils::merge_schema,
-};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, WindowFrameBound, cast};
 
 /// These give the same in any zone, as do those that start with `array_`, but for `array_to_string`.
 const ZONELESS: [&str; 8] = ["now", "date_bin", "coalesce", "nullif", "greatest", "least", "make_array", "cardinality"];
@@ -25,17 +23,8 @@ pub(crate) fn localize(plan: LogicalPlan, zone: &Zone) -> Result<Transformed<Log
         return Ok(Transformed::no(plan));
     }
     plan.transform_up_with_subqueries(|step| {
-        let (schema, names) = (merge_schema(&step.inputs()), NamePreserver::new(&step));
-        let whole = |expr: Expr| {
-            let name = names.save(&expr);
-            Ok(localize_expr(expr, zone, &schema)?.update_data(|expr| name.restore(expr)))
-        };
-        // The parts of a grouping set are found by their names, and it cannot have one itself.
-        let step = step.map_expressions(|expr| match expr {
-            Expr::GroupingSet(_) => expr.map_children(whole),
-            _ => whole(expr),
-        })?;
-        step.map_data(LogicalPlan::recompute_schema)
+        rewrite_step(step, &mut |expr, schema| localize_expr(expr, zone, schema))?
+            .map_data(LogicalPlan::recompute_schema)
     })
 }
 

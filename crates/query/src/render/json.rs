@@ -2,9 +2,8 @@
 //! so is what is made of integers alone and fits in 64 bits.
 
 use super::{Answer, text, type_name};
-use crate::{QueryError, error::invalid, exact::WHOLE, exact::convert::strict_cast, threads::run_on};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringArray};
-use datafusion::arrow::datatypes::DataType;
+use crate::{QueryError, exact::WHOLE, threads::run_on};
+use datafusion::arrow::array::{Array, ArrayRef, ListArray, StringArray};
 use futures::TryStreamExt;
 use serde::Serialize;
 use std::time::Duration;
@@ -105,39 +104,14 @@ impl Cells {
     }
 }
 
-/// Each list or struct as JSON text.
-pub(super) fn nested(column: &ArrayRef) -> Result<StringArray, QueryError> {
-    let each = |write: &dyn Fn(usize, &mut Vec<u8>)| {
-        let one = |row| {
-            let mut out = Vec::new();
-            write(row, &mut out);
-            String::from_utf8_lossy(&out).into_owned()
-        };
-        Ok((0..column.len()).map(|row| column.is_valid(row).then(|| one(row))).collect())
+/// Each list as JSON text.
+pub(super) fn lists(lists: &ListArray) -> Result<StringArray, QueryError> {
+    let (items, offsets) = (Cells::new(lists.values())?, lists.value_offsets());
+    let one = |row: usize| {
+        let mut out = vec![b'['];
+        (offsets[row]..offsets[row + 1]).for_each(|item| items.write(item as usize, &mut out));
+        close(b']', &mut out);
+        String::from_utf8_lossy(&out).into_owned()
     };
-    match column.data_type() {
-        DataType::Struct(fields) => {
-            let members = column.as_struct().columns().iter().map(Cells::new).collect::<Result<Vec<_>, _>>()?;
-            each(&|row, out| {
-                out.push(b'{');
-                for (field, cells) in fields.iter().zip(&members) {
-                    write_value(field.name(), out);
-                    out.push(b':');
-                    cells.write(row, out);
-                }
-                close(b'}', out);
-            })
-        }
-        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
-            let lists = strict_cast(column, &DataType::List(item.clone()))?;
-            let lists = lists.as_list::<i32>();
-            let (items, offsets) = (Cells::new(lists.values())?, lists.value_offsets());
-            each(&|row, out| {
-                out.push(b'[');
-                (offsets[row]..offsets[row + 1]).for_each(|item| items.write(item as usize, out));
-                close(b']', out);
-            })
-        }
-        other => invalid!("a column of {other} cannot be returned: select its parts"),
-    }
+    Ok((0..lists.len()).map(|row| lists.is_valid(row).then(|| one(row))).collect())
 }

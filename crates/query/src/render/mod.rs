@@ -24,13 +24,13 @@ pub struct Answer {
 }
 
 /// Any column as text: numbers in plain decimal, bytes in `0x` hex, times in RFC 3339, intervals as PostgreSQL
-/// writes them, and lists and structs in JSON.
+/// writes them, and lists in JSON.
 pub fn text(column: &ArrayRef) -> Result<StringArray, QueryError> {
     let text = match column.data_type() {
         ours if is_ours(ours) => convert(column, &DataType::Utf8)?,
         DataType::Dictionary(_, values) => return text(&crate::exact::convert::strict_cast(column, values)?),
         DataType::Time64(_) | DataType::Duration(_) | DataType::Interval(_) => return texts(column, &Zone::default()),
-        nested if nested.is_nested() => return json::nested(column),
+        DataType::List(_) => return json::lists(column.as_list()),
         _ => crate::exact::convert::strict_cast(column, &DataType::Utf8)?,
     };
     Ok(text.as_string::<i32>().clone())

@@ -120,7 +120,7 @@ fn row(forms: &[Form], name: &str) -> Result<&'static Row, QueryError> {
 
 fn refuse<T>(name: &str) -> Result<T, QueryError> {
     match table::INSTEAD.iter().find(|(names, _)| names.contains(&name.split('(').next().unwrap_or(name))) {
-        Some((_, instead)) => invalid!("{name:.100} is not supported: use {instead}"),
-        None => invalid!("{name:.100} is not supported"),
+        Some((_, instead)) => invalid!(Unsupported: "{name:.100} is not supported: use {instead}"),
+        None => invalid!(Unsupported: "{name:.100} is not supported"),
     }
 }

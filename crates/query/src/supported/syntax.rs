@@ -5,56 +5,29 @@
 use super::Form::{Aggregate, Construct, Function as Scalar, Operator, Rows, Type, Window};
 use super::{Modifier, refuse, row, table::CLOCKS};
 use crate::plan::names::normalized;
+use crate::plan::walk::{Node, Step::*, Tree};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::*;
-use std::ops::ControlFlow;
 
 type Checked = Result<(), QueryError>;
 
-pub(crate) fn check(statement: &Statement) -> Result<Gate, QueryError> {
-    let mut gate = Gate { reads_clock: false };
-    statement.visit(&mut gate).break_value().map_or(Ok(gate), Err)
-}
-
-pub(crate) struct Gate {
-    pub reads_clock: bool,
-}
-
-fn flow(checked: Checked) -> ControlFlow<QueryError> {
-    checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
-}
-
-impl Visitor for Gate {
-    type Break = QueryError;
-
-    fn pre_visit_statement(&mut self, statement: &Statement) -> ControlFlow<QueryError> {
-        flow(match statement {
-            Statement::Query(_) | Statement::Explain { format: None, options: None, .. } => Ok(()),
-            Statement::Explain { .. } => refuse("EXPLAIN with options"),
-            _ => Err(read_only()),
-        })
-    }
-
-    fn pre_visit_query(&mut self, node: &Query) -> ControlFlow<QueryError> {
-        flow(query(node))
-    }
-
-    fn pre_visit_select(&mut self, node: &Select) -> ControlFlow<QueryError> {
-        flow(select(node))
-    }
-
-    fn pre_visit_table_factor(&mut self, node: &TableFactor) -> ControlFlow<QueryError> {
-        flow(relation(node))
-    }
-
-    fn pre_visit_expr(&mut self, node: &Expr) -> ControlFlow<QueryError> {
-        self.reads_clock |= matches!(node, Expr::Function(call) if CLOCKS.contains(&&*function_name(&call.name)));
-        flow(expression(node))
-    }
-}
-
-fn read_only() -> QueryError {
-    QueryError::Forbidden("SQL is read-only here: only queries and EXPLAIN are run".into())
+/// Gives whether the statement reads the clock.
+pub(crate) fn check(statement: &mut Statement) -> Result<bool, QueryError> {
+    let mut reads_clock = false;
+    statement.try_walk(|step| match step {
+        Enter(Node::Statement(Statement::Query(_) | Statement::Explain { format: None, options: None, .. })) => Ok(()),
+        Enter(Node::Statement(Statement::Explain { .. })) => refuse("EXPLAIN with options"),
+        Enter(Node::Statement(_)) => Err(QueryError::ReadOnly),
+        Enter(Node::Query(node)) => query(node),
+        Enter(Node::Select(node)) => select(node),
+        Enter(Node::Relation(node)) => relation(node),
+        Enter(Node::Expr(node)) => {
+            reads_clock |= matches!(node, Expr::Function(call) if CLOCKS.contains(&&*function_name(&call.name)));
+            expression(node)
+        }
+        Leave(_) => Ok(()),
+    })?;
+    Ok(reads_clock)
 }
 
 fn construct(name: &str) -> Checked {
@@ -125,7 +98,7 @@ fn set(body: &SetExpr) -> Checked {
             set(left).and_then(|()| set(right))
         }
         SetExpr::Table(_) => refuse("TABLE"),
-        SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_) => Err(read_only()),
+        SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_) => Err(QueryError::ReadOnly),
     }
 }
 
@@ -137,7 +110,7 @@ fn select(select: &Select) -> Checked {
         sort_by, having, named_window, qualify, window_before_qualify: _, value_table_mode, flavor,
     } = select;
     if into.is_some() {
-        return Err(read_only());
+        return Err(QueryError::ReadOnly);
     }
     clauses(&[
         (true, "SELECT"),
@@ -408,6 +381,7 @@ fn argument(function: &str, arg: &FunctionArg) -> Checked {
     }
 }
 
-fn window(WindowSpec { window_name: _, partition_by: _, order_by, window_frame }: &WindowSpec) -> Checked {
+fn window(WindowSpec { window_name, partition_by: _, order_by, window_frame }: &WindowSpec) -> Checked {
+    clauses(&[(window_name.is_some(), "a window that extends another")])?;
     window_frame.iter().try_for_each(|frame| construct(&frame.units.to_string())).and(sort_keys(order_by))
 }

@@ -270,6 +270,7 @@ pub(super) const INSTEAD: &[(Names, &str)] = &[
     (&["random", "TABLESAMPLE"], "a filter on a hash"),
     (&["SIMILAR TO"], "LIKE or ~"),
     (&["WITH ORDINALITY", "WITH TIES", "QUALIFY"], "a window in a subquery"),
+    (&["a window that extends another"], "its PARTITION BY and ORDER BY written out"),
     (&["CONNECT BY"], "WITH RECURSIVE"),
     (&["TRY_CAST"], "CAST within a CASE"),
     (&["a hex literal"], "quotes, as in '0xff'"),

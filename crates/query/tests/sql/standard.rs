@@ -122,11 +122,7 @@ async fn keys_subqueries_and_orders_are_not_trusted_too_far() {
 async fn windows_and_sort_keys_are_read_as_written() {
     let v = "(values (1, 9), (1, 11), (2, 30), (3, -5)) v(k, n)";
     let cases = [
-        (format!("select sum(n) over (w order by n) from {v} window w as (partition by k) order by n desc"), "30"),
-        (
-            format!("select n from {v} window w as (partition by k) order by sum(n) over (w order by n)"),
-            "!extended only",
-        ),
+        (format!("select sum(n) over (w order by n) from {v} window w as (partition by k)"), "!written out"),
         (format!("select n::text from {v} order by n desc"), "9"),
         (format!("select n from {v} order by (1)"), "-5"),
         (format!("select -k k from {v} group by k order by k + 0"), "-1"),

@@ -5,7 +5,7 @@ use super::origins::{Origin, Value, blended, picked};
 use super::reach::Reach;
 use super::{Scope, Walk};
 use crate::QueryError;
-use crate::plan::times::text_of;
+use crate::plan::{exactness::is_comparison, times::text_of};
 use datafusion::common::Result;
 use datafusion::functions::unicode::expr_fn::left;
 use datafusion::logical_expr::{Expr, Like, Operator, lit};
@@ -189,9 +189,4 @@ impl Walk<'_> {
             self.watermark()
         ))
     }
-}
-
-fn is_comparison(operator: Operator) -> bool {
-    use Operator::*;
-    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }

@@ -17,7 +17,7 @@ GROUP BY; HAVING: select k, count(*), sum(n) from t group by k having count(n) <
 ROLLUP; grouping: select k, s, grouping(k, s), grouping(s), sum(n) from t group by rollup (k, s) order by 3, 1, 2
 CUBE: select k, s, grouping(k, s), count(*) from t group by cube (k, s) order by 3, 1, 2
 GROUPING SETS: select k, s, grouping(k, s), count(*) from t where i < 0 or i > 2 group by grouping sets ((k), (s), ()) order by 3, 1, 2
-WINDOW; ROWS: select sum(n) over w, count(*) over (v rows 1 preceding) from t window v as (order by i), w as (partition by k) order by i
+WINDOW; ROWS: select sum(n) over w, count(*) over v from t window v as (order by i rows 1 preceding), w as (partition by k) order by i
 RANGE: select sum(n) over (order by k range between 1 preceding and current row), rank() over (order by k) from t order by i
 GROUPS: select sum(n) over (order by k desc groups between 1 preceding and 1 following), cume_dist() over (order by k) from t order by i
 UNION: select k from t union select k from u order by 1
