@@ -1,19 +1,21 @@
 //! Runs the small parts of a wide query first, and turns their results into filters that its scans can skip by.
 //!
 //! A fund's wallets, or the blocks of a day, are usually named by a join or a subquery and not by constants.
-//! The blocks of a top-N are found the same way.
+//! The blocks of a top-N are found the same way. A part gives the same rows when it runs again: see `ties`.
 
+use super::finish::finished;
 use crate::exact::{ADDRESS, HASH, is_hex};
 use crate::scatter::Scattering;
-use crate::tables::scan::work;
+use crate::tables::scan::{ScanExec, work};
+use corvid::Span;
 use datafusion::arrow::compute::concat_batches;
 use datafusion::arrow::{array::RecordBatch, datatypes::DataType, datatypes::FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, NullEquality, Result, ScalarValue};
-use datafusion::functions_aggregate::expr_fn::{max, min};
+use datafusion::functions_aggregate::expr_fn::{count, max, min};
 use datafusion::logical_expr::utils::{disjunction, split_binary, split_conjunction};
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, Sort, lit};
-use datafusion::physical_plan::collect;
+use datafusion::physical_plan::{ExecutionPlan, collect};
 use std::{collections::HashSet, sync::Arc};
 
 /// The most addresses or hashes that are handed to a scan.
@@ -23,6 +25,8 @@ const MIN_WORK_RATIO: u64 = 10;
 /// A top-N is run twice only if it has so few rows, and has this many columns beside its keys.
 const MAX_TOP_ROWS: usize = 1000;
 const MIN_COLUMNS_SPARED: usize = 2;
+/// The blocks that are tried first for the first rows of a join, and how many times more each further try has.
+const GROWTH: u64 = 16;
 
 /// `plan` must be optimised already, so that its joins have their keys.
 pub(crate) async fn narrow(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
@@ -71,9 +75,11 @@ async fn inline_subqueries(plan: LogicalPlan, planner: &Scattering) -> Result<Lo
 }
 
 async fn narrow_steps(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
-    if matches!(plan, LogicalPlan::RecursiveQuery(_)) {
-        return Ok(plan);
-    }
+    let plan = match plan {
+        LogicalPlan::RecursiveQuery(_) => return Ok(plan),
+        LogicalPlan::Sort(sort) => LogicalPlan::Sort(within_first_blocks(sort, planner).await?),
+        other => other,
+    };
     let mut inputs = Vec::new();
     for input in plan.inputs() {
         inputs.push(Box::pin(narrow_steps(input.clone(), planner)).await?);
@@ -87,6 +93,49 @@ async fn narrow_steps(plan: LogicalPlan, planner: &Scattering) -> Result<Logical
     }
 }
 
+/// Stops a join or a union early, if its first rows by block are wanted: ever longer runs of blocks are tried, until one has enough.
+async fn within_first_blocks(mut sort: Sort, planner: &Scattering) -> Result<Sort> {
+    let is_combined = sort.input.exists(|step| Ok(matches!(step, LogicalPlan::Join(_) | LogicalPlan::Union(_))))?;
+    let (Some(wanted), Some(key), true) = (sort.fetch, sort.expr.first(), is_combined) else { return Ok(sort) };
+    let schema = sort.input.schema();
+    if key.expr.get_type(schema)? != DataType::Int64 || key.nulls_first && key.expr.nullable(schema)? {
+        return Ok(sort);
+    }
+    let whole = physical(&sort.input, planner).await?;
+    let Some(span) = widest_span(&whole) else { return Ok(sort) };
+    for blocks in std::iter::successors(Some(GROWTH), |blocks| Some(blocks * GROWTH)).take_while(|&it| it < span.len())
+    {
+        let is_within = match key.asc {
+            true => key.expr.clone().lt(lit((span.start + blocks) as i64)),
+            false => key.expr.clone().gt_eq(lit((span.end - blocks) as i64)),
+        };
+        let rows = planner.optimize(LogicalPlanBuilder::from(sort.input.clone()).filter(is_within)?.build()?)?;
+        // The key may be no block, or may not reach the scans.
+        if work(&physical(&rows, planner).await?) * MIN_WORK_RATIO >= work(&whole) {
+            break;
+        }
+        let narrowed = LogicalPlanBuilder::from(Box::pin(narrow_steps(rows.clone(), planner)).await?);
+        let found = narrowed.limit(0, Some(wanted))?.aggregate(Vec::<Expr>::new(), [count(lit(1i64))])?.build()?;
+        if literals(&run(&found, planner).await?)? == [lit(wanted as i64)] {
+            sort.input = Arc::new(rows);
+            break;
+        }
+    }
+    Ok(sort)
+}
+
+/// From the first to the last block of the scan that reads the most.
+fn widest_span(plan: &Arc<dyn ExecutionPlan>) -> Option<Span> {
+    match plan.downcast_ref::<ScanExec>() {
+        Some(scan) => Some(Span::new(scan.pieces.first()?.span.start, scan.pieces.last()?.span.end)),
+        None => widest_span(plan.children().into_iter().max_by_key(|input| work(input))?),
+    }
+}
+
+async fn physical(plan: &LogicalPlan, planner: &Scattering) -> Result<Arc<dyn ExecutionPlan>> {
+    planner.state.query_planner().create_physical_plan(&finished(plan)?, &planner.state).await
+}
+
 /// Finds the blocks of a top-N from its sort keys alone, so that its other columns are read only for those.
 async fn narrow_top(mut sort: Sort, planner: &Scattering) -> Result<LogicalPlan> {
     let keys: HashSet<_> = sort.expr.iter().flat_map(|key| key.expr.column_refs()).collect();
@@ -96,8 +145,7 @@ async fn narrow_top(mut sort: Sort, planner: &Scattering) -> Result<LogicalPlan>
         && sort.input.schema().fields().len() >= keys.len() + MIN_COLUMNS_SPARED
         && is_sweep(&sort.input);
     let top = LogicalPlan::Sort(sort.clone());
-    let is_steady = is_repeatable(&sort.input)? && is_repeatable_step(&top)?;
-    let Some(block) = block.filter(|_| is_worth_it && is_steady) else { return Ok(top) };
+    let Some(block) = block.filter(|_| is_worth_it) else { return Ok(top) };
     let blocks = run(&LogicalPlanBuilder::from(top).project([block.clone()])?.build()?, planner).await?;
     sort.input =
         Arc::new(LogicalPlanBuilder::from(sort.input).filter(block.in_list(literals(&blocks)?, false))?.build()?);
@@ -146,12 +194,10 @@ async fn narrowed(
     planner: &Scattering,
 ) -> Result<Arc<LogicalPlan>> {
     let links = links(large, small, join);
-    if links.is_empty() || !is_repeatable(small)? {
+    if links.is_empty() {
         return Ok(large.clone());
     }
-    let state = &planner.state;
-    let work_of = async |plan| state.query_planner().create_physical_plan(plan, state).await.map(|plan| work(&plan));
-    if work_of(small).await? * MIN_WORK_RATIO >= work_of(large).await? {
+    if work(&physical(small, planner).await?) * MIN_WORK_RATIO >= work(&physical(large, planner).await?) {
         return Ok(large.clone());
     }
     let mut plan = LogicalPlanBuilder::from(large.clone());
@@ -171,8 +217,7 @@ fn links(large: &LogicalPlan, small: &LogicalPlan, join: &Join) -> Vec<(Expr, Ve
         (Expr::Column(_), Ok(ADDRESS | HASH)) => true,
         _ => false,
     };
-    let is_key =
-        |expr: &Expr| !expr.is_volatile() && expr.column_refs().iter().all(|column| small.schema().has_column(column));
+    let is_key = |expr: &Expr| expr.column_refs().iter().all(|column| small.schema().has_column(column));
     let oriented = |a: &Expr, b: &Expr| {
         [(a, b), (b, a)]
             .into_iter()
@@ -190,28 +235,6 @@ fn links(large: &LogicalPlan, small: &LogicalPlan, join: &Join) -> Vec<(Expr, Ve
     };
     let equalities = join.on.iter().filter_map(|(a, b)| oriented(a, b)).map(|(key, column)| (key, vec![column]));
     equalities.chain(join.filter.iter().flat_map(split_conjunction).filter_map(either)).collect()
-}
-
-/// Whether a second run must give the same rows: limits, windows and most aggregates may break ties either way.
-fn is_repeatable(plan: &LogicalPlan) -> Result<bool> {
-    let varies = |node: &LogicalPlan| {
-        let is_plain = match node {
-            LogicalPlan::TableScan(scan) => scan.fetch.is_none(),
-            LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.is_empty(),
-            LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => true,
-            LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) | LogicalPlan::Union(_) | LogicalPlan::Join(_) => {
-                true
-            }
-            _ => false,
-        };
-        Ok(!is_plain || !is_repeatable_step(node)?)
-    };
-    Ok(!plan.exists(varies)?)
-}
-
-fn is_repeatable_step(step: &LogicalPlan) -> Result<bool> {
-    let has_subquery = step.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop;
-    Ok(!has_subquery && !step.expressions().iter().any(Expr::is_volatile))
 }
 
 /// The values of the first column.

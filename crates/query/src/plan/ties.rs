@@ -167,7 +167,14 @@ impl Ties {
                 };
                 let (left, right) = (side(&step.left)?, side(&step.right)?);
                 let (rows, is_unique) = (over(&[&left.rows, &right.rows])?, left.is_unique && right.is_unique);
-                Keyed { rows, keys: [left.keys, right.keys].concat(), is_unique }
+                // A position comes first where it can, since the first rows are then found in the first blocks.
+                let leads = step.join_type == JoinType::Inner && right.is_unique && !left.is_unique;
+                let keys = if leads || step.join_type == JoinType::Right {
+                    [right.keys, left.keys]
+                } else {
+                    [left.keys, right.keys]
+                };
+                Keyed { rows, keys: keys.concat(), is_unique }
             }
             _ => Keyed::by_columns(plan, width, false),
         })

@@ -1,6 +1,7 @@
 //! Where PostgreSQL's answer is not the obvious one, it is given or the query is refused.
 
 use crate::fixture::*;
+use ledger::Ledger;
 
 #[tokio::test]
 async fn a_number_as_text_has_the_places_that_postgres_gives_it() {
@@ -164,4 +165,22 @@ async fn a_limit_on_one_table_needs_no_sort() {
         let plan = cluster.rows(&format!("explain select sender from transfers {order} limit 10")).await.to_string();
         assert!(plan.contains("order=") && !plan.contains("SortExec"), "{plan}");
     }
+}
+
+#[tokio::test]
+async fn a_limit_on_a_join_reads_only_the_blocks_that_it_needs() {
+    let (here, wide) = (Cluster::new().await, Cluster::wide().await);
+    wide.store.lose(wide.ledger.view().log.segment_at(300).unwrap().events);
+    for rows in [
+        "transfers join blocks using (block)",
+        "transfers left join funds on wallet = sender where block >= 100",
+        "funds right join transfers on wallet = sender order by block desc",
+        "(values (0), (1)) v(n) join transfers on n = tx_index",
+        "(select block, sender from transfers union all select block, owner from approvals) t order by block",
+    ] {
+        let sql = format!("select block, sender from {rows} limit 3 offset 1");
+        assert_eq!(wide.rows(&sql).await, here.rows(&sql).await, "{sql}");
+    }
+    let rare = "select block from transfers join blocks using (block) where amount < 0 limit 1";
+    assert_eq!(wide.outcome(rare, Default::default()).await, "unavailable");
 }

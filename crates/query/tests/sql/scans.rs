@@ -107,7 +107,7 @@ async fn joins_and_subqueries_narrow_the_scans_beside_them() {
         ("transfers join funds on wallet in (sender, recipient)".into(), "blocks=512, filters=1"),
         ("transfers left join funds on wallet = sender".into(), "blocks=512, filters=0"),
         ("transfers where sender not in (select wallet from funds)".into(), "blocks=512, filters=0"),
-        ("transfers join (select * from funds order by 1 limit 1) on wallet = sender".into(), "blocks=512, filters=0"),
+        ("transfers join (select * from funds order by 1 limit 1) on wallet = sender".into(), "blocks=512, filters=1"),
         ("transfers join funds on wallet = sender where fund = 'none'".into(), "Exec"),
     ] {
         let sql = format!("select count(*), sum(amount) from {rows}");
