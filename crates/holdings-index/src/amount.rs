@@ -36,7 +36,9 @@ impl Amount {
         if self.is_zero() {
             return 0;
         }
-        let odd = foldhash::quality::FixedState::default().hash_one(self.absolute().into_limbs()) | 1;
+        // As a tuple, it is hashed in registers.
+        let limbs: (_, _, _, _, _) = self.absolute().into_limbs().into();
+        let odd = foldhash::fast::FixedState::default().hash_one(limbs) | 1;
         if self.is_negative() { odd.wrapping_neg() } else { odd }
     }
 

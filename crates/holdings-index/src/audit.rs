@@ -5,7 +5,7 @@
 
 use crate::definition::{Definition, Key, Name, whole_registry};
 use crate::file::Head;
-use crate::plan::{Detail, Source, plan};
+use crate::plan::{Detail, Source, Step, plan};
 use crate::posting::{Kind, Share};
 use crate::roster::Roster;
 use crate::section::{self, Malformed, Piece};
@@ -53,7 +53,7 @@ pub async fn audit_above(
 }
 
 #[derive(Debug, thiserror::Error)]
-enum Unchecked {
+pub(crate) enum Unchecked {
     #[error("a file is lost")]
     Lost,
     #[error(transparent)]
@@ -62,7 +62,7 @@ enum Unchecked {
     Unreadable(#[from] StoreError),
 }
 
-fn verdict(result: Result<bool, Unchecked>) -> Result<bool, StoreError> {
+pub(crate) fn verdict(result: Result<bool, Unchecked>) -> Result<bool, StoreError> {
     match result {
         Ok(agrees) => Ok(agrees),
         Err(Unchecked::Lost) => Ok(true),
@@ -89,9 +89,9 @@ impl Stored {
     }
 }
 
-struct Auditor<'a> {
-    store: &'a dyn Store,
-    view: &'a State,
+pub(crate) struct Auditor<'a> {
+    pub store: &'a dyn Store,
+    pub view: &'a State,
 }
 
 impl Auditor<'_> {
@@ -205,17 +205,27 @@ impl Auditor<'_> {
             return Ok(true);
         }
         let mut earlier = Vec::new();
-        let steps: Vec<_> =
-            plan(self.view, list, (Share::All, decoder), Span::new(0, span.start), Detail::SUMS).collect();
-        for step in steps {
-            let step = step.map_err(|_| Unchecked::Lost)?;
-            let Source::File(file) = step.source else { return Err(Unchecked::Lost) };
-            earlier.push(Piece { section: self.section(self.file(file)?, list.key).await?, sources: step.span });
+        for (file, sources) in self.files_of(list, decoder, Span::new(0, span.start))? {
+            earlier.push(Piece { section: self.section(file, list.key).await?, sources });
         }
         Ok(agree(earlier).await?)
     }
 
-    async fn section(&self, file: &File, key: Key) -> Result<Bytes, Unchecked> {
+    /// Those that a question would read a list from.
+    pub fn files_of(
+        &self,
+        list: &Definition,
+        decoder: DecoderVersion,
+        span: Span,
+    ) -> Result<Vec<(&File, Span)>, Unchecked> {
+        let file = |step| match step {
+            Ok(Step { source: Source::File(file), span, .. }) => Ok((self.file(file)?, span)),
+            _ => Err(Unchecked::Lost),
+        };
+        plan(self.view, list, (Share::All, decoder), span, Detail::SUMS).map(file).collect()
+    }
+
+    pub async fn section(&self, file: &File, key: Key) -> Result<Bytes, Unchecked> {
         let directory_end = Head::directory_end(&self.store.read(file, 0..file.bytes.min(8)).await?)?;
         let range = Head::new(self.store.read(file, 0..directory_end as u64).await?)?.find(key)?;
         Ok(if range.is_empty() {

@@ -3,9 +3,8 @@
 use crate::definition::{Definition, end_of};
 use crate::section::rank;
 use corvid::{Address, Span};
-use foldhash::fast::RandomState;
 use itertools::Itertools;
-use std::hash::BuildHasher;
+use segment::{Key, Watch};
 use std::sync::Arc;
 
 /// The blocks over which one of a roster's definitions owns a wallet.
@@ -18,9 +17,7 @@ pub struct Claim {
 
 /// Few of the addresses looked up are claimed, and a filter that fits the processor's cache turns the others away.
 pub struct Claims {
-    hasher: RandomState,
-    /// A Bloom filter of about 16 bits a claim. A wallet's three are in one word.
-    filter: Vec<u64>,
+    pub watch: Arc<Watch>,
     /// By the hash of the wallet.
     claims: Vec<Claim>,
     /// For each equal part of the hashes' range, the first claim at or above it.
@@ -29,22 +26,19 @@ pub struct Claims {
 
 impl Claims {
     pub fn of(definitions: &[Arc<Definition>]) -> Self {
-        let (hasher, mut all) = (RandomState::default(), Vec::new());
+        let mut all = Vec::new();
         for (definition, owner) in (0..).zip(definitions) {
             all.extend(owner.stakes.iter().map(|stake| {
                 let (wallet, blocks) = (stake.wallet, Span::new(stake.from_block, end_of(stake)));
-                (hasher.hash_one(rank(&wallet)), Claim { wallet, definition, blocks })
+                (Key::Address(wallet).fingerprint(), Claim { wallet, definition, blocks })
             }));
         }
         all.sort_unstable_by_key(|&(hash, claim)| (hash, rank(&claim.wallet), claim.definition, claim.blocks));
-        let (words, count) = (all.len() / 4 + 1, all.len() + 1);
-        let (mut filter, mut buckets) = (vec![0; words], vec![0; count + 1]);
-        for &(hash, _) in &all {
-            filter[part(hash, words)] |= bits(hash);
-            buckets[part(hash, count) + 1] += 1;
-        }
+        let (watch, count) = (Arc::new(Watch::new(all.iter().map(|(_, claim)| claim.wallet))), all.len() + 1);
+        let mut buckets = vec![0; count + 1];
+        all.iter().for_each(|&(hash, _)| buckets[part(hash, count) + 1] += 1);
         (0..count).for_each(|nth| buckets[nth + 1] += buckets[nth]);
-        Self { hasher, filter, claims: all.into_iter().map(|(_, claim)| claim).collect(), buckets }
+        Self { watch, claims: all.into_iter().map(|(_, claim)| claim).collect(), buckets }
     }
 
     /// The claims on each of `wallets` that has any, under its place among them.
@@ -57,9 +51,9 @@ impl Claims {
         while wallets.len() > 0 && !self.claims.is_empty() {
             let mut count = 0;
             for (nth, wallet) in wallets.by_ref().take(passed.len()) {
-                let hash = self.hasher.hash_one(rank(wallet));
+                let hash = Key::Address(*wallet).fingerprint();
                 passed[count] = (nth, hash, wallet);
-                count += usize::from(self.filter[part(hash, self.filter.len())] & bits(hash) == bits(hash));
+                count += usize::from(self.watch.may_have(hash));
             }
             let passed = &passed[..count];
             let firsts = passed.iter().filter_map(|&(_, hash, _)| self.claims.get(self.bucket(hash).start));
@@ -92,9 +86,4 @@ impl Claims {
 #[inline]
 pub fn part(hash: u64, count: usize) -> usize {
     ((u128::from(hash) * count as u128) >> 64) as usize
-}
-
-#[inline]
-fn bits(hash: u64) -> u64 {
-    1 << (hash & 63) | 1 << (hash >> 6 & 63) | 1 << (hash >> 12 & 63)
 }

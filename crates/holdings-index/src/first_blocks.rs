@@ -78,6 +78,10 @@ impl Fact {
         (Kind::ALL[(byte >> 4) % Kind::ALL.len()], Form::ALL[byte % Form::ALL.len()])
     }
 
+    pub(crate) fn is_undecoded(self) -> bool {
+        self.kind().0 == Kind::Undecoded
+    }
+
     #[inline]
     fn emitter(self) -> Emitter {
         Emitter(self.0 >> CONTRACT_SHIFT << CONTRACT_SHIFT)
@@ -128,6 +132,13 @@ impl FirstBlocks {
                 }
             }
         }
+    }
+
+    /// Whether it has the same of that block, or of an earlier one.
+    pub(crate) fn explains(&self, fact: Fact) -> bool {
+        let mut is_known = false;
+        self.of(fact.emitter(), |first| is_known |= first.kind() == fact.kind() && first.block() <= fact.block());
+        is_known
     }
 
     pub fn all(&self, is_wanted: impl Fn(Fact) -> bool) -> Vec<Fact> {

@@ -8,7 +8,7 @@ use crate::posting::Share;
 use crate::schedule::{self, FAN_IN, Job};
 use crate::section::{self, Piece};
 use crate::shard::Shard;
-use crate::{HoldingsError, file, index_segment, marks, patching, scan};
+use crate::{HoldingsError, Indexer, file, marks, patching, scan};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -169,7 +169,7 @@ impl Folder {
         let (segment, decoder) = (&view.log.segments[&span.start], view.decoders.active);
         let transfers = scan::transfers(&*self.store, view, segment, decoder, span, None).await?;
         let view = view.clone();
-        let indexed = blocking(move || index_segment(&view, span, decoder, &transfers, None)).await?;
+        let indexed = blocking(move || Indexer::new(&view).index(span, decoder, &transfers, None)).await?;
         let name = grant.next_name();
         let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await?;
         Ok((files, IndexWork::Segment(indexed.entry(name))))

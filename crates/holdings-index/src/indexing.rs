@@ -10,7 +10,7 @@ use bytes::Bytes;
 use corvid::Span;
 use ledger::{DecoderVersion, FileId, Funds, FundsVersion, Segment, State, index::SegmentIndex};
 use parking_lot::Mutex;
-use segment::Transfers;
+use segment::{Transfers, Watch};
 use std::sync::Arc;
 
 /// A segment's file of the index, read back and checked against the transfers.
@@ -33,24 +33,41 @@ impl Indexed {
 #[error("the holdings index of blocks {0} does not agree with their transfers")]
 pub struct IndexMismatch(pub Span);
 
-/// Indexes all of a segment's transfers for every fund that `view` has. Pure CPU.
-///
-/// `decoder` is the version that `transfers` come from. Another may have taken over in `view` since. Only signed
-/// blocks may come with `earlier`, which remembers their contracts so that later files need not list them again.
-pub fn index_segment(
-    view: &State,
-    span: Span,
-    decoder: DecoderVersion,
-    transfers: &Transfers,
-    earlier: Option<&FirstBlocks>,
-) -> Result<Indexed, IndexMismatch> {
-    let roster = roster_of(&view.funds, view.funds.version);
-    let touches = roster.touches(transfers);
-    let keys = roster.definitions.iter().map(|definition| definition.key);
-    let earlier = earlier.map(|earlier| (earlier, decoder));
-    let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches, earlier)).collect::<Vec<_>>());
-    check(&roster, span, &bytes, |sections| roster.agrees(sections, &touches))?;
-    Ok(Indexed { bytes, funds: view.funds.version, decoder })
+/// Indexes segments for the funds of one version of the registry.
+pub struct Indexer {
+    roster: Arc<Roster>,
+    funds: FundsVersion,
+}
+
+impl Indexer {
+    /// For every fund that `view` has. Pure CPU.
+    pub fn new(view: &State) -> Self {
+        Self { roster: roster_of(&view.funds, view.funds.version), funds: view.funds.version }
+    }
+
+    /// It passes all the events that [`Indexer::index`] needs whole.
+    pub fn watch(&self) -> Arc<Watch> {
+        self.roster.claims.watch.clone()
+    }
+
+    /// Pure CPU. `decoder` is the version that `transfers` come from.
+    ///
+    /// Only signed blocks may come with `earlier`, which remembers their contracts so that later files need not list them again.
+    pub fn index(
+        &self,
+        span: Span,
+        decoder: DecoderVersion,
+        transfers: &Transfers,
+        earlier: Option<&FirstBlocks>,
+    ) -> Result<Indexed, IndexMismatch> {
+        let Self { roster, funds } = self;
+        let touches = roster.touches(transfers);
+        let keys = roster.definitions.iter().map(|definition| definition.key);
+        let earlier = earlier.map(|earlier| (earlier, decoder));
+        let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches, earlier)).collect::<Vec<_>>());
+        check(roster, span, &bytes, |sections| roster.agrees(sections, &touches))?;
+        Ok(Indexed { bytes, funds: *funds, decoder })
+    }
 }
 
 /// Checks the stored bytes of `segment.index` against all of the segment's transfers. Pure CPU.

@@ -9,6 +9,7 @@
 pub mod agenda;
 mod amount;
 mod audit;
+mod audit_lists;
 pub mod cache;
 mod claims;
 pub mod cpu;
@@ -35,8 +36,9 @@ mod tiles;
 
 pub use amount::{Amount, NotAnAmount};
 pub use audit::audit_above;
+pub use audit_lists::Listed;
 pub use definition::Subject;
 pub use error::HoldingsError;
 pub use first_blocks::FirstBlocks;
-pub use indexing::{IndexMismatch, Indexed, audit_segment, index_segment};
+pub use indexing::{IndexMismatch, Indexed, Indexer, audit_segment};
 pub use schedule::backlog;

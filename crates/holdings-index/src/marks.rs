@@ -46,32 +46,37 @@ pub fn of_wallets(claims: &Claims, transfers: &Transfers) -> Vec<Mark> {
     marks
 }
 
-/// Each contract's first sign of being a token, and its first irregular event of each form.
-pub fn of_emitters(transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<(Address, Posting)> {
+/// That a contract emitted an event of some kind and form in a block.
+pub type Emission<'a> = (&'a Address, Kind, Form, Height);
+
+/// At least each contract's first sign of being a token, its first irregular event of each form, and its first undecoded one.
+pub fn emissions(transfers: &Transfers) -> Vec<Emission<'_>> {
+    let mut all = Vec::new();
+    if let Some(emissions) = &transfers.emissions {
+        all.reserve(emissions.len() * 3 / 2);
+        for segment::Emission { contract, signs, block } in emissions {
+            all.extend(signs.is_token().then_some((contract, Kind::Token, Form::Other, *block)));
+            all.extend(signs.irregular().map(|form| (contract, Kind::Irregular, form, *block)));
+            all.extend(signs.is_undecoded().then_some((contract, Kind::Undecoded, Form::Other, *block)));
+        }
+        return all;
+    }
     let mut first_rows = vec![Height::MAX; transfers.contracts.len()];
     transfers.rows.iter().rev().for_each(|row| first_rows[row.token as usize] = row.position.block);
     let tokens = transfers.contracts.iter().zip(first_rows).filter(|&(_, block)| block != Height::MAX);
-    let mut events: Vec<Emission<'_>> = Vec::with_capacity(transfers.contracts.len() + 2 * transfers.irregular.len());
-    events.extend(tokens.map(|(contract, block)| (contract, Kind::Token, Form::Other, block)));
+    all.extend(tokens.map(|(contract, block)| (contract, Kind::Token, Form::Other, block)));
     for it in &transfers.irregular {
-        events.extend(it.is_of_token.then_some((&it.contract, Kind::Token, Form::Other, it.position.block)));
-        events.push((&it.contract, Kind::Irregular, it.form, it.position.block));
+        all.extend(it.is_of_token.then_some((&it.contract, Kind::Token, Form::Other, it.position.block)));
+        all.push((&it.contract, Kind::Irregular, it.form, it.position.block));
     }
-    firsts(&events, earlier)
+    all.extend(transfers.undecoded.iter().map(|it| (&it.contract, Kind::Undecoded, Form::Other, it.position.block)));
+    all
 }
 
-/// Each contract's first undecoded event.
-pub fn of_undecoded_emitters(transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<(Address, Posting)> {
-    let events = transfers.undecoded.iter().map(|it| (&it.contract, Kind::Undecoded, Form::Other, it.position.block));
-    firsts(&events.collect_vec(), earlier)
-}
-
-type Emission<'a> = (&'a Address, Kind, Form, Height);
-
-/// Only the first in all of history matters, so those that `earlier` has from a lower block are left out: nine in ten on
-/// a long chain.
-fn firsts(events: &[Emission<'_>], earlier: Option<Earlier<'_>>) -> Vec<(Address, Posting)> {
-    let none = FirstBlocks::default();
+/// What the lists of emitters need of the transfers. Only the first in all of history matters, so those that `earlier` has
+/// from a lower block are left out: nine in ten on a long chain.
+pub fn of_emitters(transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<(Address, Posting)> {
+    let (events, none) = (emissions(transfers), FirstBlocks::default());
     let (known, decoder) = earlier.unwrap_or((&none, DecoderVersion(0)));
     let facts = events.iter().map(|&(contract, kind, form, block)| Fact::new(decoder, contract, kind, form, block));
     let places = known.note(&facts.collect_vec()).into_iter().sorted_unstable();

@@ -8,7 +8,7 @@ use crate::posting::{Kind, Posting};
 use crate::section::{self, Malformed, Piece, SectionWriter, rank};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, token::Form};
-use foldhash::quality::FixedState;
+use foldhash::fast::FixedState;
 use itertools::Itertools;
 use segment::Transfers;
 use std::hash::BuildHasher;
@@ -17,7 +17,7 @@ use std::sync::Arc;
 /// The definitions that are indexed together.
 pub struct Roster {
     pub definitions: Vec<Arc<Definition>>,
-    claims: Claims,
+    pub claims: Claims,
 }
 
 /// A transfer that touches a claimed wallet, with the claims on its two sides.
@@ -64,7 +64,7 @@ impl Roster {
             touches.push(Touch { token, form: Form::Transfer, block, amount: row.amount.into(), sender, recipient });
         }
 
-        let movements = transfers.irregular.iter().filter_map(|it| Some((it, it.movement.as_deref()?))).collect_vec();
+        let movements = transfers.irregular.iter().filter_map(|it| Some((it, it.movement.as_ref()?))).collect_vec();
         let parties = movements.iter().flat_map(|(_, (sender, recipient, _))| [sender, recipient]).collect_vec();
         for sides in self.claims.on_each(parties.into_iter()).chunk_by(|a, b| a.0 / 2 == b.0 / 2) {
             let (event, &(.., value)) = movements[sides[0].0 / 2];
@@ -108,15 +108,14 @@ impl Roster {
 
     fn marks(&self, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<Mark> {
         let mut marks = marks::of_wallets(&self.claims, transfers);
-        let mut list = |name: fn(u8) -> Name, firsts: &dyn Fn() -> Vec<(Address, Posting)>| {
-            let shards = (0..EMITTER_SHARDS).map(|shard| self.number_of(&name(shard))).collect_vec();
-            let mark = |(contract, posting)| Some((contract, shards[usize::from(emitter_shard(&contract))]?, posting));
-            if shards.iter().any(Option::is_some) {
-                marks.extend(firsts().into_iter().filter_map(mark));
-            }
-        };
-        list(Name::Emitters, &|| marks::of_emitters(transfers, earlier));
-        list(Name::UndecodedEmitters, &|| marks::of_undecoded_emitters(transfers, earlier));
+        let lists = [Name::Emitters, Name::UndecodedEmitters]
+            .map(|name| (0..EMITTER_SHARDS).map(|shard| self.number_of(&name(shard))).collect_vec());
+        if lists.iter().flatten().any(Option::is_some) {
+            marks.extend(marks::of_emitters(transfers, earlier).into_iter().filter_map(|(contract, posting)| {
+                let list = &lists[usize::from(posting.kind == Kind::Undecoded)];
+                Some((contract, list[usize::from(emitter_shard(&contract))]?, posting))
+            }));
+        }
         marks
     }
 
@@ -133,7 +132,7 @@ impl Roster {
         let mut difference = 0u64;
         for touch in touches {
             let (block, amount) = (touch.block, digest((touch.amount, 1)));
-            let token = hasher.hash_one((touch.token, touch.form));
+            let token = hasher.hash_one((rank(&touch.token), touch.form as u8));
             for (claims, amount) in [(touch.recipient, amount), (touch.sender, amount.wrapping_neg())] {
                 for &Claim { definition, blocks, .. } in claims.iter().filter(|claim| block < claim.blocks.end) {
                     difference =
@@ -147,7 +146,7 @@ impl Roster {
         for (definition, piece) in (0..).zip(sections) {
             section::merge(std::slice::from_ref(piece), |token, postings| {
                 for posting in postings.iter().filter(|posting| !posting.kind.is_count()) {
-                    let token = hasher.hash_one((token, posting.form));
+                    let token = hasher.hash_one((rank(&token), posting.form as u8));
                     let change = hash(definition, token, posting.source, posting.effective, digest(posting.change()));
                     difference = difference.wrapping_sub(change);
                 }

@@ -11,11 +11,11 @@ use corvid_sim::{Profile, Simulator};
 use holdings_index::definition::{Definition, Name, whole_registry};
 use holdings_index::file::Head;
 use holdings_index::section::{self, Piece};
-use holdings_index::{FirstBlocks, index_segment};
+use holdings_index::{FirstBlocks, Indexer};
 use ledger::{Abi, Ownership, State};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
-use segment::{Decoder, Transfers};
+use segment::{Decoder, Sealer, Transfers};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -47,9 +47,10 @@ fn registries(chain: &Simulator) -> Result<State> {
     Ok(state)
 }
 
-fn transfers(chain: &Simulator, decoder: &Arc<Decoder>, span: Span) -> Result<(Span, Transfers)> {
-    let blocks: Vec<_> = chain.blocks(span).map(|block| block.verify().map_err(|it| it.0)).collect::<Result<_, _>>()?;
-    Ok((span, segment::seal(&blocks, &[], std::slice::from_ref(decoder))?.transfers))
+fn transfers(chain: &Simulator, decoder: &Arc<Decoder>, indexer: &Indexer, span: Span) -> Result<(Span, Transfers)> {
+    let mut sealer = Sealer::watching(std::slice::from_ref(decoder), EVENTS as usize, indexer.watch());
+    chain.blocks(span).try_for_each(|block| sealer.push(&block))?;
+    Ok((span, sealer.finish(&[])?.transfers))
 }
 
 fn report(stage: &str, nanos: f64, definitions: &[Definition], made: &[Sections]) {
@@ -83,16 +84,16 @@ fn main() -> Result<()> {
     let cohort = whole_registry(state.funds.version);
     let names = Name::members(&cohort, &state.funds);
     let definitions: Vec<Definition> = names.filter_map(|name| Definition::new(name, &state.funds)).collect();
-    // The first call makes the roster, which a worker does once.
-    index_segment(&state, Span::new(0, 1), decoder.version(), &Transfers::default(), None)?;
+    let indexer = Indexer::new(&state);
 
     let spans: Vec<Span> = (1..=count).map(|nth| Span::new(nth * BLOCKS, (nth + 1) * BLOCKS)).collect();
     let (earlier, mut level, mut nanos, mut last) = (FirstBlocks::default(), Vec::new(), 0.0, 0.0);
     for batch in spans.chunks(FAN_IN) {
-        let sealed = batch.par_iter().map(|&span| transfers(&chain, &decoder, span)).collect::<Result<Vec<_>>>()?;
+        let sealed =
+            batch.par_iter().map(|&span| transfers(&chain, &decoder, &indexer, span)).collect::<Result<Vec<_>>>()?;
         let started = cpu_nanos();
         for (span, transfers) in &sealed {
-            let head = Head::new(index_segment(&state, *span, decoder.version(), transfers, Some(&earlier))?.bytes)?;
+            let head = Head::new(indexer.index(*span, decoder.version(), transfers, Some(&earlier))?.bytes)?;
             let section = |it: &Definition| head.slice(&head.find(it.key)?).context("a whole file");
             level.push((*span, definitions.iter().map(section).collect::<Result<_>>()?));
         }

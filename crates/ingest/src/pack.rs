@@ -4,7 +4,8 @@ use crate::reports::{self, Named};
 use crate::{Class, Ingest};
 use bytes::Bytes;
 use corvid::{Block, Checkpoint, Span, VerifiedBlock};
-use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Refusal, Segment, State, Summary, View, Work};
+use holdings_index::{FirstBlocks, Indexer};
+use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Refusal, Segment, State, Summary, Work};
 use segment::{Decode, Outcomes, SealError, Sealed};
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,9 +50,9 @@ pub(crate) struct Packed {
 
 impl Packed {
     /// Indexes a sealed segment. Pure CPU. Only a signed one may come with `earlier`.
-    pub fn new(view: &View, sealed: Sealed, earlier: Option<&holdings_index::FirstBlocks>) -> Self {
+    pub fn new(indexer: &Indexer, sealed: Sealed, earlier: Option<&FirstBlocks>) -> Self {
         let Sealed { summary, records, events, outcomes, transfers, .. } = sealed;
-        let index = holdings_index::index_segment(view, summary.span(), outcomes[0].version, &transfers, earlier);
+        let index = indexer.index(summary.span(), outcomes[0].version, &transfers, earlier);
         // The index is derived data, and a segment without one gets it later.
         let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
         Self { summary, records, events, outcomes, index }
@@ -127,7 +128,7 @@ impl Ingest {
             }
         };
         self.offer_keys(&sealed);
-        Ok(Packed::new(&view, sealed, None))
+        Ok(Packed::new(&Indexer::new(&view), sealed, None))
     }
 
     /// Pure CPU.

@@ -4,12 +4,12 @@ use crate::antijoin::Judge;
 use crate::decode::Code;
 use crate::error::bad;
 use crate::events::{Page, Unpacked};
-use crate::keys::Strays;
+use crate::extract::Extract;
 use crate::outcomes::Decoding;
 use crate::pages::Scope;
-use crate::{Decode, Outcome, PageKeys, Record, SealError, Transfers, records};
+use crate::{Decode, Outcome, Record, SealError, records};
 use bytes::Bytes;
-use corvid::{B256, Hashes, Span, body::MAX_TOPICS, token::is_harmless};
+use corvid::{B256, Hashes, Span};
 use ledger::Summary;
 
 /// The events that are unpacked at once, whatever their blocks. They stay in the nearest cache.
@@ -22,9 +22,7 @@ pub struct Audit {
     /// For each decoder, the events that it decoded, had no ABI for, and failed on.
     pub tallies: Vec<[u64; 3]>,
     /// By the first decoder.
-    pub transfers: Transfers,
-    pub keys: Vec<PageKeys>,
-    strays: Strays,
+    pub extract: Extract,
     room: Unpacked,
     hashes: Hashes,
 }
@@ -32,16 +30,8 @@ pub struct Audit {
 impl Audit {
     /// Makes room for `events` typical events.
     pub fn new(decoders: usize, events: usize) -> Self {
-        let (measured, keys, strays, room, hashes) = Default::default();
-        Self {
-            measured,
-            tallies: vec![[0; 3]; decoders],
-            transfers: Transfers::with_room(events),
-            keys,
-            strays,
-            room,
-            hashes,
-        }
+        let (measured, room, hashes) = Default::default();
+        Self { measured, tallies: vec![[0; 3]; decoders], extract: Extract::new(events), room, hashes }
     }
 
     /// Hashes each block of a page that was read whole, and checks each decoder's outcomes against its events. Those that are
@@ -59,11 +49,6 @@ impl Audit {
             ));
             outcomes.push(codes.unwrap_or_else(|| vec![Code::default(); page.shapes.len()]));
         }
-        // Most events add nothing but a row or their dictionary entries, and their shapes tell.
-        let is_plain = page.layouts.iter().map(|layout| {
-            layout.is_transfer || (usize::from(layout.shape.topics) < MAX_TOPICS && is_harmless(&layout.shape.topic0))
-        });
-        let is_plain: Vec<_> = is_plain.collect();
         let blocks = || page.cut.span.heights().map(|block| page.events_in(Span::single(block)));
         let mut ends = blocks().map(|numbers| numbers.end).peekable();
         for first in (0..page.cut.events.max(1)).step_by(BATCH_EVENTS as usize) {
@@ -83,28 +68,9 @@ impl Audit {
                 }
                 judge.check(numbers.clone(), &self.room, codes)?;
             }
-            let codes = outcomes.first().map_or(&[][..], Vec::as_slice);
-            let is_skipped = |number: u32| codes.get(number as usize).is_some_and(|code| code.is_skip());
-            for number in page
-                .pick(numbers.clone(), |number| !is_plain[page.shapes[number as usize] as usize] | is_skipped(number))
-            {
-                let event = event(number);
-                self.strays.add_last_topic(&event);
-                if self.transfers.add_other(page.position(number), &event, is_skipped(number)) {
-                    let irregular = &self.transfers.irregular[self.transfers.irregular.len() - 1];
-                    self.strays.add_names(
-                        &page.layout(number).shape,
-                        irregular,
-                        &self.transfers.names[irregular.names.clone()],
-                    );
-                }
-            }
         }
         self.measured.extend(blocks().map(|numbers| numbers.len() as u32).zip(self.hashes.take()));
-        let rows = self.transfers.rows.len();
-        self.transfers.add_rows(page, 0..page.cut.events);
-        self.strays.add_amounts(&self.transfers.rows[rows..]);
-        self.keys.push(self.strays.keys_of(page));
+        self.extract.page(page, outcomes.first().map_or(&[], Vec::as_slice))?;
         for (codes, [decoded, no_abi, failed]) in outcomes.iter().zip(&mut self.tallies) {
             let count = |is_counted: fn(Code) -> bool| {
                 codes.iter().fold(0u32, |sum, &code| sum.wrapping_add(is_counted(code).into()))

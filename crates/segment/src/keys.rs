@@ -1,12 +1,10 @@
 //! What a page can be found by. An index of these may name too many pages, but never too few.
 
 use crate::decode::types::{Scalar, Type, WORD, Word, address};
-use crate::events::{Page, Shape, is_address};
+use crate::events::is_address;
 use crate::table::Source;
-use crate::{AnyOf, Irregular, Table, Transfer};
-use corvid::body::{Event, MAX_TOPICS};
-use corvid::{Address, B256, Span, token::Form};
-use foldhash::HashSet;
+use crate::{AnyOf, Table};
+use corvid::{Address, B256, Span, body::MAX_TOPICS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
@@ -89,48 +87,4 @@ pub(crate) fn key_of(source: &Source, value: &Word) -> Option<Option<Key>> {
     };
     let is_told = is_address(MAX_TOPICS, slot, value) || (padded.is_none() && *scalar == Scalar::Address);
     is_told.then(|| padded.map(Key::Address))
-}
-
-/// The addresses that are keys of a page though they may be in no dictionary.
-#[derive(Default)]
-pub(crate) struct Strays(HashSet<Address>);
-
-impl Strays {
-    /// A transfer names its amount, if that is as large as an address.
-    pub fn add_amounts(&mut self, rows: &[Transfer]) {
-        let named = rows.iter().filter(|row| (97..=160).contains(&row.amount.bit_len()));
-        self.0.extend(named.map(|row| Address::from_word(row.amount.into())));
-    }
-
-    /// An irregular event's names, and the zero address if it mints or burns.
-    #[inline]
-    pub fn add_names(&mut self, shape: &Shape, event: &Irregular, names: &[Address]) {
-        let may_hide = shape.may_hide_a_name();
-        names.iter().filter(|name| may_hide || name[..4] == [0; 4]).for_each(|&name| _ = self.0.insert(name));
-        if event.form == Form::Wrapping {
-            self.0.insert(Address::ZERO);
-        }
-    }
-
-    /// Even a harmless event counts against the addresses in its topics while it is undecoded.
-    #[inline]
-    pub fn add_last_topic(&mut self, event: &Event<'_>) {
-        let party = event.topics.get(MAX_TOPICS - 1).and_then(address).filter(|it| it[..4] == [0; 4]);
-        self.0.extend(party.map(Address::from));
-    }
-
-    /// Takes them, with the page's dictionaries and transactions.
-    pub fn keys_of(&mut self, page: &Page<'_>) -> PageKeys {
-        let (contracts, addresses) = (page.contracts.entries, page.addresses.entries);
-        let mut fingerprints =
-            Vec::with_capacity(contracts.len() + addresses.len() + page.tx_hashes.len() + self.0.len());
-        fingerprints.extend(addresses.iter().map(|it| Key::Address(it.into()).fingerprint()));
-        fingerprints.extend(contracts.iter().map(|it| Key::Contract(it.into()).fingerprint()));
-        fingerprints.extend(page.tx_hashes.iter().map(|it| Key::Transaction(it.into()).fingerprint()));
-        let known = fingerprints.len();
-        fingerprints.extend(self.0.drain().map(|it| Key::Address(it).fingerprint()));
-        // The set's order differs from run to run.
-        fingerprints[known..].sort_unstable();
-        PageKeys { span: page.cut.span, fingerprints }
-    }
 }

@@ -9,6 +9,7 @@ mod batch;
 mod decode;
 mod error;
 mod events;
+mod extract;
 mod keys;
 mod outcomes;
 mod pages;
@@ -18,6 +19,7 @@ mod released;
 mod seal;
 mod table;
 mod transfers;
+mod watch;
 
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
@@ -27,7 +29,8 @@ pub use read::{AnyOf, Reader, Scan, Wallets, WholeTransfer, scan};
 pub use records::Record;
 pub use seal::{Outcomes, Sealed, Sealer, Verified, checkpoints, redecode, seal, unseal, verify};
 pub use table::{Column, Kind, Table};
-pub use transfers::{Irregular, Transfer, Transfers, Undecoded};
+pub use transfers::{Emission, Irregular, Signs, Transfer, Transfers, Undecoded};
+pub use watch::Watch;
 
 /// The events that a segment of history should hold. Larger ones make a shorter catalogue; smaller ones take less
 /// memory to seal.

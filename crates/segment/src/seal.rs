@@ -3,9 +3,10 @@
 use crate::audit::{Audit, summarise};
 use crate::error::bad;
 use crate::events::{EventsWriter, Needs, Page, Unpacked};
+use crate::extract::Extract;
 use crate::outcomes::{self, OutcomesWriter};
 use crate::pages::{Chunks, Content, File, Scope, Tail};
-use crate::{Damage, Decode, Decoder, PageKeys, Record, SealError, Transfers, records};
+use crate::{Damage, Decode, Decoder, PageKeys, Record, SealError, Transfers, Watch, records};
 use bytes::Bytes;
 use corvid::{Block, Checkpoint, Header, Span, VerifiedBlock};
 use ledger::{DecoderVersion, Decoding, FileId, Segment, Summary};
@@ -95,6 +96,13 @@ impl<D: Decode + ?Sized> Sealer<D> {
         Self { records: Vec::new(), bytes: 0, events: EventsWriter::new(events), read_back }
     }
 
+    /// The same, but its [`Transfers`] will have only the events that may name a watched address.
+    pub fn watching(decoders: &[Arc<D>], events: usize, watch: Arc<Watch>) -> Self {
+        let mut sealer = Self::new(decoders, events);
+        sealer.read_back.audit.extract = Extract::watching(watch, events);
+        sealer
+    }
+
     /// Encodes the next block. After an error the sealer is of no further use.
     ///
     /// If the block fills a page, it reads that back: it hashes each block's stored events, and anti-joins them with their
@@ -134,7 +142,8 @@ impl<D: Decode + ?Sized> Sealer<D> {
         };
         self.events.close_page(true).map_or(Ok(()), |page| self.read_back.page(&page))?;
         let events = self.events.finish(claimed)?;
-        let (outcomes, Audit { measured, transfers, keys, .. }) = self.read_back.finish(claimed)?;
+        let (outcomes, Audit { measured, extract: Extract { transfers, keys, .. }, .. }) =
+            self.read_back.finish(claimed)?;
         self.records.iter_mut().zip(&measured).for_each(|(record, &(events, _))| record.stored_events = events);
         for checkpoint in checkpoints.iter().filter(|it| claimed.span.contains(it.height)) {
             let record = &mut self.records[(checkpoint.height - claimed.span.start) as usize];
@@ -195,7 +204,7 @@ pub fn verify(
     if !outcomes.iter().zip(found.tallies).all(|((decoder, _), tally)| listed(decoder) == Some(tally)) {
         return Err(bad("outcome counts").into());
     }
-    Ok(Verified { transfers: found.transfers, keys: found.keys })
+    Ok(Verified { transfers: found.extract.transfers, keys: found.extract.keys })
 }
 
 /// Audits a whole events file with its outcomes files. Nothing reads one in the released format, so its events are decoded.

@@ -2,7 +2,7 @@
 
 use crate::decode::types::address;
 use crate::events::Page;
-use corvid::{Address, Position, U256, body::Event, token::Form};
+use corvid::{Address, Height, Position, U256, body::Event, token::Form};
 use std::ops::Range;
 
 /// Transfers whose addresses are dense IDs, so that an address is looked up about once for each page that has it.
@@ -20,6 +20,63 @@ pub struct Transfers {
     pub names: Vec<Address>,
     /// The events that the decoder skipped, in chain order. Unlike `rows`, they depend on its version.
     pub undecoded: Vec<Undecoded>,
+    /// Set if those have only the events that a [`Watch`](crate::Watch) passed. It has at least each contract's first event
+    /// with each sign, of all.
+    pub emissions: Option<Vec<Emission>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Emission {
+    pub contract: Address,
+    pub signs: Signs,
+    pub block: Height,
+}
+
+/// What events show of their contract: that it is a token, that it emits undecoded ones, or irregular ones of some forms.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Signs(u8);
+
+impl Signs {
+    const TOKEN: u8 = 1 << Form::ALL.len();
+    const UNDECODED: u8 = Self::TOKEN << 1;
+
+    pub(crate) fn new(is_token: bool, irregular: Option<Form>) -> Self {
+        Self((u8::from(is_token) * Self::TOKEN) | irregular.map_or(0, |form| 1 << form as u8))
+    }
+
+    #[inline(always)]
+    pub(crate) fn with_undecoded(self, is_undecoded: bool) -> Self {
+        Self(self.0 | u8::from(is_undecoded).wrapping_mul(Self::UNDECODED))
+    }
+
+    #[inline(always)]
+    pub(crate) fn keep_if(self, is_kept: bool) -> Self {
+        Self(self.0.wrapping_mul(is_kept.into()))
+    }
+
+    /// Gives those that are new.
+    #[inline(always)]
+    pub(crate) fn add(&mut self, other: Self) -> Self {
+        let new = other.0 & !self.0;
+        self.0 |= new;
+        Self(new)
+    }
+
+    #[inline]
+    pub fn is_token(self) -> bool {
+        self.0 & Self::TOKEN != 0
+    }
+
+    #[inline]
+    pub fn is_undecoded(self) -> bool {
+        self.0 & Self::UNDECODED != 0
+    }
+
+    /// One event has at most one.
+    #[inline]
+    pub fn irregular(self) -> Option<Form> {
+        Form::ALL.get(self.0.trailing_zeros() as usize).copied()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +99,7 @@ pub struct Irregular {
     /// Whether it shows its contract to be a token.
     pub is_of_token: bool,
     /// Its sender, recipient and value, unless its form is [`Form::Other`].
-    pub movement: Option<Box<(Address, Address, U256)>>,
+    pub movement: Option<(Address, Address, U256)>,
     /// Its part of [`Transfers::names`].
     pub names: Range<usize>,
 }
@@ -66,6 +123,7 @@ impl Transfers {
             irregular: Vec::with_capacity(events / 5),
             names: Vec::with_capacity(events / 3),
             undecoded: Vec::with_capacity(events / 8),
+            emissions: None,
         }
     }
 
@@ -89,14 +147,14 @@ impl Transfers {
         accounts.finish();
     }
 
-    /// Adds an event that is no ERC-20 transfer, and says whether it is irregular.
+    /// Adds an event that is no ERC-20 transfer.
     #[inline]
-    pub(crate) fn add_other(&mut self, position: Position, event: &Event<'_>, is_skipped: bool) -> bool {
+    pub(crate) fn add_other(&mut self, position: Position, event: &Event<'_>, is_skipped: bool) {
         if is_skipped {
             let parties = [1, 2, 3].map(|nth| event.topics.get(nth).and_then(address).map(Address::from));
             self.undecoded.push(Undecoded { position, contract: event.contract.into(), parties });
         }
-        let (Some(form), start) = (event.form(), self.names.len()) else { return false };
+        let (Some(form), start) = (event.form(), self.names.len()) else { return };
         let movement =
             event.movement().map(|it| (it.sender.into(), it.recipient.into(), U256::from_be_bytes(*it.value)));
         event.names().for_each(|name| self.names.push(name.into()));
@@ -105,10 +163,9 @@ impl Transfers {
             contract: event.contract.into(),
             form,
             is_of_token: event.is_of_token(),
-            movement: movement.map(Box::new),
+            movement,
             names: start..self.names.len(),
         });
-        true
     }
 }
 

@@ -254,7 +254,7 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
     let (segment, span) = (&view.log.segments[&0], Span::new(0, 64));
     let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
     let transfers = segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
-    let bytes = holdings_index::index_segment(&view, span, decoder.version(), &transfers, None).unwrap().bytes;
+    let bytes = holdings_index::Indexer::new(&view).index(span, decoder.version(), &transfers, None).unwrap().bytes;
     let audit =
         |bytes: &_, transfers: &_| holdings_index::audit_segment(&view, segment, bytes, decoder.version(), transfers);
     assert_eq!(audit(&bytes, &transfers), Ok(()));

@@ -378,6 +378,7 @@ async fn run_trial(seed: u64, layout: Layout) {
     trial.world.until_folded().await;
     assert_eq!(trial.world.view().index.levels[1].len(), 2);
     assert_eq!(trial.world.audit_above().await, []);
+    assert_eq!(trial.world.audit_lists().await, []);
     trial.check().await;
 }
 

@@ -239,7 +239,8 @@ async fn a_contract_is_listed_with_its_first_block_in_whatever_order_segments_ar
             segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, segment.span(), None).await;
         let mut transfers = transfers.unwrap();
         transfers.undecoded.clear();
-        let bytes = holdings_index::index_segment(&view, segment.span(), decoder.version(), &transfers, Some(&earlier))
+        let bytes = holdings_index::Indexer::new(&view)
+            .index(segment.span(), decoder.version(), &transfers, Some(&earlier))
             .unwrap()
             .bytes;
         assert_eq!(holdings_index::audit_segment(&view, segment, &bytes, decoder.version(), &transfers), Ok(()));

@@ -1,7 +1,7 @@
 //! What imports cost, and what the audit finds above a segment's own file.
 
 use crate::naive::{self, Naive};
-use crate::world::Layout;
+use crate::world::{HISTORY, Layout};
 use crate::{FUNDS, Trial, ready};
 use corvid::{Address, Span, U256};
 use holdings::Subject;
@@ -116,6 +116,21 @@ async fn the_audit_finds_a_fold_of_a_wrong_file_that_has_been_replaced() {
         assert_eq!(trial.world.audit_above().await, []);
         trial.world.compact(span).await;
         assert_eq!(trial.world.audit_above().await, [trial.world.view().index.levels[0][&0].span]);
+    }
+}
+
+/// The chain has 20 contracts of each kind, so a later file need list few of its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_finds_an_emitter_that_no_list_has_in_time() {
+    let omissions: [fn(&mut Transfers); 3] =
+        [|it| it.undecoded.clear(), |it| it.irregular.clear(), |it| (it.rows, it.contracts) = Default::default()];
+    for omit in omissions {
+        let (mut trial, first) = (Trial::new(128, false).await, Span::new(0, 64));
+        trial.world.backfill(HISTORY / 64).await;
+        trial.world.misindex(Span::new(HISTORY - 64, HISTORY), omit).await;
+        assert_eq!(trial.world.audit_lists().await, [], "earlier blocks list them all");
+        trial.world.misindex(first, omit).await;
+        assert_eq!(trial.world.audit_lists().await.first(), Some(&first));
     }
 }
 

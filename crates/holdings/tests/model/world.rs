@@ -6,6 +6,7 @@ use bytes::Bytes;
 use corvid::{Block, Height, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
 use holdings::{AsOf, Config, Holdings, Limits};
+use holdings_index::Indexer;
 use ledger::index::{IndexTask, IndexWork};
 use ledger::{
     Abi, COPIES, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger, Node,
@@ -13,7 +14,7 @@ use ledger::{
 };
 use locator::Locator;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use segment::{Decoder, Reader, Sealed, Transfers};
+use segment::{Decoder, Reader, Sealed, Sealer, Transfers};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -234,11 +235,18 @@ impl World {
         let view = self.view();
         let blocks = &self.blocks[span.start as usize..span.end as usize];
         let blocks: Vec<VerifiedBlock> = blocks.iter().map(|block| block.clone().verify().unwrap()).collect();
+        // Every other segment is sealed as backfill does it.
         let seal = |view: &View| {
-            segment::seal(&blocks, &[], &[Decoder::of(&view.decoders, view.decoders.active).unwrap()]).unwrap()
+            let (decoders, indexer) =
+                ([Decoder::of(&view.decoders, view.decoders.active).unwrap()], Indexer::new(view));
+            let is_watched = (span.start / 64).is_multiple_of(2);
+            let mut sealer =
+                if is_watched { Sealer::watching(&decoders, 0, indexer.watch()) } else { Sealer::new(&decoders, 0) };
+            blocks.iter().for_each(|block| sealer.push(block).unwrap());
+            sealer.finish(&[]).unwrap()
         };
         let index = |view: &View, sealed: &Sealed| {
-            holdings_index::index_segment(view, span, view.decoders.active, &sealed.transfers, None).unwrap()
+            Indexer::new(view).index(span, view.decoders.active, &sealed.transfers, None).unwrap()
         };
         let sealed = seal(&view);
         let indexed = match (self.layout, span.start % 7, self.pinned.first()) {
@@ -340,10 +348,8 @@ impl World {
         let reader = Reader::new(&*self.store, &view, &view.log.segments[&span.start]);
         let mut transfers = reader.transfers(&decoder, span, None).await.unwrap();
         change(&mut transfers);
-        let (indexed, name) = (
-            holdings_index::index_segment(&view, span, decoder.version(), &transfers, None).unwrap(),
-            grant.next_name(),
-        );
+        let (indexed, name) =
+            (Indexer::new(&view).index(span, decoder.version(), &transfers, None).unwrap(), grant.next_name());
         let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await.unwrap();
         grant.commit(files, Work::Index(IndexWork::Segment(indexed.entry(name)))).await.unwrap();
         name
@@ -398,6 +404,20 @@ impl World {
             let transfers = (decoder.version(), Arc::new(transfers.unwrap()));
             let verdict = holdings_index::audit_above(&*self.store, &view, segment.span(), transfers).await.unwrap();
             failed.extend(verdict.err().map(|mismatch| mismatch.0));
+        }
+        failed
+    }
+
+    /// The segments that have an emitter which no list has in time.
+    pub async fn audit_lists(&self) -> Vec<Span> {
+        let (view, listed, mut failed) = (self.view(), holdings_index::Listed::default(), Vec::new());
+        let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
+        for segment in view.log.segments.values().filter(|it| view.file_loss(it.events).is_none()) {
+            let transfers = Reader::new(&*self.store, &view, segment).transfers(&decoder, segment.span(), None).await;
+            let transfers = (decoder.version(), Arc::new(transfers.unwrap()));
+            failed.extend(
+                listed.audit(&*self.store, &view, segment.span(), transfers).await.unwrap().err().map(|it| it.0),
+            );
         }
         failed
     }

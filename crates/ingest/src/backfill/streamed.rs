@@ -11,6 +11,7 @@ use crate::{Class, Ingest};
 use corvid::wire::{Compression, Frame, Request};
 use corvid::{Block, CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
+use holdings_index::Indexer;
 use segment::{Decode, Sealer};
 use std::sync::Arc;
 use store::Priority;
@@ -48,7 +49,7 @@ struct Intake {
     next: Height,
     /// Blocks that the sealer has not had: the sample, or one that waits for its checkpoint.
     held: Vec<Block>,
-    sealer: Option<Sealer<dyn Decode>>,
+    sealer: Option<(Sealer<dyn Decode>, Indexer)>,
     /// A valid checkpoint for the last block of each window so far.
     signers: Vec<Checkpoint>,
     /// What the blocks so far weighed, and those under `signers`.
@@ -143,7 +144,7 @@ impl Intake {
 
     /// Passes the held blocks, of which there is at least one, to the sealer.
     fn encode(&mut self) -> Option<()> {
-        let sealer = self.sealer.get_or_insert_with(|| {
+        let (sealer, _) = self.sealer.get_or_insert_with(|| {
             let view = self.ingest.ledger.view();
             let decoders: Vec<_> = view.decoders.wanted().iter().map(|&it| self.ingest.decoder(&view, it)).collect();
             let sampled: u64 = self.held.iter().map(|block| u64::from(block.header.event_count)).sum();
@@ -152,7 +153,8 @@ impl Intake {
             let usual = self.ingest.sizes.range_events;
             let events = guess(self.span.len()).min(guess(CHECKPOINT_INTERVAL).clamp(usual, 4 * usual));
             // Room that is not used costs little, and growing copies everything.
-            Sealer::new(&decoders, events as usize * 5 / 4)
+            let indexer = Indexer::new(&view);
+            (Sealer::watching(&decoders, events as usize * 5 / 4, indexer.watch()), indexer)
         });
         self.held.drain(..).try_for_each(|block| sealer.push(&block)).ok()
     }
@@ -160,9 +162,10 @@ impl Intake {
     /// Pure CPU. It fails unless every block links to the last one, which is signed, and matches its header.
     fn seal(mut self) -> Option<SealedBatch> {
         self.encode()?;
-        let sealed = self.sealer?.finish(&self.signers).ok()?;
+        let (sealer, indexer) = self.sealer?;
+        let sealed = sealer.finish(&self.signers).ok()?;
         self.ingest.offer_keys(&sealed);
-        let packed = vec![Packed::new(&self.ingest.ledger.view(), sealed, Some(&self.ingest.emitters))];
+        let packed = vec![Packed::new(&indexer, sealed, Some(&self.ingest.emitters))];
         Some(SealedBatch { through: self.next, packed, signers: self.signers, gaps: Vec::new() })
     }
 }

@@ -8,6 +8,7 @@ use crate::{Class, Ingest, turns};
 use corvid::Span;
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryFutureExt, stream};
+use holdings_index::Listed;
 use ledger::locator::LocatorChange;
 use ledger::{Command, Ledger, LedgerError, Loss, NodeName, Segment, State, View};
 use locator::AuditError;
@@ -125,7 +126,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
             let next = ahead.find(|segment| auditor(&view, segment) == Some(ingest.name())).cloned();
             cursor = next.as_ref().map_or(0, |segment| segment.span().end);
             if let Some(segment) = next {
-                ingest.audit_segment(view, segment).await;
+                ingest.audit_segment(view, segment, &Listed::default()).await;
             }
         }
         rest = (started.elapsed() * REST_FACTOR).clamp(LEAST_REST, LEAST_REST * REST_FACTOR);
@@ -148,18 +149,19 @@ impl Ingest {
         let mut segments: Vec<Arc<Segment>> =
             spans.iter().flat_map(|&span| view.log.segments_in(span)).cloned().collect();
         segments.dedup_by_key(|segment| segment.events);
-        let audits = stream::iter(segments).map(|segment| self.audit_segment(view.clone(), segment));
+        let listed = Listed::default();
+        let audits = stream::iter(segments).map(|segment| self.audit_segment(view.clone(), segment, &listed));
         let reports: Vec<AuditReport> = audits.buffered(self.workers.max(1)).collect().await;
         reports.into_iter().fold(AuditReport::default(), AuditReport::add)
     }
 
-    async fn audit_segment(self: &Arc<Self>, view: View, segment: Arc<Segment>) -> AuditReport {
+    async fn audit_segment(self: &Arc<Self>, view: View, segment: Arc<Segment>, listed: &Listed) -> AuditReport {
         let (span, events) = (segment.span(), segment.summary.stored_events);
         let file = segment.index.as_ref().map(|index| index.file);
         let runs = view.locator.by_id.values().filter(|run| !run.cover_in(span).is_empty());
         let ends = runs.flat_map(|run| run.cover.first().into_iter().chain(run.cover.last()));
         let reach = ends.fold(span, |all, it| Span::new(all.start.min(it.start), all.end.max(it.end)));
-        let Err(error) = self.check(view, segment).await else {
+        let Err(error) = self.check(view, segment, listed).await else {
             return AuditReport { segments: 1, events, findings: Vec::new() };
         };
         let restore = || self.perform(Chore::Restore(span));
@@ -189,7 +191,7 @@ impl Ingest {
         Ok(())
     }
 
-    async fn check(&self, view: View, segment: Arc<Segment>) -> Result<(), Undone> {
+    async fn check(&self, view: View, segment: Arc<Segment>, listed: &Listed) -> Result<(), Undone> {
         let (records, events) = (self.read(&view, segment.records).await?, self.read(&view, segment.events).await?);
         let mut outcomes = Vec::new();
         for (&version, decoding) in &segment.decodings {
@@ -216,6 +218,7 @@ impl Ingest {
         let (keys, transfers) = self.cpu.computed(Class::Upkeep, checking).await?;
         // A wrong run may be why a patch is wrong, so it is looked for first.
         OptionFuture::from(self.locator.as_ref().map(|it| it.audit(&view, keys))).await.unwrap_or(Ok(()))?;
+        listed.audit(&*self.store, &view, span, (decoder, transfers.clone())).await??;
         Ok(holdings_index::audit_above(&*self.store, &view, span, (decoder, transfers)).await??)
     }
 }

@@ -142,5 +142,5 @@ async fn an_index_names_the_version_that_counted_its_undecoded_events_though_ano
     let decoder = Decoder::of(&view.decoders, index.decoder).unwrap();
     let transfers = Reader::new(&*rig.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
     let stored = rig.store.read_all(view.files.get(index.file).unwrap()).await.unwrap();
-    assert!(stored == holdings_index::index_segment(&view, span, index.decoder, &transfers, None).unwrap().bytes);
+    assert!(stored == holdings_index::Indexer::new(&view).index(span, index.decoder, &transfers, None).unwrap().bytes);
 }

@@ -13,7 +13,7 @@ mod split;
 mod write;
 
 pub use columns::{Cells, Part};
-pub use page::{Needs, Page};
+pub use page::{Layout, Needs, Page};
 pub use rows::Unpacked;
 pub use shape::{Shape, is_address};
 pub use write::EventsWriter;

@@ -192,6 +192,13 @@ impl<'a> Page<'a> {
         (start as u32 as usize, (start >> 32) as usize)
     }
 
+    /// For each word that is no address, false only if it is below 2^96 or does not fit an address.
+    #[inline(always)]
+    pub fn may_be_names(&self) -> impl ExactSizeIterator<Item = bool> {
+        let fits = |nth| self.number(nth)[..12] == [0; 12];
+        self.forms.iter().enumerate().map(move |(nth, &form)| form > 12 && fits(nth))
+    }
+
     pub(super) fn has_numbers(&self) -> bool {
         !self.forms.is_empty()
     }

@@ -106,7 +106,7 @@ impl<'a> Reader<'a> {
         let (events, scope) =
             (self.store.read_all(self.listed(self.segment.events)?).await?, (&self.segment.summary).into());
         let found = blocking(move || audit(&File::whole(&events, Content::Events, scope)?, scope, &[])).await;
-        Ok(found.map_err(|error| Damage(error.to_string()))?.keys)
+        Ok(found.map_err(|error| Damage(error.to_string()))?.extract.keys)
     }
 
     /// The events in `span` that bear on balances: all of them, or those that name one of `wallets`.

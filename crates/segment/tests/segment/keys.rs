@@ -2,25 +2,50 @@
 
 use crate::chain::{self, Log, SIMULATED, TRANSFER, blocks, decoder, log, word};
 use crate::stored::{Stored, columns, whole};
-use corvid::{Address, B256, VerifiedBlock};
+use corvid::{Address, B256, Position, VerifiedBlock};
 use proptest::collection::vec;
 use proptest::prelude::*;
-use segment::{AnyOf, Decoder, Key, Sealed, seal, verify};
+use segment::{AnyOf, Decoder, Key, Sealed, Sealer, Transfers, Watch, seal, verify};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// Checks that a page has every key of its events, and every key that a filter on one of their values gives.
+/// So many of the first events are sealed again for each address that they name.
+const WATCHED_EVENTS: usize = 6;
+
+fn watched(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>, address: Address) -> Transfers {
+    let mut sealer = Sealer::watching(std::slice::from_ref(decoder), 0, Arc::new(Watch::new([address].into_iter())));
+    blocks.iter().for_each(|block| sealer.push(block).unwrap());
+    sealer.finish(&[]).unwrap().transfers
+}
+
+/// Whether an event is among the rows, the irregular events and the undecoded ones.
+fn parts_at(found: &Transfers, at: Position) -> [bool; 3] {
+    let is_row = found.rows.iter().any(|it| it.position == at);
+    [is_row, found.irregular.iter().any(|it| it.position == at), found.undecoded.iter().any(|it| it.position == at)]
+}
+
+/// Checks that a page has every key of its events, and every key that a filter on one of their values gives. A watch for
+/// any address that an event names must keep it.
 fn check(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) -> Sealed {
     let sealed = seal(blocks, &[], std::slice::from_ref(decoder)).unwrap();
     assert!(sealed.keys.iter().flat_map(|page| page.span.heights()).eq(sealed.summary.span().heights()));
     let pages: Vec<BTreeSet<_>> = sealed.keys.iter().map(|page| page.fingerprints.iter().copied().collect()).collect();
     let scan = whole(decoder, "events");
-    for (at, event) in chain::events(blocks) {
+    for (nth, (at, event)) in chain::events(blocks).enumerate() {
         let mut keys = vec![Key::Contract(event.contract.into()), Key::Transaction(event.tx_hash.into())];
         let moved = event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]);
         keys.extend(event.form().iter().flat_map(|_| event.names()).chain(moved).map(|it| Key::Address(it.into())));
         let parties = event.topics.iter().skip(1).filter(|topic| topic[..12] == [0; 12]);
         keys.extend(parties.map(|topic| Key::Address(Address::from_word(topic.into()))));
+        for key in keys.iter().filter(|_| nth < WATCHED_EVENTS) {
+            if let &Key::Address(address) = key {
+                assert_eq!(
+                    parts_at(&watched(blocks, decoder, address), at),
+                    parts_at(&sealed.transfers, at),
+                    "{event:?}"
+                );
+            }
+        }
         for (nth, topic) in event.topics.iter().enumerate() {
             let filter = AnyOf { columns: columns(&scan, &[&format!("topic{nth}")]), values: vec![topic.into()] };
             keys.extend(filter.keys(&scan.table).into_iter().flat_map(|keys| [keys[0]]));

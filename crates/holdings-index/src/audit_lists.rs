@@ -1,0 +1,96 @@
+//! Checks that the lists of emitters lack nothing. A file may leave out what earlier blocks list, so none can be checked alone.
+
+use crate::audit::{Auditor, Unchecked, verdict};
+use crate::definition::{Definition, EMITTER_SHARDS, Name};
+use crate::first_blocks::{Fact, FirstBlocks};
+use crate::section::{self, Malformed, Piece};
+use crate::{IndexMismatch, marks};
+use corvid::{Height, Span};
+use ledger::{DecoderVersion, State};
+use segment::Transfers;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use store::{Store, StoreError, blocking};
+use tokio::sync::Mutex;
+
+/// What the stored lists of one view were found to have. The audits of many segments share it, and read history once.
+#[derive(Default)]
+pub struct Listed {
+    facts: Arc<FirstBlocks>,
+    /// The block up to which each list has been read from block 0: that of tokens, and those of undecoded events.
+    ends: Mutex<BTreeMap<Option<DecoderVersion>, Height>>,
+}
+
+impl Listed {
+    /// Checks that each of a segment's emitters is listed, with its block or an earlier one. `transfers` are all of the
+    /// segment's, and come from `decoder`.
+    ///
+    /// A list is passed over if some blocks have no file of it, since questions then read those blocks' events.
+    pub async fn audit(
+        &self,
+        store: &dyn Store,
+        view: &State,
+        span: Span,
+        (decoder, transfers): (DecoderVersion, Arc<Transfers>),
+    ) -> Result<Result<(), IndexMismatch>, StoreError> {
+        let due = blocking(move || {
+            let emissions = marks::emissions(&transfers).into_iter();
+            let facts = emissions.map(|(contract, kind, form, block)| Fact::new(decoder, contract, kind, form, block));
+            facts.partition::<Vec<_>, _>(|fact| fact.is_undecoded())
+        });
+        let (auditor, (undecoded, others)) = (Auditor { store, view }, due.await);
+        for (list, due) in [(None, others), (Some(decoder), undecoded)] {
+            if !verdict(self.has_all(&auditor, list, span, due).await)? {
+                return Ok(Err(IndexMismatch(span)));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    async fn has_all(
+        &self,
+        auditor: &Auditor<'_>,
+        list: Option<DecoderVersion>,
+        span: Span,
+        due: Vec<Fact>,
+    ) -> Result<bool, Unchecked> {
+        self.read(auditor, list, span).await?;
+        let lacking = self.lacking(due).await;
+        if lacking.is_empty() {
+            return Ok(true);
+        }
+        let mut ends = self.ends.lock().await;
+        let end = ends.entry(list).or_default();
+        self.read(auditor, list, Span::new(*end, span.start.max(*end))).await?;
+        *end = span.end.max(*end);
+        drop(ends);
+        Ok(self.lacking(lacking).await.is_empty())
+    }
+
+    async fn lacking(&self, due: Vec<Fact>) -> Vec<Fact> {
+        let facts = self.facts.clone();
+        blocking(move || due.into_iter().filter(|&fact| !facts.explains(fact)).collect()).await
+    }
+
+    async fn read(&self, auditor: &Auditor<'_>, list: Option<DecoderVersion>, span: Span) -> Result<(), Unchecked> {
+        let (view, decoder) = (auditor.view, list.unwrap_or_default());
+        for shard in 0..EMITTER_SHARDS {
+            let name = if list.is_some() { Name::UndecodedEmitters(shard) } else { Name::Emitters(shard) };
+            let definition = Definition::new(name, &view.funds).expect("every registry has the lists");
+            for (file, sources) in auditor.files_of(&definition, decoder, span)? {
+                let (section, known) = (auditor.section(file, definition.key).await?, self.facts.clone());
+                let add = move || {
+                    let mut facts = Vec::new();
+                    section::merge(&[Piece { section, sources }], |contract, postings| {
+                        facts.extend(
+                            postings.iter().map(|it| Fact::new(decoder, &contract, it.kind, it.form, it.source)),
+                        );
+                    })?;
+                    Ok::<_, Malformed>(known.note(&facts))
+                };
+                blocking(add).await?;
+            }
+        }
+        Ok(())
+    }
+}

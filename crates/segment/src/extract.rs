@@ -1,0 +1,196 @@
+//! Takes from each page what the indexes are made of, while it is in the cache.
+//!
+//! It goes by the page's dictionaries and shapes, and puts together only the few events of which those do not tell enough.
+
+use crate::decode::{Code, types::address};
+use crate::events::{Layout, Page, Unpacked};
+use crate::transfers::{Emission, Signs};
+use crate::{Damage, Key, PageKeys, Transfers, Watch};
+use corvid::body::{Event, MAX_TOPICS};
+use corvid::{Address, token::Form};
+use std::sync::Arc;
+
+/// The contracts whose signs are remembered from page to page: one for each value of so many bits of a fingerprint.
+const RECENT_BITS: u32 = 13;
+
+pub struct Extract {
+    pub transfers: Transfers,
+    /// One for each page.
+    pub keys: Vec<PageKeys>,
+    watching: Option<Watching>,
+    room: Unpacked,
+}
+
+struct Watching {
+    watch: Arc<Watch>,
+    recent: Vec<(Address, Signs)>,
+}
+
+/// What holds for all events of one shape.
+#[derive(Clone, Copy, Default)]
+struct Traits {
+    signs: Signs,
+    is_transfer: bool,
+    /// It is neither a transfer nor harmless.
+    is_irregular: bool,
+    /// It may name an address that is not stored as one, whatever its numbers.
+    hides_names: bool,
+    is_wrapping: bool,
+}
+
+impl Traits {
+    fn new(layout: &Layout, event: &Event<'_>) -> Self {
+        let (Layout { shape, is_transfer, .. }, form) = (*layout, event.form());
+        let irregular = form.filter(|_| !is_transfer);
+        let has_number_for_topic = usize::from(shape.topics) == MAX_TOPICS && shape.addresses & 0b100 == 0;
+        Self {
+            signs: Signs::new(form.is_some() && event.is_of_token(), irregular),
+            is_transfer,
+            is_irregular: irregular.is_some(),
+            hides_names: has_number_for_topic || (form.is_some() && shape.may_hide_a_name()),
+            is_wrapping: form == Some(Form::Wrapping),
+        }
+    }
+}
+
+impl Extract {
+    /// Makes room for `events` typical events.
+    pub fn new(events: usize) -> Self {
+        Self { transfers: Transfers::with_room(events), keys: Vec::new(), watching: None, room: Unpacked::default() }
+    }
+
+    /// Keeps only the events that may name a watched address, and for all others what they show of their contracts.
+    pub fn watching(watch: Arc<Watch>, events: usize) -> Self {
+        let mut extract = Self::new(events / 4);
+        extract.transfers.emissions = Some(Vec::with_capacity(events / 4));
+        Self { watching: Some(Watching { watch, recent: vec![Default::default(); 1 << RECENT_BITS] }), ..extract }
+    }
+
+    /// The page was read whole. `outcomes` has a code for each event, or none.
+    pub fn page(&mut self, page: &Page<'_>, outcomes: &[Code]) -> Result<(), Damage> {
+        let is_skipped = |number: u32| outcomes.get(number as usize).is_some_and(|code| code.is_skip());
+        let traits = self.traits(page)?;
+        let traits_of = |number: u32| traits[page.shapes[number as usize] as usize];
+        let (addresses, contracts) = (page.addresses.entries, page.contracts.entries);
+        let strays = self.strays(page, traits_of)?;
+        let mut fingerprints =
+            Vec::with_capacity(addresses.len() + contracts.len() + page.tx_hashes.len() + strays.len() + 1);
+        fingerprints.extend(addresses.iter().map(|it| Key::Address(it.into()).fingerprint()));
+        fingerprints.extend(contracts.iter().map(|it| Key::Contract(it.into()).fingerprint()));
+
+        let zero = Key::Address(Address::ZERO).fingerprint();
+        let kept = match &mut self.watching {
+            None => Vec::from_iter(0..page.cut.events),
+            Some(Watching { watch, recent }) => {
+                let (of_addresses, of_contracts) = fingerprints.split_at(addresses.len());
+                let signs = |number| traits_of(number).signs.with_undecoded(is_skipped(number));
+                add_emissions(self.transfers.emissions.get_or_insert_default(), page, of_contracts, recent, signs);
+                let flags: Vec<bool> = of_addresses.iter().map(|&it| watch.may_have(it)).collect();
+                let before = running_count(page.addresses.ids.iter().map(|&id| flags[id as usize]));
+                let wants_zero = watch.may_have(zero);
+                let mut kept = page.pick(0..page.cut.events, |number| {
+                    (before[page.start(number).0] != before[page.start(number.wrapping_add(1)).0])
+                        | (wants_zero && traits_of(number).is_wrapping)
+                });
+                kept.extend(strays.iter().filter(|&&(name, _)| watch.may_have(name)).map(|&(_, number)| number));
+                kept.sort();
+                kept.dedup();
+                kept
+            }
+        };
+        self.transfers.add_rows(page, kept.iter().copied());
+        let others = page.pick(kept.into_iter(), |number| {
+            traits_of(number).is_irregular | (is_skipped(number) & !traits_of(number).is_transfer)
+        });
+        for (&number, event) in others.iter().zip(page.events(&others, &mut self.room)?) {
+            self.transfers.add_other(page.position(number), &event, is_skipped(number));
+        }
+
+        fingerprints.extend(page.tx_hashes.iter().map(|it| Key::Transaction(it.into()).fingerprint()));
+        let mut strays: Vec<u64> = strays.into_iter().map(|(name, _)| name).collect();
+        // A wrapped token's mints and burns do not name the zero address.
+        strays.extend(traits.iter().any(|it| it.is_wrapping).then_some(zero));
+        strays.sort_unstable();
+        strays.dedup();
+        fingerprints.extend(strays);
+        self.keys.push(PageKeys { span: page.cut.span, fingerprints });
+        Ok(())
+    }
+
+    /// For each of the page's shapes, from one of its events.
+    fn traits(&mut self, page: &Page<'_>) -> Result<Vec<Traits>, Damage> {
+        let mut samples = vec![u32::MAX; page.layouts.len()];
+        page.shapes.iter().enumerate().for_each(|(number, &shape)| samples[shape as usize] = number as u32);
+        samples.retain(|&number| number != u32::MAX);
+        let mut traits = vec![Traits::default(); page.layouts.len()];
+        for (&number, event) in samples.iter().zip(page.events(&samples, &mut self.room)?) {
+            traits[page.shapes[number as usize] as usize] = Traits::new(page.layout(number), &event);
+        }
+        Ok(traits)
+    }
+
+    /// The fingerprints of the addresses that are keys of the page though they may be in no dictionary, each with its event.
+    fn strays(&mut self, page: &Page<'_>, traits_of: impl Fn(u32) -> Traits) -> Result<Vec<(u64, u32)>, Damage> {
+        let before = running_count(page.may_be_names());
+        let numbers = page.pick(0..page.cut.events, |number| {
+            let Traits { is_transfer, is_irregular, hides_names, .. } = traits_of(number);
+            let has_large = before[page.start(number).1] != before[page.start(number.wrapping_add(1)).1];
+            hides_names | (has_large & (is_transfer | is_irregular))
+        });
+        let mut strays = Vec::new();
+        for (&number, event) in numbers.iter().zip(page.events(&numbers, &mut self.room)?) {
+            let (traits, may_hide) = (traits_of(number), page.layout(number).shape.may_hide_a_name());
+            let mut add = |name: &[u8; 20]| strays.push((Key::Address(name.into()).fingerprint(), number));
+            let is_small = |name: &&[u8; 20]| name[..4] == [0; 4];
+            if traits.is_transfer {
+                // It names its amount, if that is as large as an address.
+                event.names().skip(2).for_each(&mut add);
+            } else if traits.is_irregular {
+                event.names().filter(|name| may_hide || is_small(name)).for_each(&mut add);
+            } else {
+                // Even a harmless event counts against the addresses in its topics while it is undecoded.
+                event.topics.get(MAX_TOPICS - 1).and_then(address).into_iter().for_each(&mut add);
+            }
+        }
+        Ok(strays)
+    }
+}
+
+/// For each flag and then the end, how many before it are set.
+#[inline(always)]
+fn running_count(flags: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
+    let (mut counts, mut count) = (Vec::with_capacity(flags.len() + 1), 0u32);
+    counts.push(0);
+    counts.extend(flags.map(|flag| {
+        count = count.wrapping_add(flag.into());
+        count
+    }));
+    counts
+}
+
+/// Adds at least each contract's first event with each sign, unless `recent` has that from an earlier page.
+#[inline(always)]
+fn add_emissions(
+    emissions: &mut Vec<Emission>,
+    page: &Page<'_>,
+    fingerprints: &[u64],
+    recent: &mut [(Address, Signs)],
+    signs: impl Fn(u32) -> Signs,
+) {
+    let slot = |id: usize| (fingerprints[id] >> (u64::BITS - RECENT_BITS)) as usize;
+    let entries = page.contracts.entries.iter().enumerate();
+    let recalled = entries.map(|(id, contract)| recent[slot(id)].1.keep_if(recent[slot(id)].0 == contract));
+    let mut seen: Vec<Signs> = recalled.collect();
+    let (mut news, mut len) = (vec![(0, Signs::default()); page.cut.events as usize], 0usize);
+    for (number, &id) in (0..page.cut.events).zip(&page.contracts.ids) {
+        let new = seen[id as usize].add(signs(number));
+        news[len] = (number, new);
+        len = len.wrapping_add((new != Signs::default()).into());
+    }
+    emissions.extend(news[..len].iter().map(|&(number, signs)| {
+        let id = page.contracts.ids[number as usize] as usize;
+        let contract = Address::from(page.contracts.entries[id]);
+        recent[slot(id)] = (contract, seen[id]);
+        Emission { contract, signs, block: page.position(number).block }
+    }));
+}
