@@ -205,9 +205,9 @@ impl Gatherer {
                 steps.map_while(|step| if let Source::File(file) = step.ok()?.source { Some(file) } else { None });
             files.filter_map(|file| order.view.files.get(file).cloned()).collect_vec()
         };
-        let (mut first, patches) = (files(&order, 1), &order.view.index.patches);
-        let is_patched = definition.name.since().is_some_and(|since| patches.at(None, since, 0).is_some());
-        if (first.is_empty() || is_patched) && definition.name.is_current(&order.view.funds) {
+        let mut first = files(&order, 1);
+        if (first.is_empty() || is_in_strips(&order.view, &definition)) && definition.name.is_current(&order.view.funds)
+        {
             self.steps_in_time(&mut order).await?;
             // The first strip may be a single segment.
             first = files(&order, 2);
@@ -307,10 +307,13 @@ impl Gatherer {
         let Some(open) = steps.open.iter().map(|&(_, span, _)| span).reduce(hull) else { return Ok(Some(steps)) };
         let lacking = steps.open.iter().map(|&(nth, ..)| nth).dedup().map(|nth| &order.definitions[nth]).collect_vec();
         let located = self.locate(&order.view, &lacking, open).await;
-        // A fund that takes a long scan waits for the last of its strips too.
-        let blocks = steps.open.iter().map(|&(_, span, _)| span.len()).sum::<u64>();
-        let share = (blocks as f64 / order.view.log.watermark_end() as f64).min(1.0);
-        let long = ((self.long_pages(&order.view) as f64 * share) as u64).max(self.limits.long_scan_pages);
+        let mut long = self.long_pages(&order.view);
+        if lacking.iter().any(|definition| is_in_strips(&order.view, definition)) {
+            // A fund that takes a long scan waits for the last of its strips too.
+            let blocks = steps.open.iter().map(|&(_, span, _)| span.len()).sum::<u64>();
+            let share = (blocks as f64 / order.view.log.watermark_end() as f64).min(1.0);
+            long = ((long as f64 * share) as u64).max(self.limits.long_scan_pages);
+        }
         let (order, most_awaited) = (order.clone(), if may_wait { long } else { u64::MAX });
         blocking(move || steps.finish(&order, &located, most_awaited)).await
     }
@@ -389,6 +392,12 @@ impl Gatherer {
         }
         Ok(())
     }
+}
+
+/// A series' first patch says so.
+fn is_in_strips(view: &State, definition: &Definition) -> bool {
+    let first = definition.name.since().and_then(|since| view.index.patches.at(None, since, 0));
+    first.is_some_and(|patch| patch.strips.is_some())
 }
 
 /// Whether a fold has changed, or a segment's own file has been written again.
