@@ -69,7 +69,7 @@ impl Listed {
 
     async fn lacking(&self, due: Vec<Fact>) -> Vec<Fact> {
         let facts = self.facts.clone();
-        blocking(move || due.into_iter().filter(|&fact| !facts.explains(fact)).collect()).await
+        blocking(move || facts.lacking(due)).await
     }
 
     async fn read(&self, auditor: &Auditor<'_>, list: Option<DecoderVersion>, span: Span) -> Result<(), Unchecked> {

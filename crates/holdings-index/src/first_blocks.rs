@@ -134,11 +134,11 @@ impl FirstBlocks {
         }
     }
 
-    /// Whether it has the same of that block, or of an earlier one.
-    pub(crate) fn explains(&self, fact: Fact) -> bool {
-        let mut is_known = false;
-        self.of(fact.emitter(), |first| is_known |= first.kind() == fact.kind() && first.block() <= fact.block());
-        is_known
+    /// Those of `facts` that it has neither of their own block nor of an earlier one.
+    pub(crate) fn lacking(&self, facts: Vec<Fact>) -> Vec<Fact> {
+        let (emitters, mut is_known): (Vec<_>, Vec<_>) = facts.iter().map(|fact| (fact.emitter(), false)).unzip();
+        self.of(&emitters, |nth, first| is_known[nth] |= first.kind() == facts[nth].kind() && first <= facts[nth]);
+        facts.into_iter().zip(is_known).filter(|&(_, is_known)| !is_known).map(|(fact, _)| fact).collect()
     }
 
     pub fn all(&self, is_wanted: impl Fn(Fact) -> bool) -> Vec<Fact> {
