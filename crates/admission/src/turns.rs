@@ -10,10 +10,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 
-/// Turns that ended count for about this long. A queue that never empties holds as much work.
+/// Turns that ended count for about this long.
 const WINDOW: Duration = Duration::from_secs(2);
 /// The part of a window's turns that may run at once. Work that takes over half a second gets no more than the least.
 const RUNNING_PART: f64 = 0.25;
+/// The part of them that may wait in a queue that never empties.
+const WAITING_PART: f64 = 0.125;
 /// A queue that is younger than a window may be a burst, such as a question for every fund, and may be this long.
 const BURST: usize = 2048;
 
@@ -109,7 +111,7 @@ impl State {
         let Some(queue) = self.users.get(user).filter(|queue| !queue.waiting.is_empty()) else { return false };
         let waiting = queue.waiting.len();
         let least = || if queue.last_empty.elapsed() < WINDOW { BURST } else { limits.queue / self.active_users() };
-        waiting >= queue.load.ended_lately() as usize && waiting >= least()
+        waiting >= (queue.load.ended_lately() * WAITING_PART) as usize && waiting >= least()
     }
 }
 

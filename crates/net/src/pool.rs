@@ -10,6 +10,10 @@ use tokio::time::{Instant, sleep};
 /// Idle connections kept for each peer and runtime: enough for the reads of a few queries at once.
 const IDLE_PER_PEER: usize = 32;
 
+/// More are kept while a runtime has fewer than this in all. A busy node of a small cluster has hundreds of calls under
+/// way to each peer, and would otherwise pay for a handshake with most.
+const IDLE_IN_ALL: usize = 2048;
+
 /// A connection is closed once it has been idle for this long, or for up to half as long again.
 const IDLE_TIME: Duration = Duration::from_secs(60);
 
@@ -33,9 +37,9 @@ impl<C: Send + 'static> Pool<C> {
             tokio::spawn(Self::expire(Arc::downgrade(self), runtime));
             HashMap::new()
         });
-        let idle = peers.entry(address.to_owned()).or_default();
-        if idle.len() < IDLE_PER_PEER {
-            idle.push((Instant::now(), connection));
+        let has_few = peers.get(address).is_none_or(|idle| idle.len() < IDLE_PER_PEER);
+        if has_few || peers.values().map(Vec::len).sum::<usize>() < IDLE_IN_ALL {
+            peers.entry(address.to_owned()).or_default().push((Instant::now(), connection));
         }
     }
 
@@ -60,6 +64,15 @@ impl<C: Send + 'static> Pool<C> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn one_peer_may_use_the_whole_pool_and_another_still_keeps_its_own() {
+        let (pool, open) = (Pool::new(), Arc::new(()));
+        for peer in ["busy", "other"] {
+            (0..2 * IDLE_IN_ALL).for_each(|_| pool.keep(peer, open.clone()));
+        }
+        assert_eq!(Arc::strong_count(&open), 1 + IDLE_IN_ALL + IDLE_PER_PEER);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn what_a_burst_leaves_behind_is_closed_while_one_stays_in_use() {

@@ -24,6 +24,8 @@ const NEW_TIME: Duration = Duration::from_secs(1);
 const EVICTED_PART: usize = 16;
 /// What is buffered for one connection each way, and so the longest head of a request.
 const BUFFER_BYTES: usize = 128 << 10;
+/// Connections that are accepted before those that are open get their turn.
+const ACCEPTS_IN_A_ROW: u64 = 4;
 /// After a failed accept, which usually means that the process is out of files.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -104,7 +106,9 @@ pub async fn serve(
     loop {
         // A client whose replies are late opens more connections, which cost more than requests and make replies later
         // still. So those that are open come first.
-        tokio::task::yield_now().await;
+        if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
+            tokio::task::yield_now().await;
+        }
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
             Err(error) => {
