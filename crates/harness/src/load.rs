@@ -65,6 +65,8 @@ pub struct Plan {
     pub seed: u64,
     /// Each kind's weight.
     pub mix: BTreeMap<Kind, f64>,
+    /// The most questions that are open at once. One that is due beyond that is not asked.
+    pub connections: Option<usize>,
 }
 
 impl Default for Plan {
@@ -72,7 +74,7 @@ impl Default for Plan {
         use Kind::*;
         let mix = [(Holdings, 6.0), (Latest, 2.0), (Rows, 3.0), (Scan, 0.3), (Provisional, 1.0), (Past, 1.0)];
         let checks = [(Watermark, 6.0), (Gaps, 1.0), (Records, 0.5)];
-        Self { rate: 60.0, skew: 1.2, seed: 1, mix: mix.into_iter().chain(checks).collect() }
+        Self { rate: 60.0, skew: 1.2, seed: 1, mix: mix.into_iter().chain(checks).collect(), connections: None }
     }
 }
 
@@ -119,7 +121,7 @@ impl Load {
     pub fn start(plan: &Plan, target: &Target, recorder: &Recorder) -> Result<Self> {
         ensure!(plan.rate > 0.0 && !target.clients.is_empty(), "a load needs a node and a rate above zero");
         let clients = target.clients.iter().map(|client| client.with_timeout(ANSWER_TIMEOUT)).collect();
-        let asker = Asker { clients, recorder: recorder.clone(), seen: Arc::default() };
+        let asker = Asker { clients, recorder: recorder.clone(), seen: Arc::default(), connections: plan.connections };
         let picker = Picker::new(plan, target)?;
         let (stop, stopped) = oneshot::channel();
         let (rate, sources) = (plan.rate, target.sources.clone());
@@ -147,10 +149,15 @@ struct Asker {
     clients: Vec<Client>,
     recorder: Recorder,
     seen: Arc<Seen>,
+    connections: Option<usize>,
 }
 
 impl Asker {
     fn send(&self, tasks: &mut JoinSet<()>, turn: usize, question: Question, due: f64) {
+        while tasks.try_join_next().is_some() {}
+        if self.connections.is_some_and(|most| tasks.len() >= most) {
+            return;
+        }
         let client = self.clients[turn % self.clients.len()].clone();
         let (recorder, seen) = (self.recorder.clone(), self.seen.clone());
         tasks.spawn(async move {
@@ -164,7 +171,6 @@ impl Asker {
             };
             seen.watermark.fetch_max(certified, Relaxed);
         });
-        while tasks.try_join_next().is_some() {}
     }
 
     /// Sends questions at the moments of a Poisson process.

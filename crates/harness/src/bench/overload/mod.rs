@@ -132,7 +132,8 @@ fn questions(oracle: &Oracle, kind: Kind) -> Vec<Question> {
     oracle.owners().into_iter().flat_map(at_each).collect()
 }
 
-/// Measures the capacity, and then the right answers a second under a flood. Only its second half counts.
+/// Measures the capacity, and then the right answers a second under two floods, of which the second halves count. In one
+/// the connections are limited, and in the other each question that finds none free opens another.
 async fn flood(options: &Options, cluster: &Cluster, oracle: &Oracle, kind: Kind) -> Result<()> {
     let (seconds, clients) = (options.seconds as f64, &cluster.clients);
     let rate = |entries: &[Entry], start: f64| {
@@ -145,25 +146,35 @@ async fn flood(options: &Options, cluster: &Cluster, oracle: &Oracle, kind: Kind
     let capacity = rate(&entries, start);
     ensure!(capacity > 0.0, "nothing was answered");
 
-    let plan = Plan { rate: options.times * capacity, skew: 0.0, seed: rand::random(), mix: [(kind, 1.0)].into() };
-    let (target, start) = (Target::of_oracle(clients, oracle), now());
-    let entries = measure(&plan, &target, oracle, super::sleep(options.seconds)).await?;
-    let settled = || exchanges(&entries).filter(|exchange| (seconds / 2.0..seconds).contains(&(exchange.sent - start)));
-    let (answered, offered) = (rate(&entries, start), settled().count() as f64 / (seconds / 2.0));
-    let refusals = settled().filter(|exchange| matches!(exchange.outcome, Outcome::Refused { .. }));
-    let mut refusals: Vec<_> = refusals.map(|exchange| (exchange.received - exchange.sent) * 1e3).collect();
-    refusals.sort_by(f64::total_cmp);
-    let quantile = |part: f64| refusals.get((refusals.len() as f64 * part) as usize).copied().unwrap_or(f64::NAN);
-    println!(
-        "{kind:?}: capacity {capacity:.0}/s; offered {offered:.0}/s, right {answered:.0}/s, {:.0}% of the capacity\n  \
+    for connections in [Some(options.connections), None] {
+        let plan = Plan {
+            rate: options.times * capacity,
+            skew: 0.0,
+            seed: rand::random(),
+            mix: [(kind, 1.0)].into(),
+            connections,
+        };
+        let (target, start) = (Target::of_oracle(clients, oracle), now());
+        let entries = measure(&plan, &target, oracle, super::sleep(options.seconds)).await?;
+        let settled =
+            || exchanges(&entries).filter(|exchange| (seconds / 2.0..seconds).contains(&(exchange.sent - start)));
+        let (answered, offered) = (rate(&entries, start), settled().count() as f64 / (seconds / 2.0));
+        let refusals = settled().filter(|exchange| matches!(exchange.outcome, Outcome::Refused { .. }));
+        let mut refusals: Vec<_> = refusals.map(|exchange| (exchange.received - exchange.sent) * 1e3).collect();
+        refusals.sort_by(f64::total_cmp);
+        let quantile = |part: f64| refusals.get((refusals.len() as f64 * part) as usize).copied().unwrap_or(f64::NAN);
+        let on = connections.map_or("any number of".into(), |most| most.to_string());
+        println!(
+            "{kind:?} on {on} connections: capacity {capacity:.0}/s; offered {offered:.0}/s, right {answered:.0}/s, {:.0}% of the capacity\n  \
          answers: {}\n  {} refusals: median {:.1} ms, p99 {:.1} ms; {} had no reply",
-        100.0 * answered / capacity,
-        Latency::of(settled().filter(is_answered)),
-        refusals.len(),
-        quantile(0.5),
-        quantile(0.99),
-        settled().filter(|exchange| matches!(exchange.outcome, Outcome::Unanswered(_))).count(),
-    );
+            100.0 * answered / capacity,
+            Latency::of(settled().filter(is_answered)),
+            refusals.len(),
+            quantile(0.5),
+            quantile(0.99),
+            settled().filter(|exchange| matches!(exchange.outcome, Outcome::Unanswered(_))).count(),
+        );
+    }
     Ok(())
 }
 
