@@ -30,33 +30,45 @@ impl Addresses {
 
     /// Takes a whole page's addresses, since the table would not stay in the cache between blocks.
     pub fn encode(&mut self, uses: &[[u8; 20]]) -> Values<'_> {
-        let parts = |it: &[u8; 20]| {
-            let (whole, rest) = it.as_chunks();
-            let last = u32::from_le_bytes(rest.as_chunks().0[0]);
-            (u64::from_le_bytes(whole[0]), u64::from_le_bytes(whole[1]), u64::from(last))
-        };
-        self.entries.resize(self.entries.len().max(uses.len()), [0; 20]);
+        self.entries.resize(self.entries.len().max(uses.len() + 1), [0; 20]);
         self.ids.resize(uses.len(), 0);
-        let (salt, slots, mut base) = (self.salt, &mut *self.slots, 0u32);
+        let (salt, mut base) = (self.salt, 0u32);
         // A huge page starts afresh before it has more entries than a slot can tell apart.
         for (uses, ids) in uses.chunks(u16::MAX.into()).zip(self.ids.chunks_mut(u16::MAX.into())) {
-            let (entries, mut len) = (&mut self.entries[base as usize..], 0u16);
-            slots.fill(0);
-            for (address, out) in uses.iter().zip(ids) {
-                let (first, second, last) = parts(address);
-                let hash = (first ^ second.rotate_left(29) ^ last ^ salt).wrapping_mul(MIX) >> (u64::BITS - SLOT_BITS);
-                let slot = &mut slots[hash as usize];
-                let known = parts(&entries[usize::from(*slot)]);
-                let is_known = (*slot < len) & ((known.0 ^ first) | (known.1 ^ second) | (known.2 ^ last) == 0);
-                let id = select_unpredictable(is_known, *slot, len);
-                entries[usize::from(len)] = *address;
-                (*slot, len, *out) = (id, len.wrapping_add((!is_known).into()), base.wrapping_add(id.into()));
-            }
-            base += u32::from(len);
+            let len = number(&mut self.slots, salt, uses, &mut self.entries[base as usize..], ids);
+            ids.iter_mut().for_each(|id| *id = id.wrapping_add(base));
+            base += len;
         }
         self.salt = salt.wrapping_add(MIX);
         Values::Ids(&self.ids, 20, self.entries[..base as usize].as_flattened())
     }
+}
+
+/// Gives each use its ID, and says how many of `entries` that has filled.
+#[inline(never)]
+fn number(
+    slots: &mut [u16; 1 << SLOT_BITS],
+    salt: u64,
+    uses: &[[u8; 20]],
+    entries: &mut [[u8; 20]],
+    ids: &mut [u32],
+) -> u32 {
+    let part = |it: &[u8; 20], at: usize| u64::from_le_bytes(*it[at..].first_chunk().expect("it is inside"));
+    // A slot that is not set names the first entry, which is as good as any other that differs.
+    slots.fill(0);
+    entries[0] = uses[0];
+    let mut len = 1u32;
+    for (address, id) in uses.iter().zip(ids) {
+        let [first, middle, last] = [0, 8, 12].map(|at| part(address, at));
+        let slot =
+            &mut slots[((first ^ last.rotate_left(29) ^ salt).wrapping_mul(MIX) >> (u64::BITS - SLOT_BITS)) as usize];
+        let known = &entries[usize::from(*slot)];
+        let is_known = (part(known, 0) ^ first) | (part(known, 8) ^ middle) | (part(known, 12) ^ last) == 0;
+        *id = select_unpredictable(is_known, u32::from(*slot), len);
+        entries[len as usize] = *address;
+        (*slot, len) = (*id as u16, len.wrapping_add((!is_known).into()));
+    }
+    len
 }
 
 /// Exact, with a small cache in front.
