@@ -4,7 +4,7 @@ use crate::exact::{collecting::Collecting, distinct::CountDistinct, picking::Pic
 use crate::memory::{Pool, spilling};
 use crate::plan::functions::{Planner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, scopes::BareNames, stars::SharedFirst};
-use crate::scatter::{self, Cluster, RunFragment};
+use crate::scatter::{self, Cluster, RunTask};
 use crate::stop::CheckStopped;
 use crate::tables::{holders::Holders, series::SeriesFunction};
 use crate::threads::{HomeStore, Threads};
@@ -51,7 +51,11 @@ pub struct Config {
     /// The rows to be read from which a query counts as wide.
     pub wide_rows: u64,
     /// The segments that a wide query reads in one turn on a thread. More merge more groups, but others wait longer.
-    pub task_pieces: usize,
+    pub part_segments: usize,
+    /// Groups are finished on the node that was asked if they have no more bytes than this, and otherwise on all.
+    pub gathered_bytes: usize,
+    /// The small sides of joins go to every node while they fit this many times in `memory_bytes`.
+    pub broadcast_share: usize,
     /// How long any other query may run before it counts as wide after all.
     pub quick_time: Duration,
     /// The size of a JSON reply, which is held whole. CSV and Parquet stream, and have no limit.
@@ -74,7 +78,9 @@ impl Config {
             wide_queries: 4,
             queue_limit: Duration::from_secs(60),
             wide_rows: 500_000,
-            task_pieces: 8,
+            part_segments: 8,
+            gathered_bytes: 2 << 20,
+            broadcast_share: 12,
             quick_time: Duration::from_secs(1),
             json_bytes: 256 << 20,
             holdings: None,
@@ -140,12 +146,12 @@ impl Engine {
         quick.threads.handle.spawn(spilling::follow_room(disk, config.dir.clone(), config.spill_bytes));
         let holders =
             Holders::start(ledger.clone(), store.clone(), peers.clone(), quick.threads.handle.clone(), routes);
-        let scattering = scatter::Node::new(ledger.clone(), store.clone(), peers, &wide.threads, config.task_pieces);
+        let scattering = scatter::Node::new(&config, ledger.clone(), store.clone(), peers, &wide.threads, routes);
         let (memory, shares) = (Budget::new("memory for questions and answers", config.memory_bytes), Mutex::default());
         let engine =
             Arc::new(Self { config, quick, wide, ledger, store, holders, scattering, runtime, memory, shares });
         let serving = engine.clone();
-        routes.handle_stream(move |call: RunFragment| serving.share(&call.user).cluster.clone().serve(call));
+        routes.handle_stream(move |call: RunTask| serving.share(&call.user).cluster.clone().serve(call));
         Ok(engine)
     }
 

@@ -162,7 +162,7 @@ impl Session {
         let unspread = (!is_wide && !is_explained).then(|| logical.clone());
         if is_wide {
             drop(turn);
-            (turn, physical) = self.in_turn(lane, &supervisor, self.clone().spread(logical)).await?;
+            (turn, physical) = self.in_turn(lane, &supervisor, self.clone().spread(logical, is_explained)).await?;
         }
         if is_explained {
             physical = explanation(&*physical)?;
@@ -250,7 +250,7 @@ impl Session {
             return run_on(threads, running.forward(batches, sender)).await;
         }
         drop((batches, running));
-        let (turn, plan) = self.in_turn(&engine.wide, &supervisor, self.clone().spread(logical)).await?;
+        let (turn, plan) = self.in_turn(&engine.wide, &supervisor, self.clone().spread(logical, false)).await?;
         let running = self.running(&engine.wide, turn);
         run_on(threads, async move { running.forward(self.execute(plan, columns)?, sender).await }).await
     }
@@ -298,12 +298,13 @@ impl Session {
         Ok(Planned { logical, physical, is_explained, reads_clock, memory })
     }
 
-    /// Plans a wide query again, for all threads and all nodes.
-    async fn spread(self, plan: LogicalPlan) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
-        let mut state = Arc::unwrap_or_clone(self.state);
-        state.config_mut().options_mut().execution.target_partitions = self.engine.config.threads.max(2);
-        let planner = Scattering { state, cluster: self.share.cluster.clone() };
-        Ok(planner.plan(narrow(plan, &planner).await?).await?)
+    /// Plans a wide query again, for all threads and all nodes. Unless it is only to be explained, this runs its first stages.
+    async fn spread(self, plan: LogicalPlan, is_explained: bool) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
+        let view = self.snapshot().view.clone();
+        let mut planner = Scattering::new(Arc::unwrap_or_clone(self.state), self.share.cluster.clone(), view);
+        let plan = narrow(plan, &planner).await?;
+        planner.is_explained = is_explained;
+        Ok(planner.plan(plan).await?)
     }
 }
 

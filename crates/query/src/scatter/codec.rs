@@ -1,34 +1,66 @@
-//! A fragment as bytes: DataFusion's protobuf, with our scan and functions as JSON inside it.
+//! A fragment as bytes: DataFusion's protobuf, with our functions and the numbers of its inputs as JSON inside it.
 
+use super::Plan;
+use super::input::{InputExec, Origin};
 use crate::exact::{function::Exact, sum::Summing};
-use crate::tables::scan::{Piece, ScanExec, Source};
 use bytes::Bytes;
-use datafusion::common::{DataFusionError, Result, not_impl_err};
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err, not_impl_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
-use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::{WindowExpr, displayable, execution_plan::replace_children_if_necessary};
 use datafusion_proto::bytes::{
     physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{fmt, sync::Arc};
+use std::sync::Arc;
 
-/// The bytes leave out which pieces are read, and a decoded fragment reads these, as one partition.
-pub(super) struct Codec {
-    pub source: Source,
-    pub pieces: Arc<[Piece]>,
+/// Each leaf of `fragment` must be an [`Origin::Nth`].
+pub(super) fn encode(fragment: Plan) -> Result<Bytes> {
+    physical_plan_to_bytes_with_extension_codec(fragment, &Codec(Vec::new()))
 }
 
-impl Codec {
-    pub fn encode(&self, fragment: Arc<dyn ExecutionPlan>) -> Result<Bytes> {
-        physical_plan_to_bytes_with_extension_codec(fragment, self)
-    }
-
-    pub fn decode(&self, bytes: &[u8], context: &TaskContext) -> Result<Arc<dyn ExecutionPlan>> {
-        physical_plan_from_bytes_with_extension_codec(bytes, context, self)
-    }
+pub(super) fn decode(bytes: &[u8], inputs: Vec<Plan>, context: &TaskContext) -> Result<Plan> {
+    physical_plan_from_bytes_with_extension_codec(bytes, context, &Codec(inputs))
 }
+
+/// Whether one step, whatever is below it, arrives as it was. The encoding can lose things without a word, such as the
+/// high bits of a limit.
+pub(super) fn can_be_sent(step: &Plan, context: &TaskContext) -> bool {
+    let input = |(nth, below): (usize, &Plan)| InputExec::plan(below.schema(), 0, Origin::Nth(nth));
+    let inputs: Vec<_> = step.children().into_iter().enumerate().map(input).collect();
+    let shown = |step: &Plan| {
+        let windows: Vec<_> = windows(step).unwrap_or_default().iter().map(without_aggregate).collect();
+        // A cast arrives without its own word on NULLs, which changes no value.
+        let types: Vec<_> = step.schema().fields().iter().map(|field| field.data_type().clone()).collect();
+        (displayable(&**step).indent(false).to_string(), types, windows)
+    };
+    let arrives = || {
+        let step = replace_children_if_necessary(step.clone(), inputs.clone())?;
+        Result::<_>::Ok(shown(&decode(&encode(step.clone())?, inputs, context)?) == shown(&step))
+    };
+    arrives().unwrap_or(false)
+}
+
+/// All of a window, such as its `FILTER`, which is lost. Its aggregate arrives with a wider schema, and is left out.
+fn without_aggregate(window: &Arc<dyn WindowExpr>) -> String {
+    let plain = window.as_any().downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr);
+    let aggregate = plain.or(window.as_any().downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr));
+    let all = format!("{window:?}");
+    aggregate.map(|aggregate| all.replace(&format!("{aggregate:?}"), "")).unwrap_or(all)
+}
+
+/// What `step` computes, if it is one of the two kinds of window.
+pub(super) fn windows(step: &Plan) -> Option<&[Arc<dyn WindowExpr>]> {
+    let bounded = step.downcast_ref().map(BoundedWindowAggExec::window_expr);
+    bounded.or_else(|| step.downcast_ref().map(WindowAggExec::window_expr))
+}
+
+/// Has the inputs that a decoded fragment reads.
+#[derive(Debug)]
+struct Codec(Vec<Plan>);
 
 fn write(value: Option<&impl Serialize>, out: &mut Vec<u8>) -> Result<()> {
     value.map_or(Ok(()), |value| {
@@ -40,33 +72,22 @@ fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     serde_json::from_slice(bytes).map_err(|error| DataFusionError::External(error.into()))
 }
 
-impl fmt::Debug for Codec {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Codec")
-    }
-}
-
 impl PhysicalExtensionCodec for Codec {
-    fn try_encode(
-        &self,
-        node: Arc<dyn ExecutionPlan>,
-        out: &mut Vec<u8>,
-        _: &dyn PhysicalProtoConverterExtension,
-    ) -> Result<()> {
-        match node.downcast_ref::<ScanExec>() {
-            Some(scan) => write(Some(&scan.reading), out),
-            None => not_impl_err!("{} cannot be sent", node.name()),
+    fn try_encode(&self, node: Plan, out: &mut Vec<u8>, _: &dyn PhysicalProtoConverterExtension) -> Result<()> {
+        match InputExec::origin(&node) {
+            Some(Origin::Nth(nth)) => write(Some(nth), out),
+            _ => not_impl_err!("{} cannot be sent", node.name()),
         }
     }
 
     fn try_decode(
         &self,
         bytes: &[u8],
-        _: &[Arc<dyn ExecutionPlan>],
+        _: &[Plan],
         _: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(ScanExec::new(self.source.clone(), read(bytes)?, self.pieces.clone(), 1)?))
+    ) -> Result<Plan> {
+        self.0.get(read::<usize>(bytes)?).cloned().ok_or_else(|| internal_datafusion_err!("a fragment lacks an input"))
     }
 
     fn try_encode_udf(&self, function: &ScalarUDF, out: &mut Vec<u8>) -> Result<()> {

@@ -1,25 +1,20 @@
-//! The plan node that hands out a fragment's tasks and gathers their rows.
+//! The plan node that starts a stage's tasks and gathers their rows on the node that was asked.
 
-use super::shares::{Task, assigned, queues, shares};
-use super::{Cluster, TASKS_PER_THREAD, codec::Codec, task::Batches};
+use super::input::{about, guessed_rows, unordered};
+use super::shares::{Dealer, Task};
+use super::stage::{Manner, Replies, Stage};
+use super::{Batches, Job, Plan, TASKS_PER_THREAD, spool::Spool, task::Progress};
+use crate::QueryError;
 use crate::tables::scan::{ScanExec, leaf_plan};
-use crate::{QueryError, threads::run_on};
-use bytes::Bytes;
-use datafusion::common::{Result, tree_node::TreeNodeRecursion};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
+use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, displayable};
-use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered};
-use ledger::NodeName;
-use parking_lot::Mutex;
-use std::collections::BTreeSet;
-use std::{fmt, sync::Arc};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::{StreamExt, TryStreamExt, future::ready, stream, stream::FuturesUnordered};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
-/// A task's rows are held back until it ends, so that it can be run again. Past this they flow, and it cannot.
-const HELD_BYTES: usize = 16 << 20;
-/// Tasks under way for one scan, over all nodes.
+/// Tasks under way for one scan that is taken piece by piece, over all nodes.
 const MAX_TASKS: usize = 512;
 /// Each round of a search for a few rows has this many times the tasks of the one before.
 const ROUND_GROWTH: usize = 8;
@@ -35,73 +30,42 @@ pub(super) enum Gather {
     UntilEnough,
 }
 
-#[derive(Clone)]
 pub(super) struct ScatterExec {
-    cluster: Arc<Cluster>,
-    scan: ScanExec,
-    fragment: Bytes,
-    description: Arc<str>,
+    stage: Arc<Stage>,
     properties: Arc<PlanProperties>,
+    rows: usize,
     gather: Gather,
-    /// For each partition, queues whose tasks start in turn. Queues run side by side.
-    queues: Arc<[Vec<Vec<Task>>]>,
-    /// Nodes that could not be reached, and are not waited for again.
-    failed: Arc<Mutex<BTreeSet<NodeName>>>,
+    /// Of each partition.
+    tasks: Vec<Vec<Task>>,
 }
 
 impl ScatterExec {
-    /// `None` if the fragment uses something that cannot be sent, or reads nothing: `ROLLUP` has a row even then.
-    pub fn plan(
-        cluster: &Arc<Cluster>,
-        fragment: Arc<dyn ExecutionPlan>,
-        properties: &Arc<PlanProperties>,
-        scan: &ScanExec,
-        gather: Gather,
-    ) -> Option<Arc<dyn ExecutionPlan>> {
-        let codec = Codec { source: scan.source.clone(), pieces: Arc::new([]) };
-        let steps = described(&*fragment);
-        let has_groups = fragment.downcast_ref::<AggregateExec>().is_some_and(|step| !step.group_expr().is_empty());
-        let bytes = codec.encode(fragment).ok().filter(|_| !scan.pieces.is_empty())?;
-        // The encoding can lose things without a word, such as the high bits of a limit.
-        let decoded = codec.decode(&bytes, &cluster.context).ok()?;
-        let is_same = described(&*decoded).split_last()?.1 == steps.split_last()?.1;
-        if !is_same || decoded.schema() != *properties.eq_properties.schema() {
-            return None;
-        }
-        let partitions = properties.partitioning.partition_count();
-        let queues = match gather {
-            Gather::AsDone => {
-                queues(shares(scan, &scan.pieces, &BTreeSet::new()), partitions, cluster.node.task_pieces, has_groups)
-            }
-            _ => (0..partitions).map(|nth| vec![assigned(scan, &scan.pieces_of(nth), &BTreeSet::new())]).collect(),
+    /// The rows of all of a fragment's parts, in no order.
+    pub fn of_parts(job: &Arc<Job>, fragment: &Plan, is_by_segment: bool) -> Result<Plan> {
+        let stage = Stage::new(job, fragment, Manner { is_by_segment, ..Manner::default() })?;
+        let tasks = stage.tasks()?;
+        let partitions = tasks.len().clamp(1, job.cluster.node.threads);
+        let (properties, tasks) = (unordered(fragment.schema(), partitions), dealt(tasks, partitions));
+        Ok(Arc::new(Self { stage, properties, rows: guessed_rows(fragment), gather: Gather::AsDone, tasks }))
+    }
+
+    /// What stands in an optimised plan for `scan` with the filters above it.
+    pub fn of_filtered(job: &Arc<Job>, fragment: &Plan, scan: &ScanExec, gather: Gather) -> Result<Plan> {
+        let stage = Stage::new(job, fragment, Manner { is_optimized: true, is_by_segment: true, keys: None })?;
+        let properties = fragment.properties().clone();
+        let (partitions, mut dealer) = (properties.partitioning.partition_count(), Dealer::new(job, Vec::new()));
+        let piecewise = |nth| scan.pieces_of(nth).iter().map(|piece| dealer.single(piece)).collect();
+        let tasks = match gather {
+            Gather::AsDone => dealt(stage.tasks()?, partitions),
+            _ => (0..partitions).map(piecewise).collect(),
         };
-        Some(Arc::new(Self {
-            cluster: cluster.clone(),
-            scan: scan.clone(),
-            fragment: bytes,
-            description: steps.join(" <- ").into(),
-            properties: properties.clone(),
-            gather,
-            queues: queues.into(),
-            failed: Arc::default(),
-        }))
+        Ok(Arc::new(Self { stage, properties, rows: guessed_rows(fragment), gather, tasks }))
     }
 
-    /// The tasks that one partition may have under way.
-    fn most_tasks(&self) -> usize {
-        (MAX_TASKS / self.queues.len()).max(TASKS_PER_THREAD)
-    }
-
-    fn as_done(self: Arc<Self>, queues: Vec<Vec<Task>>) -> Batches {
-        let most_queues = self.most_tasks() / TASKS_PER_THREAD;
-        let start = move |task| self.start(task);
-        let follow = move |queue| stream::iter(queue).map(start.clone()).buffer_unordered(TASKS_PER_THREAD).boxed();
-        stream::iter(queues).flat_map_unordered(most_queues, follow).try_flatten().boxed()
-    }
-
-    fn in_order(self: Arc<Self>, tasks: Vec<Task>) -> Batches {
-        let stores = self.scan.source.view.nodes.iter().filter(|node| node.info.roles.store && node.health.up);
-        let depth = (stores.count() * self.cluster.node.threads / self.queues.len()).clamp(1, self.most_tasks());
+    fn in_order(&self, tasks: Vec<Task>) -> Batches {
+        let (job, partitions) = (&self.stage.job, self.tasks.len());
+        let most = (MAX_TASKS / partitions).max(TASKS_PER_THREAD);
+        let depth = (job.stores().len() * job.cluster.node.threads / partitions).clamp(1, most);
         let (mut size, mut tasks) =
             (if self.gather == Gather::UntilEnough { 1 } else { tasks.len() }, tasks.into_iter());
         let rounds = std::iter::from_fn(move || {
@@ -109,63 +73,73 @@ impl ScatterExec {
             size *= ROUND_GROWTH;
             (!round.is_empty()).then_some(round)
         });
-        let start = move |task| self.start(task);
-        let follow = move |round| stream::iter(round).map(start.clone()).buffered(depth);
-        stream::iter(rounds).flat_map(follow).try_flatten().boxed()
-    }
-
-    /// The pieces of a node that fails are shared out among their other holders. The last resort is this node, which
-    /// reads whatever copies are left.
-    fn run(self: Arc<Self>, Task { node, pieces }: Task) -> BoxFuture<'static, Result<Batches, QueryError>> {
-        Box::pin(async move {
-            let (cluster, source) = (&self.cluster, &self.scan.source);
-            let elsewhere = node.filter(|name| name != cluster.node.ledger.vitals().node());
-            let Some(node) = elsewhere.and_then(|name| source.view.nodes.get(&name)) else {
-                return self.hold(cluster.clone().run_here(self.fragment.clone(), source.clone(), pieces).await?).await;
-            };
-            if !self.failed.lock().contains(&node.info.name) {
-                match self.hold(cluster.run_at(&node.info.address, self.fragment.clone(), &pieces)).await {
-                    Err(error @ (QueryError::Unavailable(_) | QueryError::Limit(_))) => {
-                        tracing::debug!(node = %node.info.name, %error, "a task goes to other copies");
-                        self.failed.lock().insert(node.info.name.clone());
-                    }
-                    outcome => return outcome,
-                }
-            }
-            let shares = shares(&self.scan, &pieces, &self.failed.lock());
-            let started: FuturesUnordered<_> = shares.into_iter().map(|task| self.start(task)).collect();
-            Ok(started.try_flatten().boxed())
-        })
-    }
-
-    fn start(self: &Arc<Self>, task: Task) -> impl Future<Output = Result<Batches, QueryError>> + use<> {
-        run_on(&self.cluster.node.workers, self.clone().run(task))
-    }
-
-    /// Waits until `batches` has ended, or has given as much as can be held.
-    async fn hold(&self, batches: Batches) -> Result<Batches, QueryError> {
-        let memory = MemoryConsumer::new("ScatterExec").register(self.cluster.context.memory_pool());
-        let (mut rest, mut held) = (batches.fuse(), Vec::new());
-        while let Some(batch) = rest.try_next().await? {
-            let has_room =
-                memory.try_grow(datafusion::physical_plan::spill::get_record_batch_memory_size(&batch)).is_ok();
-            held.push(Ok(batch));
-            if !has_room || memory.size() > HELD_BYTES {
-                break;
-            }
-        }
-        Ok(stream::iter(held).chain(rest).inspect(move |_| _ = &memory).boxed())
+        let stage = self.stage.clone();
+        let start = move |task| ready(gathered(stage.clone(), vec![task]));
+        stream::iter(rounds)
+            .flat_map(move |round| stream::iter(round).map(start.clone()).buffered(depth))
+            .flatten()
+            .boxed()
     }
 }
 
-/// A line for each step of a fragment, the scan's last.
-fn described(fragment: &dyn ExecutionPlan) -> Vec<String> {
-    displayable(fragment).indent(false).to_string().lines().map(|line| line.trim().into()).collect()
+fn dealt(tasks: Vec<Task>, partitions: usize) -> Vec<Vec<Task>> {
+    let mut dealt = vec![Vec::new(); partitions];
+    tasks.into_iter().enumerate().for_each(|(nth, task)| dealt[nth % partitions].push(task));
+    dealt
+}
+
+/// A task that has been started.
+struct Call {
+    task: Task,
+    replies: Replies,
+    done: BTreeSet<usize>,
+}
+
+impl Call {
+    fn start(stage: &Arc<Stage>, task: Task) -> Self {
+        Self { replies: stage.start(&task), task, done: BTreeSet::new() }
+    }
+
+    async fn next(mut self) -> Result<(Option<Progress>, Self), QueryError> {
+        Ok((self.replies.try_next().await?, self))
+    }
+
+    fn unfinished(self) -> Task {
+        let parts = self.task.parts.into_iter().enumerate().filter(|(nth, _)| !self.done.contains(nth));
+        Task { parts: parts.map(|(_, part)| part).collect(), ..self.task }
+    }
+}
+
+/// Starts `tasks` at once, and takes one ended part at a time, only when more rows are wanted. No row of a part is
+/// given before all have arrived, so the parts of a failed task that are not done can be run again.
+fn gathered(stage: Arc<Stage>, tasks: Vec<Task>) -> Batches {
+    let waiting: FuturesUnordered<_> = tasks.into_iter().map(|task| Call::start(&stage, task).next()).collect();
+    let header = stage.header.clone();
+    let parts = stream::try_unfold((stage, waiting), |(stage, mut waiting)| async move {
+        while let Some((mut reply, mut call)) = waiting.try_next().await? {
+            let mut spool = Spool::new(&stage.job.cluster);
+            while let Some(Progress::Rows(frames)) = reply {
+                spool.push(frames)?;
+                reply = call.replies.try_next().await?;
+            }
+            if let Some(Progress::Done(nth)) = reply {
+                call.done.insert(nth);
+                waiting.push(call.next());
+                return Ok(Some((spool.read_all(), (stage, waiting))));
+            }
+            let rest = call.unfinished();
+            if !rest.parts.is_empty() {
+                waiting.extend(stage.again(rest, reply)?.into_iter().map(|task| Call::start(&stage, task).next()));
+            }
+        }
+        Ok::<_, QueryError>(None)
+    });
+    header.batches(parts.try_flatten().boxed())
 }
 
 impl fmt::Debug for ScatterExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "ScatterExec: {}", self.description)
+        write!(f, "ScatterExec: {}", self.stage.description)
     }
 }
 
@@ -179,9 +153,15 @@ impl ExecutionPlan for ScatterExec {
     leaf_plan!("ScatterExec");
 
     fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let (scatter, queues) = (Arc::new(self.clone()), self.queues[partition].clone());
-        let batches =
-            if self.gather == Gather::AsDone { scatter.as_done(queues) } else { scatter.in_order(queues.concat()) };
+        let (stage, tasks) = (self.stage.clone(), self.tasks[partition].clone());
+        let batches = match self.gather {
+            Gather::AsDone => stream::once(async { gathered(stage, tasks) }).flatten().boxed(),
+            _ => self.in_order(tasks),
+        };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.err_into())))
+    }
+
+    fn partition_statistics(&self, partition: Option<usize>) -> Result<Arc<Statistics>> {
+        about(self, self.rows / partition.map_or(1, |_| self.tasks.len()))
     }
 }

@@ -1,36 +1,57 @@
-//! Runs the bottom of a wide plan on the nodes that hold its segments.
+//! Runs a wide query on the nodes that hold its segments.
 //!
-//! A fragment is a scan with the filters, projections and partial aggregate or top-N above it. Its output for
-//! different pieces can simply be concatenated, so each task runs it on a few pieces, anywhere and as often as need be.
+//! A *fragment* is a run of steps that can be done for each *part* of the rows alone: for some blocks, or for some range
+//! of hashes of a key. A *stage* runs a fragment on all parts, with a *task* for each node. Its rows are gathered by the
+//! node that was asked, or stay where they are made as an *exchange*, from which the next stage fetches.
+//!
+//! `placing` and `joining` cut a plan into stages, and `shares`, `stage`, `exchange` and `exec` lead them. `task`,
+//! `fragment` and `shuffle` are the other nodes' side.
 
 mod codec;
+mod distinct;
+mod either;
+mod exchange;
 mod exec;
-mod merge;
+mod filtered;
+mod firsts;
+mod fragment;
+mod frames;
+mod input;
+mod joining;
+mod placing;
 mod shares;
+mod shuffle;
+mod spool;
+mod spread;
+mod stage;
 mod task;
 
-pub(crate) use task::RunFragment;
+pub(crate) use task::RunTask;
 
-use crate::{plan::finish::finished, tables::scan::ScanExec, threads::Threads};
+use crate::tables::{count::CountFromLedger, order::ReadInOrder, scan::Source};
+use crate::{Config, QueryError, plan::finish::finished, threads::Threads};
 use admission::{Limits, Turns};
+use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::execution::{SessionState, TaskContext};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
-use datafusion::physical_plan::{ExecutionPlan, coop::CooperativeExec, filter::FilterExec};
-use datafusion::physical_plan::{limit::LocalLimitExec, projection::ProjectionExec, sorts::sort::SortExec};
-use exec::{Gather, ScatterExec};
-use ledger::Ledger;
-use std::{sync::Arc, time::Duration};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::ExecutionPlan;
+use futures::stream::BoxStream;
+use ledger::{Ledger, NodeName, View};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use store::Store;
 use tokio::runtime::Handle;
 
-/// One task computes while another waits for the disk, or for the node that sent it.
+type Plan = Arc<dyn ExecutionPlan>;
+type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
+
+/// One part computes while another waits for the disk or the network.
 const TASKS_PER_THREAD: usize = 2;
 
-/// This node's part in scattered scans, its own and others'.
+/// This node's part in wide queries, its own and others'. Other nodes are taken to have the same settings.
 #[derive(Clone)]
 pub(crate) struct Node {
     ledger: Arc<dyn Ledger>,
@@ -39,14 +60,17 @@ pub(crate) struct Node {
     /// The node's own runtime, which has the sockets.
     pub home: Handle,
     workers: Handle,
-    /// Of `workers`. Other nodes are taken to have as many.
     threads: usize,
-    task_pieces: usize,
-    /// Bounds the segments that are open for tasks, however many nodes send them.
+    part_segments: usize,
+    gathered_bytes: usize,
+    broadcast_bytes: usize,
+    memory_bytes: usize,
+    /// Bounds the parts that run at once, however many nodes send them.
     turns: Turns,
+    outputs: shuffle::Outputs,
 }
 
-/// That part, in one user's scans.
+/// That part, in one user's queries.
 pub(crate) struct Cluster {
     pub node: Node,
     user: String,
@@ -54,36 +78,85 @@ pub(crate) struct Cluster {
     context: Arc<TaskContext>,
 }
 
+/// What the stages of one query share, on the node that was asked.
+struct Job {
+    cluster: Arc<Cluster>,
+    source: Source,
+    here: NodeName,
+    /// Nodes that could not be reached, and are not waited for again.
+    failed: Mutex<BTreeSet<NodeName>>,
+}
+
 /// Plans for all threads and all nodes.
 pub(crate) struct Scattering {
     pub state: SessionState,
-    pub cluster: Arc<Cluster>,
+    /// No exchange is run, and their sizes are guessed. Such a plan can only be shown.
+    pub is_explained: bool,
+    /// `state`, without its physical optimiser.
+    direct: SessionState,
+    job: Arc<Job>,
 }
 
 impl Scattering {
+    pub fn new(mut state: SessionState, cluster: Arc<Cluster>, view: View) -> Self {
+        state.config_mut().options_mut().execution.target_partitions = cluster.node.threads;
+        let direct = SessionStateBuilder::new_from_existing(state.clone()).with_physical_optimizer_rules(Vec::new());
+        let (here, source) =
+            (cluster.node.ledger.vitals().node().clone(), Source { store: cluster.node.store.clone(), view });
+        let job = Arc::new(Job { cluster, source, here, failed: Mutex::default() });
+        Self { state, is_explained: false, direct: direct.build(), job }
+    }
+
     /// `plan` must have its types settled already.
     pub fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         self.state.optimizer().optimize(plan, &self.state, |_, _| {})
     }
 
-    pub async fn plan(&self, plan: LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
+    /// Runs all stages but the last, and gives what is left to run here.
+    pub async fn plan(&self, plan: LogicalPlan) -> Result<Plan> {
         let plan = finished(&self.optimize(plan)?)?;
-        self.cluster.scatter(self.state.query_planner().create_physical_plan(&plan, &self.state).await?)
+        let plan = self.direct.query_planner().create_physical_plan(&plan, &self.direct).await?;
+        let config = self.state.config_options();
+        let plan = CountFromLedger.optimize(ReadInOrder.optimize(plan, config)?, config)?;
+        self.runnable(self.gather(self.place(plan).await?)?)
+    }
+
+    fn runnable(&self, plan: Plan) -> Result<Plan> {
+        let (rules, config) = (self.state.physical_optimizers(), self.state.config_options());
+        filtered::scatter(&self.job, rules.iter().try_fold(plan, |plan, rule| rule.optimize(plan, config))?)
     }
 }
 
 impl Node {
     pub fn new(
+        config: &Config,
         ledger: Arc<dyn Ledger>,
         store: Arc<dyn Store>,
         peers: net::Peers,
         workers: &Threads,
-        task_pieces: usize,
+        routes: &mut net::Routes,
     ) -> Self {
         let (threads, tasks) = (workers.count, TASKS_PER_THREAD * workers.count);
         let turns = Turns::new("tasks", Limits { least: tasks, most: tasks, queue: 0, patience: Duration::MAX });
-        let (home, workers) = (Handle::current(), workers.handle.clone());
-        Self { ledger, store, peers, home, workers, threads, task_pieces, turns }
+        let (home, workers, outputs) = (Handle::current(), workers.handle.clone(), shuffle::Outputs::default());
+        let serving = outputs.clone();
+        routes.handle_stream(move |call: shuffle::Fetch| serving.serve(call));
+        let &Config { part_segments, gathered_bytes, broadcast_share, memory_bytes, .. } = config;
+        let broadcast_bytes = memory_bytes / broadcast_share;
+        Self {
+            ledger,
+            store,
+            peers,
+            home,
+            workers,
+            threads,
+            part_segments,
+            gathered_bytes,
+            broadcast_bytes,
+            memory_bytes,
+            turns,
+            outputs,
+        }
     }
 
     pub fn for_user(&self, user: &str, context: Arc<TaskContext>) -> Arc<Cluster> {
@@ -92,65 +165,15 @@ impl Node {
 }
 
 impl Cluster {
-    /// Replaces each fragment that leaves less than it reads. Whole rows travel more cheaply as the files they are in.
-    fn scatter(self: &Arc<Self>, plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-        let replace = |node: Arc<dyn ExecutionPlan>| {
-            let scattered = self.scattered(&node)?;
-            Ok(scattered.map_or(Transformed::no(node), |plan| Transformed::new(plan, true, TreeNodeRecursion::Jump)))
-        };
-        Ok(plan.transform_down(replace)?.data)
-    }
-
-    /// What replaces `node`, if it is the top of a fragment.
-    fn scattered(self: &Arc<Self>, node: &Arc<dyn ExecutionPlan>) -> Result<Option<Arc<dyn ExecutionPlan>>> {
-        let unordered =
-            |input| Rows::of(input).filter(|rows| rows.scan.reading.order.is_none() && rows.limit.is_none());
-        if let Some(sort) = node.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_some()) {
-            let top = Arc::new(SortExec::new(sort.expr().clone(), sort.input().clone()).with_fetch(sort.fetch()));
-            let tops = unordered(sort.input())
-                .and_then(|rows| ScatterExec::plan(self, top, sort.input().properties(), rows.scan, Gather::AsDone));
-            return tops.map(|tops| replace_children_if_necessary(node.clone(), vec![tops])).transpose();
-        }
-        if let Some(aggregate) = node.downcast_ref::<AggregateExec>() {
-            let is_partial =
-                *aggregate.mode() == AggregateMode::Partial && node.properties().output_ordering().is_none();
-            let rows = unordered(aggregate.input()).filter(|_| is_partial);
-            return Ok(rows
-                .and_then(|rows| ScatterExec::plan(self, node.clone(), node.properties(), rows.scan, Gather::AsDone)));
-        }
-        let Some(rows) = Rows::of(node).filter(|rows| rows.is_filtered) else { return Ok(None) };
-        let gather = match (rows.limit.or(rows.scan.reading.wanted), rows.scan.reading.order) {
-            (Some(_), _) => Gather::UntilEnough,
-            (None, Some(_)) => Gather::InOrder,
-            (None, None) => Gather::AsDone,
-        };
-        let gathered = ScatterExec::plan(self, node.clone(), node.properties(), rows.scan, gather);
-        // Each task applies the limit by itself.
-        Ok(gathered.map(|gathered| {
-            rows.limit.map_or(gathered.clone(), |limit| Arc::new(LocalLimitExec::new(gathered, limit)))
-        }))
+    fn reservation(&self) -> MemoryReservation {
+        MemoryConsumer::new("rows between stages").register(self.context.memory_pool())
     }
 }
 
-/// A scan, with nothing above it that takes more than a row at a time.
-struct Rows<'a> {
-    scan: &'a ScanExec,
-    is_filtered: bool,
-    /// On the rows of each partition.
-    limit: Option<usize>,
-}
-
-impl<'a> Rows<'a> {
-    fn of(plan: &'a Arc<dyn ExecutionPlan>) -> Option<Self> {
-        if let Some(scan) = plan.downcast_ref::<ScanExec>() {
-            Some(Self { scan, is_filtered: !scan.reading.any_of.is_empty(), limit: None })
-        } else if plan.is::<FilterExec>() {
-            let below = Self::of(plan.children()[0]).filter(|below| below.limit.is_none())?;
-            Some(Self { is_filtered: true, limit: plan.fetch(), ..below })
-        } else if plan.is::<ProjectionExec>() || plan.is::<CooperativeExec>() {
-            Self::of(plan.children()[0])
-        } else {
-            None
-        }
+impl Job {
+    /// The nodes that take a share of the work.
+    fn stores(&self) -> Vec<&NodeName> {
+        let stores = self.source.view.nodes.iter().filter(|node| node.info.roles.store && node.health.up);
+        stores.map(|node| &node.info.name).collect()
     }
 }

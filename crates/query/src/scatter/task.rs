@@ -1,110 +1,149 @@
-//! Running a fragment on some pieces, here or on another node.
+//! A node's side of a task: runs its parts side by side, and sends their rows or keeps them for an exchange.
 
-use super::{Cluster, codec::Codec};
-use crate::QueryError;
-use crate::tables::scan::{Piece, Source};
-use crate::threads::{forward, produce_on};
+use super::fragment::Runnable;
+use super::shuffle::{Packed, Sizes, Writer};
+use super::{Cluster, TASKS_PER_THREAD, frames, shares::Part, spool::Spool};
+use crate::threads::{produce_on, run_on};
+use crate::{QueryError, tables::scan::Source};
 use bytes::Bytes;
-use corvid::{B256, Span};
-use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::ipc::{reader::StreamReader, writer::StreamWriter};
-use datafusion::physical_plan::aggregates::AggregateExec;
 use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use ledger::NodeName;
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::sync::mpsc::Sender;
 
 /// How often a node that is working on a task shows that it is alive.
 const PULSE: Duration = Duration::from_millis(250);
-/// The silence after which a task goes to another copy.
-const PATIENCE: Duration = Duration::from_secs(2);
-
-pub(super) type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
+/// An output that is this many times smaller than what the node asked may gather is sent to it at once.
+const PACKED_SHARE: usize = 32;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RunFragment {
+pub(crate) struct RunTask {
     /// Whose turns and memory it takes.
     pub user: String,
-    fragment: Bytes,
-    /// Each piece's blocks, and the hash of its segment's last block, which vouches for all before it.
-    pieces: Vec<(Span, B256)>,
+    pub(super) fragment: Bytes,
+    /// For each exchange that the fragment reads.
+    pub(super) locations: Vec<Vec<Location>>,
+    pub(super) parts: Vec<Part>,
+    /// The rows are to be kept, sorted by the hash of these columns.
+    pub(super) keys: Option<Vec<usize>>,
+}
+
+/// The outputs of an exchange that one node keeps.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Location {
+    pub node: NodeName,
+    pub address: String,
+    pub outputs: Vec<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Progress {
     Working,
-    /// One batch, in Arrow's stream format.
+    /// Frames of a part that has ended. They count only once it is `Done`.
     Rows(Bytes),
+    /// The nth part's rows have all been sent.
+    Done(usize),
+    /// Every part's rows are in one output.
+    Written(Sizes, Written),
+    /// This node, or the output that it kept, is out of reach.
+    Lost(NodeName),
     Failed(QueryError),
 }
 
-impl net::Call for RunFragment {
-    const NAME: &'static str = "query.fragment";
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Written {
+    /// Under this number, until the caller hangs up.
+    Kept(u64),
+    Packed(Packed),
+}
+
+impl net::Call for RunTask {
+    const NAME: &'static str = "query.task";
     type Reply = Progress;
 }
 
 impl Cluster {
-    /// Reads each file from whichever copy the store can reach.
-    pub(super) async fn run_here(
-        self: Arc<Self>,
-        fragment: Bytes,
-        source: Source,
-        pieces: Vec<Piece>,
-    ) -> Result<Batches, QueryError> {
-        if pieces.len() > self.node.task_pieces {
-            let plan = Codec { source: source.clone(), pieces: Arc::new([]) }.decode(&fragment, &self.context)?;
-            if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
-                return Ok(self.run_merged(aggregate.clone(), fragment, source, pieces));
-            }
-        }
-        self.run_in_turn(&fragment, source, pieces).await
-    }
-
-    /// The turn ends with the first batch: by then an aggregate has done its reading, and from then on a task may be
-    /// held up by its reader, who may be waiting for another task.
-    pub(super) async fn run_in_turn(
-        &self,
-        fragment: &[u8],
-        source: Source,
-        pieces: Vec<Piece>,
-    ) -> Result<Batches, QueryError> {
-        let _turn = self.node.turns.wait(&self.user).await;
-        let plan = Codec { source, pieces: pieces.into() }.decode(fragment, &self.context)?;
-        let mut batches = crate::groups::with_quick_groups(plan)?.execute(0, self.context.clone())?.fuse();
-        Ok(stream::iter(batches.next().await).chain(batches).err_into().boxed())
-    }
-
-    pub(super) fn run_at(&self, address: &str, fragment: Bytes, pieces: &[Piece]) -> Batches {
-        let pieces = pieces.iter().map(|piece| (piece.span, piece.segment.summary.last_hash)).collect();
-        let replies =
-            self.node.peers.stream(address, &RunFragment { user: self.user.clone(), fragment, pieces }, PATIENCE);
-        let replies = replies.map_err(|error| QueryError::Unavailable(error.to_string()));
-        let batch = async |progress| match progress {
-            Progress::Working => Ok(None),
-            Progress::Rows(bytes) => Ok(StreamReader::try_new(&bytes[..], None)?.next().transpose()?),
-            Progress::Failed(error) => Err(error),
-        };
-        produce_on(&self.node.home, |sender| forward(replies, sender)).try_filter_map(batch).boxed()
-    }
-
-    /// Any view will do that has the same blocks, so this one need not be confirmed.
-    pub(crate) fn serve(self: Arc<Self>, call: RunFragment) -> impl Stream<Item = Progress> {
-        let rows = produce_on(&self.node.workers.clone(), async move |sender| {
-            let view = self.node.ledger.view();
-            let piece = |&(span, last_hash): &(Span, B256)| Piece::listed(&view, span, last_hash);
-            let pieces = call.pieces.iter().map(piece).collect::<Result<_, _>>()?;
-            let batches =
-                self.clone().run_here(call.fragment, Source { store: self.node.store.clone(), view }, pieces).await?;
-            forward(batches.map(|batch| encode(&batch?)), sender).await
-        });
-        stream::unfold(rows, async |mut rows| match tokio::time::timeout(PULSE, rows.next()).await {
-            Ok(item) => Some((item?.map_or_else(Progress::Failed, Progress::Rows), rows)),
-            Err(_) => Some((Progress::Working, rows)),
+    pub(crate) fn serve(self: Arc<Self>, call: RunTask) -> impl Stream<Item = Progress> {
+        let source = Source { store: self.node.store.clone(), view: self.node.ledger.view() };
+        stream::unfold(self.run(call, source), async |mut replies| {
+            Some((tokio::time::timeout(PULSE, replies.next()).await.unwrap_or(Some(Progress::Working))?, replies))
         })
     }
-}
 
-fn encode(batch: &RecordBatch) -> Result<Bytes, QueryError> {
-    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
-    writer.write(batch)?;
-    Ok(writer.into_inner()?.into())
+    /// What only passes bytes on is done on the node's own runtime, where it does not wait behind the parts.
+    pub(super) fn run(self: Arc<Self>, call: RunTask, source: Source) -> BoxStream<'static, Progress> {
+        let lost = Arc::new(OnceLock::new());
+        let noted = lost.clone();
+        let replies = produce_on(&self.node.home.clone(), async move |sender| {
+            let RunTask { fragment, locations, parts, keys, .. } = call;
+            let fragment = Runnable::new(self.clone(), fragment, source, locations, noted);
+            let fragment = Arc::new(run_on(&self.node.workers, fragment).await?);
+            match keys {
+                Some(keys) => self.keep_rows(fragment, parts, keys, sender).await,
+                None => self.send_rows(fragment, parts, sender).await,
+            }
+        });
+        let setback = move |error| lost.get().cloned().map_or(Progress::Failed(error), Progress::Lost);
+        replies.map(move |reply| reply.unwrap_or_else(&setback)).boxed()
+    }
+
+    /// A part runs to its end before any of it is sent, so that no turn waits for a reader.
+    async fn send_rows(
+        &self,
+        fragment: Arc<Runnable>,
+        parts: Vec<Part>,
+        sender: Sender<Progress>,
+    ) -> Result<(), QueryError> {
+        let start = |(nth, part)| {
+            let (fragment, mut spool) = (fragment.clone(), Spool::new(self));
+            run_on(&self.node.workers, async move {
+                fragment.run(part, |batch| spool.push(frames::encode(&batch)?)).await?;
+                Ok((nth, spool))
+            })
+        };
+        let at_once = TASKS_PER_THREAD * self.node.threads;
+        let mut ended = stream::iter(parts).enumerate().map(start).buffer_unordered(at_once);
+        while let Some((nth, spool)) = ended.try_next().await? {
+            let mut replies = spool.read_all().map_ok(Progress::Rows).chain(stream::iter([Ok(Progress::Done(nth))]));
+            while let Some(reply) = replies.try_next().await? {
+                if sender.send(reply).await.is_err() {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn keep_rows(
+        &self,
+        fragment: Arc<Runnable>,
+        parts: Vec<Part>,
+        keys: Vec<usize>,
+        sender: Sender<Progress>,
+    ) -> Result<(), QueryError> {
+        let writer = Arc::new(Writer::new(self, fragment.schema(), keys));
+        let start = |part| {
+            let (fragment, writer) = (fragment.clone(), writer.clone());
+            run_on(&self.node.workers, async move { fragment.run(part, move |batch| writer.push(batch)).await })
+        };
+        let at_once = TASKS_PER_THREAD * self.node.threads;
+        stream::iter(parts).map(start).buffer_unordered(at_once).try_collect::<()>().await?;
+        drop(fragment);
+        let (outputs, most_packed) = (self.node.outputs.clone(), self.node.gathered_bytes / PACKED_SHARE);
+        let finishing = async move {
+            let (output, sizes) = Arc::into_inner(writer).expect("every part has ended").finish()?;
+            if sizes.total() <= most_packed {
+                return Ok((Progress::Written(sizes, Written::Packed(output.pack()?)), None));
+            }
+            let kept = outputs.keep(output);
+            Ok((Progress::Written(sizes, Written::Kept(kept.number)), Some(kept)))
+        };
+        let (written, kept) = run_on(&self.node.workers, finishing).await?;
+        if sender.send(written).await.is_ok() && kept.is_some() {
+            sender.closed().await;
+        }
+        Ok(())
+    }
 }

@@ -121,9 +121,14 @@ impl Cluster {
         Self::empty(None, |_| {}).await.filled().await
     }
 
-    /// Every scan counts as wide, and so is scattered if it can be. A whole table is enough for nodes to merge their groups.
+    /// Every scan counts as wide, and so is scattered if it can be. A few groups are enough to be shuffled, and a few
+    /// hundred rows too many to be broadcast.
     pub async fn wide() -> Self {
-        Self::empty(None, |config| (config.wide_rows, config.task_pieces) = (0, 2)).await.filled().await
+        let tiny = |config: &mut Config| {
+            (config.wide_rows, config.part_segments, config.gathered_bytes) = (0, 2, 2000);
+            config.broadcast_share = config.memory_bytes / 20_000;
+        };
+        Self::empty(None, tiny).await.filled().await
     }
 
     pub async fn empty(issued: Option<u64>, configure: impl Fn(&mut Config)) -> Self {

@@ -16,5 +16,6 @@ mod refusals;
 mod scalars;
 mod scans;
 mod shapes;
+mod stages;
 mod standard;
 mod zones;

@@ -1,0 +1,231 @@
+//! A node's side of an exchange: it sorts rows by the hash of their keys, keeps them, and serves any range of hashes.
+
+use super::frames::{BATCH_ROWS, bytes_of, compacted, encode, map_columns};
+use super::{Cluster, spool::Spool};
+use crate::QueryError;
+use bytes::Bytes;
+use datafusion::arrow::array::{BooleanArray, RecordBatch, UInt32Array};
+use datafusion::arrow::compute::{concat_batches, filter_record_batch, take};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::{Result, hash_utils::create_hashes};
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::physical_plan::repartition::REPARTITION_RANDOM_STATE;
+use futures::{StreamExt, stream, stream::BoxStream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::hash::{BuildHasher, RandomState};
+use std::{collections::HashMap, ops::Range, sync::Arc};
+
+pub(super) type Hashes = Range<u64>;
+pub(super) const ALL_HASHES: Hashes = 0..1 << 32;
+/// Rows are sorted into so many equal ranges of hashes. A narrower range costs as much to fetch as its whole bucket.
+pub(super) const BUCKETS: usize = 2048;
+pub(super) const BUCKET_HASHES: u64 = ALL_HASHES.end / BUCKETS as u64;
+
+/// Rows are sorted once so many bytes wait, or this fraction of the user's memory. More make fewer, larger frames.
+const RUN_BYTES: usize = 32 << 20;
+const RUN_SHARE: usize = 32;
+/// Buckets share a frame until it has so many rows.
+const LEAST_FRAME_ROWS: usize = 256;
+
+fn hashes(batch: &RecordBatch, keys: &[usize]) -> Result<impl Iterator<Item = u64> + use<>> {
+    let mut hashes = vec![0; batch.num_rows()];
+    create_hashes(keys.iter().map(|&key| batch.column(key)), REPARTITION_RANDOM_STATE.random_state(), &mut hashes)?;
+    Ok(hashes.into_iter().map(|hash| hash >> 32))
+}
+
+/// The rows whose keys hash into `range`. A frame may have others too.
+pub(super) fn within(batch: RecordBatch, keys: &[usize], range: &Hashes) -> Result<RecordBatch> {
+    if *range == ALL_HASHES {
+        return Ok(batch);
+    }
+    let is_within: Vec<bool> = hashes(&batch, keys)?.map(|hash| range.contains(&hash)).collect();
+    Ok(filter_record_batch(&batch, &BooleanArray::from(is_within))?)
+}
+
+/// How much an exchange has, in one node's output or in all.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sizes {
+    pub rows: usize,
+    /// Of each bucket.
+    pub bytes: Vec<usize>,
+}
+
+impl Sizes {
+    pub fn even(rows: usize, bytes: usize) -> Self {
+        Self { rows, bytes: vec![bytes.div_ceil(BUCKETS); BUCKETS] }
+    }
+
+    pub fn total(&self) -> usize {
+        self.bytes.iter().sum()
+    }
+
+    /// How much more the largest bucket has than most. It is about what the commonest key has.
+    pub fn skew(&self) -> usize {
+        self.bytes.iter().max().map_or(0, |most| most - self.total() / BUCKETS)
+    }
+
+    pub fn add(mut self, other: &Self) -> Self {
+        self.bytes.iter_mut().zip(&other.bytes).for_each(|(bytes, more)| *bytes += more);
+        Self { rows: self.rows + other.rows, ..self }
+    }
+}
+
+/// Each bucket with each frame that has rows of it.
+type Index = Vec<(u16, u32)>;
+
+/// Takes the rows of all of a task's parts, on any number of threads.
+pub(super) struct Writer {
+    schema: SchemaRef,
+    keys: Vec<usize>,
+    run_bytes: usize,
+    waiting: Mutex<(Vec<RecordBatch>, MemoryReservation)>,
+    written: Mutex<(Spool, Index, Sizes)>,
+}
+
+impl Writer {
+    pub fn new(cluster: &Cluster, schema: SchemaRef, keys: Vec<usize>) -> Self {
+        Self {
+            schema,
+            keys,
+            run_bytes: RUN_BYTES.min(cluster.node.memory_bytes / RUN_SHARE),
+            waiting: Mutex::new((Vec::new(), cluster.reservation())),
+            written: Mutex::new((Spool::new(cluster), Index::new(), Sizes::even(0, 0))),
+        }
+    }
+
+    pub fn push(&self, batch: RecordBatch) -> Result<(), QueryError> {
+        let batch = map_columns(&batch, self.schema.clone(), batch.num_rows(), compacted)?;
+        let bytes = bytes_of(&batch)? + batch.num_rows() * size_of::<u64>();
+        let mut waiting = self.waiting.lock();
+        waiting.0.push(batch);
+        if waiting.1.try_grow(bytes).is_ok() && waiting.1.size() < self.run_bytes {
+            return Ok(());
+        }
+        let (batches, _memory) = (std::mem::take(&mut waiting.0), waiting.1.take());
+        drop(waiting);
+        self.write_run(batches)
+    }
+
+    fn write_run(&self, batches: Vec<RecordBatch>) -> Result<(), QueryError> {
+        let run = concat_batches(&self.schema, &batches)?;
+        drop(batches);
+        let mut buckets = vec![Vec::new(); BUCKETS];
+        for (hash, row) in hashes(&run, &self.keys)?.zip(0u32..) {
+            buckets[(hash / BUCKET_HASHES) as usize].push(row);
+        }
+        let (mut rows, mut counts) = (Vec::new(), Vec::new());
+        for (bucket, own) in (0..).zip(&buckets) {
+            for some in own.chunks(BATCH_ROWS - LEAST_FRAME_ROWS) {
+                rows.extend_from_slice(some);
+                counts.push((bucket, some.len()));
+                if rows.len() >= LEAST_FRAME_ROWS {
+                    self.write_frame(&run, std::mem::take(&mut rows), std::mem::take(&mut counts))?;
+                }
+            }
+        }
+        if rows.is_empty() { Ok(()) } else { self.write_frame(&run, rows, counts) }
+    }
+
+    /// `counts` says how many of the `rows` are of each bucket.
+    fn write_frame(&self, run: &RecordBatch, rows: Vec<u32>, counts: Vec<(u16, usize)>) -> Result<(), QueryError> {
+        let rows = UInt32Array::from(rows);
+        let frame = encode(&map_columns(run, run.schema(), rows.len(), |column| Ok(take(column, &rows, None)?))?)?;
+        let (spool, index, sizes) = &mut *self.written.lock();
+        for (bucket, count) in counts {
+            index.push((bucket, spool.len() as u32));
+            sizes.bytes[usize::from(bucket)] += (frame.len() * count).div_ceil(rows.len());
+        }
+        sizes.rows += rows.len();
+        spool.push(frame)
+    }
+
+    pub fn finish(self) -> Result<(Output, Sizes), QueryError> {
+        let batches = std::mem::take(&mut self.waiting.lock().0);
+        self.write_run(batches)?;
+        let (spool, mut index, sizes) = self.written.into_inner();
+        index.sort_unstable();
+        Ok((Output { spool: Arc::new(spool), index }, sizes))
+    }
+}
+
+/// All that one task wrote.
+pub(super) struct Output {
+    spool: Arc<Spool>,
+    index: Index,
+}
+
+/// An output on its way to the node that was asked, which keeps the small ones itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Packed {
+    frames: Vec<Bytes>,
+    index: Index,
+}
+
+impl Output {
+    pub fn pack(self) -> Result<Packed, QueryError> {
+        let frames = (0..self.spool.len()).map(|nth| self.spool.joined(&[nth])).collect::<Result<_, _>>()?;
+        Ok(Packed { frames, index: self.index })
+    }
+
+    pub fn unpack(cluster: &Cluster, Packed { frames, index }: Packed) -> Result<Self, QueryError> {
+        let mut spool = Spool::new(cluster);
+        frames.into_iter().try_for_each(|frame| spool.push(frame))?;
+        Ok(Self { spool: Arc::new(spool), index })
+    }
+
+    fn read(&self, hashes: &Hashes) -> BoxStream<'static, Result<Bytes, QueryError>> {
+        let from = |bucket: u64| self.index.partition_point(|&(own, _)| u64::from(own) < bucket);
+        let listed = &self.index[from(hashes.start / BUCKET_HASHES)..from(hashes.end.div_ceil(BUCKET_HASHES))];
+        let mut frames: Vec<usize> = listed.iter().map(|&(_, frame)| frame as usize).collect();
+        frames.sort_unstable();
+        frames.dedup();
+        self.spool.clone().read(frames.into_iter())
+    }
+}
+
+/// The outputs that a node keeps. Their numbers are random, so a node that has restarted knows none of the old ones.
+#[derive(Clone, Default)]
+pub(super) struct Outputs(Arc<Mutex<HashMap<u64, Arc<Output>>>>);
+
+/// An output is kept until this is dropped.
+pub(super) struct Kept {
+    pub number: u64,
+    outputs: Outputs,
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        self.outputs.0.lock().remove(&self.number);
+    }
+}
+
+/// Asks for the frames that have rows in a range of hashes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub(super) outputs: Vec<u64>,
+    pub(super) hashes: Hashes,
+}
+
+impl net::Call for Fetch {
+    const NAME: &'static str = "query.fetch";
+    type Reply = Result<Bytes, QueryError>;
+}
+
+impl Outputs {
+    pub fn keep(&self, output: Output) -> Kept {
+        let number = RandomState::new().hash_one(());
+        self.0.lock().insert(number, Arc::new(output));
+        Kept { number, outputs: self.clone() }
+    }
+
+    pub fn serve(&self, Fetch { outputs, hashes }: Fetch) -> BoxStream<'static, Result<Bytes, QueryError>> {
+        let kept = self.clone();
+        let read = move |number| {
+            let output = kept.0.lock().get(&number).cloned();
+            let gone = || stream::iter([Err(QueryError::Unavailable("a query's rows are no longer kept".into()))]);
+            output.map_or_else(|| gone().boxed(), |output| output.read(&hashes))
+        };
+        stream::iter(outputs).flat_map(read).boxed()
+    }
+}

@@ -1,0 +1,139 @@
+//! Frames that wait to be read: the first few in the user's memory, and the rest in a spill file.
+
+use super::Cluster;
+use crate::QueryError;
+use bytes::Bytes;
+use datafusion::execution::disk_manager::DiskManager;
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::execution::spill_file::{SpillFile, SpillWriter};
+use futures::{StreamExt, stream, stream::BoxStream};
+use parking_lot::Mutex;
+use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
+
+/// A spool keeps up to this fraction of a user's memory.
+const HELD_SHARE: usize = 64;
+/// Frames are read, and sent, about this much at a time.
+const READ_BYTES: usize = 512 << 10;
+
+pub(super) struct Spool {
+    frames: Vec<Frame>,
+    memory: MemoryReservation,
+    most_held: usize,
+    disk: Arc<DiskManager>,
+    spilled: Option<Spilled>,
+}
+
+enum Frame {
+    Held(Bytes),
+    Spilled { start: u64, length: usize },
+}
+
+struct Spilled {
+    writer: Mutex<Box<dyn SpillWriter>>,
+    reader: File,
+    end: u64,
+    _file: Arc<dyn SpillFile>,
+}
+
+impl Spilled {
+    fn create(disk: &Arc<DiskManager>) -> io::Result<Self> {
+        let file = disk.create_tmp_file("rows that wait")?;
+        let reader = File::open(file.path().ok_or(io::ErrorKind::NotFound)?)?;
+        Ok(Self { writer: Mutex::new(file.open_writer()?), reader, end: 0, _file: file })
+    }
+}
+
+impl Spool {
+    pub fn new(cluster: &Cluster) -> Self {
+        let (most_held, disk) =
+            (cluster.node.memory_bytes / HELD_SHARE, cluster.context.runtime_env().disk_manager.clone());
+        Self { frames: Vec::new(), memory: cluster.reservation(), most_held, disk, spilled: None }
+    }
+
+    pub fn len(&self) -> usize {
+        self.frames.len()
+    }
+
+    pub fn push(&mut self, frame: Bytes) -> Result<(), QueryError> {
+        let is_held = self.memory.size() + frame.len() <= self.most_held && self.memory.try_grow(frame.len()).is_ok();
+        let frame = if is_held { Ok(Frame::Held(frame)) } else { self.spill(&frame) };
+        self.frames.push(frame.map_err(|error| {
+            tracing::debug!(%error, "a query cannot spill");
+            QueryError::Limit("the query needs more memory and disk than are free for queries: narrow it".into())
+        })?);
+        Ok(())
+    }
+
+    fn spill(&mut self, frame: &[u8]) -> io::Result<Frame> {
+        let spilled = match &mut self.spilled {
+            Some(spilled) => spilled,
+            none => none.insert(Spilled::create(&self.disk)?),
+        };
+        spilled.writer.get_mut().write_all(frame)?;
+        let start = spilled.end;
+        spilled.end += frame.len() as u64;
+        Ok(Frame::Spilled { start, length: frame.len() })
+    }
+
+    pub fn frame_bytes(&self, nth: usize) -> usize {
+        match &self.frames[nth] {
+            Frame::Held(frame) => frame.len(),
+            Frame::Spilled { length, .. } => *length,
+        }
+    }
+
+    /// These frames, one after another. It may wait for the disk.
+    pub fn joined(&self, frames: &[usize]) -> Result<Bytes, QueryError> {
+        let mut joined = Vec::with_capacity(frames.iter().map(|&nth| self.frame_bytes(nth)).sum());
+        for &nth in frames {
+            match self.frames[nth] {
+                Frame::Held(ref frame) if frames.len() == 1 => return Ok(frame.clone()),
+                Frame::Held(ref frame) => joined.extend_from_slice(frame),
+                Frame::Spilled { start, length } => {
+                    let (file, at) = (&self.spilled.as_ref().expect("a frame was spilled").reader, joined.len());
+                    joined.resize(at + length, 0);
+                    let unreadable = |error| QueryError::Unavailable(format!("spilled rows cannot be read: {error}"));
+                    file.read_exact_at(&mut joined[at..], start).map_err(unreadable)?;
+                }
+            }
+        }
+        Ok(joined.into())
+    }
+
+    /// These frames, several to an item.
+    pub fn read(self: Arc<Self>, frames: impl Iterator<Item = usize>) -> BoxStream<'static, Result<Bytes, QueryError>> {
+        let (mut groups, mut bytes) = (Vec::<Vec<usize>>::new(), READ_BYTES);
+        for nth in frames {
+            if bytes >= READ_BYTES {
+                groups.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += self.frame_bytes(nth);
+            groups.last_mut().expect("a group was begun").push(nth);
+        }
+        let read = move |group: Vec<usize>| {
+            let spool = self.clone();
+            async move {
+                match spool.spilled {
+                    Some(_) => store::blocking(move || spool.joined(&group)).await,
+                    None => spool.joined(&group),
+                }
+            }
+        };
+        stream::iter(groups).then(read).boxed()
+    }
+
+    pub fn read_all(self) -> BoxStream<'static, Result<Bytes, QueryError>> {
+        let frames = 0..self.len();
+        Arc::new(self).read(frames)
+    }
+}
+
+impl Drop for Spool {
+    /// Deleting a large file takes long enough to hold up the node's other calls.
+    fn drop(&mut self) {
+        if let (Some(spilled), Ok(runtime)) = (self.spilled.take(), tokio::runtime::Handle::try_current()) {
+            runtime.spawn_blocking(move || drop(spilled));
+        }
+    }
+}
