@@ -16,7 +16,7 @@ mod watcher;
 
 pub use cpu::{Class, Cpu, Threads};
 pub use reqwest::Url;
-pub use source::{Endpoint, HttpEndpoint, SourceError};
+pub use source::{Endpoint, HttpEndpoint, SourceError, is_loopback};
 pub use upkeep::audit::{AuditFinding, AuditReport, audit};
 
 use futures::FutureExt;

@@ -47,12 +47,16 @@ struct Latency {
     has_timed_out: bool,
 }
 
+/// Whether an endpoint is on this machine.
+pub fn is_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default();
+    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
 impl HttpEndpoint {
     /// Unless `compress` says otherwise, blocks are compressed when they come from another machine.
     pub fn new(url: &Url, compress: Option<bool>) -> Self {
-        let host = url.host_str().unwrap_or_default();
-        let is_local =
-            host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let is_local = is_loopback(url);
         Self {
             base: url.as_str().trim_end_matches('/').to_owned(),
             // The rest of a URL may hold a secret.

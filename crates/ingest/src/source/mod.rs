@@ -5,7 +5,7 @@ mod paces;
 mod problems;
 mod round;
 
-pub use http::HttpEndpoint;
+pub use http::{HttpEndpoint, is_loopback};
 pub(crate) use round::Round;
 
 use crate::turns;

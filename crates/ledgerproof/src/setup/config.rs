@@ -36,7 +36,8 @@ pub struct Config {
     pub port: u16,
     pub zone: Option<String>,
     pub roles: Vec<Role>,
-    /// The cores that it gives to ingest. By default all, or an equal share if `ledger` has others on its host.
+    /// The cores that it gives to ingest. By default all, or an equal share if `ledger` has others on its host, and half of
+    /// that if the source is there too.
     pub workers: Option<usize>,
     /// The most blocks in a segment. Only tests of scale lower it, to make a large catalogue of thin blocks.
     pub segment_blocks: Option<u64>,
