@@ -39,7 +39,7 @@ const SEALING_PASSES: usize = 64;
 const LANES_PER_CORE: usize = 3;
 const CORES_PER_BULK_THREAD: usize = 3;
 
-const ROUNDS: usize = 3;
+const ROUNDS: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
@@ -49,15 +49,27 @@ type Error = Box<dyn std::error::Error + Send + Sync>;
 struct Scheme {
     data: usize,
     parity: usize,
-    /// Whether they always go to the same few machines, or to others for each segment.
-    is_in_sets: bool,
+    places: Places,
 }
 
-const SCHEMES: [(&str, Scheme); 4] = [
-    ("three copies", Scheme { data: 1, parity: 1, is_in_sets: true }),
-    ("three copies, anywhere", Scheme { data: 1, parity: 1, is_in_sets: false }),
-    ("whole, 4+1", Scheme { data: 4, parity: 1, is_in_sets: true }),
-    ("whole, 4+2", Scheme { data: 4, parity: 2, is_in_sets: true }),
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Places {
+    /// Always the same few machines.
+    OwnSet,
+    /// Those, unless so many segments are on their way there. Then all copies go to another set.
+    Overflowing(u64),
+    /// Others for each segment.
+    Anywhere,
+}
+
+const SCHEMES: [(&str, Scheme); 7] = [
+    ("three copies", Scheme { data: 1, parity: 1, places: Places::OwnSet }),
+    ("three copies, overflow past 2", Scheme { data: 1, parity: 1, places: Places::Overflowing(2) }),
+    ("three copies, overflow past 4", Scheme { data: 1, parity: 1, places: Places::Overflowing(4) }),
+    ("three copies, overflow past 6", Scheme { data: 1, parity: 1, places: Places::Overflowing(6) }),
+    ("three copies, anywhere", Scheme { data: 1, parity: 1, places: Places::Anywhere }),
+    ("whole, 4+1", Scheme { data: 4, parity: 1, places: Places::OwnSet }),
+    ("whole, 4+2", Scheme { data: 4, parity: 2, places: Places::OwnSet }),
 ];
 
 /// Its bytes follow.
@@ -103,12 +115,19 @@ impl Scheme {
     /// The machines that get the shards of the `nth` segment of machine `own`. A remainder joins the last set.
     fn partners(&self, own: usize, machines: usize, nth: usize) -> Vec<usize> {
         let size = 1 + self.data + self.parity;
-        if !self.is_in_sets {
+        if self.places == Places::Anywhere {
             return (0..size - 1).map(|it| (own + 1 + (nth * (size - 1) + it) % (machines - 1)) % machines).collect();
         }
         let start = (own / size).min(machines / size - 1) * size;
         let members = if machines - start < 2 * size { machines - start } else { size };
         (1..size).map(|it| start + (own - start + it) % members).collect()
+    }
+
+    /// All of another set, for the `nth` segment of machine `own`.
+    fn other_set(own: usize, machines: usize, nth: usize) -> Vec<usize> {
+        let sets = machines / 3;
+        let set = ((own / 3).min(sets - 1) + 1 + nth % (sets - 1)) % sets;
+        Vec::from_iter(3 * set..3 * set + 3)
     }
 
     /// The shards, each with its hash. A data shard is a run of the segment's chunks, so only parity is hashed anew.
@@ -117,7 +136,7 @@ impl Scheme {
         let data = sums.chunks(sums.len() / self.data).enumerate();
         let data = data.map(|(nth, sums)| (Keep::of(sums), segment.slice(nth * size..(nth + 1) * size)));
         if self.data == 1 {
-            return Ok(data.cycle().take(1 + self.parity).collect());
+            return Ok(data.cycle().take(3).collect());
         }
         let mut encoder = ReedSolomonEncoder::new(self.data, self.parity, CHUNK_BYTES)?;
         let mut parity = Vec::from_iter((0..self.parity).map(|_| Vec::with_capacity(size)));
@@ -139,12 +158,20 @@ impl Node {
     async fn run(self: Arc<Self>, run: Run) -> Result<Tally, Error> {
         fs::read_dir(&self.dir)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
         let (started, begun, stored) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
+        let at_home = AtomicU64::new(0);
         let lane = async |_| {
             while started.elapsed() < run.time {
                 self.sealers.run(seal(self.segment.clone())).await;
-                let partners = run.scheme.partners(run.own, run.addresses.len(), begun.fetch_add(1, Relaxed) as usize);
+                let (machines, nth) = (run.addresses.len(), begun.fetch_add(1, Relaxed) as usize);
+                let stays = !matches!(run.scheme.places, Places::Overflowing(most) if at_home.load(Relaxed) >= most);
+                let partners = match stays {
+                    true => run.scheme.partners(run.own, machines, nth),
+                    false => Scheme::other_set(run.own, machines, nth),
+                };
                 let partners = partners.into_iter().map(|nth| run.addresses[nth].clone()).collect();
-                self.copiers.run(self.clone().put(run.scheme, partners)).await?;
+                at_home.fetch_add(stays.into(), Relaxed);
+                self.copiers.run(self.clone().put(run.scheme, partners, stays)).await?;
+                at_home.fetch_sub(stays.into(), Relaxed);
                 stored.fetch_add(1, Relaxed);
             }
             Ok::<_, Error>(())
@@ -158,13 +185,16 @@ impl Node {
         Ok(Tally { segments: to.0 - from.0, busy: to.1 - from.1, idle: to.2 - from.2 })
     }
 
-    async fn put(self: Arc<Self>, scheme: Scheme, partners: Vec<String>) -> Result<(), Error> {
+    async fn put(self: Arc<Self>, scheme: Scheme, partners: Vec<String>, keeps_whole: bool) -> Result<(), Error> {
         let shards = scheme.shards(&self.segment, &sums_of(&self.segment))?;
         let send = async |((keep, shard), address): ((Keep, Bytes), String)| {
             Ok::<_, Error>(self.peers.upload(&address, &keep, &[shard], &Pulse::default(), PATIENCE).await??)
         };
         let node = self.clone();
         let write = spawn_blocking(move || {
+            if !keeps_whole {
+                return Ok(());
+            }
             let mut file = node.create()?;
             node.segment.chunks(WRITE_BYTES).try_for_each(|piece| file.write_all(piece))?;
             node.sync(&file)
