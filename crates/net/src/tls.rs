@@ -1,8 +1,8 @@
 //! A TLS 1.3 connection whose handshake is rustls's, and whose records are protected here, as kernel TLS would.
 //!
-//! rustls reads 4 KiB at a time and copies each byte five times between two nodes. Here a byte is encrypted from where it
-//! lies, and copied once after it is decrypted. The format is that of RFC 8446, section 5. Nodes send no tickets and never
-//! update a key: a connection is replaced before its keys wear out. See journal/copy-cost.md.
+//! rustls reads 4 KiB at a time, allocates for each record and copies each byte five times between two nodes. Here it is
+//! copied once at each end. The format is that of RFC 8446, section 5. Nodes send no tickets and never update a key:
+//! a connection is replaced before its keys wear out. See journal/copy-cost.md.
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::crypto::cipher::{self, Iv, make_tls13_aad};
@@ -74,11 +74,10 @@ impl Key {
         let (nonce, header) = (self.next_nonce(bytes)?, make_tls13_aad(bytes));
         records.extend(header);
         let start = records.len();
-        records.resize(start + bytes, 0);
-        let (sealed, end) = records[start..].split_at_mut(content.len());
-        let kind = [ContentType::ApplicationData.into()];
-        let sealing = self.key.seal_out_of_place_scatter(nonce, Aad::from(header), content, sealed, &kind, end);
-        sealing.map_err(|_| broken(Error::EncryptError))
+        records.extend_from_slice(content);
+        records.push(ContentType::ApplicationData.into());
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), &mut records[start..]);
+        tag.map(|tag| records.extend_from_slice(tag.as_ref())).map_err(|_| broken(Error::EncryptError))
     }
 
     /// Decrypts a record in place, and gives the length of the content, which follows the header.
