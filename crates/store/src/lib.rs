@@ -26,7 +26,7 @@ mod survey;
 mod threads;
 
 pub use chunks::{CHUNK_BYTES, file_hash};
-pub use disk::room_on_disk;
+pub use disk::{block_buffer, room_on_disk};
 pub use errands::{Errand, on_holders};
 pub use hedging::Hedges;
 pub use interface::{Priority, Store, StoreError};

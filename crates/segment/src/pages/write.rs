@@ -19,7 +19,9 @@ const FIRST_BLOCK: Field = Field::One("first_block", "int64");
 
 /// Writes one file to memory. It must stay under 4 GiB, and a page under 2, which the limit on a segment's size sees to.
 pub struct Writer {
+    /// The file starts at `origin`, where a disk can take it from.
     file: Vec<u8>,
+    origin: usize,
     directory: Directory,
     row_groups: Vec<RowGroupMetaData>,
 }
@@ -27,10 +29,10 @@ pub struct Writer {
 impl Writer {
     /// `capacity` is a little over the file's size in bytes.
     pub fn new(content: Content, capacity: usize) -> Self {
-        let mut file = Vec::with_capacity(capacity);
+        let (mut file, origin) = store::block_buffer(capacity);
         file.extend_from_slice(b"PAR1");
         let directory = Directory { content, last_hash: B256::ZERO, cuts: Vec::new(), borders: Vec::new() };
-        Self { file, directory, row_groups: Vec::new() }
+        Self { file, origin, directory, row_groups: Vec::new() }
     }
 
     /// Adds a page with values for each field, and gives it as it stands in the file.
@@ -41,10 +43,11 @@ impl Writer {
         let columns = [(&FIRST_BLOCK, Values::Fixed(8, &first_block))].into_iter();
         let columns = columns.chain(fields.iter().zip(values.iter().copied())).zip(schema.columns());
         let chunks = columns.map(|((field, values), leaf)| {
-            let start = self.file.len();
+            let start = self.file.len() - self.origin;
             let written = chunk::put(values, matches!(field, Field::List(..)), &mut self.file);
-            self.directory.borders.push(self.file.len().try_into().expect("a segment's size is limited"));
-            let (bytes, is_packed) = ((self.file.len() - start) as i64, written.data_at > start);
+            let (data_at, end) = (written.data_at - self.origin, self.file.len() - self.origin);
+            self.directory.borders.push(end.try_into().expect("a segment's size is limited"));
+            let (bytes, is_packed) = ((end - start) as i64, data_at > start);
             let encodings =
                 [Encoding::PLAIN, Encoding::RLE].into_iter().chain(is_packed.then_some(Encoding::RLE_DICTIONARY));
             let chunk = ColumnChunkMetaData::builder(leaf.clone())
@@ -53,7 +56,7 @@ impl Writer {
                 .set_total_compressed_size(bytes)
                 .set_total_uncompressed_size(bytes)
                 .set_dictionary_page_offset(is_packed.then_some(start as i64))
-                .set_data_page_offset(written.data_at as i64);
+                .set_data_page_offset(data_at as i64);
             chunk.build().expect(INFALLIBLE)
         });
         let group = RowGroupMetaData::builder(schema.clone()).set_column_metadata(chunks.collect());
@@ -61,7 +64,9 @@ impl Writer {
         self.row_groups.push(group.build().expect(INFALLIBLE));
         self.directory.cuts.push(cut);
         let page = self.directory.cuts.len() - 1;
-        Chunks::new(&self.directory, page, |range| self.file.get(range.start as usize..range.end as usize))
+        Chunks::new(&self.directory, page, |range| {
+            self.file[self.origin..].get(range.start as usize..range.end as usize)
+        })
     }
 
     /// Ends the file, and reads its directory back. The pages must hold just what `scope` says.
@@ -77,7 +82,7 @@ impl Writer {
         ParquetMetaDataWriter::new(&mut file, &ParquetMetaData::new(footer, self.row_groups))
             .finish()
             .expect(INFALLIBLE);
-        let file = Bytes::from(file);
+        let file = Bytes::from(file).slice(self.origin..);
         (*File::whole(&file, directory.content, scope)?.directory == directory)
             .then_some(file)
             .ok_or_else(|| bad("directory"))

@@ -19,7 +19,9 @@ const BLOCK_BYTES: usize = 128 << 10;
 const SCAN_BYTES: usize = 1 << 20;
 
 /// A buffer to whose end `bytes` can be added at an aligned address, and its length.
-pub(super) fn block_buffer(bytes: usize) -> (Vec<u8>, usize) {
+///
+/// A large file that is built there goes to its writer's disk with no copy in memory.
+pub fn block_buffer(bytes: usize) -> (Vec<u8>, usize) {
     let mut buffer = Vec::<u8>::with_capacity(ALIGNMENT + bytes);
     let start = buffer.as_ptr().align_offset(ALIGNMENT);
     buffer.resize(start, 0);
