@@ -15,7 +15,7 @@ const WINDOW: Duration = Duration::from_secs(2);
 /// The part of a window's turns that may run at once. Work that takes over half a second gets no more than the least.
 const RUNNING_PART: f64 = 0.25;
 /// The part of them that may wait in a queue that never empties.
-const WAITING_PART: f64 = 0.125;
+const WAITING_PART: f64 = 0.5;
 /// A queue that is younger than a window may be a burst, such as a question for every fund, and may be this long.
 const BURST: usize = 2048;
 

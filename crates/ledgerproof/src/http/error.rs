@@ -15,7 +15,7 @@ use utoipa::openapi::{Content, RefOr, ResponseBuilder};
 /// A message may quote the input, and loses its middle if that makes it longer than this.
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
-/// A full queue holds a fraction of a second of work, so it has room again within this.
+/// A full queue holds about a second of work, so it has room again within this.
 const RETRY_SECONDS: &str = "1";
 
 pub type Result<T> = std::result::Result<T, ApiError>;
