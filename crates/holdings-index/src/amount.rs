@@ -93,7 +93,8 @@ impl Amount {
         Self(Wide::from_limbs([value as u64, (value >> 64) as u64, sign, sign, sign]))
     }
 
-    fn as_small(&self) -> Option<i128> {
+    #[inline]
+    pub(crate) fn as_small(&self) -> Option<i128> {
         let [low, high, ..] = self.0.into_limbs();
         Some(i128::from(high) << 64 | i128::from(low)).filter(|&small| Self::from_small(small) == *self)
     }

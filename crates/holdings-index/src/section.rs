@@ -5,8 +5,7 @@ use crate::shard::{FINEST, Shard, finest_of};
 use crate::{Amount, HoldingsError};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, token::Form, varint};
-use std::cmp::Reverse;
-use std::collections::binary_heap::{BinaryHeap, PeekMut};
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 const KIND_BITS: u32 = 3;
@@ -61,17 +60,25 @@ impl SectionWriter {
             if !posting.kind.is_transfer() {
                 varint::put(posting.effective - posting.source, bytes);
             }
-            let (magnitude, length) = posting.amount.magnitude();
             let has_count = posting.count != 1;
-            bytes.push(
-                length as u8 | (NEGATIVE * u8::from(posting.amount.is_negative())) | (HAS_COUNT * u8::from(has_count)),
-            );
-            if has_count {
-                varint::put((posting.count << 1 ^ posting.count >> 63) as u64, bytes);
+            let mut put = |magnitude: &[u8], length: usize| {
+                let flags = (NEGATIVE * u8::from(posting.amount.is_negative())) | (HAS_COUNT * u8::from(has_count));
+                bytes.push(length as u8 | flags);
+                if has_count {
+                    varint::put((posting.count << 1 ^ posting.count >> 63) as u64, bytes);
+                }
+                // A copy of fixed size is several times faster than one of `length` bytes.
+                let end = bytes.len() + length;
+                magnitude.as_chunks::<8>().0.iter().for_each(|limb| bytes.extend_from_slice(limb));
+                bytes.truncate(end);
+            };
+            match posting.amount.as_small().map(i128::unsigned_abs) {
+                Some(small) => put(&small.to_le_bytes(), 16 - small.leading_zeros() as usize / 8),
+                None => {
+                    let (magnitude, length) = posting.amount.magnitude();
+                    put(&magnitude, length);
+                }
             }
-            // A copy of fixed size is several times faster than one of `length` bytes.
-            bytes.extend_from_slice(&magnitude);
-            bytes.truncate(bytes.len() - magnitude.len() + length);
         }
         self.ends[usize::from(finest_of(&token))] = u32::try_from(bytes.len()).expect("no section has 4 GiB");
     }
@@ -245,28 +252,60 @@ impl SectionReader<'_> {
     }
 }
 
+/// A token, and then the number of the reader that has come to it.
+type Head = (u128, u64);
+
+/// That of a reader that is at its end.
+const LAST: Head = (u128::MAX, u64::MAX);
+
+#[inline(always)]
+fn head((high, middle, low): Rank, reader: usize) -> Head {
+    (u128::from(high) << 64 | u128::from(middle), u64::from(low) << 32 | reader as u64)
+}
+
+/// A tournament tree: the readers' heads are its second half, and each node before those is the lower of its children.
+///
+/// Unlike a heap, it takes no branch that depends on the tokens.
+struct Heads(Vec<Head>);
+
+impl Heads {
+    #[inline(always)]
+    fn set(&mut self, reader: usize, mut head: Head) {
+        let mut at = self.0.len() / 2 + reader;
+        self.0[at] = head;
+        while at > 1 {
+            let other = self.0[at ^ 1];
+            let is_lower = (other.0 < head.0) | ((other.0 == head.0) & (other.1 < head.1));
+            head = (select_unpredictable(is_lower, other.0, head.0), select_unpredictable(is_lower, other.1, head.1));
+            at /= 2;
+            self.0[at] = head;
+        }
+    }
+}
+
 /// Calls `each` for every token in rising order, with its postings from all the pieces.
 pub fn merge(pieces: &[Piece], mut each: impl FnMut(Address, &mut Vec<Posting>)) -> Result<(), Malformed> {
-    let (mut readers, mut heads) = (Vec::new(), BinaryHeap::new());
+    let (mut readers, mut heads) = (Vec::new(), Heads(vec![LAST; 2 * pieces.len().max(1)]));
     for piece in pieces.iter().filter(|piece| !piece.section.is_empty()) {
         let SectionHead { origin, len, .. } = SectionHead::read(&piece.section)?;
         let mut reader = SectionReader { rest: &piece.section[len..], origin, sources: piece.sources };
-        heads.push(Reverse((reader.token()?, readers.len() as u32)));
+        heads.set(readers.len(), head(reader.token()?, readers.len()));
         readers.push(reader);
     }
     let mut postings = Vec::new();
-    while let Some(&Reverse((token, _))) = heads.peek() {
-        while let Some(mut head) = heads.peek_mut().filter(|head| head.0.0 == token) {
-            let reader = &mut readers[head.0.1 as usize];
-            reader.postings(&mut postings)?;
-            if reader.rest.is_empty() {
-                PeekMut::pop(head);
-            } else {
-                head.0.0 = Some(reader.token()?).filter(|&next| next > token).ok_or(Malformed)?;
-            }
+    while heads.0[1] != LAST {
+        let lowest = heads.0[1];
+        let nth = lowest.1 as u32 as usize;
+        let reader = &mut readers[nth];
+        reader.postings(&mut postings)?;
+        let next = if reader.rest.is_empty() { LAST } else { head(reader.token()?, nth) };
+        if next <= lowest {
+            return Err(Malformed);
         }
-        if !postings.is_empty() {
-            each(address(token), &mut postings);
+        heads.set(nth, next);
+        let is_same = heads.0[1] != LAST && (heads.0[1].0, heads.0[1].1 >> 32) == (lowest.0, lowest.1 >> 32);
+        if !is_same && !postings.is_empty() {
+            each(address(((lowest.0 >> 64) as u64, lowest.0 as u64, (lowest.1 >> 32) as u32)), &mut postings);
             postings.clear();
         }
     }
@@ -320,6 +359,7 @@ fn sum_as(
     is_kept: impl Fn(&Posting) -> bool,
 ) -> Result<Bytes, Malformed> {
     let mut writer = SectionWriter::new(span.start);
+    writer.bytes.reserve(pieces.iter().map(|piece| piece.section.len()).max().unwrap_or(0));
     let (mut sums, mut later) = (Vec::<Posting>::new(), Vec::new());
     merge(pieces, |token, postings| {
         for posting in postings.iter() {
