@@ -8,9 +8,8 @@ use crate::shard::Shard;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use ledger::{File, FileId};
-use moka::{future::Cache, policy::EvictionPolicy};
 use std::{ops::Range, sync::Arc};
-use store::Store;
+use store::{Cache, Store, cache};
 
 /// The first read of a file. It holds the directory of 1,600 funds, and the whole of most files at the tip.
 const HEAD_BYTES: u64 = 32 << 10;
@@ -22,33 +21,24 @@ const WINDOW_BYTES: usize = store::CHUNK_BYTES;
 /// Two wanted sections are read together if no more lies between them. It is about what one more request costs.
 const GAP_BYTES: usize = 64 << 10;
 
-/// What an entry costs beyond its bytes.
-const ENTRY_BYTES: usize = 200;
-
-/// The weight of a cache entry that holds `bytes`.
-pub fn weight(bytes: &Bytes) -> u32 {
-    u32::try_from(bytes.len() + ENTRY_BYTES).unwrap_or(u32::MAX)
-}
-
 /// Files never change, so nothing here is ever stale.
 pub struct Sections {
     store: Arc<dyn Store>,
     /// The whole of the folds that this node has lately made. It is their first holder, and the store writes large files
     /// past the page cache, to a disk that backfill keeps busy.
-    written: moka::sync::Cache<FileId, Head>,
+    written: Cache<FileId, Head>,
     heads: Cache<FileId, Head>,
     windows: Cache<(FileId, Range<usize>), Bytes>,
 }
 
 impl Sections {
     pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
-        let of_head = |_: &FileId, head: &Head| weight(&head.bytes);
-        let written = moka::sync::Cache::builder().eviction_policy(EvictionPolicy::lru());
+        let of_head = |_: &FileId, head: &Head| head.bytes.len();
         Self {
             store,
-            written: written.max_capacity(cache_bytes / 5 * 2).weigher(of_head).build(),
-            heads: Cache::builder().max_capacity(cache_bytes / 5).weigher(of_head).build(),
-            windows: Cache::builder().max_capacity(cache_bytes / 5 * 2).weigher(|_, bytes| weight(bytes)).build(),
+            written: cache(cache_bytes / 5 * 2, of_head),
+            heads: cache(cache_bytes / 5, of_head),
+            windows: cache(cache_bytes / 5 * 2, |_, bytes| bytes.len()),
         }
     }
 
@@ -77,7 +67,7 @@ impl Sections {
     async fn head(&self, file: &File) -> Result<Head, HoldingsError> {
         match self.written.get(&file.id) {
             Some(whole) => Ok(whole),
-            None => self.heads.try_get_with(file.id, self.read_head(file)).await.map_err(Arc::unwrap_or_clone),
+            None => self.heads.get_or_insert_async(&file.id, self.read_head(file)).await,
         }
     }
 
@@ -112,11 +102,9 @@ impl Sections {
         let end = range.end.next_multiple_of(WINDOW_BYTES).min(file.bytes as usize).max(range.end);
         let window = range.start / WINDOW_BYTES * WINDOW_BYTES..end;
         // A copy, because what the store returns may be a slice of something larger.
-        let read = async { Ok(Bytes::copy_from_slice(&self.read_range(file, &window).await?)) };
-        let bytes = self.windows.try_get_with((file.id, window.clone()), read).await;
-        Ok(bytes
-            .map_err(Arc::<HoldingsError>::unwrap_or_clone)?
-            .slice(range.start - window.start..range.end - window.start))
+        let read = async { Ok::<_, HoldingsError>(Bytes::copy_from_slice(&self.read_range(file, &window).await?)) };
+        let bytes = self.windows.get_or_insert_async(&(file.id, window.clone()), read).await?;
+        Ok(bytes.slice(range.start - window.start..range.end - window.start))
     }
 
     async fn read_head(&self, file: &File) -> Result<Head, HoldingsError> {

@@ -1,7 +1,7 @@
 //! Gets the pieces that a plan names, from files or by scanning. Every answer and every fold is made from these.
 
 use crate::HoldingsError;
-use crate::cache::{Sections, weight};
+use crate::cache::Sections;
 use crate::definition::{Definition, Key, Name};
 use crate::holders::{Extent, Holders, Read};
 use crate::plan::{Detail, Source};
@@ -19,11 +19,9 @@ use ledger::index::IndexTask;
 use ledger::patch::Patches;
 use ledger::{DecoderVersion, FileId, FundsVersion, IndexEdition, Segment, State, Task, View};
 use locator::Locator;
-use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use store::Remote;
-use store::{Store, blocking};
+use store::{Cache, Remote, Store, blocking, cache};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
@@ -61,7 +59,7 @@ pub struct Gatherer {
     pub(crate) limits: Limits,
     /// The registry and the patches as a question that waited last saw them, and since when they have been so.
     patching: Mutex<(FundsVersion, Patches, Instant)>,
-    definitions: Cache<Name, Arc<Definition>>,
+    definitions: Arc<Cache<Name, Arc<Definition>>>,
     /// The sums of whole questions that needed a long scan, with what the index gave.
     scanned: Cache<(Key, Whole), Bytes>,
     long_scans: Arc<Semaphore>,
@@ -136,9 +134,6 @@ impl Order {
 
 impl Gatherer {
     pub fn new(remote: Remote, store: Arc<dyn Store>, locator: Arc<Locator>, cache_bytes: u64, limits: Limits) -> Self {
-        let size = |_: &Name, each: &Arc<Definition>| (256 + size_of_val(&*each.stakes)).try_into().unwrap_or(u32::MAX);
-        // The default policy may refuse a new entry, and then the question that was told to come back would scan again.
-        let scanned = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes / 20 * 3);
         Self {
             holders: Holders { remote: remote.clone(), sections: Sections::new(store.clone(), cache_bytes / 10 * 6) },
             scanner: Scanner::new(remote.clone(), store, cache_bytes / 20 * 3),
@@ -146,8 +141,8 @@ impl Gatherer {
             locator,
             limits,
             patching: Mutex::new((FundsVersion(0), Patches::default(), Instant::now())),
-            definitions: Cache::builder().max_capacity(cache_bytes / 10).weigher(size).build(),
-            scanned: scanned.weigher(|_, bytes| weight(bytes)).build(),
+            definitions: Arc::new(cache(cache_bytes / 10, |_, each| size_of_val(&*each.stakes))),
+            scanned: cache(cache_bytes / 20 * 3, |_, bytes| bytes.len()),
             long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
             unsummed_bytes: (cache_bytes / 16) as usize,
         }
@@ -168,7 +163,7 @@ impl Gatherer {
         }
         let (cache, funds) = (self.definitions.clone(), view.funds.clone());
         let define = move |name: Name| {
-            cache.optionally_get_with_by_ref(&name, || Definition::new(name.clone(), &funds).map(Arc::new))
+            cache.get_or_insert_with(&name, || Definition::new(name.clone(), &funds).map(Arc::new).ok_or(())).ok()
         };
         blocking(move || names.into_iter().map(define).collect::<Option<_>>()).await.ok_or_else(unlisted)
     }

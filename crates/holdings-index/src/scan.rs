@@ -3,7 +3,6 @@
 //! A segment always goes to the same holder, which remembers what it found. So however many ask, it is read once.
 
 use crate::HoldingsError;
-use crate::cache::weight;
 use crate::definition::{Definition, Key, Name};
 use crate::holders::{Extent, Filled, Found, Slot};
 use crate::plan::Detail;
@@ -14,12 +13,11 @@ use bytes::Bytes;
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::BoxStream};
 use ledger::{DecoderVersion, File, FileId, Revision, Segment, State, View};
-use moka::{future::Cache, policy::EvictionPolicy};
 use segment::{Decoder, Reader, Transfers, Wallets};
 use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
-use std::{num::NonZero, sync::Arc, time::Duration};
-use store::{Errand, Patience, Remote, Store, blocking, in_background};
+use std::{convert::Infallible, num::NonZero, sync::Arc, time::Duration};
+use store::{Cache, Errand, Patience, Remote, Store, blocking, cache, in_background};
 use tokio::sync::Semaphore;
 
 /// The events in a page, roughly. Scans are weighed in pages.
@@ -32,9 +30,9 @@ const FEW_PAGES: u64 = 2;
 /// caller would otherwise fetch whole segments.
 pub const CATCH_UP: Duration = Duration::from_secs(3);
 
-/// Rosters kept from one call to the next. After an import, every call wants the same one.
-const ROSTERS_KEPT: u64 = 4;
-const ROSTER_IDLE: Duration = Duration::from_secs(10);
+/// Memory for rosters, from one call to the next. After an import, every call wants the same one.
+const ROSTERS_BYTES: u64 = 96 << 20;
+const BYTES_PER_WALLET: usize = 128;
 
 /// A roster of fewer wallets is made anew for each call, which costs less than to keep it.
 const SMALL_ROSTER: usize = 256;
@@ -144,6 +142,10 @@ impl Wanted {
     }
 }
 
+fn stakes(definitions: &[Arc<Definition>]) -> usize {
+    definitions.iter().map(|definition| definition.stakes.len()).sum()
+}
+
 pub struct Scanner {
     remote: Remote,
     store: Arc<dyn Store>,
@@ -169,10 +171,8 @@ impl Scanner {
         let segments = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
         let slots = [PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments, PAGES_AT_ONCE]
             .map(|width| (width, Semaphore::new(width)));
-        let rosters = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(ROSTERS_KEPT);
-        let found = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(cache_bytes);
-        let found = found.weigher(|_, bytes| weight(bytes)).build();
-        Self { remote, store, slots, rosters: rosters.time_to_idle(ROSTER_IDLE).build(), found }
+        let rosters = cache(ROSTERS_BYTES, |_, it: &Arc<Wanted>| BYTES_PER_WALLET * stakes(&it.roster.definitions));
+        Self { remote, store, slots, rosters, found: cache(cache_bytes, |_, bytes| bytes.len()) }
     }
 }
 
@@ -184,11 +184,13 @@ impl Scanning<'_> {
 
     async fn wanted(&self) -> Arc<Wanted> {
         let definitions = self.definitions.clone();
-        if definitions.iter().map(|definition| definition.stakes.len()).sum::<usize>() < SMALL_ROSTER {
+        if stakes(&definitions) < SMALL_ROSTER {
             return Wanted::new(definitions);
         }
-        let keys = definitions.iter().map(|definition| definition.key).collect();
-        self.scanner.rosters.get_with(keys, blocking(|| Wanted::new(definitions))).await
+        let keys: Vec<Key> = definitions.iter().map(|definition| definition.key).collect();
+        let make = blocking(|| Ok::<_, Infallible>(Wanted::new(definitions)));
+        let Ok(wanted) = self.scanner.rosters.get_or_insert_async(&keys, make).await;
+        wanted
     }
 
     fn slots(&self, pages: u64) -> &(usize, Semaphore) {
@@ -210,11 +212,11 @@ impl Scanning<'_> {
         let sections = match &self.definitions[..] {
             [only] if self.lane != Lane::Background => {
                 // A copy has no spare capacity, so the cache's weights are true.
-                let read = async { Ok(Bytes::copy_from_slice(&self.read(wanted, target).await?[0])) };
-                let found = self.scanner.found.try_get_with((only.key, target), read.boxed()).await;
-                vec![found.map_err(Arc::<HoldingsError>::unwrap_or_clone)?]
+                let read =
+                    async { Ok::<_, HoldingsError>(Bytes::copy_from_slice(&self.read(wanted, target).await?[0])) };
+                vec![self.scanner.found.get_or_insert_async(&(only.key, target), read.boxed()).await?]
             }
-            [only] if let Some(found) = self.scanner.found.get(&(only.key, target)).await => vec![found],
+            [only] if let Some(found) = self.scanner.found.get(&(only.key, target)) => vec![found],
             _ => self.read(wanted, target).await?,
         };
         let fill = |nth: usize| Ok(((nth, target.span), section::cut(sections[nth].clone(), self.extent.shard)?));

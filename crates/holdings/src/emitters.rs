@@ -16,16 +16,17 @@ use holdings_index::section;
 use holdings_index::shard::Shard;
 use itertools::Itertools;
 use ledger::{DecoderVersion, IndexEdition, Node, State, View};
-use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, sync::Arc, time::Duration};
-use store::{Patience, blocking};
+use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
+use store::{Cache, Patience, blocking};
 use tokio::task::JoinError;
 
 /// Lists kept in memory: that of tokens, and those of the active decoder, the next, and a few that questions name. Each
 /// may be there whole and in shards.
 const LISTS_KEPT: u64 = 6 * (1 + EMITTER_SHARDS as u64);
+/// A list grows while it is kept, so all weigh the same.
+const LIST_WEIGHT: usize = 64 << 10;
 
 /// A list is read a fold of this level at a time, or a higher one, so that memory does not follow the length of history.
 const LEVEL_READ: usize = 2;
@@ -156,7 +157,7 @@ impl Emitted {
 
 impl Emitters {
     pub fn new(gatherer: Arc<Gatherer>) -> Self {
-        let lists = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(LISTS_KEPT).build();
+        let lists = store::cache(LISTS_KEPT * LIST_WEIGHT as u64, |_, _| LIST_WEIGHT);
         Self { gatherer, lists }
     }
 
@@ -223,7 +224,9 @@ impl Emitters {
     }
 
     fn known(&self, view: &State, list: List) -> Arc<Known> {
-        self.lists.get_with((list, view.index_edition), Arc::default)
+        let Ok(known) =
+            self.lists.get_or_insert_with(&(list, view.index_edition), || Ok::<_, Infallible>(Arc::default()));
+        known
     }
 
     fn reader(&self, view: &View, list: List, known: &Arc<Known>) -> Reader {

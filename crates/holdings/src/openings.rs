@@ -7,7 +7,6 @@ use bytes::Bytes;
 use corvid::{Height, Span};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use holdings_index::cache::weight;
 use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, Key, Name};
 use holdings_index::gather::{Gatherer, Order};
@@ -17,10 +16,9 @@ use holdings_index::section::{self, Piece};
 use holdings_index::shard::Shard;
 use itertools::Itertools;
 use ledger::{DecoderVersion, IndexEdition, State, TokensVersion, View};
-use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use std::{hash::Hash, ops::Range, sync::Arc};
-use store::Patience;
+use store::{Cache, Patience, cache};
 
 /// Balances are remembered at the borders of these levels of folds. A higher one has too few folds to matter.
 const LEVELS_KEPT: Range<usize> = 0..3;
@@ -120,8 +118,8 @@ pub struct Openings {
 
 impl Openings {
     pub fn new(gatherer: Arc<Gatherer>, cache_bytes: u64) -> Self {
-        let kept = Cache::builder().max_capacity(cache_bytes / 2).weigher(|_, bytes| weight(bytes)).build();
-        let sheets = Cache::builder().max_capacity(cache_bytes / 2).weigher(|_, sheet: &Sheet| sheet.weight()).build();
+        let kept = cache(cache_bytes / 2, |_, bytes: &Bytes| bytes.len());
+        let sheets = cache(cache_bytes / 2, |_, sheet: &Sheet| sheet.weight());
         Self { gatherer, kept, sheets }
     }
 

@@ -7,7 +7,6 @@ use crate::tokens::{Rules, Tokens, shows_token};
 use crate::{Amount, Holding, Label, Marks, Warnings};
 use bytes::Bytes;
 use corvid::{Address, Height, varint};
-use holdings_index::cache::weight;
 use holdings_index::posting::Kind;
 use holdings_index::section::{self, Malformed, Piece};
 use serde::{Deserialize, Serialize};
@@ -95,8 +94,8 @@ impl Sheet {
         self.rows.len() + self.doubts.len()
     }
 
-    pub fn weight(&self) -> u32 {
-        weight(&self.rows).saturating_add(weight(&self.doubts))
+    pub fn weight(&self) -> usize {
+        self.rows.len() + self.doubts.len()
     }
 
     pub fn rows<'a>(&'a self, tokens: &'a Tokens) -> Rows<'a> {

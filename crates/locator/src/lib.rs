@@ -143,7 +143,7 @@ impl Locator {
         let locator = Arc::new(Self {
             remote: Remote::new(ledger.clone(), peers, [config.silence, config.silence * MERGE_SILENCE_FACTOR]),
             files: read::Files::new(store, config.cache_bytes / 3 * 2),
-            answers: look_up::Answers::with_weighter(256, config.cache_bytes / 3, look_up::BySize),
+            answers: look_up::answers(config.cache_bytes / 3),
             intake: intake::Intake::default(),
             home: Handle::current(),
             threads: threads.build().expect("a node can start a thread"),

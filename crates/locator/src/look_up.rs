@@ -9,11 +9,10 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
 use ledger::locator::{Run, RunId};
 use ledger::{File, FileId, Segment, State, View};
-use quick_cache::{Weighter, sync::Cache};
 use segment::Key;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use store::{Errand, Patience};
+use store::{Cache, Errand, Patience};
 use tokio::task::JoinSet;
 
 /// A run's blocks are scanned if the keys are on more than one page in this many.
@@ -68,16 +67,13 @@ pub(crate) struct Found {
     to_scan: Vec<RunId>,
 }
 
-#[derive(Clone)]
-pub(crate) struct BySize;
+pub(crate) type Answers = Cache<Question, Arc<Found>>;
 
-impl Weighter<Question, Arc<Found>> for BySize {
-    fn weight(&self, Question { keys, runs }: &Question, found: &Arc<Found>) -> u64 {
-        (256 + size_of_val(&**keys) + 2 * size_of_val(&**runs) + size_of_val(&*found.pages.0)) as u64
-    }
+pub(crate) fn answers(bytes: u64) -> Answers {
+    store::cache(bytes, |Question { keys, runs }, found| {
+        size_of_val(&**keys) + 2 * size_of_val(&**runs) + size_of_val(&*found.pages.0)
+    })
 }
-
-pub(crate) type Answers = Cache<Question, Arc<Found>, BySize>;
 
 /// A shard, under its run's number in the question.
 type Item = (usize, FileId, Layout);

@@ -8,9 +8,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledger::locator::{Run, Shape};
 use ledger::{File, FileId, State};
 use parking_lot::Mutex;
-use quick_cache::{Weighter, sync::Cache};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
-use store::{CHUNK_BYTES, Store};
+use store::{CHUNK_BYTES, Cache, Store};
 
 /// The pages whose spans are read and kept together.
 const PAGES_PER_PIECE: u32 = 1024;
@@ -23,15 +22,6 @@ const SHORT_BYTES: usize = 64 << 10;
 
 /// Reads that one piece of work has under way.
 pub const READS_AT_ONCE: usize = 16;
-
-#[derive(Clone)]
-struct BySize;
-
-impl Weighter<(B256, Range<u64>), Bytes> for BySize {
-    fn weight(&self, key: &(B256, Range<u64>), bytes: &Bytes) -> u64 {
-        (2 * size_of_val(key) + bytes.len()) as u64
-    }
-}
 
 #[derive(Clone, Copy)]
 pub struct Shard<'a> {
@@ -55,7 +45,7 @@ pub fn by_shard<'k>(run: &Run, keys: &'k [Entry]) -> impl Iterator<Item = (u32, 
 pub struct Files {
     pub store: Arc<dyn Store>,
     /// The offsets of rows and the spans of pages, by their file's hash and their place in it.
-    tables: Cache<(B256, Range<u64>), Bytes, BySize>,
+    tables: Cache<(B256, Range<u64>), Bytes>,
     /// The runs that this node has built and that are yet to be merged. There may be hundreds in the cluster, and each
     /// look-up probes all, so the disks would limit those.
     unmerged: Mutex<BTreeMap<FileId, Bytes>>,
@@ -63,7 +53,7 @@ pub struct Files {
 
 impl Files {
     pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
-        Self { store, tables: Cache::with_weighter(256, cache_bytes, BySize), unmerged: Mutex::default() }
+        Self { store, tables: store::cache(cache_bytes, |_, bytes| bytes.len()), unmerged: Mutex::default() }
     }
 
     /// Keeps the bytes that have been committed as `file`, if all that is kept then fits in `room`.

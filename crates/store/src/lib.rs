@@ -4,6 +4,7 @@
 //! `placement` allows and a `survey` finds the least `load`. In the background each node looks after the copies that it
 //! holds, as the ledger directs: `collect` with its `spares`, `repair` and `scrub`.
 
+mod cache;
 mod calls;
 mod changes;
 mod chunks;
@@ -25,6 +26,7 @@ mod spares;
 mod survey;
 mod threads;
 
+pub use cache::{Cache, cache};
 pub use chunks::{CHUNK_BYTES, file_hash};
 pub use disk::{block_buffer, room_on_disk};
 pub use errands::{Errand, on_holders};
