@@ -55,10 +55,10 @@ The first attempt added the value as a last sort key of DataFusion's functions. 
 `string_agg(distinct a), string_agg(distinct b)` failed with conflicting orders. `exact/collecting.rs` sorts within each
 group instead, which also ended the refusal of `DISTINCT` beside another order.
 
-`corr`, `covar_*` and `regr_*` add floats in the order of arrival, so they went. `now()` and `current_date` stayed,
-though they are not repeatable: BI tools write every relative period with them, and giving them the bound's time would
-differ from PostgreSQL silently. `LIMIT`, `DISTINCT ON` and windows over ties are as open as SQL leaves them, since
-breaking ties would sort by every column.
+`corr`, `covar_*` and `regr_*` add floats in the order of arrival, so they went. `now()` and `current_date` stayed: BI tools write
+every relative period with them, and giving them the bound's time would differ from PostgreSQL silently. An answer that reads the
+clock is marked as not certified. Refusing it unless it is provisional would have stopped "last month" in every dashboard.
+[Ties](ties.md) were left open at first, since breaking them seemed to need a sort by every column.
 
 ## Wrong guesses
 
@@ -79,6 +79,25 @@ breaking ties would sort by every column.
 - **Groups of a pattern.** Refusing every `|` beside a group would lose `(in|out)-(\d+)`. A pattern that a one-pass automaton accepts
   can match in one way only, so that is the test. It also refused the catalogue's own `quote_ident`, which needed no group.
 - **Variances of integers** are `numeric`. No Arrow decimal holds them all, so the plan says which results JSON writes as numbers.
-- **`power` and the roundings of an integer** stay exact: as floats they would round `amount / power(10, decimals)`.
-- **The crate did not shrink.** A reading of most of `plan` and `exact` found about 60 lines that the table had made unreachable.
-  The rest mends constructs that are listed.
+- **`power` and the roundings of an integer** stay exact: as floats they would round `amount / power(10, decimals)`. A float shows
+  in its text, which is refused, and in a half that is rounded, which fails only when one is met. Rounding it to even would have
+  changed a released answer silently.
+- **Trailing zeros.** Keeping a scale in each value would end "equal numbers have equal bytes", on which grouping and joins rest. So
+  the places are worked out from the expression, as PostgreSQL's rules give them, and text is refused where they depend on the value.
+  The same walk refuses the text of a computed float, which is the only place where minus zero differs from zero.
+- **`integer`** is still held in 64 bits, with a check on each operation that PostgreSQL would do in 32 or 16.
+- **Rare letters and combining marks** are refused when a pattern meets them. ASCII text pays one `is_ascii`.
+
+About 90 written probes of these rules found five that were still wrong. Three are worth keeping: an implicit cast hid that
+`coalesce(floor(5), 0.5)` is a float; `smallint` was forgotten across a subquery; and `USING` takes its places from the other side.
+
+## The size of the crate
+
+It did not shrink. A reading of most of `plan` and `exact` found about 60 lines that the table had made unreachable. Merging
+passes, visitors and accumulators, and refusing windows that extend others, took out about 400 more. The rules above and those for ties
+added more than that. Each module that is left mends a construct that the last release's manual shows, and is 30 to 250 lines long, so
+refusing one would break users for a hundredth of the crate. Only a binder would remove them.
+
+Its compiled size did shrink. The parser's `Visit` is generic in the visitor, and a closure is a visitor, so each of about twenty walks
+compiled the whole syntax tree's traversal again. They now share one that takes `dyn FnMut`. In the test profile the library of `query`
+went from 64 to 37 MB, and that of `pg` from 32 to 9 MB. What is left of the kind is DataFusion's `TreeNode`, at about 1.2 MB of code.

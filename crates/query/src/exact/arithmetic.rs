@@ -188,7 +188,7 @@ pub(super) fn check_untied(numbers: &ArrayRef) -> Result<(), QueryError> {
         if number.fraction == b"5" && rounded(RoundingMode::HalfUp) != rounded(RoundingMode::HalfEven) {
             return invalid!(
                 "PostgreSQL makes a float of a power or a rounding of integers, and would round this half the other \
-                 way: write round(x::numeric, 0)"
+                 way: cast it to numeric first"
             );
         }
     }

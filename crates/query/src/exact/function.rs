@@ -39,8 +39,10 @@ pub(crate) enum Exact {
     Written(u16),
     /// Its argument, an integer, unless that needs more bits than these.
     Within(u8),
-    /// Its argument, an `integer` that PostgreSQL widens to `bigint` under one of its names.
-    EitherWidth,
+    /// Its argument, which PostgreSQL holds as a float until here, where the statement casts it to `numeric`.
+    Declared,
+    /// Its argument, a key of `USING`, whose bare name has another width or other places in PostgreSQL.
+    Shared,
     /// Its argument, a number, unless that is a half which would be rounded the other way as a float.
     Untied,
     /// See [`pattern::parts`].
@@ -91,7 +93,7 @@ impl Exact {
         use Exact::*;
         matches!(
             self,
-            Written(_) | Within(_) | EitherWidth | Untied | Limited(_) | Hidden | Varying | Nullable | Finite
+            Written(_) | Within(_) | Shared | Declared | Untied | Limited(_) | Hidden | Varying | Nullable | Finite
         )
     }
 
@@ -119,7 +121,8 @@ impl ScalarUDFImpl for Exact {
             Self::Places(_) => "places",
             Self::Written(_) => "written",
             Self::Within(_) => "within",
-            Self::EitherWidth => "either_width",
+            Self::Shared => "shared",
+            Self::Declared => "declared",
             Self::Untied => "untied",
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
@@ -164,7 +167,7 @@ impl ScalarUDFImpl for Exact {
         let types: Vec<_> = call.arg_fields.iter().map(|arg| arg.data_type().clone()).collect();
         let keeps_nulls = matches!(
             self,
-            Self::Limited(_) | Self::Written(_) | Self::Within(_) | Self::EitherWidth | Self::Time(Clock::Day)
+            Self::Limited(_) | Self::Written(_) | Self::Within(_) | Self::Shared | Self::Time(Clock::Day)
         );
         let is_nullable = !keeps_nulls || call.arg_fields[0].is_nullable();
         Ok(Arc::new(Field::new(self.name(), self.return_type(&types)?, is_nullable)))
@@ -193,7 +196,9 @@ impl ScalarUDFImpl for Exact {
             Self::Varying if is_constant => {
                 return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());
             }
-            Self::Hidden | Self::Varying | Self::Nullable | Self::Written(_) | Self::EitherWidth => args[0].clone(),
+            Self::Hidden | Self::Varying | Self::Nullable | Self::Written(_) | Self::Shared | Self::Declared => {
+                args[0].clone()
+            }
             Self::Within(bits) => check_bits(&args[0], *bits).map(|()| args[0].clone())?,
             Self::Untied => check_untied(&args[0]).map(|()| args[0].clone())?,
             Self::Only => only_items(&args[0])?,

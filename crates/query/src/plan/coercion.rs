@@ -214,8 +214,7 @@ pub(super) fn with_types(plan: &Arc<LogicalPlan>, types: &[Option<DataType>]) ->
 pub(crate) fn is_constant(expr: &Expr) -> bool {
     let varies = |expr: &Expr| {
         use Expr::*;
-        Ok(expr.is_volatile_node()
-            || matches!(expr, Column(_) | OuterReferenceColumn(..) | Placeholder(_) | AggregateFunction(_))
+        Ok(matches!(expr, Column(_) | OuterReferenceColumn(..) | Placeholder(_) | AggregateFunction(_))
             || matches!(expr, WindowFunction(_) | ScalarSubquery(_) | InSubquery(_) | Exists(_) | SetComparison(_)))
     };
     !expr.exists(varies).unwrap_or(true)

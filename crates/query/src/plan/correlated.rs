@@ -120,7 +120,7 @@ fn pass(plan: &LogicalPlan, above: Above) -> Result<Result<Above, &'static str>>
 /// The subquery's side of an equality between its own row and the outer one.
 fn own_side(condition: &mut Expr) -> Option<&mut Expr> {
     let Expr::BinaryExpr(binary) = condition else { return None };
-    let is_own = |side: &Expr| side.any_column_refs() && !side.contains_outer() && !side.is_volatile();
+    let is_own = |side: &Expr| side.any_column_refs() && !side.contains_outer();
     let is_outer = |side: &Expr| side.contains_outer() && !side.any_column_refs();
     match (&mut *binary.left, &mut *binary.right) {
         _ if binary.op != Operator::Eq => None,

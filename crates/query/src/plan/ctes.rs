@@ -54,12 +54,10 @@ pub(super) fn with_first_types(mut query: RecursiveQuery) -> datafusion::common:
         }
     }
     let bounded = step.schema().iter().enumerate().map(|(nth, (table, field))| {
-        let is_int4 = field.data_type().is_integer() && widths::are_int4(lineage::of_output(&query.static_term, nth));
-        let column = Expr::from((table, field));
-        if is_int4 {
-            Exact::Within(32).call(vec![column]).alias_qualified(table.cloned(), field.name())
-        } else {
-            column
+        let (column, bits) = (Expr::from((table, field)), widths::bits_of(lineage::of_output(&query.static_term, nth)));
+        match (field.data_type().is_integer(), bits) {
+            (true, 16 | 32) => Exact::Within(bits).call(vec![column]).alias_qualified(table.cloned(), field.name()),
+            _ => column,
         }
     });
     query.recursive_term = LogicalPlanBuilder::from(step.clone()).project(bounded.collect::<Vec<_>>())?.build()?.into();

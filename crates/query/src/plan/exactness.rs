@@ -35,7 +35,7 @@ pub(crate) fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
 pub(crate) fn exact_constant(expr: Expr) -> Result<Expr> {
     let schema = DFSchema::empty();
     let exact = |part| supported::types::check(&part, &schema).and_then(|()| exact_expr(part, &schema));
-    Ok(expr.transform_up(|part| exact(part).map(Transformed::yes))?.data)
+    Ok(expr.transform_up(|part| Ok(Transformed::yes(widths::bounded(exact(part)?, &[], &schema))))?.data)
 }
 
 /// `outer` has the final inputs of the enclosing queries.

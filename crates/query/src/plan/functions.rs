@@ -130,7 +130,7 @@ impl Deferred {
         match (self, &args[..]) {
             (Self::Numbered, [_, _]) => Ok(args.remove(0)),
             (Self::Negate, [_]) if are_exact => {
-                Ok(Exact::Apply(Operation::Subtract).call(vec![lit(0i64), args.remove(0)]))
+                Ok(Exact::Apply(Operation::Subtract).call(vec![lit(0i16), args.remove(0)]))
             }
             (Self::Negate, [_]) if matches!(types[0], DataType::Duration(_)) => {
                 Ok(Expr::Negative(times::converted(args.remove(0), &types[0], &INTERVAL)?.into()))

@@ -44,7 +44,7 @@ fn guard_arguments(call: &mut Expr) -> Result<bool> {
         Expr::WindowFunction(call) => (&mut call.params.args, &call.params.filter),
         _ => return Ok(false),
     };
-    let Some(filter) = filter.as_deref().filter(|filter| !filter.is_volatile()) else { return Ok(false) };
+    let Some(filter) = filter.as_deref() else { return Ok(false) };
     for arg in args.iter_mut().filter(|arg| may_fail(arg)) {
         *arg = when(filter.clone(), std::mem::take(arg)).end()?;
     }

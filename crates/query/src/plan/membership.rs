@@ -79,7 +79,7 @@ fn can_be_copied(operand: &Expr, subquery: &Subquery) -> Result<bool> {
         LogicalPlan::Projection(_) => step.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop)),
         _ => Ok(TreeNodeRecursion::Continue),
     })?;
-    Ok(walk != TreeNodeRecursion::Stop && !has_value(operand)? && !operand.is_volatile())
+    Ok(walk != TreeNodeRecursion::Stop && !has_value(operand)?)
 }
 
 fn membership(test: InSubquery, place: Place, schema: &DFSchema) -> Result<Expr> {

@@ -47,7 +47,7 @@ impl Form {
             _ if to.is_integer() => Some(Self::WHOLE),
             (from, _) if from.is_string() => Some(Self::UNKNOWN),
             (from, _) if from.is_floating() != to.is_floating() => Some(Self::BARE),
-            (_, form) => Some(Self { is_float: false, ..form }),
+            (_, form) => Some(Self { is_float: form.is_float && !to.is_floating(), ..form }),
         };
         Some(match (number, Exact::of(number)) {
             (Expr::Literal(value, _), _) => match value {
@@ -59,6 +59,8 @@ impl Form {
                 _ => Self::WHOLE,
             },
             (_, Some((Exact::Written(places), _))) => Self::with(Some(*places), false),
+            (_, Some((Exact::Declared, [inner]))) => Self { is_float: false, ..Self::of(inner, scope)? },
+            (_, Some((Exact::Shared, [inner]))) if !type_of(inner).is_integer() => Self::UNKNOWN,
             _ if let Some(choices) = lineage::choices(number) => {
                 choices.into_iter().filter_map(|it| Self::of(it, scope)).reduce(Self::or)?
             }
@@ -107,6 +109,10 @@ impl Form {
     }
 }
 
+pub(super) fn places(number: &Expr, scope: &Scope) -> Option<u16> {
+    Form::of(number, scope)?.places
+}
+
 /// Gives the text of a number the places that it has in PostgreSQL, or refuses it where those are not known.
 pub(super) fn with_places(expr: Expr, scope: &Scope) -> Result<Transformed<Expr>> {
     let number = match (&expr, Exact::of(&expr)) {
@@ -129,15 +135,20 @@ pub(super) fn with_places(expr: Expr, scope: &Scope) -> Result<Transformed<Expr>
 
 /// A float's half is rounded to the even neighbour, and an exact one away from zero. Fails where that would show.
 pub(super) fn check_halves(expr: &mut Expr, scope: &Scope) {
-    let number = match expr {
-        Expr::Cast(cast) if cast.field.data_type().is_integer() => &mut *cast.expr,
-        Expr::ScalarFunction(call) if call.name() == "round" && call.args.len() == 1 => &mut call.args[0],
+    let (number, mark) = match expr {
+        Expr::Cast(cast) if *cast.field.data_type() == NUMERIC => (&mut *cast.expr, Exact::Declared),
+        Expr::Cast(cast) if cast.field.data_type().is_integer() => (&mut *cast.expr, Exact::Untied),
+        Expr::ScalarFunction(call) if call.name() == "round" && call.args.len() == 1 => {
+            (&mut call.args[0], Exact::Untied)
+        }
         _ => return,
     };
-    if number.get_type(&merge_schema(scope)).is_ok_and(|it| it == NUMERIC)
+    let is_marked = |it: DataType| it == NUMERIC || it == WHOLE && mark == Exact::Declared;
+    if number.as_literal().is_none()
+        && number.get_type(&merge_schema(scope)).is_ok_and(is_marked)
         && Form::of(number, scope).is_some_and(|it| it.is_float)
     {
-        *number = Exact::Untied.call(vec![std::mem::take(number)]);
+        *number = mark.call(vec![std::mem::take(number)]);
     }
 }
 

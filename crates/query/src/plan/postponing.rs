@@ -15,7 +15,7 @@ fn swap(step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         return Ok(Transformed::no(step));
     };
     let LogicalPlan::Projection(results) = &**input else { return Ok(Transformed::no(step)) };
-    if !results.expr.iter().any(may_fail) || results.expr.iter().any(Expr::is_volatile) {
+    if !results.expr.iter().any(may_fail) {
         return Ok(Transformed::no(step));
     }
     let computed = |part: Expr| match &part {

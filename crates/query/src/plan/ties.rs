@@ -3,14 +3,15 @@
 //! `LIMIT`, `DISTINCT ON` and windows that count rows get more sort keys: the position of a table of the chain, the keys
 //! of a grouping, and all columns of anything else. A scan gives its rows by position, so that order costs no sort.
 
-use super::names::hidden;
+use super::{names::hidden, repeats::ALL_ROWS};
 use crate::{error::invalid, tables::chain::ChainTable};
-use datafusion::common::Result;
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Distinct, Expr, FetchType, JoinType, Limit, LogicalPlan, Projection, SkipType, Sort, SortExpr, Window, WindowFrame,
-    WindowFrameBound, WindowFrameUnits, expr_rewriter::NamePreserver,
+    Distinct, Expr, FetchType, JoinType, Limit, LogicalPlan, LogicalPlanBuilder, Projection, SkipType, Sort, SortExpr,
+    Union, Window, WindowFrame, WindowFrameBound, WindowFrameUnits, expr_rewriter::NamePreserver, lit,
 };
 use std::sync::Arc;
 
@@ -140,7 +141,8 @@ impl Ties {
                 Keyed { keys: input.after(&step.expr), ..input }
             }
             LogicalPlan::Limit(step) if picks_rows(step)? => {
-                let Keyed { mut rows, keys, is_unique } = self.keyed(&step.input)?;
+                let input = self.with_short_branches(step)?;
+                let Keyed { mut rows, keys, is_unique } = self.keyed(&input)?;
                 if !keys.is_empty() {
                     rows = LogicalPlan::Sort(Sort { expr: keys.clone(), input: rows.into(), fetch: None });
                 }
@@ -156,6 +158,20 @@ impl Ties {
                 let results = columns_of(plan).split_off(width - step.window_expr.len());
                 keys.extend(results.into_iter().filter(|_| !input.is_unique).map(|it| it.sort(true, false)));
                 Keyed { rows: over(&[&input.rows])?, keys, ..input }
+            }
+            // PostgreSQL gives one branch after another, and `a UNION ALL fallback LIMIT 1` counts on that.
+            LogicalPlan::Union(_) => {
+                self.added_columns += 1;
+                let name = hidden("tie", self.added_columns).value;
+                let numbered = |(rows, nth): (&LogicalPlan, u32)| {
+                    projected(rows.clone(), [columns_of(rows), vec![lit(nth).alias(&name)]].concat()).map(Arc::new)
+                };
+                let inputs = branches(plan).into_iter().zip(0..).map(numbered).collect::<Result<_>>()?;
+                let number = DFSchema::try_from(Schema::new(vec![Field::new(&name, DataType::UInt32, false)]))?;
+                let rows = LogicalPlan::Union(Union { inputs, schema: plan.schema().join(&number)?.into() });
+                let mut keyed = Keyed::by_columns(&rows, width + 1, false);
+                keyed.keys.rotate_right(1);
+                keyed
             }
             // In a full join, a padded row may have the keys of a row of NULLs.
             LogicalPlan::Join(step) if matches!(step.join_type, JoinType::Inner | JoinType::Left | JoinType::Right) => {
@@ -178,6 +194,22 @@ impl Ties {
             }
             _ => Keyed::by_columns(plan, width, false),
         })
+    }
+
+    /// The input of a limit. If that is a union, each of its branches stops once it has enough.
+    fn with_short_branches(&mut self, limit: &Limit) -> Result<LogicalPlan> {
+        let (LogicalPlan::Union(union), SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
+            (&*limit.input, limit.get_skip_type()?, limit.get_fetch_type()?)
+        else {
+            return Ok(LogicalPlan::clone(&limit.input));
+        };
+        let short = |rows: &LogicalPlan| {
+            let rows =
+                LogicalPlanBuilder::from(rows.clone()).limit(0, Some(skip.saturating_add(fetch).min(ALL_ROWS)))?;
+            Ok(self.break_in(rows.build()?)?.data.into())
+        };
+        let inputs = branches(&limit.input).into_iter().map(short).collect::<Result<_>>()?;
+        Ok(LogicalPlan::Union(Union { inputs, schema: union.schema.clone() }))
     }
 
     /// These results of the rows, and after them each key that is not one of them.
@@ -204,6 +236,10 @@ fn with_keys_at(rows: LogicalPlan, keys: &[SortExpr], places: Vec<usize>, is_uni
     Keyed { keys: keys.collect(), rows, is_unique }
 }
 
+fn branches(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
+    if let LogicalPlan::Union(_) = plan { plan.inputs().into_iter().flat_map(branches).collect() } else { vec![plan] }
+}
+
 fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
     plan.schema().iter().map(Expr::from).collect()
 }
@@ -226,7 +262,7 @@ fn call_in(expr: &Expr) -> Option<&WindowFunction> {
 /// Whether it leaves out some rows, and it is open which.
 fn picks_rows(limit: &Limit) -> Result<bool> {
     let takes_all = matches!(limit.get_skip_type()?, SkipType::Literal(0))
-        && matches!(limit.get_fetch_type()?, FetchType::Literal(None | Some(super::repeats::ALL_ROWS)));
+        && matches!(limit.get_fetch_type()?, FetchType::Literal(None | Some(ALL_ROWS)));
     let are_equal = matches!(&*limit.input, LogicalPlan::Projection(step)
         if step.expr.iter().all(|result| unaliased(result).as_literal().is_some()));
     Ok(!takes_all && !are_equal && !has_one_order(&limit.input)?)

@@ -2,8 +2,8 @@
 //!
 //! The `sum` of `integer` is a `bigint`, and that of `bigint` a `numeric`. Arithmetic on `integer` fails past 32 bits.
 
-use super::functions::Deferred;
 use super::lineage::{self, Scope, Source, is_scan_of};
+use super::{functions::Deferred, numerics};
 use crate::error::invalid;
 use crate::exact::{WHOLE, arithmetic::Operation, function::Exact, is_whole, sum::Summing};
 use crate::tables::series::Series;
@@ -60,9 +60,7 @@ fn check_quotient(operands: &[Expr], scope: &Scope, schema: &DFSchema) -> Result
     let names_sum =
         |part: &Expr| part.try_as_col().is_some_and(|it| it.relation.is_none() && it.name.starts_with("sum("));
     let is_cut = || operands.iter().any(|it| has_uncast(it, schema, &names_sum)) || has_sum_of(&is_series);
-    if types.iter().all(DataType::is_integer) && is_cut()
-        || types.iter().all(is_whole) && has_sum_of(&is_of_either_width)
-    {
+    if types.iter().all(DataType::is_integer) && is_cut() || types.iter().all(is_whole) && has_sum_of(&is_shared) {
         return invalid!(
             "PostgreSQL would cut this quotient to an integer, since its sum is a bigint: \
              write sum(...)::numeric to keep the fraction, or sum(...)::bigint to drop it"
@@ -76,11 +74,12 @@ fn check_quotient(operands: &[Expr], scope: &Scope, schema: &DFSchema) -> Result
     Ok(())
 }
 
-fn is_of_either_width(source: &Source) -> bool {
-    matches!(source, Source::Computed(Expr::Alias(alias), _) if matches!(Exact::of(&alias.expr), Some((Exact::EitherWidth, _))))
+fn is_shared(source: &Source) -> bool {
+    matches!(source, Source::Computed(Expr::Alias(alias), _) if matches!(Exact::of(&alias.expr), Some((Exact::Shared, _))))
 }
 
 /// PostgreSQL gives the shared column of `USING` a type that holds both sides, and here it is one of the two.
+/// So a side that differs is marked as in doubt.
 pub(super) fn check_shared(join: &mut Join) -> Result<()> {
     for (left, right) in join.on.clone().iter().filter(|_| join.join_constraint == JoinConstraint::Using) {
         let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
@@ -89,13 +88,18 @@ pub(super) fn check_shared(join: &mut Join) -> Result<()> {
             return invalid!("USING joins {one} with {other} here: cast one side, or write ON");
         }
         let (side, key) = match (is_int4(left, &[&join.left]), is_int4(right, &[&join.right])) {
+            _ if one == "numeric"
+                && numerics::places(left, &[&join.left]) != numerics::places(right, &[&join.right]) =>
+            {
+                (&mut join.right, right)
+            }
             _ if !types.iter().all(DataType::is_integer) => continue,
             (true, false) => (&mut join.left, left),
             (false, true) => (&mut join.right, right),
             _ => continue,
         };
         let marked = |column: Column| match Expr::from(column.clone()) {
-            own if own == *key => Exact::EitherWidth.call(vec![own]).alias_qualified(column.relation, column.name),
+            own if own == *key => Exact::Shared.call(vec![own]).alias_qualified(column.relation, column.name),
             other => other,
         };
         if side.all_out_ref_exprs().is_empty() {
@@ -132,57 +136,62 @@ fn is_made_of(operand: &Expr, scope: &Scope, is_found: &dyn Fn(&Source) -> bool)
 /// Makes arithmetic fail where its result does not fit the type that PostgreSQL gives it.
 pub(super) fn bounded(expr: Expr, scope: &Scope, schema: &DFSchema) -> Expr {
     use Operation::{Abs, Add, Divide, Multiply, Subtract};
-    let Some((Exact::Apply(Add | Subtract | Multiply | Divide | Abs), operands)) = Exact::of(&expr) else {
-        return expr;
-    };
-    let is_int2 = |operand: &Expr| {
-        matches!(Exact::of(operand), Some((Exact::Within(16), _)))
-            || matches!(operand.get_type(schema), Ok(DataType::Int16))
-    };
-    let bits = if operands.iter().all(is_int2) { 16 } else { 32 };
-    let is_narrow = matches!(expr.get_type(schema), Ok(DataType::Int64)) && is_int4(&expr, scope);
-    if is_narrow { Exact::Within(bits).call(vec![expr]) } else { expr }
+    let is_arithmetic = matches!(Exact::of(&expr), Some((Exact::Apply(Add | Subtract | Multiply | Divide | Abs), _)));
+    match (is_arithmetic && matches!(expr.get_type(schema), Ok(DataType::Int64))).then(|| bits(&expr, scope)) {
+        Some(bits @ (16 | 32)) => Exact::Within(bits).call(vec![expr]),
+        _ => expr,
+    }
 }
 
-/// Whether PostgreSQL holds this integer in 32 bits or fewer.
 pub(crate) fn is_int4(expr: &Expr, scope: &Scope) -> bool {
+    bits(expr, scope) <= 32
+}
+
+/// The bits in which PostgreSQL holds this integer. NULL and quoted literals have none of their own.
+fn bits(expr: &Expr, scope: &Scope) -> u8 {
     const COUNTS: [&str; 8] =
         ["character_length", "octet_length", "strpos", "ascii", "ntile", "grouping", "cardinality", "array_length"];
+    let widest = |operands: Vec<&Expr>| operands.into_iter().map(|it| bits(it, scope)).max().unwrap_or(0);
     match (expr, Exact::of(expr)) {
-        (_, Some((Exact::Within(_), _))) => true,
-        (_, Some((Exact::EitherWidth, _))) => false,
-        _ if let Some(choices) = lineage::choices(expr) => choices.into_iter().all(|it| is_int4(it, scope)),
-        _ if let Some(sources) = lineage::of_value(expr, scope) => are_int4(sources),
-        (_, Some((Exact::Apply(_), args))) => args.iter().all(|arg| is_int4(arg, scope)),
-        (_, Some((Exact::Cast(to), _))) => is_narrow(to),
-        (Expr::Cast(cast), _) => is_narrow(cast.field.data_type()),
-        (Expr::Literal(ScalarValue::Int64(Some(value)), _), _) => i32::try_from(*value).is_ok(),
-        (Expr::Literal(..), _) => true,
+        (_, Some((Exact::Within(bits), _))) => *bits,
+        (_, Some((Exact::Shared, _))) => 64,
+        _ if let Some(choices) = lineage::choices(expr) => widest(choices),
+        _ if let Some(sources) = lineage::of_value(expr, scope) => bits_of(sources),
+        (_, Some((Exact::Apply(_), operands))) => widest(operands.iter().collect()),
+        (_, Some((Exact::Cast(to), _))) => bits_in(to),
+        (Expr::Cast(cast), _) => bits_in(cast.field.data_type()),
+        (Expr::Literal(ScalarValue::Int64(Some(value)), _), _) if i32::try_from(*value).is_ok() => 32,
+        (Expr::Literal(value, _), _) if value.is_null() => 0,
+        (Expr::Literal(value, _), _) => bits_in(&value.data_type()),
         // The days between two dates, or an operation on bits.
-        (Expr::BinaryExpr(binary), _) => {
-            binary.op == Operator::Minus || is_int4(&binary.left, scope) && is_int4(&binary.right, scope)
-        }
-        _ => lineage::call_of(expr).is_some_and(|(name, _)| COUNTS.contains(&name)),
+        (Expr::BinaryExpr(binary), _) if binary.op == Operator::Minus => 32,
+        (Expr::BinaryExpr(binary), _) => widest(vec![&binary.left, &binary.right]),
+        _ if lineage::call_of(expr).is_some_and(|(name, _)| COUNTS.contains(&name)) => 32,
+        _ => 64,
     }
 }
 
-fn is_narrow(data_type: &DataType) -> bool {
+fn bits_in(data_type: &DataType) -> u8 {
     match data_type {
-        DataType::List(item) => is_narrow(item.data_type()),
-        other => matches!(other, DataType::Null | DataType::Int16 | DataType::Int32),
+        DataType::List(item) => bits_in(item.data_type()),
+        DataType::Int16 => 16,
+        DataType::Int32 => 32,
+        other if other.is_null() || other.is_string() => 0,
+        _ => 64,
     }
 }
 
-pub(super) fn are_int4(sources: Vec<Source>) -> bool {
-    let of_source = |source: &Source| match *source {
+pub(super) fn bits_of(sources: Vec<Source>) -> u8 {
+    let of_source = |source: Source| match source {
         // The planner casts each cell to the type of its column.
         Source::Computed(Expr::Cast(cell), LogicalPlan::Values(_))
-            if cell.expr.get_type(&DFSchema::empty()).is_ok_and(|from| is_narrow(&from)) =>
+            if let Ok(from @ (DataType::Null | DataType::Int16 | DataType::Int32)) =
+                cell.expr.get_type(&DFSchema::empty()) =>
         {
-            true
+            bits_in(&from)
         }
-        Source::Computed(expr, step) => is_int4(expr, &step.inputs()),
-        Source::Given(step, index) => is_narrow(step.schema().field(index).data_type()),
+        Source::Computed(expr, step) => bits(expr, &step.inputs()),
+        Source::Given(step, index) => bits_in(step.schema().field(index).data_type()),
     };
-    !sources.is_empty() && sources.iter().all(of_source)
+    sources.into_iter().map(of_source).max().unwrap_or(64)
 }

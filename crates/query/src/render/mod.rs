@@ -28,7 +28,6 @@ pub struct Answer {
 pub fn text(column: &ArrayRef) -> Result<StringArray, QueryError> {
     let text = match column.data_type() {
         ours if is_ours(ours) => convert(column, &DataType::Utf8)?,
-        DataType::Dictionary(_, values) => return text(&crate::exact::convert::strict_cast(column, values)?),
         DataType::Time64(_) | DataType::Duration(_) | DataType::Interval(_) => return texts(column, &Zone::default()),
         DataType::List(_) => return json::lists(column.as_list()),
         _ => crate::exact::convert::strict_cast(column, &DataType::Utf8)?,
@@ -45,7 +44,6 @@ pub fn type_name(data_type: &DataType) -> &'static str {
         bytes if is_ours(bytes) => "bytea",
         integer if integer.is_integer() => "bigint",
         float if float.is_floating() => "double precision",
-        DataType::Dictionary(_, values) => type_name(values),
         nested if nested.is_nested() => "json",
         DataType::Boolean => "boolean",
         DataType::Timestamp(_, Some(_)) => "timestamptz",

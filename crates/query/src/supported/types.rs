@@ -189,7 +189,6 @@ fn kind(data_type: &DataType) -> Option<Kind> {
         DataType::Time64(_) => Kind::Time,
         DataType::Interval(_) => Kind::Interval,
         DataType::Duration(_) => Kind::Difference,
-        DataType::Dictionary(_, values) => return kind(values),
         DataType::List(item) if item.data_type().is_integer() => Kind::IntegerArray,
         DataType::List(item) if item.data_type().is_string() || item.data_type().is_null() => Kind::TextArray,
         DataType::List(_) => Kind::OtherArray,

@@ -19,6 +19,8 @@ async fn a_number_as_text_has_the_places_that_postgres_gives_it() {
             "with recursive r(x) as (select 0.5 union all select x * 2 from r where x < 1) select x::text from r",
             rewrite,
         ),
+        ("select k::text from (values (1.0)) a(k) join (values (1.00)) b(k) using (k)", rewrite),
+        ("select floor(5)::numeric::text", "5"),
         ("select power(10, 18)::text", rewrite),
         ("select concat(floor(block * 1000000000000000)) from blocks", rewrite),
         ("select round(-0.3::float8)::text", rewrite),
@@ -40,9 +42,12 @@ async fn integers_and_what_is_made_of_them_keep_to_their_types() {
         )
     };
     let cases = [
-        ("select round(power(2, -1))".into(), "!round(x::numeric, 0)"),
-        ("select (floor(block) / 2)::int from blocks where block = 5".into(), "!round(x::numeric, 0)"),
-        ("select round(power(2, -1) * 3), round(power(2, -1)::numeric, 0), round(power(2.0, -1))".into(), "2 1 1"),
+        ("select round(power(2, -1))".into(), "!to numeric first"),
+        ("select (floor(block) / 2)::int from blocks where block = 5".into(), "!to numeric first"),
+        ("select round(power(2, -1) * 3), round(power(2, -1)::numeric), round(power(2.0, -1))".into(), "2 1 1"),
+        ("select round(coalesce(floor(5), 0.5) / 2)".into(), "!to numeric first"),
+        ("select * from generate_series(1, 2147483647 + 1 - 2147483646)".into(), "!32 bits"),
+        ("select y * y from (select x + x y from (values (100::smallint)) v(x)) t".into(), "!16 bits"),
         ("select 2147483647 + 1".into(), "!32 bits"),
         ("select max(block::int * 10000000) from blocks".into(), "!32 bits"),
         ("select 200::smallint * 200::smallint".into(), "!16 bits"),
@@ -129,7 +134,7 @@ async fn ties_are_broken_in_one_way_wherever_a_query_runs() {
         ("select token, count(*) from transfers group by 1 @ limit 9".into(), "order by 1".into()),
         ("select distinct on (token) sender from transfers order by token @".into(), format!(", {position}")),
         ("select time, sender from transfers join blocks using (block) @ limit 40".into(), format!("order by {position}")),
-        ("select block from undecoded union all select block from approvals @ limit 40".into(), "order by 1".into()),
+        ("select block, sender from transfers union select block, owner from approvals @ limit 40".into(), "order by 1, 2".into()),
         (
             "with c as (select * from transfers order by tx_index desc @ limit 1) select a.sender, b.token from c a, c b".into(),
             format!(", {back}"),
@@ -150,6 +155,8 @@ async fn ties_are_broken_in_one_way_wherever_a_query_runs() {
         }
         let cases = [
             (in_window("last_value(amount)", "order by tx_index"), "!a frame of ROWS"),
+            ("select 2 where false union all select 3 union all select 1 limit 1".into(), "3"),
+            ("select * from (select 3 union all select 4 union all select 1) t limit 1 offset 1".into(), "4"),
             ("select x, row_number() over () from unnest(array['b', 'a']) x".into(), "b 1"),
             ("select * from generate_series(9000000000000000000, 1, -1) limit 1".into(), "9000000000000000000"),
         ];
@@ -177,6 +184,7 @@ async fn a_limit_on_a_join_reads_only_the_blocks_that_it_needs() {
         "funds right join transfers on wallet = sender order by block desc",
         "(values (0), (1)) v(n) join transfers on n = tx_index",
         "(select block, sender from transfers union all select block, owner from approvals) t order by block",
+        "transfers union all select block, owner from approvals",
     ] {
         let sql = format!("select block, sender from {rows} limit 3 offset 1");
         assert_eq!(wide.rows(&sql).await, here.rows(&sql).await, "{sql}");

@@ -276,7 +276,6 @@ impl Walk<'_> {
         let is_raised = has_constant && operands.iter().flatten().any(can_rise) && forms::may_raise(&with_constants()?);
         let mut value = match (name, &varying[..]) {
             _ if forms::is_wrapper(expr) => operands.concat(),
-            _ if expr.is_volatile_node() => blended(&operands),
             ("coalesce", _) if is_choice => with_default(operands),
             ("least" | "greatest", _) if is_choice => picked(operands.concat()),
             (_, []) => vec![Origin::written([with_constants()?])],
