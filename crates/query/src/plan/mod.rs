@@ -1,10 +1,11 @@
 //! From SQL text to a logical plan that is read-only, exact and within its bound.
 //!
-//! `parsing` reads a statement, `syntax` prepares it, `functions` lets DataFusion's planner accept our types, `exactness`
-//! gives every operation on them its exact form with the types that `coercion` chooses, and `limits` refuses constants past
-//! the watermark. `size`, `expansion` and `budget` bound a statement. `rules` lists the optimisations, `narrowing` finds
-//! filters for the scans of a wide query, and `finish` comes last. Most other modules each mend, or refuse, one kind of
-//! thing that DataFusion would answer differently from PostgreSQL.
+//! `parsing` reads a statement, `syntax` prepares it, `functions` lets DataFusion's planner accept our types,
+//! `exactness` gives every operation on them its exact form with the types that `coercion` chooses, and `limits`
+//! refuses constants past the watermark. `size`, `expansion` and `budget` bound a statement. `ties` makes its rows the
+//! same in every run, `rules` lists the optimisations, `narrowing` finds filters for the scans of a wide query, and
+//! `finish` comes last. Most other modules each mend, or refuse, one kind of thing that DataFusion would answer
+//! differently from PostgreSQL.
 
 mod budget;
 pub(crate) mod coercion;

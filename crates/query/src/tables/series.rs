@@ -32,7 +32,9 @@ impl TableFunctionImpl for SeriesFunction {
     fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
         let mut written = args.exprs().to_vec();
         let zone = written.split_off(written.len().min(MAX_ARGUMENTS)).pop();
-        if written.iter().any(goes_both_ways) {
+        if written.iter().any(|arg| arg.as_literal().is_none()) {
+            return invalid!("the ends and the step of a series must be constants that can be worked out");
+        } else if written.iter().any(goes_both_ways) {
             return invalid!("the parts of a series' step must have one sign: subtract from its values instead");
         }
         let rows = self.0.function().call_with_args(TableFunctionArgs::new(&written, args.session()))?;

@@ -46,7 +46,7 @@ async fn integers_and_what_is_made_of_them_keep_to_their_types() {
         ("select (floor(block) / 2)::int from blocks where block = 5".into(), "!to numeric first"),
         ("select round(power(2, -1) * 3), round(power(2, -1)::numeric), round(power(2.0, -1))".into(), "2 1 1"),
         ("select round(coalesce(floor(5), 0.5) / 2)".into(), "!to numeric first"),
-        ("select * from generate_series(1, 2147483647 + 1 - 2147483646)".into(), "!32 bits"),
+        ("select * from generate_series(1, 2147483647 + 1 - 2147483646)".into(), "!can be worked out"),
         ("select y * y from (select x + x y from (values (100::smallint)) v(x)) t".into(), "!16 bits"),
         ("select 2147483647 + 1".into(), "!32 bits"),
         ("select max(block::int * 10000000) from blocks".into(), "!32 bits"),
