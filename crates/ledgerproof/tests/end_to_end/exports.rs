@@ -17,7 +17,7 @@ const MARK: &str = "\"INCOMPLETE_EXPORT: ";
 /// Megabytes in either format. It fails at row `bad_row`, if there is one, and `name` finds it in the log.
 fn query(name: &str, bad_row: usize) -> String {
     let noise = "n * n * 40503 % 4294967291";
-    format!("SELECT n * n AS {name}, {noise}, 1 / (n - {bad_row}) FROM generate_series(1, {ROWS}) AS series(n)")
+    format!("SELECT n * n AS {name}, {noise}, 1 / (n - {bad_row}) FROM generate_series(1::bigint, {ROWS}) AS series(n)")
 }
 
 fn export(world: &World, sql: &str, format: &str) -> Command {
