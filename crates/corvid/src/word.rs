@@ -8,7 +8,7 @@
 //!
 //! Stored data uses these forms too, so they never change.
 
-use fearless_simd::{prelude::*, u8x32};
+use fearless_simd::{Level, dispatch, mask8x32, prelude::*, u8x32};
 use std::hint::select_unpredictable;
 
 pub const WORD: usize = 32;
@@ -92,21 +92,14 @@ pub fn trim<S: Simd>(simd: S, word: &Word, window: &mut Word) -> (u8, usize) {
     let len = WORD.wrapping_sub(select_unpredictable(has_ones, not_ones, nonzero).trailing_zeros() as usize);
     let sparse_len = MAP_BYTES.wrapping_add(nonzero.count_ones() as usize);
     if sparse_len.max(LONG - 1) < len {
-        trim_sparse(word, nonzero, window);
+        std::hint::cold_path();
+        let packed = u8x32::load_array_ref(simd, word).compress(mask8x32::from_bitmask(simd, nonzero.into()));
+        packed.shift_elements_right::<MAP_BYTES>(0).store_array(window);
+        window[..MAP_BYTES].copy_from_slice(&nonzero.to_le_bytes());
         return (SPARSE.wrapping_add(sparse_len as u8), sparse_len);
     }
     u8x32::load_array_ref(simd, word).reverse().store_array(window);
     ((len as u8).wrapping_add(select_unpredictable(has_ones, ONES, 0)), len)
-}
-
-#[cold]
-fn trim_sparse(word: &Word, mut map: u32, window: &mut Word) {
-    window[..MAP_BYTES].copy_from_slice(&map.to_le_bytes());
-    for stored in &mut window[MAP_BYTES..] {
-        let Some(&byte) = word.get(map.trailing_zeros() as usize) else { break };
-        *stored = byte;
-        map &= map - 1;
-    }
 }
 
 /// The word of a form whose bytes stand at the start of `bytes`.
@@ -134,13 +127,17 @@ pub(crate) fn restore_lanes(form: u8, bytes: &[u8]) -> Lanes {
 
 #[cold]
 fn restore_sparse(window: &Word) -> Word {
-    let (mut word, mut map) = ([0; WORD], u32::from_le_bytes([window[0], window[1], window[2], window[3]]));
-    for &byte in &window[MAP_BYTES..] {
-        let Some(place) = word.get_mut(map.trailing_zeros() as usize) else { break };
-        *place = byte;
-        map &= map - 1;
-    }
-    word
+    let map = u32::from_le_bytes([window[0], window[1], window[2], window[3]]);
+    dispatch!(Level::new(), simd => {
+        let packed = u8x32::load_array_ref(simd, window).shift_elements_left::<MAP_BYTES>(0);
+        packed.expand(mask8x32::from_bitmask(simd, map.into())).to_array()
+    })
+}
+
+/// Whether a form can hold a word from 2^96 to 2^160.
+#[inline(always)]
+pub fn can_hold_name(form: u8) -> bool {
+    (13..ONES).contains(&form) | (form >= SPARSE)
 }
 
 /// At most `N` bytes, with zeros after them.

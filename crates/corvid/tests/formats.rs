@@ -191,6 +191,11 @@ proptest! {
         let (form, len) = dispatch!(Level::new(), simd => word::trim(simd, &word, &mut window));
         prop_assert_eq!(word::length(form), len);
         let bytes = &window[..len];
+        let mut plain = [0; 32];
+        prop_assert_eq!(dispatch!(Level::baseline(), simd => word::trim(simd, &word, &mut plain)), (form, len));
+        prop_assert_eq!(&plain[..len], bytes);
+        let bits = corvid::U256::from_be_bytes(word).bit_len();
+        prop_assert!(word::can_hold_name(form) || !(97..=160).contains(&bits));
         prop_assert_eq!(word::restore(form, bytes), word);
         prop_assert_eq!(word::restore(form, &[bytes, &[after; 32]].concat()), word);
     }

@@ -131,12 +131,13 @@ impl Extract {
 
     /// The fingerprints of the addresses that are keys of the page though they may be in no dictionary, each with its event.
     fn strays(&mut self, page: &Page<'_>, traits_of: impl Fn(u32) -> Traits) -> Result<Vec<(u64, u32)>, Damage> {
-        let before = running_count(page.may_be_names());
-        let numbers = page.pick(0..page.cut.events, |number| {
-            let Traits { is_transfer, is_irregular, hides_names, .. } = traits_of(number);
-            let has_large = before[page.start(number).1] != before[page.start(number.wrapping_add(1)).1];
-            hides_names | (has_large & (is_transfer | is_irregular))
-        });
+        let mut numbers = page.pick(0..page.cut.events, |number| traits_of(number).hides_names);
+        numbers.extend(page.may_name_by_number().filter(|&number| {
+            let Traits { is_transfer, is_irregular, .. } = traits_of(number);
+            is_transfer | is_irregular
+        }));
+        numbers.sort();
+        numbers.dedup();
         let mut strays = Vec::new();
         for (&number, event) in numbers.iter().zip(page.events(&numbers, &mut self.room)?) {
             let (traits, may_hide) = (traits_of(number), page.layout(number).shape.may_hide_a_name());

@@ -59,7 +59,7 @@ fn number(
     entries[0] = uses[0];
     let mut len = 1u32;
     for (address, id) in uses.iter().zip(ids) {
-        let [first, middle, last] = [0, 8, 12].map(|at| part(address, at));
+        let (first, middle, last) = (part(address, 0), part(address, 8), part(address, 12));
         let slot =
             &mut slots[((first ^ last.rotate_left(29) ^ salt).wrapping_mul(MIX) >> (u64::BITS - SLOT_BITS)) as usize];
         let known = &entries[usize::from(*slot)];
@@ -73,7 +73,7 @@ fn number(
 
 /// Exact, with a small cache in front.
 pub struct Shapes {
-    recent: Box<[Recent; 1 << 9]>,
+    recent: Box<[Recent; 1 << 10]>,
     known: HashMap<Shape, u32>,
     entries: Vec<u8>,
 }

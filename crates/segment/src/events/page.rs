@@ -1,6 +1,7 @@
 //! A page whose narrow columns are unpacked, so that any of its events can be found by its number in the page.
 
 use super::places::{self, GROUP};
+use super::shape::PARTY_SLOTS;
 use super::{ADDRESS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_COUNT, TX_EVENTS, TX_HASH};
 use crate::Damage;
 use crate::decode::types::{WORD, Word};
@@ -192,11 +193,12 @@ impl<'a> Page<'a> {
         (start as u32 as usize, (start >> 32) as usize)
     }
 
-    /// For each word that is no address, false only if it is below 2^96 or does not fit an address.
-    #[inline(always)]
-    pub fn may_be_names(&self) -> impl ExactSizeIterator<Item = bool> {
-        let fits = |nth| self.number(nth)[..12] == [0; 12];
-        self.forms.iter().enumerate().map(move |(nth, &form)| form > 12 && fits(nth))
+    /// At least the events with a word from 2^96 to 2^160 that is not stored as an address, some perhaps twice.
+    pub fn may_name_by_number(&self) -> impl Iterator<Item = u32> {
+        let forms = &self.forms[..];
+        let long = self.pick(0..forms.len() as u32, |nth| word::can_hold_name(forms[nth as usize] as u8));
+        let names = self.pick(long.into_iter(), |nth| self.number(nth as usize)[..12] == [0; 12]);
+        names.into_iter().map(|nth| self.event_of_number(nth))
     }
 
     pub(super) fn has_numbers(&self) -> bool {
@@ -248,7 +250,7 @@ fn layout(entry: &[u8; Shape::BYTES]) -> Option<Layout> {
     let counts = u64::from(words - addresses) << 32 | u64::from(addresses);
     let words_at = (EVENT_HEAD_BYTES + usize::from(shape.topics.min(1)) * WORD) as u8;
     let numbers = places::first(words as usize) & !shape.addresses as u8;
-    let has_number_for_party = numbers & places::first(shape.topic_words().min(2)) != 0;
+    let has_number_for_party = numbers & places::first(shape.topic_words().min(PARTY_SLOTS)) != 0;
     let is_unusual = has_number_for_party || words as usize > GROUP || !(shape.data_len as usize).is_multiple_of(WORD);
     let is_transfer = shape == Shape::TRANSFER;
     Some(Layout { shape, is_transfer, words, bytes, words_at, numbers, has_number_for_party, is_unusual, counts })

@@ -1,7 +1,7 @@
 //! Puts whole events together, laid out as the chain has them, so that a block's are its body with no further copy.
 
 use super::places::{self, GROUP, Places};
-use super::shape::ADDRESS_SLOTS;
+use super::shape::{ADDRESS_SLOTS, PARTY_SLOTS};
 use super::{Page, is_address};
 use crate::Damage;
 use crate::decode::types::WORD;
@@ -101,7 +101,7 @@ impl Page<'_> {
         let (layout, (address, form)) = (self.layout(number), self.start(number));
         let (words, mask) = (layout.words as usize, u64::from(layout.shape.addresses));
         if layout.has_number_for_party {
-            self.check_addresses(number)?;
+            self.check_addresses(number, PARTY_SLOTS)?;
         }
         for slot in (GROUP..words).step_by(GROUP) {
             if lists[0].is_full() | lists[1].is_full() {
@@ -144,18 +144,17 @@ impl Page<'_> {
             *part(bytes, at as usize) = value;
             // Whether a number from 2^128 to 2^160 should be an address depends on its event.
             if (12..16).contains(&word::differs(simd, &value, 0).trailing_zeros()) {
-                self.check_addresses(self.event_of_number(nth))?;
+                self.check_addresses(self.event_of_number(nth), ADDRESS_SLOTS)?;
             }
         }
         Ok(())
     }
 
-    /// Checks that none of an event's other words is an address.
+    /// Checks that each address among an event's first `slots` words is stored as one.
     #[inline(never)]
-    fn check_addresses(&self, number: u32) -> Result<(), Damage> {
+    fn check_addresses(&self, number: u32, slots: usize) -> Result<(), Damage> {
         let (layout, (_, form)) = (self.layout(number), self.start(number));
-        let slots =
-            (0..ADDRESS_SLOTS.min(layout.words as usize)).filter(|slot| layout.shape.addresses >> slot & 1 == 0);
+        let slots = (0..slots.min(layout.words as usize)).filter(|slot| layout.shape.addresses >> slot & 1 == 0);
         let is_misplaced = |(slot, nth)| is_address(layout.shape.topics.into(), slot, &self.number(nth));
         if !layout.is_transfer && slots.zip(form..).any(is_misplaced) {
             return Err(Damage("an address is not stored as one".into()));

@@ -7,6 +7,8 @@ use fearless_simd::{prelude::*, u8x64, u64x8};
 
 /// The words of an event that can be addresses. Later ones never are.
 pub const ADDRESS_SLOTS: usize = u32::BITS as usize;
+/// Those of `topic1` and `topic2`.
+pub const PARTY_SLOTS: usize = 2;
 
 /// Whether the word in `slot` of an event with this many topics is stored as an address. An ERC-20 transfer's amount is
 /// the one exception: it never is, so that a sum of amounts need not read any address.
@@ -16,7 +18,7 @@ pub const ADDRESS_SLOTS: usize = u32::BITS as usize;
 #[inline(always)]
 pub fn is_address(topics: usize, slot: usize, word: &Word) -> bool {
     let (head, next) = (u64::from_le_bytes(word.as_chunks().0[0]), u64::from_le_bytes(word.as_chunks().0[1]));
-    let is_party = (slot < 2) & (slot.wrapping_add(1) < topics);
+    let is_party = (slot < PARTY_SLOTS) & (slot.wrapping_add(1) < topics);
     (head | next << 32 == 0) & (is_party | (next != 0)) & (slot < ADDRESS_SLOTS)
 }
 
