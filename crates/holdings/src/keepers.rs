@@ -4,11 +4,13 @@
 
 use crate::HoldingsError;
 use corvid::Height;
+use futures::{FutureExt, StreamExt, future, stream};
 use holdings_index::definition::Key;
 use ledger::{DecoderVersion, IndexEdition, Node, State, View};
+use serde::{Deserialize, Serialize};
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
-use store::Remote;
+use store::{Patience, Remote};
 
 /// With fewer stores than this beside the ledger's members, the node that is asked has much of the index on its own
 /// disk, and passing the question on would only add a call.
@@ -16,6 +18,10 @@ const LEAST_KEEPERS: usize = 8;
 
 /// How long a keeper waits to learn of blocks that the caller has seen certified.
 const CATCH_UP: Duration = Duration::from_millis(250);
+
+/// How often every keeper is greeted. It is well within the time for which an idle connection is kept.
+const GREETING_INTERVAL: Duration = Duration::from_secs(15);
+const STORES_GREETED_AT_ONCE: usize = 4;
 
 /// The nodes that share the questions about registered funds. There are none in a small cluster.
 pub fn of_index(view: &State) -> Vec<&Node> {
@@ -42,4 +48,30 @@ pub async fn view_for(
         end <= view.log.watermark_end() && decoder <= view.decoders.active && edition <= view.index_edition
     };
     Ok(remote.view_with(CATCH_UP, has_all).await?)
+}
+
+/// A call that does nothing.
+#[derive(Serialize, Deserialize)]
+pub struct Greeting;
+
+impl net::Call for Greeting {
+    const NAME: &'static str = "holdings.greeting";
+    type Reply = Result<(), HoldingsError>;
+}
+
+/// Keeps two connections open to every keeper, if this node takes questions or keeps files.
+///
+/// One look-up may call a hundred stores, and their handshakes would take longer than all the rest of it.
+pub async fn stay_connected(remote: Remote) {
+    loop {
+        tokio::time::sleep(GREETING_INTERVAL).await;
+        let stores: Vec<Node> = {
+            let view = remote.ledger.view();
+            let asks = view.nodes.get(remote.here()).is_some_and(|node| node.info.roles.query || node.info.roles.store);
+            of_index(&view).into_iter().filter(|_| asks).cloned().collect()
+        };
+        let greet = |store| remote.call_or(Some(store), || Greeting, Patience::LookUp, future::ok(())).boxed();
+        let greetings: Vec<_> = stores.iter().map(|store| future::join(greet(store), greet(store))).collect();
+        stream::iter(greetings).buffer_unordered(STORES_GREETED_AT_ONCE).count().boxed().await;
+    }
 }

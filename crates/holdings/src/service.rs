@@ -1,6 +1,7 @@
 //! A node's holdings service.
 
 use crate::emitters::{Emitters, News};
+use crate::keepers::{self, Greeting};
 use crate::openings::{Draft, Net, Openings};
 use crate::pick::Pick;
 use crate::tokens::Tokens;
@@ -91,6 +92,8 @@ impl Holdings {
             Scanning { scanner, view: &view, definitions, extent, lane }.here(jobs).await
         });
         holdings.serve(routes, |this, pick: Pick| async move { pick.serve(&this.gatherer.remote, &*this.store).await });
+        holdings.serve(routes, |_, Greeting| async { Ok(()) });
+        tokio::spawn(keepers::stay_connected(holdings.gatherer.remote.clone()));
         let this = holdings.clone();
         tokio::spawn(async move { this.emitters.follow(config.emitters_interval).await });
         holdings
