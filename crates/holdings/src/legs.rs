@@ -8,6 +8,8 @@ use holdings_index::plan::Detail;
 use holdings_index::posting::Posting;
 use holdings_index::section::Piece;
 use holdings_index::shard::Shard;
+use ledger::State;
+use locator::overlap;
 use store::blocking;
 
 /// About the most postings in a window, wanted or not.
@@ -28,6 +30,8 @@ pub struct Legs<'a> {
 }
 
 /// How the blocks before `end` are cut into windows.
+///
+/// Widths are in the chain's events. A fund's share of those changes far less over history than its rate per block does.
 #[derive(Clone, Copy, Default)]
 struct Survey {
     end: Height,
@@ -57,7 +61,8 @@ impl<'a> Legs<'a> {
             self.look_ahead(count, is_wanted).await?;
         }
         let Survey { end, width, most_width } = self.survey;
-        let window = Span::new(self.end, self.end.saturating_add(width.min(most_width)).min(end));
+        let window =
+            Span::new(self.end, end_after(&self.asked.as_of.view, Span::new(self.end, end), width.min(most_width)));
         (self.end, self.survey.width) = (window.end, width.saturating_mul(2));
         self.asked.gather(self.shard, window, Detail::Legs).await.map(Some)
     }
@@ -84,11 +89,32 @@ impl<'a> Legs<'a> {
             merged.map(|()| (first, wanted, all))
         });
         let (first, wanted, all) = survey.await?;
-        let blocks_for = |count: u64, of: u64| (rest.end - first).saturating_mul(count).div_ceil(of.max(1));
-        let (width, most_width) = (blocks_for(count as u64 / 4 * 5 + 4, wanted), blocks_for(WINDOW_POSTINGS, all));
+        let (view, rest) = (&self.asked.as_of.view, Span::new(first, rest.end));
+        let events: u64 = weighed(view, rest).map(|(_, events)| events).sum();
+        let events_for = |count: u64, of: u64| events.saturating_mul(count).div_ceil(of.max(1));
+        let (width, most_width) = (events_for(count as u64 / 4 * 5 + 4, wanted), events_for(WINDOW_POSTINGS, all));
         // Where few of the postings are wanted, another look may cross many windows.
-        let end = if width > most_width { rest.end.min(first + most_width) } else { rest.end };
+        let end = if width > most_width { end_after(view, rest, most_width) } else { rest.end };
         (self.end, self.survey) = (first, Survey { end, width, most_width });
         Ok(())
     }
+}
+
+/// Each segment's blocks in `span`, with about their events. None has less than one.
+fn weighed(view: &State, span: Span) -> impl Iterator<Item = (Span, u64)> {
+    view.log.segments_in(span).map(move |segment| {
+        let part = overlap(segment.span(), span);
+        (part, 1 + segment.summary.stored_events * part.len() / segment.span().len())
+    })
+}
+
+/// The end of the first blocks of `span` that have about so many events. There is at least one, if `span` has any.
+fn end_after(view: &State, span: Span, mut events: u64) -> Height {
+    for (part, theirs) in weighed(view, span) {
+        if events <= theirs {
+            return part.end.min(part.start + (part.len() * events).div_ceil(theirs).max(1));
+        }
+        events -= theirs;
+    }
+    span.end
 }
