@@ -129,6 +129,11 @@ impl Cursor {
         (rows.split_off(rows.len().min(self.skip as usize)), next)
     }
 
+    /// The `next` of a page of rows by token, whose first row beyond is this token's.
+    pub(crate) fn going_on_at(&self, token: Option<Address>) -> Option<String> {
+        token.map(|token| Self { from_token: Some(token), ..self.clone() }.to_string())
+    }
+
     /// Refuses a bound other than the one that the earlier pages had.
     fn check(&self, as_of: &AsOf, limit: usize) -> Result<(), HoldingsError> {
         if !(1..=MAX_PAGE_ROWS).contains(&limit) {

@@ -2,10 +2,11 @@
 
 use crate::sheet::{Rows, Sheet};
 use crate::tokens::Tokens;
-use crate::totals::{self, Page};
-use crate::{AsOf, Balances, BalancesPage, Cursor, Holdings, HoldingsError};
+use crate::totals::{self, Page, Wanted};
+use crate::{AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError};
 use crate::{Statement, StatementLine, Subject, Warnings, keepers};
 use corvid::{Address, Height, Span};
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdings_index::cpu::compute;
@@ -13,7 +14,7 @@ use holdings_index::definition::Definition;
 use holdings_index::gather::Order;
 use holdings_index::plan::Detail;
 use holdings_index::posting::Share;
-use holdings_index::section::{self, Malformed, Piece};
+use holdings_index::section::{self, Piece};
 use holdings_index::shard::Shard;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -62,13 +63,9 @@ impl Holdings {
         subject: &Subject,
         token: Address,
     ) -> Result<Balances, HoldingsError> {
-        let (asked, block) = (self.asked(as_of, subject).await?, as_of.block);
-        let of = |token| {
-            asked.at_bound(asked.shard_of(&token), move |tokens, pieces| Page::of_token(tokens, pieces, block, token))
-        };
-        // The count of undecoded events stands under the zero address.
-        let Page { holdings, mut warnings, .. } = of(token).await?;
-        warnings.undecoded.wallet_events = of(Address::ZERO).await?.warnings.undecoded.wallet_events;
+        let asked = self.asked(as_of, subject).await?;
+        let page = asked.balances(asked.shard_of(&token), Wanted::only(token));
+        let Page { rows: holdings, warnings, .. } = asked.with_undecoded(page.boxed()).await?;
         Ok(Balances { holdings, warnings })
     }
 
@@ -80,19 +77,10 @@ impl Holdings {
         limit: usize,
     ) -> Result<BalancesPage, HoldingsError> {
         let (subject, from) = cursor.place_in_holdings(as_of, limit)?;
-        let (asked, block) = (self.asked(as_of, subject).await?, as_of.block);
-        let mut page = BalancesPage::default();
-        for &shard in asked.shards.iter().filter(|shard| !shard.is_below(&from)) {
-            let rest = limit - page.holdings.len();
-            let part = asked.at_bound(shard, move |tokens, pieces| Page::at(tokens, pieces, block, from, rest)).await?;
-            page.holdings.extend(part.holdings);
-            page.warnings.add(&part.warnings);
-            if let Some(next) = part.next {
-                page.next = Some(Cursor { from_token: Some(next), ..cursor.clone() }.to_string());
-                break;
-            }
-        }
-        Ok(page)
+        let asked = self.asked(as_of, subject).await?;
+        let Page { rows: holdings, warnings, next } =
+            asked.page(from, limit, |shard, wanted| asked.balances(shard, wanted).boxed()).await?;
+        Ok(BalancesPage { holdings, warnings, next: cursor.going_on_at(next) })
     }
 
     /// The roll-forward from the start of `from_block` through the bound.
@@ -114,7 +102,10 @@ impl Holdings {
         render: fn(Vec<StatementLine>) -> T,
     ) -> Result<Parts<T>, HoldingsError> {
         as_of.check_start(from_block)?;
-        let part = move |asked: Arc<Asked>, shard| async move { asked.statement(shard, from_block, render).await };
+        let part = move |asked: Arc<Asked>, shard| async move {
+            let render = move |page: Page<_>| (render(page.rows), page.warnings);
+            asked.statement(shard, from_block, Wanted::ALL, render).await
+        };
         Ok(self.asked(as_of, subject).await?.by_shard(part))
     }
 
@@ -170,15 +161,11 @@ impl Asked {
         Ok((sheets.remove(0), tokens))
     }
 
-    /// What `make` makes of the pieces through the bound.
-    pub async fn at_bound<T: Send + 'static>(
-        &self,
-        shard: Shard,
-        make: impl Fn(&Tokens, &[Piece]) -> Result<T, Malformed> + Send + 'static,
-    ) -> Result<T, HoldingsError> {
-        let (pieces, tokens) =
-            futures::try_join!(self.below(shard, self.as_of.block + 1), self.service.tokens(&self.as_of))?;
-        Ok(section::combine_each(vec![pieces], shard, move |pieces| make(&tokens, pieces)).await?.remove(0))
+    async fn balances(&self, shard: Shard, wanted: Wanted) -> Result<Page<Holding>, HoldingsError> {
+        let block = self.as_of.block;
+        let (pieces, tokens) = futures::try_join!(self.below(shard, block + 1), self.service.tokens(&self.as_of))?;
+        let page = move |pieces: &[Piece]| totals::balances(&tokens, pieces, block, wanted);
+        Ok(section::combine_each(vec![pieces], shard, page).await?.remove(0))
     }
 
     /// A shard's lines from the start of `from_block` through the bound.
@@ -186,8 +173,9 @@ impl Asked {
         &self,
         shard: Shard,
         from_block: Height,
-        render: fn(Vec<StatementLine>) -> T,
-    ) -> Result<(T, Warnings), HoldingsError> {
+        wanted: Wanted,
+        render: impl Fn(Page<StatementLine>) -> T + Send + 'static,
+    ) -> Result<T, HoldingsError> {
         let block = self.as_of.block;
         let (mut pieces, period, tokens) = futures::try_join!(
             self.below(shard, from_block),
@@ -195,10 +183,39 @@ impl Asked {
             self.service.tokens(&self.as_of),
         )?;
         pieces.extend(period);
-        let part = move |pieces: &[Piece]| {
-            totals::roll_forward(&tokens, pieces, from_block, block).map(|(lines, warnings)| (render(lines), warnings))
-        };
+        let part =
+            move |pieces: &[Piece]| totals::roll_forward(&tokens, pieces, (from_block, block), wanted).map(&render);
         Ok(section::combine_each(vec![pieces], shard, part).await?.remove(0))
+    }
+
+    /// Up to `limit` rows from the token `first` on. It reads the shards that it reaches, and no others.
+    pub async fn page<'a, T>(
+        &self,
+        first: Address,
+        limit: usize,
+        of_shard: impl Fn(Shard, Wanted) -> BoxFuture<'a, Result<Page<T>, HoldingsError>>,
+    ) -> Result<Page<T>, HoldingsError> {
+        let (mut rows, mut warnings) = (Vec::new(), Warnings::default());
+        for &shard in &self.shards[self.shards.partition_point(|shard| shard.is_below(&first))..] {
+            let part = of_shard(shard, Wanted { first, limit: limit - rows.len(), ..Wanted::ALL }).await?;
+            rows.extend(part.rows);
+            warnings.add(&part.warnings);
+            if part.next.is_some() {
+                return Ok(Page { rows, warnings, next: part.next });
+            }
+        }
+        Ok(Page { rows, warnings, next: None })
+    }
+
+    /// One token's page, with the count of all undecoded events. That stands under the zero address.
+    pub async fn with_undecoded<T>(
+        &self,
+        page: BoxFuture<'_, Result<Page<T>, HoldingsError>>,
+    ) -> Result<Page<T>, HoldingsError> {
+        let mut page = page.await?;
+        let zero = self.balances(self.shard_of(&Address::ZERO), Wanted::only(Address::ZERO)).await?;
+        page.warnings.undecoded.wallet_events = zero.warnings.undecoded.wallet_events;
+        Ok(page)
     }
 
     /// The events through the bound that name the wallets.

@@ -1,7 +1,9 @@
 //! A statement's lines a page at a time, or one token's. Either costs the shards that it reaches, and no others.
 
-use crate::{AsOf, Cursor, Holdings, HoldingsError, Statement, StatementPage, Subject, Warnings};
+use crate::totals::{Page, Wanted};
+use crate::{AsOf, Cursor, Holdings, HoldingsError, Statement, StatementPage, Subject};
 use corvid::{Address, Height};
+use futures::FutureExt;
 use std::convert::identity;
 use std::sync::Arc;
 
@@ -15,25 +17,9 @@ impl Holdings {
     ) -> Result<StatementPage, HoldingsError> {
         let ((subject, from), from_block) = (cursor.place_in_statement(as_of, limit)?, cursor.from_block);
         let asked = self.asked(as_of, subject).await?;
-        let (mut statement, mut next) =
-            (Statement { from_block, lines: Vec::new(), warnings: Warnings::default() }, None);
-        for &shard in asked.shards.iter().filter(|shard| !shard.is_below(&from)) {
-            let (mut lines, mut warnings) = asked.statement(shard, from_block, identity).await?;
-            lines.retain(|line| line.token >= from);
-            let rest = limit - statement.lines.len();
-            next = lines.get(rest).map(|line| line.token);
-            lines.truncate(rest);
-            statement.lines.extend(lines);
-            if next.is_some() {
-                break;
-            }
-            // The events that name the wallets are counted in the page that finishes their shard.
-            (warnings.undecoded.tokens, warnings.unexplained.tokens) = (0, 0);
-            statement.warnings.add(&warnings);
-        }
-        statement.lines.iter().for_each(|line| statement.warnings.count_token(line.label.marks));
-        let next = next.map(|token| Cursor { from_token: Some(token), ..cursor.clone() }.to_string());
-        Ok(StatementPage { statement, next })
+        let of_shard = |shard, wanted| asked.statement(shard, from_block, wanted, identity).boxed();
+        let Page { rows: lines, warnings, next } = asked.page(from, limit, of_shard).await?;
+        Ok(StatementPage { statement: Statement { from_block, lines, warnings }, next: cursor.going_on_at(next) })
     }
 
     /// One token's line. Of the unexplained events, only that token's are counted.
@@ -46,12 +32,8 @@ impl Holdings {
     ) -> Result<Statement, HoldingsError> {
         as_of.check_start(from_block)?;
         let asked = self.asked(as_of, subject).await?;
-        let (mut lines, _) = asked.statement(asked.shard_of(&token), from_block, identity).await?;
-        lines.retain(|line| line.token == token);
-        let mut warnings = self.holding(as_of, subject, token).await?.warnings;
-        // A token that closed at zero has a line, though it is no holding.
-        (warnings.undecoded.tokens, warnings.unexplained.tokens) = (0, 0);
-        lines.iter().for_each(|line| warnings.count_token(line.label.marks));
+        let page = asked.statement(asked.shard_of(&token), from_block, Wanted::only(token), identity);
+        let Page { rows: lines, warnings, .. } = asked.with_undecoded(page.boxed()).await?;
         Ok(Statement { from_block, lines, warnings })
     }
 }

@@ -104,22 +104,28 @@ impl Tokens {
         are_tokens
     }
 
-    /// Like [`section::merge`], with each token's rule, and without the postings that it makes idle: legs that enter no
-    /// balance, and counts of events that do or whose contract is no token.
+    /// Gives a contract's rule, and drops the postings that it makes idle: legs that enter no balance, and counts of
+    /// events that do or whose contract is no token.
+    pub fn apply_rule(&self, token: &Address, postings: &mut Vec<Posting>) -> TokenRule {
+        let (rule, mut is_token) = (self.rule(token), postings.iter().any(shows_token).then_some(true));
+        postings.retain(|posting| match posting.kind {
+            Kind::Undecoded => true,
+            Kind::Irregular => {
+                !rule.counts(posting.form) && *is_token.get_or_insert_with(|| self.are_tokens(&[*token])[0])
+            }
+            _ => rule.counts(posting.form),
+        });
+        rule
+    }
+
+    /// Like [`section::merge`], with each token's rule applied.
     pub fn merge(
         &self,
         pieces: &[Piece],
         mut each: impl FnMut(Address, TokenRule, &mut Vec<Posting>),
     ) -> Result<(), Malformed> {
         section::merge(pieces, |token, postings| {
-            let (rule, mut is_token) = (self.rule(&token), postings.iter().any(shows_token).then_some(true));
-            postings.retain(|posting| match posting.kind {
-                Kind::Undecoded => true,
-                Kind::Irregular => {
-                    !rule.counts(posting.form) && *is_token.get_or_insert_with(|| self.are_tokens(&[token])[0])
-                }
-                _ => rule.counts(posting.form),
-            });
+            let rule = self.apply_rule(&token, postings);
             if !postings.is_empty() {
                 each(token, rule, postings);
             }

@@ -1,71 +1,90 @@
-//! Pages of balances, and statements, from pieces.
+//! Pages of balances and of statements' lines, from pieces.
 
 use crate::tokens::Tokens;
 use crate::{Amount, Holding, Label, StatementLine, Warnings};
 use corvid::{Address, Height};
 use holdings_index::posting::{Kind, Posting};
-use holdings_index::section::{Malformed, Piece, rank};
+use holdings_index::section::{self, Malformed, Piece, rank};
 use ledger::TokenRule;
 
-/// The balances of a range of tokens, and the warnings of the contracts in that range.
-#[derive(Default)]
-pub struct Page {
-    pub holdings: Vec<Holding>,
+/// Up to `limit` rows, of the tokens from `first` through `last`.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub first: Address,
+    pub last: Address,
+    pub limit: usize,
+}
+
+impl Wanted {
+    pub const ALL: Self = Self { first: Address::ZERO, last: Address::repeat_byte(0xff), limit: usize::MAX };
+
+    pub fn only(token: Address) -> Self {
+        Self { first: token, last: token, limit: 1 }
+    }
+}
+
+/// The rows of a range of tokens, and the warnings of the contracts in that range. So pages' warnings add up, however
+/// the nodes that made them cut the tokens into shards.
+pub struct Page<T> {
+    pub rows: Vec<T>,
     pub warnings: Warnings,
-    /// Where the range ends, if some balance lies beyond it.
+    /// Where the range ends, if some row lies beyond it.
     pub next: Option<Address>,
 }
 
-impl Page {
-    /// Up to `limit` balances, starting at the token `from`. `pieces` must cover the blocks from 0 through `block`.
-    pub fn at(
-        tokens: &Tokens,
-        pieces: &[Piece],
-        block: Height,
-        from: Address,
-        limit: usize,
-    ) -> Result<Self, Malformed> {
-        let from = rank(&from);
-        Self::of(tokens, pieces, block, limit, |token| rank(token) >= from)
-    }
-
-    pub fn of_token(tokens: &Tokens, pieces: &[Piece], block: Height, only: Address) -> Result<Self, Malformed> {
-        Self::of(tokens, pieces, block, 1, |token| *token == only)
-    }
-
-    fn of(
-        tokens: &Tokens,
-        pieces: &[Piece],
-        block: Height,
-        limit: usize,
-        is_wanted: impl Fn(&Address) -> bool,
-    ) -> Result<Self, Malformed> {
-        let mut page = Self::default();
-        tokens.merge(pieces, |token, rule, postings| {
-            if page.next.is_some() || !is_wanted(&token) {
-                return;
-            }
-            postings.retain(|posting| posting.effective <= block);
-            let amount = balance(rule, postings);
-            if !amount.is_zero() {
-                if page.holdings.len() == limit {
-                    return page.next = Some(token);
-                }
-                page.holdings.push(Holding { token, amount, label: Label::default() });
-            }
-            count_events(&mut page.warnings, postings);
-        })?;
-        let labels = tokens.labels(page.holdings.iter().map(|holding| holding.token));
-        for (holding, label) in page.holdings.iter_mut().zip(labels) {
-            page.warnings.count_token(label.marks);
-            holding.label = label;
-        }
-        Ok(page)
-    }
+/// `pieces` must cover the blocks from 0 through `block`.
+pub fn balances(tokens: &Tokens, pieces: &[Piece], block: Height, wanted: Wanted) -> Result<Page<Holding>, Malformed> {
+    let row = |token, rule, postings: &[Posting]| {
+        let amount = postings.iter().fold(Amount::ZERO, |sum, posting| sum + posting.change_under(rule));
+        (!amount.is_zero()).then(|| Holding { token, amount, label: Label::default() })
+    };
+    page(tokens, pieces, block, wanted, row, |row| (row.token, &mut row.label))
 }
 
-fn balance(rule: TokenRule, postings: &[Posting]) -> Amount {
-    postings.iter().fold(Amount::ZERO, |sum, posting| sum + posting.change_under(rule))
+/// The lines for the blocks from `first` through `last`, and the warnings through `last`.
+///
+/// `pieces` must cover the blocks from 0 through `last`, and none may be a sum across `first`.
+pub fn roll_forward(
+    tokens: &Tokens,
+    pieces: &[Piece],
+    (first, last): (Height, Height),
+    wanted: Wanted,
+) -> Result<Page<StatementLine>, Malformed> {
+    let row = |token, rule, postings: &[Posting]| {
+        let line = line(token, rule, postings, first);
+        let amounts = [line.opening, line.inflow, line.outflow, line.joined, line.left, line.internal];
+        amounts.iter().any(|amount| !amount.is_zero()).then_some(line)
+    };
+    page(tokens, pieces, last, wanted, row, |row| (row.token, &mut row.label))
+}
+
+fn page<T>(
+    tokens: &Tokens,
+    pieces: &[Piece],
+    block: Height,
+    Wanted { first, last, limit }: Wanted,
+    row: impl Fn(Address, TokenRule, &[Posting]) -> Option<T>,
+    key: fn(&mut T) -> (Address, &mut Label),
+) -> Result<Page<T>, Malformed> {
+    let (mut rows, mut warnings, mut next) = (Vec::new(), Warnings::default(), None);
+    section::merge(pieces, |token, postings| {
+        if next.is_some() || !(rank(&first)..=rank(&last)).contains(&rank(&token)) {
+            return;
+        }
+        postings.retain(|posting| posting.effective <= block);
+        let rule = tokens.apply_rule(&token, postings);
+        match row(token, rule, postings) {
+            Some(_) if rows.len() == limit => return next = Some(token),
+            row => rows.extend(row),
+        }
+        count_events(&mut warnings, postings);
+    })?;
+    let labels = tokens.labels(rows.iter_mut().map(|row| key(row).0));
+    for (row, label) in rows.iter_mut().zip(labels) {
+        warnings.count_token(label.marks);
+        *key(row).1 = label;
+    }
+    Ok(Page { rows, warnings, next })
 }
 
 /// Adds up the events that name the wallets.
@@ -77,33 +96,6 @@ fn count_events(warnings: &mut Warnings, postings: &[Posting]) {
             _ => {}
         }
     }
-}
-
-/// The lines for the blocks from `first` through `last`, and the warnings through `last`.
-///
-/// `pieces` must cover the blocks from 0 through `last`, and none may be a sum across `first`.
-pub fn roll_forward(
-    tokens: &Tokens,
-    pieces: &[Piece],
-    first: Height,
-    last: Height,
-) -> Result<(Vec<StatementLine>, Warnings), Malformed> {
-    let (mut lines, mut warnings) = (Vec::new(), Warnings::default());
-    tokens.merge(pieces, |token, rule, postings| {
-        postings.retain(|posting| posting.effective <= last);
-        count_events(&mut warnings, postings);
-        let line = line(token, rule, postings, first);
-        let amounts = [line.opening, line.inflow, line.outflow, line.joined, line.left, line.internal];
-        if amounts.iter().any(|amount| !amount.is_zero()) {
-            lines.push(line);
-        }
-    })?;
-    let labels = tokens.labels(lines.iter().map(|line| line.token));
-    for (line, label) in lines.iter_mut().zip(labels) {
-        warnings.count_token(label.marks);
-        line.label = label;
-    }
-    Ok((lines, warnings))
 }
 
 fn line(token: Address, rule: TokenRule, postings: &[Posting], first: Height) -> StatementLine {

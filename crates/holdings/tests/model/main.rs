@@ -252,7 +252,9 @@ impl Trial {
         let (node, limit) = (&self.world.nodes[0], 1 + whole.lines.len() / (1 + as_of.block as usize % 3));
         let mut joined = holdings::Statement { lines: Vec::new(), warnings: Default::default(), ..*whole };
         let mut next = Some(Cursor::first_of_statement(as_of, subject.clone(), whole.from_block));
-        while let Some(cursor) = next {
+        // The nodes cut the tokens into different shards.
+        let mut nodes = self.world.nodes.iter().cycle();
+        while let (Some(cursor), Some(node)) = (next, nodes.next()) {
             let page = ready(async || node.statement_page(as_of, &cursor, limit).await).await;
             joined.lines.extend(page.statement.lines);
             joined.warnings.add(&page.statement.warnings);
