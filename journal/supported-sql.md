@@ -88,16 +88,17 @@ clock is marked as not certified. Refusing it unless it is provisional would hav
 - **`integer`** is still held in 64 bits, with a check on each operation that PostgreSQL would do in 32 or 16.
 - **Rare letters and combining marks** are refused when a pattern meets them. ASCII text pays one `is_ascii`.
 
-About 90 written probes of these rules found five that were still wrong. Three are worth keeping: an implicit cast hid that
+About 85 written probes of these rules found seven differences that were left. Three are worth keeping: an implicit cast hid that
 `coalesce(floor(5), 0.5)` is a float; `smallint` was forgotten across a subquery; and `USING` takes its places from the other side.
+One stays: a recursive step that gives `bigint` to first rows of `integer` is answered while it fits 32 bits, where PostgreSQL refuses it.
 
 ## The size of the crate
 
 It did not shrink. A reading of most of `plan` and `exact` found about 60 lines that the table had made unreachable. Merging
-passes, visitors and accumulators, and refusing windows that extend others, took out about 400 more. The rules above and those for ties
-added more than that. Each module that is left mends a construct that the last release's manual shows, and is 30 to 250 lines long, so
+passes, visitors and accumulators, and refusing windows that extend others, took out 135 more, and 216 of `pg`. The rules above and those for ties
+added about 700. Each module that is left mends a construct that the last release's manual shows, and is 30 to 250 lines long, so
 refusing one would break users for a hundredth of the crate. Only a binder would remove them.
 
-Its compiled size did shrink. The parser's `Visit` is generic in the visitor, and a closure is a visitor, so each of about twenty walks
+Its compiled size did shrink. The parser's `Visit` is generic in the visitor, and a closure is a visitor, so each of 18 walks
 compiled the whole syntax tree's traversal again. They now share one that takes `dyn FnMut`. In the test profile the library of `query`
 went from 64 to 37 MB, and that of `pg` from 32 to 9 MB. What is left of the kind is DataFusion's `TreeNode`, at about 1.2 MB of code.
