@@ -5,6 +5,7 @@
 
 use super::finish::finished;
 use crate::exact::{ADDRESS, HASH, is_hex};
+use crate::memory::values::longest;
 use crate::scatter::Scattering;
 use crate::tables::scan::{ScanExec, work};
 use corvid::Span;
@@ -13,6 +14,7 @@ use datafusion::arrow::{array::RecordBatch, datatypes::DataType, datatypes::Fiel
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, NullEquality, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::{count, max, min};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{disjunction, split_binary, split_conjunction};
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, Sort, lit};
 use datafusion::physical_plan::{ExecutionPlan, collect};
@@ -20,6 +22,8 @@ use std::{collections::HashSet, sync::Arc};
 
 /// The most addresses or hashes that are handed to a scan.
 const MAX_VALUES: usize = 50_000;
+/// A constant among the results is copied into each row with no memory reserved, so a longer value stays a subquery.
+const MAX_RESULT_BYTES: usize = 1024;
 /// A side of a join is run twice only if the other reads this many times as much.
 const MIN_WORK_RATIO: u64 = 10;
 /// A top-N is run twice only if it has so few rows, and has this many columns beside its keys.
@@ -39,24 +43,30 @@ async fn run(plan: &LogicalPlan, planner: &Scattering) -> Result<RecordBatch> {
     Ok(concat_batches(&plan.schema(), &collect(plan.clone(), planner.state.task_ctx()).await?)?)
 }
 
-/// Replaces each scalar subquery in a filter with its value. One that fails is left to fail, or not, in its turn.
+/// Replaces each scalar subquery in a filter, a result or an aggregate with its value, so that the step can be sent to
+/// other nodes. One that fails is left to fail, or not, in its turn.
 async fn inline_subqueries(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
     let mut subqueries = Vec::new();
     plan.apply(|node| match node {
         LogicalPlan::RecursiveQuery(_) => Ok(TreeNodeRecursion::Jump),
-        LogicalPlan::Filter(filter) => filter.predicate.apply(|expr| {
-            if let Expr::ScalarSubquery(subquery) = expr {
-                subqueries.extend(subquery.outer_ref_columns.is_empty().then(|| subquery.subquery.clone()));
-            }
-            Ok(TreeNodeRecursion::Continue)
+        step if takes_values(step) => step.apply_expressions(|whole| {
+            whole.apply(|expr| {
+                if let Expr::ScalarSubquery(subquery) = expr {
+                    let most_bytes = if let LogicalPlan::Filter(_) = step { usize::MAX } else { MAX_RESULT_BYTES };
+                    subqueries
+                        .extend(subquery.outer_ref_columns.is_empty().then(|| (subquery.subquery.clone(), most_bytes)));
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
         }),
         _ => Ok(TreeNodeRecursion::Continue),
     })?;
     let mut values = Vec::new();
-    for subquery in subqueries {
+    for (subquery, most_bytes) in subqueries {
         let first_two = LogicalPlanBuilder::from(subquery.clone()).limit(0, Some(2))?.build()?;
         if let Some(rows) = run(&first_two, planner).await.ok().filter(|rows| rows.num_rows() == 1) {
-            values.push((subquery, ScalarValue::try_from_array(rows.column(0), 0)?));
+            let is_short = longest(rows.column(0))? <= most_bytes;
+            values.extend(is_short.then_some((subquery, ScalarValue::try_from_array(rows.column(0), 0)?)));
         }
     }
     let inline = |expr: Expr| match &expr {
@@ -67,11 +77,25 @@ async fn inline_subqueries(plan: LogicalPlan, planner: &Scattering) -> Result<Lo
         }
         _ => Ok(Transformed::no(expr)),
     };
-    let in_filter = |node: LogicalPlan| match node {
-        LogicalPlan::Filter(_) => node.map_expressions(|expr| expr.transform(inline)),
-        other => Ok(Transformed::no(other)),
+    let in_step = |step: LogicalPlan| {
+        if !takes_values(&step) {
+            return Ok(Transformed::no(step));
+        }
+        let names = NamePreserver::new(&step);
+        step.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform(inline)?.update_data(|expr| name.restore(expr)))
+        })
     };
-    Ok(plan.transform(in_filter)?.data)
+    Ok(plan.transform(in_step)?.data)
+}
+
+fn takes_values(step: &LogicalPlan) -> bool {
+    match step {
+        // The parts of a grouping set are found by their names, and cannot be given others.
+        LogicalPlan::Aggregate(step) => !matches!(step.group_expr[..], [Expr::GroupingSet(_)]),
+        other => matches!(other, LogicalPlan::Filter(_) | LogicalPlan::Projection(_)),
+    }
 }
 
 async fn narrow_steps(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {

@@ -82,7 +82,9 @@ impl Fetcher {
                     .boxed(),
             };
             let lost = fetcher.lost.clone();
-            frames.inspect_err(move |_| _ = lost.set(node.clone()))
+            let frames = frames.inspect_err(move |_| _ = lost.set(node.clone()));
+            // In a task of its own, so that a part which is slow to take rows is not mistaken for a silent node.
+            produce_on(&own.home, |sender| forward(frames, sender))
         };
         let frames = stream::iter(locations).flat_map_unordered(FETCHES_AT_ONCE, from);
         let frames = produce_on(&self.cluster.node.home, |sender| forward(frames, sender));

@@ -80,11 +80,15 @@ pub(super) fn guessed_rows(plan: &Plan) -> usize {
 }
 
 pub(super) fn guessed_bytes(plan: &Plan) -> usize {
+    guessed_rows(plan).saturating_mul(row_bytes(plan))
+}
+
+pub(super) fn row_bytes(plan: &Plan) -> usize {
     let width = |field: &FieldRef| match *field.data_type() {
         DataType::FixedSizeBinary(bytes) => bytes as usize,
         ref other => other.primitive_width().unwrap_or(VALUE_BYTES),
     };
-    guessed_rows(plan).saturating_mul(1 + plan.schema().fields().iter().map(width).sum::<usize>())
+    1 + plan.schema().fields().iter().map(width).sum::<usize>()
 }
 
 impl fmt::Debug for InputExec {

@@ -1,8 +1,10 @@
 //! Decides how the two sides of a join meet: they are in the same parts already, the smaller goes to every node, or
 //! both are shuffled by their keys.
 
+use super::input::{guessed_bytes, guessed_rows, row_bytes};
 use super::spread::{Key, Spread, column, nth_column};
-use super::{Plan, Scattering, either, input::guessed_bytes, placing::Placed};
+use super::{Plan, Scattering, either, placing::Placed};
+use crate::tables::scan::work;
 use datafusion::common::{JoinType, Result};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary as over;
@@ -15,6 +17,8 @@ const RIGHT: usize = 1;
 
 /// Comparing each row with so many costs less than reading it again.
 const FEW_ROWS: usize = 256;
+/// A side of more parts than this is spread over the stores first, so that not all of them fetch it from this node.
+const SERVED_PARTS: usize = 2;
 
 struct Join {
     step: Plan,
@@ -98,6 +102,13 @@ impl Join {
 }
 
 impl Scattering {
+    /// Whether `table`, which is here, would cost more to send to every store than all that `rows` reads would to bring.
+    fn stays_with(&self, table: &Plan, rows: &Plan) -> bool {
+        let (bytes, read) = (guessed_bytes(table), guessed_rows(rows).max(work(rows) as usize));
+        bytes <= self.job.cluster.node.broadcast_bytes
+            && read.saturating_mul(row_bytes(rows)) < bytes * self.job.stores().len()
+    }
+
     /// `step` has several inputs, of which some are spread. If it is no join, it runs here.
     pub(super) async fn join(&self, step: Plan, mut sides: Vec<Placed>) -> Result<Placed> {
         let Some(join) = Join::of(&step) else { return self.here(step, sides) };
@@ -113,11 +124,14 @@ impl Scattering {
             Placed::Spread(rows) => Some(guessed_bytes(&rows.plan)),
         };
         let small = if !join.is_null_aware && weight(LEFT) < weight(RIGHT) { LEFT } else { RIGHT };
-        let large = 1 - small;
+        let (large, node) = (1 - small, &self.job.cluster.node);
         let rows = match &sides[large] {
             Placed::Spread(rows) if join.is_optional(small) || !join.pairs.is_empty() => rows.clone(),
             _ => return self.here(step, sides),
         };
+        if matches!(&sides[small], Placed::Here(table) if self.stays_with(table, &rows.plan)) {
+            return self.here(step, sides);
+        }
         // If the large side has been shuffled by some of its keys already, the small one follows it.
         let followed = rows.keys.iter().filter(|key| key.is_hashed).find_map(|key| join.matching(large, key));
         let columns = |side: usize| join.pairs.iter().map(|pair| pair[side]).collect();
@@ -125,9 +139,12 @@ impl Scattering {
         if let Placed::Spread(rows) = &mut sides[small] {
             *rows = join.thinned(small, rows.clone())?;
         }
-        let Some(few) = self.try_exchange(&sides[small], keys).await? else { return self.here(step, sides) };
+        let Some(mut few) = self.try_exchange(&sides[small], keys).await? else { return self.here(step, sides) };
+        if matches!(sides[small], Placed::Here(_)) && few.sizes.total() > SERVED_PARTS * node.gathered_bytes {
+            few = self.exchange(&Spread::reading(&few, false), few.keys.clone()).await?;
+        }
 
-        let most = self.job.cluster.node.broadcast_bytes;
+        let most = node.broadcast_bytes;
         let fits = few.sizes.total() + rows.broadcast_bytes() <= most;
         let (whole, shuffled) = (Spread::reading(&few, true), Spread::reading(&few, false));
         if fits && join.is_optional(small) {

@@ -38,6 +38,13 @@ async fn joins_and_groups_run_on_the_holders_and_give_the_same_rows() {
         ),
         ("select max(n) from (select row_number() over (partition by block order by tx_hash) n from events) e", 0, 0),
         (HOLDERS, 0, 1),
+        ("select count(*) filter (where amount > (select avg(amount) from approvals)) from transfers", 0, 0),
+        (
+            "select sender, sum(amount) * 100 / (select sum(amount) from transfers) from transfers
+            group by 1 order by 2 desc, 1 limit 5",
+            0,
+            1,
+        ),
         (
             "select sum(amount), count(*) from (select amount, rank() over (partition by token order by amount) n
             from transfers) t where n = 2",
