@@ -288,6 +288,8 @@ struct Grouped {
 
 impl Grouped {
     fn add(&mut self, values: &LargeBinaryArray, groups: &[usize], count: impl Fn(usize) -> i64) -> Result<()> {
+        // In a loop so short, many totals are on their way from memory at once.
+        std::hint::black_box(groups.iter().fold(0, |all, &group| all ^ self.totals[group].count));
         for (row, &group) in groups.iter().enumerate() {
             let total = &mut self.totals[group];
             if !total.add_short(values, row, count(row)) {

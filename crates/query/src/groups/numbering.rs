@@ -6,9 +6,9 @@ use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{Result, internal_err};
 use foldhash::fast::RandomState;
 use std::hash::{BuildHasher, Hasher};
+use std::hint::select_unpredictable;
 
 const WORD: usize = size_of::<u32>();
-const FIRST_SLOTS: usize = 256;
 /// The slots of so many rows are fetched from memory side by side, before any is searched.
 const ROWS_AT_ONCE: usize = 256;
 
@@ -39,9 +39,9 @@ pub(super) fn numbering(keys: &[FieldRef]) -> Option<Box<dyn Numbering>> {
     Some(match words {
         1..=3 => Box::new(Table::<3>::new(columns)),
         4..=5 => Box::new(Table::<5>::new(columns)),
-        6..=7 => Box::new(Table::<7>::new(columns)),
-        8..=11 => Box::new(Table::<11>::new(columns)),
-        12..=16 => Box::new(Table::<16>::new(columns)),
+        6..=8 => Box::new(Table::<8>::new(columns)),
+        9..=12 => Box::new(Table::<12>::new(columns)),
+        13..=16 => Box::new(Table::<16>::new(columns)),
         _ => return None,
     })
 }
@@ -53,57 +53,101 @@ struct Column {
     words: usize,
 }
 
-#[derive(Clone, Copy)]
-struct Slot<const N: usize> {
-    key: [u32; N],
-    /// The key's number plus one, or zero if the slot is free.
-    tag: u32,
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    hash: u32,
+    /// A place in [`Table::keys`], or zero if the slot is free.
+    place: u32,
 }
 
 /// Open addressing with linear probing, at most half full. A library's table would wait for each row's slot in turn.
 struct Table<const N: usize> {
     columns: Vec<Column>,
-    slots: Vec<Slot<N>>,
-    len: usize,
+    slots: Vec<Slot>,
+    /// One that stands for none, and then each in the order of their numbers.
+    keys: Vec<[u32; N]>,
     seed: RandomState,
 }
 
-impl<const N: usize> Table<N> {
-    const FREE: Slot<N> = Slot { key: [0; N], tag: 0 };
+#[inline(always)]
+fn are_equal<const N: usize>(a: &[u32; N], b: &[u32; N]) -> bool {
+    a.iter().zip(b).fold(0, |all, (a, b)| all | (a ^ b)) == 0
+}
 
+/// Moves the items that pass to the front, with no branch, and gives them.
+#[inline(always)]
+fn keep<T: Copy>(items: &mut [T], mut passes: impl FnMut(T) -> bool) -> &[T] {
+    let mut kept = 0usize;
+    for nth in 0..items.len() {
+        let item = items[nth];
+        items[kept] = item;
+        kept = kept.wrapping_add(passes(item).into());
+    }
+    &items[..kept]
+}
+
+/// By the hash's high bits, so that slots keep their order when the table grows.
+#[inline(always)]
+fn home(hash: u32, slots: usize) -> usize {
+    (u64::from(hash).wrapping_mul(slots as u64) >> u32::BITS) as usize
+}
+
+/// The first slot from the hash's home that is free or `is_it`.
+#[inline(always)]
+fn search(slots: &[Slot], hash: u32, is_it: impl Fn(Slot) -> bool) -> usize {
+    let mut at = home(hash, slots.len());
+    while slots[at].place != 0 && !is_it(slots[at]) {
+        at = at.wrapping_add(1) & slots.len().wrapping_sub(1);
+    }
+    at
+}
+
+impl<const N: usize> Table<N> {
     fn new(columns: Vec<Column>) -> Self {
-        Self { columns, slots: Vec::new(), len: 0, seed: RandomState::default() }
+        Self { columns, slots: Vec::new(), keys: vec![[0; N]], seed: RandomState::default() }
     }
 
-    /// By the hash's high bits, so that slots keep their order when the table grows.
     #[inline(always)]
-    fn home(&self, key: &[u32; N]) -> usize {
+    fn hash(&self, key: &[u32; N]) -> u32 {
         let mut hasher = self.seed.build_hasher();
         for words in key.chunks(4) {
             hasher.write_u128(words.iter().rev().fold(0, |all, &word| all << u32::BITS | u128::from(word)));
         }
-        let mixed = hasher.finish().wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        (mixed >> (u64::BITS - self.slots.len().trailing_zeros())) as usize
-    }
-
-    /// The slot that has `key`, or else the free one where it belongs.
-    #[inline(always)]
-    fn search(&self, key: &[u32; N], mut at: usize) -> usize {
-        loop {
-            let slot = &self.slots[at];
-            if (slot.tag == 0) | (slot.key.iter().zip(key).fold(0, |all, (a, b)| all | (a ^ b)) == 0) {
-                return at;
-            }
-            at = at.wrapping_add(1) & self.slots.len().wrapping_sub(1);
-        }
+        (hasher.finish().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> u32::BITS) as u32
     }
 
     fn grow(&mut self, slots: usize) {
-        for slot in std::mem::replace(&mut self.slots, vec![Self::FREE; slots]) {
-            if slot.tag != 0 {
-                let at = self.search(&slot.key, self.home(&slot.key));
-                self.slots[at] = slot;
+        let mut old = std::mem::replace(&mut self.slots, vec![Slot::default(); slots]);
+        let taken = keep(&mut old, |slot| slot.place != 0);
+        for &slot in taken {
+            let at = search(&self.slots, slot.hash, |_| false);
+            self.slots[at] = slot;
+        }
+    }
+
+    /// Finds most keys in their home slots, in passes with no branch, whose loads from memory overlap.
+    fn number_some(&mut self, keys: &[[u32; N]], groups: &mut [usize]) {
+        let (mut found, mut rows) =
+            ([Slot::default(); ROWS_AT_ONCE], std::array::from_fn::<_, ROWS_AT_ONCE, _>(|row| row));
+        found.iter_mut().zip(keys).for_each(|(found, key)| found.hash = self.hash(key));
+        for found in &mut found[..keys.len()] {
+            let slot = self.slots[home(found.hash, self.slots.len())];
+            found.place = select_unpredictable(slot.hash == found.hash, slot.place, 0);
+        }
+        let missed = keep(&mut rows[..keys.len()], |row| {
+            let place = found[row].place as usize;
+            groups[row] = place.wrapping_sub(1);
+            (place == 0) | !are_equal(&self.keys[place], &keys[row])
+        });
+        for &row in missed {
+            let (key, hash) = (&keys[row], found[row].hash);
+            let at =
+                search(&self.slots, hash, |slot| slot.hash == hash && are_equal(&self.keys[slot.place as usize], key));
+            if self.slots[at].place == 0 {
+                self.slots[at] = Slot { hash, place: self.keys.len() as u32 };
+                self.keys.push(*key);
             }
+            groups[row] = self.slots[at].place as usize - 1;
         }
     }
 
@@ -139,40 +183,30 @@ impl<const N: usize> Table<N> {
 
 impl<const N: usize> Numbering for Table<N> {
     fn number(&mut self, keys: &[ArrayRef], groups: &mut Vec<usize>) -> Result<()> {
-        groups.clear();
-        for keys in self.packed(keys)?.chunks(ROWS_AT_ONCE) {
-            let Ok(most) = u32::try_from(self.len + keys.len()) else { return internal_err!("too many groups") };
-            if self.slots.len() < 2 * most as usize {
-                self.grow((2 * most as usize).next_power_of_two().max(FIRST_SLOTS));
+        groups.resize(keys[0].len(), 0);
+        for (keys, groups) in self.packed(keys)?.chunks(ROWS_AT_ONCE).zip(groups.chunks_mut(ROWS_AT_ONCE)) {
+            let Ok(slots) = u32::try_from(2 * (self.len() + keys.len())) else {
+                return internal_err!("too many groups");
+            };
+            if self.slots.len() < slots as usize {
+                self.grow((slots as usize).next_power_of_two());
             }
-            let first = groups.len();
-            groups.extend(keys.iter().map(|key| self.home(key)));
-            let homes = &mut groups[first..];
-            std::hint::black_box(homes.iter().fold(0, |all, &at| all ^ self.slots[at].key[0] ^ self.slots[at].tag));
-            for (key, place) in keys.iter().zip(homes) {
-                let at = self.search(key, *place);
-                let (slot, is_new) = (self.slots[at], self.slots[at].tag == 0);
-                self.len = self.len.wrapping_add(is_new.into());
-                let tag = std::hint::select_unpredictable(is_new, self.len as u32, slot.tag);
-                (self.slots[at], *place) = (Slot { key: *key, tag }, tag.wrapping_sub(1) as usize);
-            }
+            self.number_some(keys, groups);
         }
         Ok(())
     }
 
     fn len(&self) -> usize {
-        self.len
+        self.keys.len() - 1
     }
 
     fn bytes(&self) -> usize {
-        size_of_val(&self.slots[..])
+        size_of_val(&self.slots[..]) + self.keys.capacity() * N * WORD
     }
 
     fn take(&mut self) -> Result<Vec<ArrayRef>> {
-        // Free slots all land in the first place.
-        let mut keys = vec![[0; N]; std::mem::take(&mut self.len) + 1];
-        std::mem::take(&mut self.slots).into_iter().for_each(|slot| keys[slot.tag as usize] = slot.key);
-        let keys = &keys[1..];
+        self.slots = Vec::new();
+        let keys = &std::mem::replace(&mut self.keys, vec![[0; N]])[1..];
         let array = |(nth, Column { field, first_word, words }): (usize, &Column)| {
             let mut values = Vec::with_capacity(keys.len() * words);
             keys.iter().for_each(|key| values.extend(key[*first_word..][..*words].iter().copied()));
