@@ -102,6 +102,14 @@ pub fn trim<S: Simd>(simd: S, word: &Word, window: &mut Word) -> (u8, usize) {
     ((len as u8).wrapping_add(select_unpredictable(has_ones, ONES, 0)), len)
 }
 
+/// The word without its leading zeros, at the start of sixteen bytes, if it fits. The form is its length. Its stored bytes
+/// stand at the end of `bytes`, after any others.
+#[inline(always)]
+pub fn short(form: u8, bytes: &[u8]) -> Option<[u8; 16]> {
+    let reversed = u128::from_le_bytes(*bytes.last_chunk()?).to_be_bytes();
+    (form <= 16 && (form == 0) | (reversed[0] != 0)).then_some(reversed)
+}
+
 /// The word of a form whose bytes stand at the start of `bytes`.
 #[inline(always)]
 pub fn restore(form: u8, bytes: &[u8]) -> Word {

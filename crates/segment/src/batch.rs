@@ -6,9 +6,9 @@ use crate::error::bad;
 use crate::events::{Cells, Part, Unpacked};
 use crate::read::{Picked, Wanted};
 use crate::table::{Fact, Rows, Source};
-use crate::{Column, Damage, Kind, Record, Scan};
+use crate::{Column, Damage, Kind, Record, Scan, whole};
 use arrow::array::*;
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use corvid::{Position, body::Event};
 use std::sync::Arc;
 
@@ -51,21 +51,40 @@ fn batch(scan: &Scan, rows: usize, build: impl Fn(&Column) -> Option<ArrayRef>) 
         .ok_or_else(|| bad(&format!("rows of {}", scan.table.name)))
 }
 
-/// A column of a type that has one size. All but the members of dynamic tuples are at one place in every event.
+/// A column of a type that has one size.
 fn cells<const N: usize>(source: &Source, rows: Picked<'_>) -> Option<Cells<N>> {
-    let part = match source {
-        Source::TxHash => Part::TxHash,
-        Source::Contract => Part::Contract,
-        Source::Topic(nth, _) => Part::Topic(*nth),
-        Source::Field { hops, at, .. } if hops.is_empty() => Part::Data(at / WORD),
-        _ => {
-            let cell = |event| encoding(source, event)?.get(..WORD)?.last_chunk().copied();
-            let mut room = Unpacked::default();
-            let events = rows.page.events(rows.numbers, &mut room).ok()?;
-            return Some(Cells { values: events.iter().map(cell).collect::<Option<_>>()?, absent: Vec::new() });
+    if let Some(part) = part(source) {
+        return rows.page.cells(part, rows.numbers);
+    }
+    let cell = |event| encoding(source, event)?.get(..WORD)?.last_chunk().copied();
+    let mut room = Unpacked::default();
+    let events = rows.page.events(rows.numbers, &mut room).ok()?;
+    Some(Cells { values: events.iter().map(cell).collect::<Option<_>>()?, absent: Vec::new() })
+}
+
+/// All but the members of dynamic tuples are at one place in every event.
+fn part(source: &Source) -> Option<Part> {
+    match source {
+        Source::TxHash => Some(Part::TxHash),
+        Source::Contract => Some(Part::Contract),
+        Source::Topic(nth, _) => Some(Part::Topic(*nth)),
+        Source::Field { hops, at, .. } if hops.is_empty() => Some(Part::Data(at / WORD)),
+        _ => None,
+    }
+}
+
+fn wholes(source: &Source, is_signed: bool, rows: Picked<'_>) -> Option<ArrayRef> {
+    let (mut bytes, mut ends) = (Vec::with_capacity(12 * rows.numbers.len() + WORD), vec![0; rows.numbers.len() + 1]);
+    match part(source) {
+        Some(part) => rows.page.wholes(part, is_signed, rows.numbers, &mut bytes, &mut ends[1..])?,
+        None => {
+            for (word, end) in cells(source, rows)?.values.iter().zip(&mut ends[1..]) {
+                whole::write_word(word, is_signed, &mut bytes);
+                *end = bytes.len() as i64;
+            }
         }
-    };
-    rows.page.cells(part, rows.numbers)
+    }
+    Some(Arc::new(LargeBinaryArray::new(OffsetBuffer::new(ends.into()), bytes.into(), None)))
 }
 
 /// An event's data, from where a value's encoding starts.
@@ -81,7 +100,10 @@ fn event_column(column: &Column, rows: Picked<'_>) -> Option<ArrayRef> {
         || cells::<WORD>(&column.source, rows).filter(|cells| cells.absent.is_empty()).map(|cells| cells.values);
     let low_bytes = |word: &Word| word.last_chunk().copied().map(i64::from_be_bytes);
     match (&column.source, column.kind) {
-        (Source::Block, _) => of_position(|position| position.block),
+        (Source::Block, _) => {
+            i64::try_from(rows.page.cut.span.end).ok()?;
+            Some(Arc::new(Int64Array::from(rows.page.blocks(rows.numbers))))
+        }
         (Source::TxIndex, _) => of_position(|position| position.tx_index.into()),
         (Source::EventIndex, _) => of_position(|position| position.event_index.into()),
         (Source::Reason, _) => Some(Arc::new(
@@ -95,7 +117,9 @@ fn event_column(column: &Column, rows: Picked<'_>) -> Option<ArrayRef> {
             Some(Arc::new(words()?.iter().map(|word| low_bytes(word) == Some(1)).collect::<BooleanArray>()))
         }
         (source, Kind::Address) => fixed::<20>(cells(source, rows)?),
-        (source, Kind::Hash | Kind::Uint(_) | Kind::Int(_)) => fixed::<WORD>(cells(source, rows)?),
+        (source, Kind::Hash) => fixed::<WORD>(cells(source, rows)?),
+        (source, Kind::Uint(_)) => wholes(source, false, rows),
+        (source, Kind::Int(_)) => wholes(source, true, rows),
         (Source::Topic(_, scalar) | Source::Field { kind: Type::Scalar(scalar), .. }, _) => {
             binary(words()?.iter().map(|word| word.get(scalar.bytes())))
         }

@@ -20,6 +20,7 @@ mod seal;
 mod table;
 mod transfers;
 mod watch;
+pub mod whole;
 
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};

@@ -16,9 +16,9 @@ pub enum Kind {
     Address,
     /// `FixedSizeBinary(32)`: hashes, topics and `bytes32`.
     Hash,
-    /// `FixedSizeBinary(32)`, big-endian: `uint64` to `uint256`, with that number of bits.
+    /// `LargeBinary`, as in [`crate::whole`]: `uint64` to `uint256`, with that number of bits.
     Uint(u16),
-    /// `FixedSizeBinary(32)`, big-endian two's complement: `int72` to `int256`, with that number of bits.
+    /// The same: `int72` to `int256`, with that number of bits.
     Int(u16),
     /// `Binary`.
     Bytes,
@@ -33,7 +33,8 @@ impl Kind {
             Kind::Time => DataType::Timestamp(TimeUnit::Millisecond, Some("UTC".into())),
             Kind::Bool => DataType::Boolean,
             Kind::Address => DataType::FixedSizeBinary(20),
-            Kind::Hash | Kind::Uint(_) | Kind::Int(_) => DataType::FixedSizeBinary(32),
+            Kind::Hash => DataType::FixedSizeBinary(32),
+            Kind::Uint(_) | Kind::Int(_) => DataType::LargeBinary,
             Kind::Bytes => DataType::Binary,
             Kind::Text => DataType::Utf8,
         }

@@ -6,8 +6,7 @@ use crate::{QueryError, error::invalid};
 use alloy_primitives::hex;
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive, num_bigint::BigInt, num_bigint::Sign};
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, PrimitiveArray, StringArray, StringBuilder,
-    new_null_array,
+    Array, ArrayRef, AsArray, BinaryArray, PrimitiveArray, StringArray, StringBuilder, new_null_array,
 };
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int64Type};
@@ -57,17 +56,6 @@ pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Query
     } else {
         strict_cast(&to_text(&convert(array, &NUMERIC)?)?, to)
     }
-}
-
-/// Reads a column of ABI words as numbers.
-pub(crate) fn from_words(words: &FixedSizeBinaryArray, signed: bool) -> Result<ArrayRef, QueryError> {
-    let (values, nulls) = (words.value_data().as_chunks().0, words.nulls());
-    numbers(words.len(), |row, out| {
-        if nulls.is_none_or(|nulls| nulls.is_valid(row)) {
-            number::write_word(&values[row], signed, out);
-        }
-        Ok(())
-    })
 }
 
 fn to_numbers(array: &ArrayRef) -> Result<ArrayRef, QueryError> {

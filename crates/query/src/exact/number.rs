@@ -1,18 +1,17 @@
 //! The bytes of an exact number. Equal numbers have equal bytes, and bytes order as the numbers do, so DataFusion's
 //! own kernels compare, group, sort and join them.
 //!
-//! A number is its floor and then its fraction. The floor is one byte for its sign and length, followed by its
-//! big-endian two's complement without the leading bytes that only repeat the sign. The fraction is ASCII digits with
-//! no trailing zero.
+//! A number is its floor, as [`segment::whole`] writes it, and then its fraction: ASCII digits with no trailing zero.
 
 use crate::{QueryError, error::invalid};
 use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, Zero};
 use datafusion::arrow::array::LargeBinaryArray;
+use segment::whole::{ZERO, sign_byte};
 use std::io::Write;
 
-/// The first byte of a number whose floor is zero. Larger floors count up from it, and negative ones down.
-const ZERO: u8 = 0x80;
+pub(crate) use segment::whole::{write_i128, write_whole};
+
 /// What the first byte can count: about 305 digits, or the product of three `uint256` with room to spare.
 const MAX_FLOOR_BYTES: usize = 127;
 /// Digits after the point, and the largest exponent in a literal.
@@ -124,41 +123,6 @@ impl Small {
     }
 }
 
-const fn sign_byte(negative: bool) -> u8 {
-    if negative { 0xff } else { 0 }
-}
-
-/// Appends a whole number that is given in big-endian two's complement, of at most [`MAX_FLOOR_BYTES`].
-pub(crate) fn write_whole(negative: bool, bytes: &[u8], out: &mut Vec<u8>) {
-    let sign = sign_byte(negative);
-    let padding = bytes.as_chunks::<8>().0.iter().take_while(|chunk| **chunk == [sign; 8]).count() * 8;
-    let floor = &bytes[padding + bytes[padding..].iter().take_while(|&&byte| byte == sign).count()..];
-    out.push((ZERO + floor.len() as u8) ^ sign);
-    out.extend_from_slice(floor);
-}
-
-/// Lengths vary at random, so all sixteen bytes are written and then cut short, with no branch.
-#[inline]
-pub(crate) fn write_i128(value: i128, out: &mut Vec<u8>) {
-    let padding = (value ^ (value >> 127)).leading_zeros() / 8;
-    let (len, mut bytes) = (16 - padding as u8, [0; 17]);
-    bytes[0] = (ZERO + len) ^ sign_byte(value < 0);
-    bytes[1..].copy_from_slice(&value.unbounded_shl(8 * padding).to_be_bytes());
-    out.extend_from_slice(&bytes);
-    out.truncate(out.len() - padding as usize);
-}
-
-/// Appends a 256-bit ABI word.
-#[inline]
-pub(crate) fn write_word(word: &[u8; 32], is_signed: bool, out: &mut Vec<u8>) {
-    let [high, low] = [0, 1].map(|half| i128::from_be_bytes(word.as_chunks().0[half]));
-    if high == low >> 127 && (is_signed || high == 0) {
-        write_i128(low, out)
-    } else {
-        write_whole(is_signed && high < 0, word, out)
-    }
-}
-
 /// The value in a row that is not NULL, if it is whole and has at most 120 bits, as nearly every amount is.
 #[inline]
 pub(crate) fn short_at(numbers: &LargeBinaryArray, row: usize) -> Option<i128> {
@@ -233,7 +197,7 @@ mod tests {
             (0..5000).map(|_| I256::from_be_bytes::<32>(rng.random()).asr(rng.random_range(0..256))).collect();
         let encode = |(word, is_signed): (&I256, bool)| {
             let (mut quick, mut general) = (Vec::new(), Vec::new());
-            write_word(&word.to_be_bytes(), is_signed, &mut quick);
+            segment::whole::write_word(&word.to_be_bytes(), is_signed, &mut quick);
             let text = if is_signed { word.to_string() } else { word.into_raw().to_string() };
             write_decimal(&parse(&text).unwrap(), &mut general).unwrap();
             assert_eq!(quick, general, "{text}");

@@ -1,6 +1,7 @@
 //! A table whose rows come from segments, cut off at the bound.
 
-use super::scan::{Piece, Reading, ScanExec, Source, sql_schema, with_leg};
+use super::pieces::{Pieces, stored};
+use super::scan::{Reading, ScanExec, Source, sql_schema, with_leg};
 use super::selection;
 use crate::{QueryError, Snapshot, bound::blocks_through};
 use async_trait::async_trait;
@@ -10,7 +11,7 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use locator::{Spans, overlap};
+use locator::Spans;
 use segment::{AnyOf, Table};
 use std::{fmt, sync::Arc};
 
@@ -82,20 +83,21 @@ impl ChainTable {
         spans
     }
 
-    fn pieces(&self, spans: Spans) -> Result<Vec<Piece>, QueryError> {
+    fn pieces(&self, spans: Spans) -> Result<Pieces, QueryError> {
+        if let [span] = spans.0[..]
+            && let Some(pieces) = Pieces::unlisted(&self.snapshot.view, span)
+        {
+            return Ok(pieces);
+        }
         let mut pieces = Vec::new();
         for span in spans.0 {
             let first = pieces.len();
-            let piece = |segment: &Arc<ledger::Segment>| Piece {
-                span: overlap(span, segment.span()),
-                segment: segment.clone(),
-            };
-            pieces.extend(self.snapshot.view.log.segments_in(span).map(piece));
+            pieces.extend(stored(&self.snapshot.view, span));
             if !self.is_unbounded() && pieces[first..].iter().map(|piece| piece.span.len()).sum::<u64>() != span.len() {
                 return Err(QueryError::Unavailable(format!("some of the blocks {span} are not stored")));
             }
         }
-        Ok(pieces)
+        Ok(pieces.into_iter().collect())
     }
 }
 
@@ -143,7 +145,7 @@ impl TableProvider for ChainTable {
         };
         let source = Source { store: self.snapshot.store.clone(), view: self.snapshot.view.clone() };
         let pieces = self.pieces(spans)?;
-        let scan = ScanExec::new(source, reading, pieces.into(), session.config().target_partitions())?;
+        let scan = ScanExec::new(source, reading, pieces, session.config().target_partitions())?;
         Ok(Arc::new(scan.searched_by(&self.snapshot.holders).counted().await?))
     }
 }

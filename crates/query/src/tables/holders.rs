@@ -81,7 +81,7 @@ impl Holders {
 
 async fn serve(source: Source, call: SearchPiece) -> Result<Bytes, QueryError> {
     let piece = Piece::listed(&source.view, call.span, call.last_hash)?;
-    let scan = ScanExec::new(source, Arc::unwrap_or_clone(call.reading), Arc::new([]), 1)?;
+    let scan = ScanExec::new(source, Arc::unwrap_or_clone(call.reading), std::iter::empty().collect(), 1)?;
     encoded(Arc::new(scan), piece, REPLY_BYTES).await
 }
 

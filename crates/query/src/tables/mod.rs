@@ -6,6 +6,7 @@ pub(crate) mod holders;
 pub(crate) mod index;
 pub(crate) mod legs;
 pub(crate) mod order;
+mod pieces;
 pub(crate) mod registries;
 pub(crate) mod scan;
 mod selection;

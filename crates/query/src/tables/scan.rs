@@ -1,7 +1,7 @@
 //! Reads pieces of segments as one table. Piece `n` goes to partition `n` modulo their number.
 
-use super::{holders::Holders, legs::LEG};
-use crate::exact::{NUMERIC, convert::from_words, convert::strict_cast, time::instant_type};
+use super::{holders::Holders, legs::LEG, pieces::Pieces};
+use crate::exact::{convert::strict_cast, time::instant_type};
 use crate::{QueryError, error::invalid, threads::run_on};
 use corvid::{B256, Millis, Span};
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
@@ -50,7 +50,6 @@ type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
 pub(crate) fn sql_schema(table: &Table) -> SchemaRef {
     let field = |column: &segment::Column| {
         let data_type = match column.kind {
-            Kind::Uint(_) | Kind::Int(_) => NUMERIC,
             Kind::Time => instant_type(),
             other => other.data_type(),
         };
@@ -108,7 +107,7 @@ impl Piece {
         self.estimated_events() <= SHORT_EVENTS
     }
 
-    fn estimated_events(&self) -> u64 {
+    pub(super) fn estimated_events(&self) -> u64 {
         self.segment.summary.stored_events * self.span.len() / self.segment.span().len()
     }
 }
@@ -140,7 +139,7 @@ pub(crate) struct Reading {
 pub(crate) struct ScanExec {
     pub source: Source,
     pub reading: Arc<Reading>,
-    pub pieces: Arc<[Piece]>,
+    pub pieces: Pieces,
     decoder: Arc<Decoder>,
     table: Arc<Table>,
     /// Of the reading's columns.
@@ -151,7 +150,7 @@ pub(crate) struct ScanExec {
 }
 
 impl ScanExec {
-    pub fn new(source: Source, reading: Reading, pieces: Arc<[Piece]>, partitions: usize) -> Result<Self> {
+    pub fn new(source: Source, reading: Reading, pieces: Pieces, partitions: usize) -> Result<Self> {
         let decoder = Decoder::of(&source.view.decoders, reading.decoder).map_err(QueryError::from)?;
         let Some(table) = decoder.table(&reading.table).cloned() else {
             return invalid!("there is no table {}", reading.table);
@@ -167,7 +166,7 @@ impl ScanExec {
         let partitions = if reading.wanted.is_some() && !reading.any_of.is_empty() { 1 } else { partitions };
         let properties = Arc::new(PlanProperties::new(
             EquivalenceProperties::new_with_orderings(schema, ordering),
-            Partitioning::UnknownPartitioning(partitions.min(pieces.len()).max(1)),
+            Partitioning::UnknownPartitioning(partitions.min(pieces.size.pieces as usize).max(1)),
             EmissionType::Incremental,
             Boundedness::Bounded,
         ));
@@ -220,15 +219,13 @@ impl ScanExec {
     }
 
     fn rows_read(&self) -> u64 {
-        let rows =
-            |piece: &Piece| if self.table.name == "blocks" { piece.span.len() } else { piece.estimated_events() };
-        self.pieces.iter().map(rows).sum()
+        if self.table.name == "blocks" { self.pieces.size.blocks } else { self.pieces.size.events }
     }
 
     /// About how much it takes to run, in rows read.
     fn work(&self) -> u64 {
         if self.reading.any_of.is_empty() {
-            let all = self.rows_read() + PIECE_COST * self.pieces.len() as u64;
+            let all = self.rows_read() + PIECE_COST * self.pieces.size.pieces;
             return self.reading.wanted.map_or(all, |wanted| all.min(wanted as u64));
         }
         let (short, long): (Vec<&Piece>, _) = self.pieces.iter().partition(|piece| piece.is_short());
@@ -325,8 +322,6 @@ impl ScanExec {
             };
             let values = batch.column(scan.projection.partition_point(|&read| read < nth));
             match column.kind {
-                Kind::Uint(_) => from_words(values.as_fixed_size_binary(), false),
-                Kind::Int(_) => from_words(values.as_fixed_size_binary(), true),
                 Kind::Time => strict_cast(values, &instant_type()),
                 _ => Ok(values.clone()),
             }
@@ -359,7 +354,7 @@ pub(crate) fn work(plan: &Arc<dyn ExecutionPlan>) -> u64 {
 
 impl fmt::Debug for ScanExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let blocks: u64 = self.pieces.iter().map(|piece| piece.span.len()).sum();
+        let blocks = self.pieces.size.blocks;
         let Reading { table, any_of, order, legs, .. } = &*self.reading;
         write!(f, "ScanExec: {table}, segments={}, blocks={blocks}, filters={}", self.pieces.len(), any_of.len())?;
         if *legs > 1 {

@@ -169,11 +169,16 @@ impl Cluster {
     }
 
     pub async fn filled(self) -> Self {
+        self.filled_by(32).await
+    }
+
+    /// With segments of so many blocks.
+    pub async fn filled_by(self, blocks: u64) -> Self {
         let checkpoints = vec![simulator().checkpoint(W)];
         self.ledger.apply(Command::Settle { checkpoints: checkpoints.clone(), cuts: Vec::new() }).unwrap();
         let range = self.grant(None).await;
         let (files, segments) =
-            self.stored(&range, (0..=W).step_by(32).map(|start| Span::new(start, start + 32))).await;
+            self.stored(&range, (0..=W).step_by(blocks as usize).map(|start| Span::new(start, start + blocks))).await;
         range.commit(files, Work::Range { through: W + 1, segments, checkpoints, gaps: Vec::new() }).await.unwrap();
         let tip = self.grant(Some(Task::Tip)).await;
         let (files, segments) = self.stored(&tip, (W + 1..=LINKED).chain(530..535).map(Span::single)).await;

@@ -221,3 +221,18 @@ async fn a_filter_on_the_funds_name_keeps_just_its_rows() {
     ];
     Cluster::new().await.expect(&cases.map(|(filter, rows)| (count(filter), rows))).await;
 }
+
+#[tokio::test]
+async fn scans_of_hundreds_of_segments_give_the_same_rows() {
+    let (few, many) = (Cluster::new().await, Cluster::empty(None, |_| {}).await.filled_by(1).await);
+    for sql in [
+        BY_TOKEN,
+        "select count(*) from events where block between 7 and 500",
+        "select * from transfers order by block desc, tx_index desc, event_index desc limit 3",
+        "select fund, count(*), sum(amount) from transfers join funds on wallet = sender group by 1 order by 1",
+    ] {
+        assert_eq!(many.rows(sql).await, few.rows(sql).await, "{sql}");
+    }
+    let plan = many.rows(&format!("explain {BY_TOKEN}")).await.to_string();
+    assert!(plan.contains("segments=512, blocks=512"), "{plan}");
+}

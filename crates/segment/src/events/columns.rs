@@ -3,6 +3,7 @@
 use super::shape::ADDRESS_SLOTS;
 use super::{Page, Shape};
 use crate::decode::types::{WORD, Word};
+use crate::whole;
 
 /// A part of an event that has one size.
 #[derive(Clone, Copy)]
@@ -53,6 +54,30 @@ impl Page<'_> {
             _ => return self.words(part, events),
         };
         Some(Cells { values, absent: Vec::new() })
+    }
+
+    /// Appends each event's part as a number, and where that ends. Gives `None` if one lacks it, or it was not read.
+    pub fn wholes(
+        &self,
+        part: Part,
+        is_signed: bool,
+        events: &[u32],
+        out: &mut Vec<u8>,
+        ends: &mut [i64],
+    ) -> Option<()> {
+        let places: Vec<_> = self.layouts.iter().map(|layout| place(&layout.shape, part)).collect();
+        let (numbers, shapes, has_numbers) = (self.numbers(), &self.shapes[..], self.has_numbers());
+        for (&event, end) in events.iter().zip(ends) {
+            match places[shapes[event as usize] as usize] {
+                Place::Form(nth) if has_numbers => numbers.write(self.start(event).1.wrapping_add(nth), is_signed, out),
+                Place::Address(nth) if !self.addresses.ids.is_empty() => {
+                    whole::write_word(&cell(self.addresses.get(self.start(event).0 + nth)), is_signed, out)
+                }
+                _ => return None,
+            }
+            *end = out.len() as i64;
+        }
+        Some(())
     }
 
     fn words<const N: usize>(&self, part: Part, events: &[u32]) -> Option<Cells<N>> {

@@ -7,12 +7,15 @@ use crate::Damage;
 use crate::decode::types::{WORD, Word};
 use crate::error::bad;
 use crate::pages::{Chunks, Cut, Ids};
+use crate::whole;
 use corvid::{Height, Position, Span, body::EVENT_HEAD_BYTES, word};
 use std::ops::Range;
 
 /// The parts of events that are wanted. The others are not read.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Needs {
+    /// Each event's block. Positions have that too.
+    pub blocks: bool,
     pub positions: bool,
     pub tx_hash: bool,
     pub contract: bool,
@@ -25,8 +28,15 @@ pub struct Needs {
 }
 
 impl Needs {
-    pub const ALL: Self =
-        Self { positions: true, tx_hash: true, contract: true, shape: true, addresses: true, numbers: true };
+    pub const ALL: Self = Self {
+        blocks: true,
+        positions: true,
+        tx_hash: true,
+        contract: true,
+        shape: true,
+        addresses: true,
+        numbers: true,
+    };
 
     fn has_positions(self) -> bool {
         self.positions || self.tx_hash
@@ -43,8 +53,8 @@ impl Needs {
     pub fn columns(self) -> Vec<usize> {
         let wanted = [
             (TX_HASH, self.tx_hash),
-            (TX_COUNT, self.has_positions()),
-            (TX_EVENTS, self.has_positions()),
+            (TX_COUNT, self.blocks || self.has_positions()),
+            (TX_EVENTS, self.blocks || self.has_positions()),
             (CONTRACT, self.contract),
             (SHAPE, self.has_shapes()),
             (FORM, self.numbers),
@@ -121,6 +131,10 @@ impl<'a> Page<'a> {
         let (borders, transactions, tx_of) = match needs.has_positions() {
             true => positions(cut, &chunks.numbers(TX_COUNT)?, &chunks.numbers(TX_EVENTS)?)
                 .ok_or_else(|| bad("positions"))?,
+            false if needs.blocks => {
+                let borders = borders(cut, &chunks.numbers(TX_COUNT)?, &chunks.numbers(TX_EVENTS)?);
+                (borders.ok_or_else(|| bad("positions"))?, Vec::new(), Vec::new())
+            }
             false => Default::default(),
         };
         let end = starts[starts.len() - 1];
@@ -152,7 +166,7 @@ impl<'a> Page<'a> {
         })
     }
 
-    /// The numbers of the page's events in `span`. It needs positions, unless `span` has the whole page.
+    /// The numbers of the page's events in `span`. It needs blocks, unless `span` has the whole page.
     pub fn events_in(&self, span: Span) -> Range<u32> {
         let own = self.cut.span;
         let border = |block: Height| match block {
@@ -161,6 +175,15 @@ impl<'a> Page<'a> {
             _ => self.borders[(block - own.start) as usize],
         };
         border(span.start)..border(span.end.max(span.start))
+    }
+
+    /// The block of each of these events, which must rise.
+    pub fn blocks(&self, numbers: &[u32]) -> Vec<i64> {
+        let mut blocks = Vec::with_capacity(numbers.len());
+        for (block, &end) in self.cut.span.heights().zip(&self.borders[1..]) {
+            blocks.resize(numbers.partition_point(|&number| number < end), block as i64);
+        }
+        blocks
     }
 
     /// Those of `numbers` that pass a test. Events of all kinds are mixed at random, so the loop has no branch.
@@ -234,6 +257,17 @@ impl Numbers<'_> {
     pub fn get(&self, nth: usize) -> Word {
         word::restore(self.forms[nth] as u8, &self.bytes[self.offsets[nth] as usize..])
     }
+
+    /// Appends it as [`whole::write_word`] would. Nearly all are copied from their stored bytes.
+    #[inline(always)]
+    pub fn write(&self, nth: usize, is_signed: bool, out: &mut Vec<u8>) {
+        let form = self.forms[nth] as u8;
+        let through = self.bytes.get(..(self.offsets[nth] as usize).wrapping_add(form.into()));
+        match through.and_then(|bytes| word::short(form, bytes)) {
+            Some(bytes) => whole::write_trimmed(form, &bytes, out),
+            None => whole::write_word(&self.get(nth), is_signed, out),
+        }
+    }
 }
 
 impl<'a, const N: usize> Ids<'a, N> {
@@ -280,24 +314,28 @@ fn offsets(forms: &[u32], len: usize) -> Option<Vec<u32>> {
     (at == len).then_some(offsets)
 }
 
+fn borders(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<Vec<u32>> {
+    let (mut borders, mut end) = (vec![0], 0u64);
+    for &count in tx_count {
+        end = tx_events.split_off(..count as usize)?.iter().fold(end, |end, &events| end.wrapping_add(events.into()));
+        borders.push(u32::try_from(end).ok()?);
+    }
+    (tx_events.is_empty() && (tx_count.len() as u64, end) == (cut.span.len(), cut.events.into())).then_some(borders)
+}
+
 /// The page's `borders`, `transactions` and `tx_of`. Half of all transactions are silent, so no branch asks which.
 fn positions(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<(Vec<u32>, Vec<Transaction>, Vec<u32>)> {
-    let events = tx_events.iter().fold(0, |sum, &count| u64::wrapping_add(sum, count.into()));
-    if (tx_count.len() as u64, events) != (cut.span.len(), cut.events.into()) {
-        return None;
-    }
+    let borders = borders(cut, tx_count, tx_events)?;
     let most = tx_events.len().min(cut.events as usize) + 1;
     let mut transactions = vec![Transaction { block: 0, index: 0, first_event: 0, events: 0 }; most];
-    let (mut borders, mut tx_of) = (Vec::with_capacity(tx_count.len() + 1), vec![0; cut.events as usize + 1]);
+    let mut tx_of = vec![0; cut.events as usize + 1];
     let (mut len, mut first_event) = (0u32, 0u32);
-    borders.push(0);
     for (block, &count) in cut.span.heights().zip(tx_count) {
         for (index, &events) in tx_events.split_off(..count as usize)?.iter().enumerate() {
             transactions[len as usize] = Transaction { block, index: index as u32, first_event, events };
             tx_of[first_event as usize] = (first_event > 0).into();
             (len, first_event) = (len.wrapping_add((events > 0).into()), first_event.wrapping_add(events));
         }
-        borders.push(first_event);
     }
     transactions.truncate(len as usize);
     tx_of.pop();
@@ -305,5 +343,5 @@ fn positions(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<(Vec<u
         *tx = u32::wrapping_add(before, *tx);
         *tx
     });
-    tx_events.is_empty().then_some((borders, transactions, tx_of))
+    Some((borders, transactions, tx_of))
 }

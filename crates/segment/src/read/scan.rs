@@ -72,7 +72,8 @@ impl Scan {
         let mut needs = Needs::default();
         for &nth in self.projection.iter().chain(self.filters.iter().flat_map(|filter| &filter.columns)) {
             match &self.table.columns[nth].source {
-                Source::Block | Source::TxIndex | Source::EventIndex => needs.positions = true,
+                Source::Block => needs.blocks = true,
+                Source::TxIndex | Source::EventIndex => needs.positions = true,
                 Source::TxHash => needs.tx_hash = true,
                 Source::Contract => needs.contract = true,
                 Source::Topic(0, _) => needs.shape = true,

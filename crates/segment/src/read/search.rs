@@ -88,7 +88,7 @@ impl<'a> Search<'a> {
         let events = Remote::open(reader, reader.segment.events, Content::Events).await?;
         let pages = events.directory().pages_in(query.span);
         let own = &events.directory().cuts[pages.clone()];
-        query.needs.positions |= own.first().is_some_and(|first| first.span.start < query.span.start)
+        query.needs.blocks |= own.first().is_some_and(|first| first.span.start < query.span.start)
             || own.last().is_some_and(|last| last.span.end > query.span.end);
         query.sieves.iter().for_each(|sieve| sieve.add_to(&mut query.needs));
         let mut outcomes = None;

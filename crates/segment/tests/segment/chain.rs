@@ -112,6 +112,18 @@ pub async fn rows(stored: &Stored, scan: Scan) -> Vec<Vec<String>> {
     for batch in stored.stream(scan).try_collect::<Vec<_>>().await.unwrap() {
         let plain = |it: &arrow::array::ArrayRef| match it.data_type() {
             DataType::Timestamp(..) => arrow::compute::cast(it, &DataType::Int64).unwrap(),
+            DataType::LargeBinary => {
+                let word = |bytes: &[u8]| {
+                    let mut word = [segment::whole::sign_byte(bytes[0] < segment::whole::ZERO); 32];
+                    word[33 - bytes.len()..].copy_from_slice(&bytes[1..]);
+                    let mut again = Vec::new();
+                    segment::whole::write_word(&word, bytes[0] < segment::whole::ZERO, &mut again);
+                    assert_eq!(again, bytes, "a number has one form");
+                    word
+                };
+                let numbers = arrow::array::AsArray::as_binary::<i64>(it).iter();
+                Arc::new(arrow::array::BinaryArray::from_iter(numbers.map(|bytes| bytes.map(word))))
+            }
             _ => it.clone(),
         };
         let columns: Vec<_> = batch.columns().iter().map(plain).collect();
