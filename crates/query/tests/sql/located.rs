@@ -84,9 +84,11 @@ async fn a_located_page_is_searched_by_its_holder_or_else_fetched() {
     let mut cluster = Cluster::new().await.located().await;
     let sql = format!("select *, block_time from transfers where sender = '{ALICE}' order by block desc limit 9");
     let expected = Cluster::new().await.rows(&sql).await;
+    // Planning it leaves the locator's answer in a cache. From then on the node that is asked can read nothing.
+    segments_read(&cluster, &sql).await;
+    let stalled = cluster.nodes[0].disk.stall.write().await;
     assert_eq!(cluster.rows(&sql).await, expected);
-    cluster.nodes[0].disk.reads.store(0, SeqCst);
-    assert_eq!((cluster.rows(&sql).await, cluster.nodes[0].disk.reads.load(SeqCst)), (expected.clone(), 0));
+    drop(stalled);
     let stalled = (cluster.nodes[1].disk.stall.write().await, cluster.nodes[2].disk.stall.write().await);
     assert_eq!(cluster.rows(&sql).await, expected);
     drop(stalled);

@@ -236,3 +236,28 @@ async fn scans_of_hundreds_of_segments_give_the_same_rows() {
     let plan = many.rows(&format!("explain {BY_TOKEN}")).await.to_string();
     assert!(plan.contains("segments=512, blocks=512"), "{plan}");
 }
+
+#[tokio::test]
+async fn sums_of_short_terms_pass_128_bits_and_come_back() {
+    let terms =
+        "(select n, n % 2 as k, (n % 2 * 2 - 1) * (power(2, 120) - 1) as v from generate_series(1, 1000) t(n)) t";
+    let sliding = "sum(abs(v)) over (order by n rows 299 preceding)";
+    Cluster::new()
+        .await
+        .expect(&[
+            (format!("select sum(v), sum(abs(v)) = 1000 * max(v), avg(-abs(v)) = min(v) from {terms}"), "0 true true"),
+            (
+                format!(
+                    "select bool_and(s = 500 * v) from (select sum(v) as s, max(v) as v from {terms} group by k) g"
+                ),
+                "true",
+            ),
+            (
+                format!(
+                    "select bool_and(s = least(n, 300) * abs(v)) from (select n, v, {sliding} as s from {terms}) w"
+                ),
+                "true",
+            ),
+        ])
+        .await;
+}
