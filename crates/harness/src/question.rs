@@ -6,8 +6,10 @@ use crate::oracle::LAST_TRANSFERS;
 use crate::rpc::Position;
 use anyhow::{Context, Result, bail, ensure};
 use dashu_int::UBig;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use std::{collections::HashMap, sync::LazyLock};
 
 /// What a bounded query is about. `from` is its first block, and its bound is the last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,7 +147,8 @@ impl Question {
         if let Self::Query { subject: Subject::Holdings { .. } | Subject::Wallet { .. }, .. } = self
             && let Ok(Unread { status: 200, bytes }) = &reply
         {
-            return read_holdings(bytes).map_or_else(|error| Outcome::Malformed(format!("{error:#}")), Outcome::Answer);
+            return recall_or_read_holdings(bytes)
+                .map_or_else(|error| Outcome::Malformed(format!("{error:#}")), Outcome::Answer);
         }
         match reply.map(Unread::read) {
             Err(error) => Outcome::Unanswered(error.root_cause().to_string()),
@@ -211,6 +214,18 @@ impl Subject {
             Self::TransferSum { .. } => describe_sum(decimal(&first[0])?, text(&first[1])?),
         })
     }
+}
+
+/// A giant's reply is read once for all that have the same bytes. Reading ten a second would take every core of the client.
+fn recall_or_read_holdings(body: &[u8]) -> Result<Answer> {
+    const LARGE_BYTES: usize = 1 << 20;
+    static READ: LazyLock<Mutex<HashMap<blake3::Hash, Answer>>> = LazyLock::new(Mutex::default);
+    if body.len() < LARGE_BYTES {
+        return read_holdings(body);
+    }
+    let hash = blake3::hash(body);
+    let known = READ.lock().get(&hash).cloned();
+    known.map_or_else(|| read_holdings(body).inspect(|answer| _ = READ.lock().insert(hash, answer.clone())), Ok)
 }
 
 /// It builds no tree of values, which for a million rows would take a second and a gigabyte.
