@@ -67,7 +67,7 @@ impl Tokens {
 
     /// Tells of contracts that come in rising order whether the list has them, at a look-up for each that it does.
     pub fn is_listed_in_order(&self) -> impl FnMut(&Address) -> bool {
-        let mut next = self.list.first_from(&Address::ZERO);
+        let mut next = Some(&Address::ZERO);
         move |contract| {
             if next.is_some_and(|next| rank(next) < rank(contract)) {
                 next = self.list.first_from(contract);

@@ -146,7 +146,7 @@ impl<'a> Reader<'a> {
         }
         let (nth, token) = (self.funds.number(fund)?, self.tokens.identify(token, symbol, decimals)?);
         let first = self.shared.as_of.get_or_init(|| as_of.text.to_owned());
-        if first != as_of.text {
+        if !is_same(first, as_of.text) {
             let (now, first) = (quoted(as_of.text), quoted(first));
             return Err(format!("as_of is {now} here and {first} above: a file holds the books of one moment"));
         }
@@ -159,7 +159,7 @@ impl<'a> Reader<'a> {
     }
 
     fn number_wallet(&mut self, wallet: Cell) -> Result<u32, String> {
-        if wallet.text != self.last_wallet.0 {
+        if !is_same(wallet.text, &self.last_wallet.0) {
             self.last_wallet.1 = match wallet.text {
                 "" => 0,
                 _ => {
@@ -172,6 +172,11 @@ impl<'a> Reader<'a> {
         }
         Ok(self.last_wallet.1)
     }
+}
+
+/// `==` hands `memcmp` the dangling pointer of an empty text, which with AVX-512 costs more than the rest of a row.
+fn is_same(a: &str, b: &str) -> bool {
+    a.bytes().eq(b.bytes())
 }
 
 /// A total names no fund, token or wallet. Its label, in any language, may stand in one of their columns.

@@ -26,6 +26,9 @@ use std::{collections::HashMap, sync::Arc};
 /// A file that is declared to be no larger stays in memory.
 const SMALL_BYTES: u64 = 4 << 20;
 
+/// What is written at once. TLS gives 16 KiB at a time, and each write changes threads.
+const WRITE_BYTES: usize = 1 << 20;
+
 /// What a line takes at the peak, while its fund's lines are sorted and summed.
 const LINE_BYTES: usize = 96;
 
@@ -94,17 +97,28 @@ async fn receive(
     let (early, progress) =
         declared.and_then(|length| Early::start(&file.file, length, &node.ledger.view(), sender, params)).unzip();
     let (mut held, mut hash, mut endings) = (memory.hold(0), Sha256::new(), [0; 2]);
+    let mut write = |unwritten: &mut Vec<u8>| {
+        node.export_spool.append(&mut file, unwritten)?;
+        unwritten.clear();
+        progress.iter().for_each(|progress| _ = progress.send(file.length));
+        Ok::<_, ApiError>(())
+    };
+    let (mut bytes, mut unwritten) = (0, Vec::new());
     while let Some(chunk) = chunks.try_next().await.map_err(ApiError::invalid)? {
+        bytes += chunk.len();
         endings = [0, 1].map(|nth| endings[nth] + memchr::memchr_iter(b"\n\r"[nth], &chunk).count());
         let most_lines = memory.limit() / LINE_BYTES;
         match endings[0].max(endings[1]) {
-            _ if file.length as usize + chunk.len() > MAX_BOOKS_BYTES => return Err(too_large()),
+            _ if bytes > MAX_BOOKS_BYTES => return Err(too_large()),
             lines if lines <= most_lines => held.try_grow_to(lines * LINE_BYTES)?,
             _ => return Err(ApiError::limit(format!("this node takes books of {most_lines} lines: send fewer funds"))),
         }
         hash.update(&chunk);
-        node.export_spool.append(&mut file, &chunk)?;
-        progress.iter().for_each(|progress| _ = progress.send(file.length));
+        unwritten.extend_from_slice(&chunk);
+        if unwritten.len() >= WRITE_BYTES {
+            write(&mut unwritten)?;
+        }
     }
+    write(&mut unwritten)?;
     Ok((Received::Disk { file, early: Mutex::new(early), _balances: held }, B256::new(hash.finalize().into())))
 }
