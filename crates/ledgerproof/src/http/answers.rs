@@ -1,6 +1,7 @@
 //! Analysts' questions. Every answer names its bound, and is noted in the query log before it is sent.
 
 use super::App;
+use super::ahead::Ahead;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::export::Export;
@@ -223,6 +224,7 @@ fn books_table(books: Books) -> Result<Extra> {
 ))]
 async fn get_holdings(
     State(node): App,
+    ahead: Ahead,
     caller: Caller,
     uri: Uri,
     version: Version,
@@ -240,8 +242,7 @@ async fn get_holdings(
                     return stamped(&bound, node.holdings.holding(&as_of, &subject, token).await?).map(whole);
                 }
                 if !is_paged {
-                    let (stamp, rows) =
-                        (bound.stamp(), node.holdings.holdings_in_parts(&as_of, &subject, parts::balances));
+                    let (stamp, rows) = (bound.stamp(), ahead.rows(&node, &as_of, &subject));
                     let reply = parts::reply(
                         stamp,
                         "holdings",

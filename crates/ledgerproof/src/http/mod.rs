@@ -2,6 +2,7 @@
 
 mod admin;
 mod admitting;
+mod ahead;
 mod answers;
 mod books;
 mod connections;

@@ -1,0 +1,101 @@
+//! Begins a plain question about holdings from this node's own view, while that view is confirmed and the bound is read.
+//!
+//! Each of those takes a round trip or more. The rows are used only if the confirmed question turns out to be the same.
+
+use super::parts;
+use super::question::Question;
+use super::request::Caller;
+use crate::node::Node;
+use axum::extract::{FromRequestParts, Query};
+use axum::http::request;
+use futures::future::{FutureExt, RemoteHandle};
+use futures::{Stream, StreamExt, stream};
+use holdings::{AsOf, HoldingsError, Parts, Subject};
+use ledger::Ledger;
+use std::{convert::Infallible, sync::Arc};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// Questions that may be under way on a node before they have a turn.
+static AHEAD: Semaphore = Semaphore::const_new(8);
+
+type Rows = Result<Parts<Vec<u8>>, HoldingsError>;
+
+/// It must be extracted before the [`Caller`]. Dropping it ends the work.
+pub struct Ahead(Option<(AsOf, RemoteHandle<Rows>, SemaphorePermit<'static>)>);
+
+impl FromRequestParts<Arc<Node>> for Ahead {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(request: &mut request::Parts, node: &Arc<Node>) -> Result<Self, Infallible> {
+        let begin = |((as_of, subject), permit): ((AsOf, Subject), _)| {
+            let (node, expected) = (node.clone(), as_of.clone());
+            let rows = async move {
+                let mut rows = node.holdings.holdings_in_parts(&as_of, &subject, parts::balances).await?;
+                // An answer of several parts waits for its turn.
+                let only = if rows.size_hint().1 == Some(1) { rows.next().await } else { None };
+                Ok(stream::iter(only).chain(rows).boxed())
+            };
+            let (task, rows) = rows.remote_handle();
+            tokio::spawn(task);
+            (expected, rows, permit)
+        };
+        Ok(Self(expected(request, node).zip(AHEAD.try_acquire().ok()).map(begin)))
+    }
+}
+
+impl Ahead {
+    /// The rows of the request's subject at `as_of`.
+    pub async fn rows(self, node: &Node, as_of: &AsOf, subject: &Subject) -> Rows {
+        match self.0.filter(|(expected, ..)| has_same_rows(expected, as_of)).map(|(_, rows, _)| rows) {
+            Some(rows) => rows.await,
+            None => node.holdings.holdings_in_parts(as_of, subject, parts::balances).await,
+        }
+    }
+}
+
+/// What the request will most likely come to, if it is plain and this node knows its block to be certified.
+fn expected(request: &request::Parts, node: &Node) -> Option<(AsOf, Subject)> {
+    let Query::<Question>(question) = Query::try_from_uri(&request.uri).ok()?;
+    let caller = Caller::identify(node.ledger.view(), &request.headers).ok()?;
+    let is_pinned = question.funds_version.or(question.tokens_version).or(question.decoder_version).is_some();
+    if is_pinned || question.provisional || question.check_takes(&["wallet"]).is_err() {
+        return None;
+    }
+    let (subject, view) = (question.subject(&caller).ok()?, caller.view);
+    let last = view.log.certified_end().checked_sub(1)?;
+    let block = question.at.map_or(Ok(last), |at| at.parse()).ok().filter(|&block| block <= last)?;
+    let (funds, tokens, decoder) = (view.funds.version, view.tokens.version, view.decoders.active);
+    // Only cursors have a use for the hash.
+    Some((AsOf { view, block, block_hash: Default::default(), funds, tokens, decoder }, subject))
+}
+
+/// A certified block never changes, so a later view matters only for its versions and its edition of the index. One
+/// with an earlier W may be so old that its files are gone.
+fn has_same_rows(expected: &AsOf, asked: &AsOf) -> bool {
+    let terms =
+        |it: &AsOf| (it.block, it.funds, it.tokens, it.decoder, it.view.index_edition, it.view.log.certified_end());
+    terms(expected) == terms(asked)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_are_not_taken_from_another_block_version_or_edition() {
+        let as_of = |nth: usize| {
+            let number = |of: usize| u64::from(nth == of);
+            let mut view = ledger::State::default();
+            view.index_edition.0 = number(1);
+            AsOf {
+                view: view.into(),
+                block: number(2),
+                block_hash: Default::default(),
+                funds: ledger::FundsVersion(number(3)),
+                tokens: ledger::TokensVersion(number(4)),
+                decoder: ledger::DecoderVersion(number(5)),
+            }
+        };
+        assert!((0..=5).all(|nth| has_same_rows(&as_of(0), &as_of(nth)) == (nth == 0)));
+    }
+}
