@@ -24,15 +24,18 @@ class Subjects:
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._chance = random.Random(seed)
-        ((block, time),) = cluster.rows(f"select block, time from blocks where block = {cluster.at}")
-        today = date.fromisoformat(time[:10])
+        (_, first_time), (block, time) = cluster.rows(
+            f"select block, time from blocks where block in (0, {cluster.at}) order by block"
+        )
+        first_day, today = date.fromisoformat(first_time[:10]), date.fromisoformat(time[:10])
+        month_ends = [_month_start(today, back) - timedelta(1) for back in range(12)]
         quarter_end = _month_start(today, (today.month - 1) % 3)
         self._fixed = {
             "block": str(block),
             "quarter_start": f"'{_month_start(quarter_end, 3)}'",
             "quarter_end": f"'{quarter_end}'",
             "last_week": f"'{quarter_end - timedelta(7)}'",
-            "month_ends": ", ".join(f"'{_month_start(today, back) - timedelta(1)}Z'" for back in range(12)),
+            "month_ends": ", ".join(f"'{day}Z'" for day in month_ends if day >= first_day),
         }
         funds = [row[0] for row in cluster.rows("select fund from funds group by fund order by count(*), fund")]
         self._funds = funds[len(funds) * 45 // 100 : len(funds) * 55 // 100 + 1]
