@@ -85,7 +85,7 @@ impl Extract {
                 let (of_addresses, of_contracts) = fingerprints.split_at(addresses.len());
                 let signs = |number| traits_of(number).signs.with_undecoded(is_skipped(number));
                 add_emissions(self.transfers.emissions.get_or_insert_default(), page, of_contracts, recent, signs);
-                let flags: Vec<bool> = of_addresses.iter().map(|&it| watch.may_have(it)).collect();
+                let flags = watch.may_have_each(of_addresses);
                 let before = running_count(page.addresses.ids.iter().map(|&id| flags[id as usize]));
                 let wants_zero = watch.may_have(zero);
                 let mut kept = page.pick(0..page.cut.events, |number| {
@@ -179,9 +179,10 @@ fn add_emissions(
     signs: impl Fn(u32) -> Signs,
 ) {
     let slot = |id: usize| (fingerprints[id] >> (u64::BITS - RECENT_BITS)) as usize;
-    let entries = page.contracts.entries.iter().enumerate();
-    let recalled = entries.map(|(id, contract)| recent[slot(id)].1.keep_if(recent[slot(id)].0 == contract));
-    let mut seen: Vec<Signs> = recalled.collect();
+    // Loaded in a loop of their own, as they have left the cache.
+    let recalled: Vec<_> = (0..fingerprints.len()).map(|id| recent[slot(id)]).collect();
+    let recalled = recalled.iter().zip(page.contracts.entries);
+    let mut seen: Vec<Signs> = recalled.map(|((known, signs), contract)| signs.keep_if(known == contract)).collect();
     let (mut news, mut len) = (vec![(0, Signs::default()); page.cut.events as usize], 0usize);
     for (number, &id) in (0..page.cut.events).zip(&page.contracts.ids) {
         let new = seen[id as usize].add(signs(number));

@@ -23,6 +23,13 @@ impl Watch {
         self.0[word] & bits == bits
     }
 
+    /// The same for many. The filter has left the cache since the last page, and a loop that only loads waits for most at once.
+    pub(crate) fn may_have_each(&self, fingerprints: &[u64]) -> Vec<bool> {
+        let places: Vec<usize> = fingerprints.iter().map(|&it| self.place(it).0).collect();
+        let words: Vec<u64> = places.into_iter().map(|word| self.0[word]).collect();
+        words.iter().zip(fingerprints).map(|(word, &it)| !word & self.place(it).1 == 0).collect()
+    }
+
     /// An address's three bits are in one word.
     #[inline]
     fn place(&self, hash: u64) -> (usize, u64) {

@@ -16,59 +16,50 @@ const SLOT_BITS: u32 = 15;
 pub struct Addresses {
     /// The latest entry with each hash.
     slots: Box<[u16; 1 << SLOT_BITS]>,
-    /// Changes with each page, so that two busy addresses do not collide in all of them.
+    /// Changes with each use, so that two busy addresses do not collide in every page.
     salt: u64,
-    entries: Vec<[u8; 20]>,
-    ids: Vec<u32>,
 }
 
 impl Addresses {
     pub fn new() -> Self {
-        let slots = vec![0; 1 << SLOT_BITS].try_into().expect("it has that length");
-        Self { slots, salt: 0, entries: Vec::new(), ids: Vec::new() }
+        Self { slots: vec![0; 1 << SLOT_BITS].try_into().expect("it has that length"), salt: 0 }
     }
 
-    /// Takes a whole page's addresses, since the table would not stay in the cache between blocks.
-    pub fn encode(&mut self, uses: &[[u8; 20]]) -> Values<'_> {
-        self.entries.resize(self.entries.len().max(uses.len() + 1), [0; 20]);
-        self.ids.resize(uses.len(), 0);
-        let (salt, mut base) = (self.salt, 0u32);
+    /// Turns a page's addresses into their dictionary where they are, which leaves more of the cache to the rest.
+    pub fn encode<'a>(&mut self, uses: &'a mut [[u8; 20]], ids: &'a mut [u32]) -> Values<'a> {
+        let mut len = 0;
         // A huge page starts afresh before it has more entries than a slot can tell apart.
-        for (uses, ids) in uses.chunks(u16::MAX.into()).zip(self.ids.chunks_mut(u16::MAX.into())) {
-            let len = number(&mut self.slots, salt, uses, &mut self.entries[base as usize..], ids);
-            ids.iter_mut().for_each(|id| *id = id.wrapping_add(base));
-            base += len;
+        for (start, ids) in (0..).step_by(u16::MAX.into()).zip(ids.chunks_mut(u16::MAX.into())) {
+            uses.copy_within(start..start + ids.len(), len);
+            let entries = self.number(&mut uses[len..][..ids.len()], ids);
+            ids.iter_mut().for_each(|id| *id = id.wrapping_add(len as u32));
+            len += entries;
         }
-        self.salt = salt.wrapping_add(MIX);
-        Values::Ids(&self.ids, 20, self.entries[..base as usize].as_flattened())
+        self.salt = self.salt.wrapping_add(MIX);
+        Values::Ids(ids, 20, uses[..len].as_flattened())
     }
-}
 
-/// Gives each use its ID, and says how many of `entries` that has filled.
-#[inline(never)]
-fn number(
-    slots: &mut [u16; 1 << SLOT_BITS],
-    salt: u64,
-    uses: &[[u8; 20]],
-    entries: &mut [[u8; 20]],
-    ids: &mut [u32],
-) -> u32 {
-    let part = |it: &[u8; 20], at: usize| u64::from_le_bytes(*it[at..].first_chunk().expect("it is inside"));
-    // A slot that is not set names the first entry, which is as good as any other that differs.
-    slots.fill(0);
-    entries[0] = uses[0];
-    let mut len = 1u32;
-    for (address, id) in uses.iter().zip(ids) {
-        let (first, middle, last) = (part(address, 0), part(address, 8), part(address, 12));
-        let slot =
-            &mut slots[((first ^ last.rotate_left(29) ^ salt).wrapping_mul(MIX) >> (u64::BITS - SLOT_BITS)) as usize];
-        let known = &entries[usize::from(*slot)];
-        let is_known = (part(known, 0) ^ first) | (part(known, 8) ^ middle) | (part(known, 12) ^ last) == 0;
-        *id = select_unpredictable(is_known, u32::from(*slot), len);
-        entries[len as usize] = *address;
-        (*slot, len) = (*id as u16, len.wrapping_add((!is_known).into()));
+    /// Gives each address its ID, moves the entries to the start, and says how many they are.
+    #[inline(never)]
+    fn number(&mut self, uses: &mut [[u8; 20]], ids: &mut [u32]) -> usize {
+        let part = |it: &[u8; 20], at: usize| u64::from_le_bytes(*it[at..].first_chunk().expect("it is inside"));
+        let (slots, salt, mut len) = (&mut *self.slots, self.salt, 1u32);
+        // A slot that is not set names the first entry, which is as good as any other that differs.
+        slots.fill(0);
+        ids[0] = 0;
+        for (nth, id) in (1..uses.len()).zip(&mut ids[1..]) {
+            let address = uses[nth];
+            let (first, middle, last) = (part(&uses[nth], 0), part(&uses[nth], 8), part(&uses[nth], 12));
+            let hash = (first ^ last.rotate_left(29) ^ salt).wrapping_mul(MIX);
+            let slot = &mut slots[(hash >> (u64::BITS - SLOT_BITS)) as usize];
+            let known = &uses[usize::from(*slot)];
+            let is_known = (part(known, 0) ^ first) | (part(known, 8) ^ middle) | (part(known, 12) ^ last) == 0;
+            *id = select_unpredictable(is_known, u32::from(*slot), len);
+            uses[len as usize] = address;
+            (*slot, len) = (*id as u16, len.wrapping_add((!is_known).into()));
+        }
+        len as usize
     }
-    len
 }
 
 /// Exact, with a small cache in front.

@@ -22,6 +22,8 @@ pub struct Columns {
     pub shapes: Shapes,
     pub shape_ids: Column<u32>,
     pub words: Words,
+    /// Room for the IDs of contracts and addresses.
+    pub ids: Column<u32>,
     /// The batch's events, each with zeros to the end of its last word, and where their heads are.
     batch: Column<u8>,
     heads: Column<u32>,
@@ -44,7 +46,7 @@ pub struct Column<T> {
 impl<T: Copy + Default> Column<T> {
     /// Room for `more` further values.
     #[inline]
-    fn spare(&mut self, more: usize) -> &mut [T] {
+    pub fn spare(&mut self, more: usize) -> &mut [T] {
         if self.room.len() < self.len + more {
             self.room.resize(self.len + more, T::default());
         }
@@ -59,8 +61,8 @@ impl<T: Copy + Default> Column<T> {
         &mut self.room[self.len - more..][..more]
     }
 
-    pub fn take(&mut self) -> &[T] {
-        &self.room[..std::mem::take(&mut self.len)]
+    pub fn take(&mut self) -> &mut [T] {
+        &mut self.room[..std::mem::take(&mut self.len)]
     }
 }
 
@@ -102,7 +104,7 @@ impl Columns {
     #[inline(always)]
     fn split(&mut self, simd: impl Simd) {
         let Self { batch, heads, contracts, shapes, shape_ids, words: columns, .. } = self;
-        let (batch, heads, mut lists) = (batch.take(), heads.take(), [Places::new(), Places::new()]);
+        let (batch, heads, mut lists) = (&*batch.take(), &*heads.take(), [Places::new(), Places::new()]);
         for (contract, &at) in contracts.add(heads.len()).iter_mut().zip(heads) {
             *contract = *body::contract_in(part(batch, at as usize));
         }

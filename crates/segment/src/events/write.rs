@@ -24,8 +24,7 @@ pub struct EventsWriter {
     tx_events: Vec<u32>,
     events: usize,
     columns: Columns,
-    /// For contracts, and for addresses.
-    dictionaries: [Addresses; 2],
+    dictionary: Addresses,
 }
 
 impl EventsWriter {
@@ -39,7 +38,7 @@ impl EventsWriter {
             tx_events: Vec::new(),
             events: 0,
             columns: Columns::default(),
-            dictionaries: [Addresses::new(), Addresses::new()],
+            dictionary: Addresses::new(),
         }
     }
 
@@ -60,19 +59,22 @@ impl EventsWriter {
         if self.span.is_empty() || !(is_full || is_last) {
             return None;
         }
-        let ([contracts, addresses], columns) = (&mut self.dictionaries, &mut self.columns);
+        let (dictionary, columns) = (&mut self.dictionary, &mut self.columns);
         columns.flush();
+        let (contracts, addresses) = (columns.contracts.take(), columns.words.addresses.take());
+        let (contract_ids, address_ids) =
+            columns.ids.spare(contracts.len() + addresses.len()).split_at_mut(contracts.len());
         let page = self.file.page(
             Cut { span: self.span, events: self.events as u32, time: 0 },
             &[
                 Values::Fixed(WORD, columns.tx_hashes.take().as_flattened()),
                 Values::Small(&self.tx_count),
                 Values::Small(&self.tx_events),
-                contracts.encode(columns.contracts.take()),
+                dictionary.encode(contracts, contract_ids),
                 columns.shapes.values(columns.shape_ids.take()),
                 Values::Small(columns.words.forms.take()),
                 Values::Blob(columns.words.trimmed.take()),
-                addresses.encode(columns.words.addresses.take()),
+                dictionary.encode(addresses, address_ids),
             ],
         );
         (self.span, self.chain_bytes, self.events) = (Span::new(0, 0), 0, 0);
