@@ -48,7 +48,7 @@ fn registries(chain: &Simulator) -> Result<State> {
 }
 
 fn transfers(chain: &Simulator, decoder: &Arc<Decoder>, indexer: &Indexer, span: Span) -> Result<(Span, Transfers)> {
-    let mut sealer = Sealer::watching(std::slice::from_ref(decoder), EVENTS as usize, indexer.watch());
+    let mut sealer = Sealer::watching(std::slice::from_ref(decoder), EVENTS as usize, indexer.watch(), None);
     chain.blocks(span).try_for_each(|block| sealer.push(&block))?;
     Ok((span, sealer.finish(&[])?.transfers))
 }

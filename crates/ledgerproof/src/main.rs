@@ -94,9 +94,6 @@ fn become_server() -> anyhow::Result<()> {
     // Freed memory is kept for the next segment, which would otherwise fault it in again. See journal/copy-cost.md.
     const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    // By default that does not apply from 32 MiB, and so not to a segment's file. See journal/sealing-in-short-loops.md.
-    const LARGEST_KEPT_KIB: std::ffi::c_long = 256 << 10;
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, LARGEST_KEPT_KIB);
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
     tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter).with_writer(std::io::stderr).init();
     let (soft, hard) = getrlimit(RLIMIT_NOFILE)?;

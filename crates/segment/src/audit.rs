@@ -28,10 +28,9 @@ pub struct Audit {
 }
 
 impl Audit {
-    /// Makes room for `events` typical events.
-    pub fn new(decoders: usize, events: usize) -> Self {
+    pub fn new(decoders: usize, extract: Extract) -> Self {
         let (measured, room, hashes) = Default::default();
-        Self { measured, tallies: vec![[0; 3]; decoders], extract: Extract::new(events), room, hashes }
+        Self { measured, tallies: vec![[0; 3]; decoders], extract, room, hashes }
     }
 
     /// Hashes each block of a page that was read whole, and checks each decoder's outcomes against its events. Those that are

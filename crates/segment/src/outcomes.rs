@@ -96,7 +96,7 @@ pub struct OutcomesWriter(Writer);
 
 impl OutcomesWriter {
     pub fn new(events: usize) -> Self {
-        Self(Writer::new(Content::Outcomes, events + 1024))
+        Self(Writer::new(Content::Outcomes, events + 1024, None))
     }
 
     /// Writes the next page's outcomes, which must read back the same.

@@ -47,7 +47,7 @@ pub struct Record {
 
 pub fn write(records: &[Record], scope: Scope) -> Result<Bytes, Damage> {
     let counts: usize = records.iter().map(|record| record.counts.len()).sum();
-    let mut writer = Writer::new(Content::Records, records.len() * Header::BYTES + 2 * counts + 4096);
+    let mut writer = Writer::new(Content::Records, records.len() * Header::BYTES + 2 * counts + 4096, None);
     // A page has one chain ID, though no real chain changes it.
     let chains = records.chunk_by(|a, b| a.header.chain_id == b.header.chain_id);
     chains.flat_map(|same| same.chunks(PAGE_BLOCKS)).for_each(|page| write_page(&mut writer, page));

@@ -26,7 +26,8 @@ pub fn convert(file: &Bytes, content: Content, scope: Scope) -> Result<Bytes, Da
             records::write(&records, scope)
         }
         Content::Events => {
-            let (mut writer, mut counts, mut body) = (EventsWriter::new(scope.events as usize), Vec::new(), Vec::new());
+            let (mut writer, mut counts, mut body) =
+                (EventsWriter::new(scope.events as usize, None), Vec::new(), Vec::new());
             each_row(file, |row| {
                 row.block(&mut counts, &mut body)?;
                 writer.push(row.number::<Int64Type>("block")? as u64, &counts, &body)?;

@@ -5,7 +5,7 @@ use crate::error::bad;
 use crate::events::{EventsWriter, Needs, Page, Unpacked};
 use crate::extract::Extract;
 use crate::outcomes::{self, OutcomesWriter};
-use crate::pages::{Chunks, Content, File, Scope, Tail};
+use crate::pages::{Buffers, Chunks, Content, File, Scope, Tail};
 use crate::{Damage, Decode, Decoder, PageKeys, Record, SealError, Transfers, Watch, records};
 use bytes::Bytes;
 use corvid::{Block, Checkpoint, Header, Span, VerifiedBlock};
@@ -61,9 +61,9 @@ struct ReadBack<D> {
 }
 
 impl<D: Deref<Target: Decode>> ReadBack<D> {
-    fn new(decoders: Vec<D>, events: usize) -> Self {
+    fn new(decoders: Vec<D>, events: usize, extract: Extract) -> Self {
         let writers = decoders.iter().map(|_| OutcomesWriter::new(events)).collect();
-        Self { writers, audit: Audit::new(decoders.len(), events), decoders }
+        Self { writers, audit: Audit::new(decoders.len(), extract), decoders }
     }
 
     fn page(&mut self, chunks: &Chunks<'_>) -> Result<(), SealError> {
@@ -92,15 +92,18 @@ pub struct Sealer<D: ?Sized> {
 impl<D: Decode + ?Sized> Sealer<D> {
     /// Makes room for `events` events, which is only a guess.
     pub fn new(decoders: &[Arc<D>], events: usize) -> Self {
-        let read_back = ReadBack::new(decoders.to_vec(), events);
-        Self { records: Vec::new(), bytes: 0, events: EventsWriter::new(events), read_back }
+        Self::with(decoders, events, Extract::new(events), None)
     }
 
-    /// The same, but its [`Transfers`] will have only the events that may name a watched address.
-    pub fn watching(decoders: &[Arc<D>], events: usize, watch: Arc<Watch>) -> Self {
-        let mut sealer = Self::new(decoders, events);
-        sealer.read_back.audit.extract = Extract::watching(watch, events);
-        sealer
+    /// The same, but its [`Transfers`] will have only the events that may name a watched address. The events file may take
+    /// one of `buffers`, and gives it back when it is dropped.
+    pub fn watching(decoders: &[Arc<D>], events: usize, watch: Arc<Watch>, buffers: Option<&Arc<Buffers>>) -> Self {
+        Self::with(decoders, events, Extract::watching(watch, events), buffers)
+    }
+
+    fn with(decoders: &[Arc<D>], events: usize, extract: Extract, buffers: Option<&Arc<Buffers>>) -> Self {
+        let read_back = ReadBack::new(decoders.to_vec(), events, extract);
+        Self { records: Vec::new(), bytes: 0, events: EventsWriter::new(events, buffers), read_back }
     }
 
     /// Encodes the next block. After an error the sealer is of no further use.
@@ -180,7 +183,8 @@ fn most_events(block: &Block) -> usize {
 
 /// Makes another decoder version's outcomes from a segment's events file.
 pub fn redecode(summary: &Summary, events: &Bytes, decoder: &(impl Decode + ?Sized)) -> Result<Outcomes, SealError> {
-    let mut read_back = ReadBack::new(vec![decoder], summary.stored_events as usize);
+    let events_stored = summary.stored_events as usize;
+    let mut read_back = ReadBack::new(vec![decoder], events_stored, Extract::new(events_stored));
     File::whole(events, Content::Events, summary.into())?.pages().try_for_each(|page| read_back.page(&page))?;
     Ok(read_back.finish(summary.into())?.0.remove(0))
 }
@@ -215,7 +219,7 @@ pub(crate) fn audit(events: &File, scope: Scope, outcomes: &[(Arc<Decoder>, Byte
             .and_then(|file| outcomes::check_cuts(&file, events).map(|()| Some(file))),
     };
     let files = outcomes.iter().map(|(_, bytes)| open(bytes)).collect::<Result<Vec<_>, _>>()?;
-    let mut audit = Audit::new(outcomes.len(), scope.events as usize);
+    let mut audit = Audit::new(outcomes.len(), Extract::new(scope.events as usize));
     for (nth, chunks) in events.pages().enumerate() {
         let mut stored = Vec::new();
         for ((decoder, _), file) in outcomes.iter().zip(&files) {

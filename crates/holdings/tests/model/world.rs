@@ -240,8 +240,11 @@ impl World {
             let (decoders, indexer) =
                 ([Decoder::of(&view.decoders, view.decoders.active).unwrap()], Indexer::new(view));
             let is_watched = (span.start / 64).is_multiple_of(2);
-            let mut sealer =
-                if is_watched { Sealer::watching(&decoders, 0, indexer.watch()) } else { Sealer::new(&decoders, 0) };
+            let mut sealer = if is_watched {
+                Sealer::watching(&decoders, 0, indexer.watch(), None)
+            } else {
+                Sealer::new(&decoders, 0)
+            };
             blocks.iter().for_each(|block| sealer.push(block).unwrap());
             sealer.finish(&[]).unwrap()
         };

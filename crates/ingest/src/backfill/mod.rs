@@ -17,10 +17,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select};
 use ledger::{File, Gap, Grant, Segment, State, Task, Work};
 use parking_lot::Mutex;
+use segment::Buffers;
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use store::Priority;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
@@ -43,6 +44,8 @@ struct Backfill {
     news: Notify,
     /// When a streamed batch last had to be done again.
     last_fault: Mutex<Option<Instant>>,
+    /// Held by each task that has a range, and so freed when none has.
+    buffers: Mutex<Weak<Buffers>>,
 }
 
 pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
@@ -54,6 +57,7 @@ pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
         retryable: Mutex::default(),
         news: Notify::new(),
         last_fault: Mutex::default(),
+        buffers: Mutex::default(),
     });
     let tasks = (0..ingest.workers * (batches_per_worker(ingest) + 1)).map(|_| backfill.clone().store_ranges().boxed());
     tasks.chain([backfill.clone().retry_faulty().boxed()]).collect()
@@ -96,6 +100,13 @@ impl Backfill {
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
+    }
+
+    fn buffers(&self) -> Arc<Buffers> {
+        let mut shared = self.buffers.lock();
+        let buffers = shared.upgrade().unwrap_or_default();
+        *shared = Arc::downgrade(&buffers);
+        buffers
     }
 
     async fn permit(&self) -> SemaphorePermit<'_> {
@@ -141,13 +152,13 @@ impl Backfill {
     }
 
     /// Fetches and seals the first part of `span`: streamed while the source has been faultless, and else buffered.
-    async fn fetch_and_seal(&self, mut span: Span) -> SealedBatch {
+    async fn fetch_and_seal(&self, mut span: Span, buffers: &Arc<Buffers>) -> SealedBatch {
         let ingest = &self.ingest;
         let must_buffer = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < BUFFERING_TIME);
         let is_whole_windows = ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end);
         let has_gaps = ingest.ledger.view().log.gaps.range(span.heights()).next().is_some();
         if !must_buffer && is_whole_windows && !has_gaps {
-            match streamed::fetch_and_seal(ingest, span).await {
+            match streamed::fetch_and_seal(ingest, span, buffers).await {
                 Ok(batch) => return batch,
                 // A gap is reported with its batch, which therefore ends soon after it.
                 Err(next) => span.end = span.end.min(window_of(next).end),
@@ -165,13 +176,13 @@ impl Backfill {
     async fn store_range(&self, grant: &Grant, permit: SemaphorePermit<'_>) -> Result<(), Unpublished> {
         let Task::Range(mut rest) = grant.lease().task else { unreachable!("a range was asked for") };
         let (ingest, mut permit) = (&self.ingest, Some(permit));
-        let mut pieces = Pieces::default();
+        let (mut pieces, buffers) = (Pieces::default(), self.buffers());
         while !rest.is_empty() {
             let permit = match permit.take() {
                 Some(permit) => permit,
                 None => self.permit().await,
             };
-            let batch = self.fetch_and_seal(rest).await;
+            let batch = self.fetch_and_seal(rest, &buffers).await;
             tracing::debug!(lease = grant.lease().epoch.0, from = rest.start, "sealed");
             drop(permit);
             let (packed, gaps) = (batch.packed, batch.gaps);

@@ -12,7 +12,7 @@ use corvid::wire::{Compression, Frame, Request};
 use corvid::{Block, CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
 use holdings_index::Indexer;
-use segment::{Decode, Sealer};
+use segment::{Buffers, Decode, Sealer};
 use std::sync::Arc;
 use store::Priority;
 
@@ -22,9 +22,14 @@ const SAMPLE_BYTES: usize = 1 << 20;
 /// Fetches and seals the first windows of `span`, which consists of whole ones.
 ///
 /// After a fault it gives the block that was to come next. The fault is no later than that.
-pub(super) async fn fetch_and_seal(ingest: &Arc<Ingest>, span: Span) -> Result<SealedBatch, Height> {
+pub(super) async fn fetch_and_seal(
+    ingest: &Arc<Ingest>,
+    span: Span,
+    buffers: &Arc<Buffers>,
+) -> Result<SealedBatch, Height> {
     let mut intake = Intake {
         ingest: ingest.clone(),
+        buffers: buffers.clone(),
         span,
         next: span.start,
         held: Vec::new(),
@@ -44,6 +49,7 @@ pub(super) async fn fetch_and_seal(ingest: &Arc<Ingest>, span: Span) -> Result<S
 
 struct Intake {
     ingest: Arc<Ingest>,
+    buffers: Arc<Buffers>,
     span: Span,
     /// The block that must come next.
     next: Height,
@@ -154,7 +160,7 @@ impl Intake {
             let events = guess(self.span.len()).min(guess(CHECKPOINT_INTERVAL).clamp(usual, 4 * usual));
             // Room that is not used costs little, and growing copies everything.
             let indexer = Indexer::new(&view);
-            (Sealer::watching(&decoders, events as usize * 5 / 4, indexer.watch()), indexer)
+            (Sealer::watching(&decoders, events as usize * 5 / 4, indexer.watch(), Some(&self.buffers)), indexer)
         });
         self.held.drain(..).try_for_each(|block| sealer.push(&block)).ok()
     }

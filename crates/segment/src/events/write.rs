@@ -4,9 +4,10 @@ use super::dictionary::Addresses;
 use super::split::Columns;
 use crate::Damage;
 use crate::decode::types::WORD;
-use crate::pages::{Chunks, Content, Cut, Scope, Values, Writer};
+use crate::pages::{Buffers, Chunks, Content, Cut, Scope, Values, Writer};
 use bytes::Bytes;
 use corvid::{Height, Span};
+use std::sync::Arc;
 
 /// A page ends at the first block that brings it to this many events. It is the least that a read decodes.
 const PAGE_EVENTS: usize = 4096;
@@ -29,9 +30,9 @@ pub struct EventsWriter {
 
 impl EventsWriter {
     /// Makes room for `events` typical events.
-    pub fn new(events: usize) -> Self {
+    pub fn new(events: usize, buffers: Option<&Arc<Buffers>>) -> Self {
         Self {
-            file: Writer::new(Content::Events, events * EVENT_BYTES + (16 << 10)),
+            file: Writer::new(Content::Events, events * EVENT_BYTES + (16 << 10), buffers),
             span: Span::new(0, 0),
             chain_bytes: 0,
             tx_count: Vec::new(),

@@ -6,10 +6,12 @@
 //! [`Directory`] just before it says where each chunk is.
 
 mod bits;
+mod buffers;
 mod chunk;
 mod read;
 mod write;
 
+pub use buffers::Buffers;
 pub use chunk::{Ids, Values};
 pub use read::{Chunks, File, Tail};
 pub use write::Writer;

@@ -13,7 +13,8 @@ use std::sync::Arc;
 const WATCHED_EVENTS: usize = 6;
 
 fn watched(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>, address: Address) -> Transfers {
-    let mut sealer = Sealer::watching(std::slice::from_ref(decoder), 0, Arc::new(Watch::new([address].into_iter())));
+    let mut sealer =
+        Sealer::watching(std::slice::from_ref(decoder), 0, Arc::new(Watch::new([address].into_iter())), None);
     blocks.iter().for_each(|block| sealer.push(block).unwrap());
     sealer.finish(&[]).unwrap().transfers
 }
