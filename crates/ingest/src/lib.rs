@@ -58,7 +58,7 @@ pub struct Sizes {
     pub range_events: u64,
     /// The events of the last and smallest ranges.
     pub least_range_events: u64,
-    /// The most blocks in a range or a compacted segment, which bounds its page of records.
+    /// The most blocks in a range or a compacted segment, which bounds the memory for its records.
     pub range_blocks: u64,
     /// Bytes of raw blocks after which a segment is closed, whatever its range was thought to hold.
     pub segment_bytes: usize,
@@ -71,7 +71,7 @@ impl Default for Sizes {
         Self {
             range_events: segment::SEGMENT_EVENTS,
             least_range_events: 64_000,
-            range_blocks: 16_384,
+            range_blocks: 65_536,
             segment_bytes: 144 << 20,
             window_bytes: 448 << 20,
         }

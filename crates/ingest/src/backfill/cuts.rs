@@ -63,8 +63,8 @@ mod tests {
 
     #[test]
     fn empty_stretches_are_capped_in_blocks_and_dense_ones_get_a_range_for_each_checkpoint() {
-        let lengths = lengths(Span::new(64, 64 + 65_536), &[0, 300_000_000], 1);
-        assert_eq!(lengths[..3], [16_384, 16_384, 64]);
+        let lengths = lengths(Span::new(64, 64 + 262_144), &[0, 1_200_000_000], 1);
+        assert_eq!(lengths[..3], [65_536, 65_536, 64]);
     }
 
     #[test]

@@ -89,8 +89,8 @@ impl Config {
         ensure!(self.port > 0 && self.port.checked_add(PORTS - 1).is_some(), "a node needs {PORTS} ports in a row");
         ensure!(self.workers != Some(0), "for no workers, leave out the worker role");
         ensure!(
-            self.segment_blocks.is_none_or(|it| (64..=16_384).contains(&it)),
-            "`segment_blocks` is from 64 to 16384"
+            self.segment_blocks.is_none_or(|it| (64..=65_536).contains(&it)),
+            "`segment_blocks` is from 64 to 65536"
         );
         ensure!(!self.ledger.is_empty(), "no node has the ledger role");
         self.source_urls().map(drop)

@@ -13,6 +13,8 @@ use std::sync::Arc;
 const PAGE_EVENTS: usize = 4096;
 /// Or to this many bytes of bodies and counts, which bounds a reader's memory when events are huge.
 const PAGE_BYTES: usize = 2 << 20;
+/// Or to this many blocks, however empty.
+const PAGE_BLOCKS: u64 = 16_384;
 /// A little over what an event takes in the file, even in small blocks. Room that is not used is never touched.
 const EVENT_BYTES: usize = 64;
 
@@ -56,7 +58,7 @@ impl EventsWriter {
 
     /// Writes the open page if it is full, or with `is_last` if it has any block, and gives it as it stands in the file.
     pub fn close_page(&mut self, is_last: bool) -> Option<Chunks<'_>> {
-        let is_full = self.events >= PAGE_EVENTS || self.chain_bytes >= PAGE_BYTES;
+        let is_full = self.events >= PAGE_EVENTS || self.chain_bytes >= PAGE_BYTES || self.span.len() >= PAGE_BLOCKS;
         if self.span.is_empty() || !(is_full || is_last) {
             return None;
         }
