@@ -3,7 +3,7 @@
 //! Each new fund is a known one under another name, and a correction gives it the rows of a second, so the oracle judges all.
 
 use super::new_fund::FundsFile;
-use super::{Setup, measure};
+use super::{Setup, breakdown, measure};
 use crate::chain::Site;
 use crate::check::Latency;
 use crate::client::{Client, Roaming};
@@ -11,12 +11,11 @@ use crate::cluster::Cluster;
 use crate::load::{Kind, Plan, Target};
 use crate::oracle::Oracle;
 use crate::question::{Outcome, Question, Subject};
-use crate::record::exchanges;
+use crate::record::{exchanges, now};
 use crate::wait::within;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -29,8 +28,6 @@ const ORDINARY_SHARE: f64 = 0.9;
 /// The targets: for the slowest ordinary import, and for the p99 of the other funds' holdings.
 const IMPORT_TARGET: Duration = Duration::from_secs(10);
 const P99_TARGET: Duration = Duration::from_millis(100);
-
-const FAILURES_SHOWN: usize = 8;
 
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 const ANSWER_LIMIT: Duration = Duration::from_secs(300);
@@ -108,18 +105,19 @@ pub async fn run_on(
         slowest = worst;
         Ok(())
     };
+    let started = now();
     let entries = measure(&plan, &target, oracle, imports).await?;
     let [funds, _] = [("other funds", true), ("wallets", false)].map(|(name, of_funds)| {
         let is_one = |subject: &Subject| matches!(subject, Subject::Holdings { .. }) == of_funds;
-        let asked = || {
-            exchanges(&entries).filter(|it| matches!(&it.question, Question::Query { subject, .. } if is_one(subject)))
-        };
-        let (latency, mut failures) = (Latency::of(asked()), BTreeMap::<_, u32>::new());
+        let asked =
+            exchanges(&entries).filter(|it| matches!(&it.question, Question::Query { subject, .. } if is_one(subject)));
+        let asked: Vec<_> = asked.collect();
+        let latency = Latency::of(asked.iter().copied());
         println!("{name} meanwhile: {latency}");
-        for failed in asked().filter(|it| !matches!(it.outcome, Outcome::Answer(_))) {
-            *failures.entry(format!("{:.100}", format!("{:?}", failed.outcome))).or_default() += 1;
+        breakdown::unanswered(asked.iter().copied());
+        if of_funds && latency.quantile(0.99) > P99_TARGET.as_secs_f64() {
+            breakdown::by_second(&asked, started);
         }
-        failures.iter().take(FAILURES_SHOWN).for_each(|(outcome, count)| println!("  {count} of {outcome}"));
         latency
     });
     let verdict = |is_met| if is_met { "met" } else { "MISSED" };
