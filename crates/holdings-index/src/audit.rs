@@ -7,7 +7,7 @@ use crate::definition::{Definition, Key, Name, whole_registry};
 use crate::file::Head;
 use crate::plan::{Detail, Source, Step, plan};
 use crate::posting::{Kind, Share};
-use crate::roster::Roster;
+use crate::roster::{Roster, Touches};
 use crate::section::{self, Malformed, Piece};
 use crate::{Amount, IndexMismatch};
 use bytes::Bytes;
@@ -151,7 +151,7 @@ impl Auditor<'_> {
             };
             let sections = funds.iter().map(joined).collect::<Result<Vec<_>, Malformed>>()?;
             let roster = Roster::new(funds);
-            let touches = if has_balances { roster.touches(&transfers) } else { Vec::new() };
+            let touches = if has_balances { roster.touches(&transfers) } else { Touches::default() };
             let is_checked = |kind| if kind == Kind::Undecoded { has_counts } else { has_balances };
             Ok(roster.agrees(&sections, &touches)? && roster.marks_agree(&sections, &transfers, is_checked)?)
         })

@@ -41,11 +41,14 @@ impl Claims {
         Self { watch, claims: all.into_iter().map(|(_, claim)| claim).collect(), buckets }
     }
 
-    /// The claims on each of `wallets` that has any, under its place among them.
+    /// Gives `each` the claims on each of `wallets` that has any, in order, under its place among them.
     ///
     /// It goes in passes with no branch on what they load, so that the processor waits for many cache misses at once.
-    pub fn on_each<'a>(&self, wallets: impl ExactSizeIterator<Item = &'a Address>) -> Vec<(usize, &[Claim])> {
-        let mut found = Vec::new();
+    pub fn on_each<'s, 'a>(
+        &'s self,
+        wallets: impl ExactSizeIterator<Item = &'a Address>,
+        mut each: impl FnMut(usize, &'s [Claim]),
+    ) {
         let mut wallets = wallets.enumerate();
         let mut passed = [(0, 0, &Address::ZERO); 256];
         while wallets.len() > 0 && !self.claims.is_empty() {
@@ -56,12 +59,15 @@ impl Claims {
                 count += usize::from(self.watch.may_have(hash));
             }
             let passed = &passed[..count];
-            let firsts = passed.iter().filter_map(|&(_, hash, _)| self.claims.get(self.bucket(hash).start));
-            std::hint::black_box(firsts.fold(0, |all, claim| all ^ claim.definition));
+            let ends = passed
+                .iter()
+                .map(|&(_, hash, _)| self.bucket(hash))
+                .flat_map(|it| [it.start, it.end.saturating_sub(1)]);
+            let touch = |claim: &Claim| u64::from(claim.wallet[0]) ^ claim.blocks.start;
+            std::hint::black_box(ends.filter_map(|nth| self.claims.get(nth)).fold(0, |all, claim| all ^ touch(claim)));
             let claimed = passed.iter().map(|&(nth, hash, wallet)| (nth, self.find(hash, wallet)));
-            found.extend(claimed.filter(|(_, claims)| !claims.is_empty()));
+            claimed.filter(|(_, claims)| !claims.is_empty()).for_each(|(nth, claims)| each(nth, claims));
         }
-        found
     }
 
     #[inline]

@@ -14,6 +14,7 @@ pub mod cache;
 mod claims;
 pub mod cpu;
 pub mod definition;
+mod drafts;
 mod error;
 pub mod file;
 pub mod first_blocks;

@@ -24,12 +24,15 @@ pub fn of_wallets(claims: &Claims, transfers: &Transfers) -> Vec<Mark> {
     let parties =
         undecoded.iter().enumerate().flat_map(|(nth, it)| it.parties.iter().flatten().map(move |it| (nth, it)));
     let (events, parties): (Vec<usize>, Vec<&Address>) = parties.unzip();
-    let undecoded = claims.on_each(parties.into_iter()).into_iter().map(|(nth, claims)| {
+    let (mut of_parties, mut of_names) = (Vec::new(), Vec::new());
+    claims.on_each(parties.into_iter(), |nth, claims| of_parties.push((nth, claims)));
+    claims.on_each(names.iter(), |nth, claims| of_names.push((nth, claims)));
+    let undecoded = of_parties.into_iter().map(|(nth, claims)| {
         let block = undecoded[events[nth]].position.block;
         ((events[nth], Address::ZERO, Kind::Undecoded, Form::Other, block), claims)
     });
     let mut event = 0;
-    let irregular = claims.on_each(names.iter()).into_iter().filter_map(|(nth, claims)| {
+    let irregular = of_names.into_iter().filter_map(|(nth, claims)| {
         event += irregular[event..].iter().take_while(|it| it.names.end <= nth).count();
         let it = irregular.get(event).filter(|it| it.names.contains(&nth))?;
         Some(((event, it.contract, Kind::Irregular, it.form, it.position.block), claims))

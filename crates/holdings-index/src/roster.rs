@@ -3,11 +3,12 @@
 use crate::Amount;
 use crate::claims::{Claim, Claims};
 use crate::definition::{Definition, EMITTER_SHARDS, Name, emitter_shard};
+use crate::drafts::Drafts;
 use crate::marks::{self, Earlier, Mark};
 use crate::posting::{Kind, Posting};
-use crate::section::{self, Malformed, Piece, SectionWriter, rank};
+use crate::section::{self, Malformed, Piece, rank};
 use bytes::Bytes;
-use corvid::{Address, Height, Span, token::Form};
+use corvid::{Address, Height, Span, U256, token::Form};
 use foldhash::fast::FixedState;
 use itertools::Itertools;
 use segment::Transfers;
@@ -20,19 +21,38 @@ pub struct Roster {
     pub claims: Claims,
 }
 
-/// A transfer that touches a claimed wallet, with the claims on its two sides.
-#[derive(Clone, Copy)]
-pub struct Touch<'a> {
-    token: Address,
-    form: Form,
-    block: Height,
-    amount: Amount,
-    sender: &'a [Claim],
-    recipient: &'a [Claim],
+/// The transfers that touch a claimed wallet.
+#[derive(Default)]
+pub struct Touches<'a> {
+    all: Vec<Touch<'a>>,
+    /// Copies, in the order of their use. The roster's own are scattered over far more than the cache.
+    claims: Vec<Claim>,
 }
 
-/// A posting, with the number of the definition that it is for.
-type Draft = (u32, Posting);
+/// The places of some of those claims.
+type Side = (u32, u32);
+
+struct Touch<'a> {
+    token: &'a Address,
+    form: Form,
+    block: Height,
+    amount: &'a U256,
+    sender: Side,
+    recipient: Side,
+}
+
+impl Touches<'_> {
+    fn keep(&mut self, claims: &[Claim]) -> Side {
+        let start = self.claims.len() as u32;
+        self.claims.extend(claims.iter().copied());
+        (start, self.claims.len() as u32)
+    }
+
+    #[inline]
+    fn claims(&self, (start, end): Side) -> &[Claim] {
+        &self.claims[start as usize..end as usize]
+    }
+}
 
 impl Roster {
     pub fn new(definitions: Vec<Arc<Definition>>) -> Self {
@@ -48,32 +68,34 @@ impl Roster {
         self.definitions.iter().position(|definition| definition.name == *name).map(|nth| nth as u32)
     }
 
-    /// By token.
-    pub fn touches(&self, transfers: &Transfers) -> Vec<Touch<'_>> {
-        // Few accounts are claimed, and small numbers for them fit the processor's cache where slices would not.
-        let (mut numbers, mut claimed) = (vec![0u32; transfers.accounts.len()], vec![&[][..]]);
-        for (account, claims) in self.claims.on_each(transfers.accounts.iter()) {
-            numbers[account] = claimed.len() as u32;
-            claimed.push(claims);
-        }
-        let mut touches = Vec::with_capacity(claimed.len() * 2);
-        for row in transfers.rows.iter().filter(|it| numbers[it.sender as usize] | numbers[it.recipient as usize] != 0)
-        {
-            let [sender, recipient] = [row.sender, row.recipient].map(|id| claimed[numbers[id as usize] as usize]);
-            let (token, block) = (transfers.contracts[row.token as usize], row.position.block);
-            touches.push(Touch { token, form: Form::Transfer, block, amount: row.amount.into(), sender, recipient });
+    pub fn touches<'a>(&self, transfers: &'a Transfers) -> Touches<'a> {
+        let (mut touches, mut sides) = (Touches::default(), vec![Side::default(); transfers.accounts.len()]);
+        self.claims.on_each(transfers.accounts.iter(), |account, claims| sides[account] = touches.keep(claims));
+        touches.all.reserve(touches.claims.len() * 2);
+        for row in &transfers.rows {
+            let [sender, recipient] = [row.sender, row.recipient].map(|id| sides[id as usize]);
+            if sender.1 | recipient.1 != 0 {
+                let (token, block) = (&transfers.contracts[row.token as usize], row.position.block);
+                touches.all.push(Touch { token, form: Form::Transfer, block, amount: &row.amount, sender, recipient });
+            }
         }
 
         let movements = transfers.irregular.iter().filter_map(|it| Some((it, it.movement.as_ref()?))).collect_vec();
         let parties = movements.iter().flat_map(|(_, (sender, recipient, _))| [sender, recipient]).collect_vec();
-        for sides in self.claims.on_each(parties.into_iter()).chunk_by(|a, b| a.0 / 2 == b.0 / 2) {
-            let (event, &(.., value)) = movements[sides[0].0 / 2];
-            let [sender, recipient] =
-                [0, 1].map(|side| sides.iter().find(|it| it.0 % 2 == side).map_or(&[][..], |it| it.1));
-            let (token, form, block) = (event.contract, event.form, event.position.block);
-            touches.push(Touch { token, form, block, amount: value.into(), sender, recipient });
+        let mut sides = vec![[Side::default(); 2]; movements.len()];
+        self.claims.on_each(parties.into_iter(), |nth, claims| sides[nth / 2][nth % 2] = touches.keep(claims));
+        for ((event, (.., amount)), [sender, recipient]) in movements.into_iter().zip(sides) {
+            let (token, form, block) = (&event.contract, event.form, event.position.block);
+            touches.all.extend((sender.1 | recipient.1 != 0).then_some(Touch {
+                token,
+                form,
+                block,
+                amount,
+                sender,
+                recipient,
+            }));
         }
-        by_token(&touches, |touch| &touch.token)
+        touches
     }
 
     /// A section for each definition, with a posting for every leg. `span` holds all of `transfers`.
@@ -81,29 +103,14 @@ impl Roster {
         &self,
         span: Span,
         transfers: &Transfers,
-        touches: &[Touch<'_>],
+        touches: &Touches<'_>,
         earlier: Option<Earlier<'_>>,
     ) -> Vec<Bytes> {
-        let marks = by_token(&self.marks(transfers, earlier), |(contract, ..)| contract);
-        let marks = marks.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, same));
-        let touches = touches.chunk_by(|a, b| a.token == b.token).map(|same| (same[0].token, same));
-        let mut writers: Vec<_> = self.definitions.iter().map(|_| SectionWriter::new(span.start)).collect();
-        let (mut drafts, mut order) = (Vec::<Draft>::new(), Vec::<u64>::new());
-        for either in touches.merge_join_by(marks, |a, b| rank(&a.0).cmp(&rank(&b.0))) {
-            let token = either.as_ref().map_any(|left| left.0, |right| right.0).into_left();
-            let (touches, marks) = either.map_any(|left| left.1, |right| right.1).or_default();
-            drafts.clear();
-            touches.iter().for_each(|touch| touch.draft(&mut drafts));
-            drafts.extend(marks.iter().map(|&(_, definition, posting)| (definition, posting)));
-            order.clear();
-            order.extend((0..).zip(&drafts).map(|(nth, draft)| u64::from(draft.0) << 32 | nth));
-            order.sort_unstable();
-            for same in order.chunk_by(|a, b| a >> 32 == b >> 32) {
-                let postings = same.iter().map(|&place| drafts[place as u32 as usize].1);
-                writers[(same[0] >> 32) as usize].push(token, postings);
-            }
-        }
-        writers.into_iter().map(SectionWriter::finish).collect()
+        let marks = self.marks(transfers, earlier);
+        let mut drafts = Drafts::new(span.start, self.definitions.len(), 2 * touches.all.len() + marks.len());
+        touches.all.iter().for_each(|touch| touch.draft(touches, &mut drafts));
+        marks.iter().for_each(|(token, definition, posting)| drafts.push(*definition, *token, posting));
+        drafts.sections()
     }
 
     fn marks(&self, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<Mark> {
@@ -122,7 +129,7 @@ impl Roster {
     /// Whether written sections change every balance, at every block, just as the transfers do.
     ///
     /// Each side adds up a hash of every change. This side of it knows nothing of kinds, order or encoding.
-    pub fn agrees(&self, sections: &[Piece], touches: &[Touch<'_>]) -> Result<bool, Malformed> {
+    pub fn agrees(&self, sections: &[Piece], touches: &Touches<'_>) -> Result<bool, Malformed> {
         let hasher = FixedState::default();
         let hash = |definition: u32, token: u64, source: Height, effective: Height, amount: u64| {
             hasher.hash_one((definition, token, source, effective)).wrapping_mul(amount)
@@ -130,11 +137,13 @@ impl Roster {
         // An event of no amount still changes the count.
         let digest = |(amount, count): (Amount, i64)| amount.digest().wrapping_add((count as u64).wrapping_mul(2));
         let mut difference = 0u64;
-        for touch in touches {
-            let (block, amount) = (touch.block, digest((touch.amount, 1)));
-            let token = hasher.hash_one((rank(&touch.token), touch.form as u8));
-            for (claims, amount) in [(touch.recipient, amount), (touch.sender, amount.wrapping_neg())] {
-                for &Claim { definition, blocks, .. } in claims.iter().filter(|claim| block < claim.blocks.end) {
+        for touch in &touches.all {
+            let (block, amount) = (touch.block, digest(((*touch.amount).into(), 1)));
+            let token = hasher.hash_one((rank(touch.token), touch.form as u8));
+            for (side, amount) in [(touch.recipient, amount), (touch.sender, amount.wrapping_neg())] {
+                for &Claim { definition, blocks, .. } in
+                    touches.claims(side).iter().filter(|claim| block < claim.blocks.end)
+                {
                     difference =
                         difference.wrapping_add(hash(definition, token, block, block.max(blocks.start), amount));
                     if blocks.end != Height::MAX {
@@ -180,29 +189,17 @@ impl Roster {
     }
 }
 
-/// A stable sort that moves each item once.
-fn by_token<T: Copy>(items: &[T], token: impl Fn(&T) -> &Address) -> Vec<T> {
-    // Tokens seldom share their first 32 bits, and whole words sort several times faster than addresses.
-    let mut order = (0..).zip(items).map(|(nth, item)| rank(token(item)).0 >> 32 << 32 | nth).collect_vec();
-    order.sort_unstable();
-    let mut sorted = order.into_iter().map(|place| items[place as u32 as usize]).collect_vec();
-    for close in sorted.chunk_by_mut(|a, b| token(a)[..4] == token(b)[..4]) {
-        if close.iter().any(|item| token(item) != token(&close[0])) {
-            close.sort_by_key(|item| rank(token(item)));
-        }
-    }
-    sorted
-}
-
 impl Touch<'_> {
     /// A leg counts from when its wallet is owned, and is taken back out when the wallet leaves.
-    fn draft(&self, drafts: &mut Vec<Draft>) {
-        let Touch { form, block, amount, sender, recipient, .. } = *self;
+    fn draft(&self, touches: &Touches<'_>, drafts: &mut Drafts) {
+        let (Touch { token, form, block, .. }, amount) = (self, Amount::from(*self.amount));
+        let (form, block, [sender, recipient]) =
+            (*form, *block, [self.sender, self.recipient].map(|side| touches.claims(side)));
         for (is_sender, claims, opposite) in [(true, sender, recipient), (false, recipient, sender)] {
             for &Claim { definition, blocks, .. } in claims.iter().filter(|claim| block < claim.blocks.end) {
                 let mut draft = |kind, effective, is_negated: bool| {
                     let (amount, count) = if is_negated { (-amount, -1) } else { (amount, 1) };
-                    drafts.push((definition, Posting { kind, form, source: block, effective, amount, count }))
+                    drafts.push(definition, **token, &Posting { kind, form, source: block, effective, amount, count })
                 };
                 let is_internal =
                     opposite.iter().any(|other| other.definition == definition && other.blocks.contains(block));

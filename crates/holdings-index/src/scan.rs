@@ -7,7 +7,7 @@ use crate::definition::{Definition, Key, Name};
 use crate::holders::{Extent, Filled, Found, Slot};
 use crate::plan::Detail;
 use crate::posting::Share;
-use crate::roster::Roster;
+use crate::roster::{Roster, Touches};
 use crate::section::{self, Piece};
 use bytes::Bytes;
 use corvid::{Height, Span};
@@ -275,7 +275,7 @@ pub fn decoder(view: &State, version: DecoderVersion) -> Result<Arc<Decoder>, Ho
 }
 
 fn sections(roster: &Roster, target: Target, transfers: &Transfers) -> Result<Vec<Bytes>, HoldingsError> {
-    let touches = if target.share == Share::Counts { Vec::new() } else { roster.touches(transfers) };
+    let touches = if target.share == Share::Counts { Touches::default() } else { roster.touches(transfers) };
     let finish = |section| {
         let piece = Piece { section: section::select(section, target.share)?, sources: target.span };
         Ok(if target.summed { section::sum(&[piece], target.span)? } else { piece.section })

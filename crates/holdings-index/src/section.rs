@@ -46,40 +46,36 @@ impl SectionWriter {
         Self { bytes: Vec::new(), origin, ends: [0; FINEST] }
     }
 
+    /// The same, for about `bytes` of tokens.
+    pub(crate) fn with_room(origin: Height, bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(if bytes == 0 { 0 } else { HEAD_BYTES + bytes }), ..Self::new(origin) }
+    }
+
     /// Tokens must come in rising order.
     pub fn push(&mut self, token: Address, postings: impl ExactSizeIterator<Item = Posting>) {
+        let origin = self.origin;
+        self.push_with(token, postings, |posting, bytes| encode(&posting, origin, bytes));
+    }
+
+    /// The same for postings that [`encode`] gave, with this writer's origin.
+    pub(crate) fn push_encoded<'a>(&mut self, token: Address, postings: impl ExactSizeIterator<Item = &'a [u8]>) {
+        self.push_with(token, postings, |posting, bytes| bytes.extend_from_slice(posting));
+    }
+
+    #[inline(always)]
+    fn push_with<T>(
+        &mut self,
+        token: Address,
+        postings: impl ExactSizeIterator<Item = T>,
+        put: impl Fn(T, &mut Vec<u8>),
+    ) {
         let bytes = &mut self.bytes;
         if bytes.is_empty() {
             varint::put(self.origin << 1, bytes);
         }
         bytes.extend_from_slice(token.as_slice());
         varint::put(postings.len() as u64, bytes);
-        for posting in postings {
-            let head = (posting.source - self.origin) << FORM_BITS | posting.form as u64;
-            varint::put(head << KIND_BITS | posting.kind as u64, bytes);
-            if !posting.kind.is_transfer() {
-                varint::put(posting.effective - posting.source, bytes);
-            }
-            let has_count = posting.count != 1;
-            let mut put = |magnitude: &[u8], length: usize| {
-                let flags = (NEGATIVE * u8::from(posting.amount.is_negative())) | (HAS_COUNT * u8::from(has_count));
-                bytes.push(length as u8 | flags);
-                if has_count {
-                    varint::put((posting.count << 1 ^ posting.count >> 63) as u64, bytes);
-                }
-                // A copy of fixed size is several times faster than one of `length` bytes.
-                let end = bytes.len() + length;
-                magnitude.as_chunks::<8>().0.iter().for_each(|limb| bytes.extend_from_slice(limb));
-                bytes.truncate(end);
-            };
-            match posting.amount.as_small().map(i128::unsigned_abs) {
-                Some(small) => put(&small.to_le_bytes(), 16 - small.leading_zeros() as usize / 8),
-                None => {
-                    let (magnitude, length) = posting.amount.magnitude();
-                    put(&magnitude, length);
-                }
-            }
-        }
+        postings.for_each(|posting| put(posting, bytes));
         self.ends[usize::from(finest_of(&token))] = u32::try_from(bytes.len()).expect("no section has 4 GiB");
     }
 
@@ -95,6 +91,34 @@ impl SectionWriter {
             self.bytes[0] |= 1;
         }
         self.bytes.into()
+    }
+}
+
+#[inline(always)]
+pub(crate) fn encode(posting: &Posting, origin: Height, bytes: &mut Vec<u8>) {
+    let head = (posting.source - origin) << FORM_BITS | posting.form as u64;
+    varint::put(head << KIND_BITS | posting.kind as u64, bytes);
+    if !posting.kind.is_transfer() {
+        varint::put(posting.effective - posting.source, bytes);
+    }
+    let has_count = posting.count != 1;
+    let mut put = |magnitude: &[u8], length: usize| {
+        let flags = (NEGATIVE * u8::from(posting.amount.is_negative())) | (HAS_COUNT * u8::from(has_count));
+        bytes.push(length as u8 | flags);
+        if has_count {
+            varint::put((posting.count << 1 ^ posting.count >> 63) as u64, bytes);
+        }
+        // A copy of fixed size is several times faster than one of `length` bytes.
+        let end = bytes.len() + length;
+        magnitude.as_chunks::<8>().0.iter().for_each(|limb| bytes.extend_from_slice(limb));
+        bytes.truncate(end);
+    };
+    match posting.amount.as_small().map(i128::unsigned_abs) {
+        Some(small) => put(&small.to_le_bytes(), 16 - small.leading_zeros() as usize / 8),
+        None => {
+            let (magnitude, length) = posting.amount.magnitude();
+            put(&magnitude, length);
+        }
     }
 }
 
@@ -358,8 +382,7 @@ fn sum_as(
     counted_as: impl Fn(&Posting) -> Posting,
     is_kept: impl Fn(&Posting) -> bool,
 ) -> Result<Bytes, Malformed> {
-    let mut writer = SectionWriter::new(span.start);
-    writer.bytes.reserve(pieces.iter().map(|piece| piece.section.len()).max().unwrap_or(0));
+    let mut writer = SectionWriter::with_room(span.start, pieces.iter().map(|it| it.section.len()).max().unwrap_or(0));
     let (mut sums, mut later) = (Vec::<Posting>::new(), Vec::new());
     merge(pieces, |token, postings| {
         for posting in postings.iter() {
