@@ -17,6 +17,7 @@ use ledger::index::{Cohort, Fold};
 use ledger::patch::{Patch, Tile};
 use ledger::{DecoderVersion, File, FileId, State};
 use segment::Transfers;
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use store::{Store, StoreError, blocking};
@@ -33,7 +34,9 @@ pub async fn audit_above(
     let (auditor, mut sums) = (Auditor { store, view }, Vec::new());
     for (level, folds) in view.index.levels.iter().enumerate() {
         let inputs = |fold: &Fold| auditor.below(level, fold.span);
-        sums.extend(folds.range(span.heights()).filter_map(|(_, it)| Some((Stored::of_fold(it), inputs(it)?))));
+        sums.extend(
+            folds.range(span.heights()).filter_map(|(_, it)| Some((Stored::of_fold(it), inputs(it)?, Some(level)))),
+        );
     }
     for patch in view.index.patches.iter().filter(|patch| patch.span().overlaps(span)) {
         let is_whole = patch.span().covers(span);
@@ -42,10 +45,10 @@ pub async fn audit_above(
         }
         let stored = |tile: &Tile| Stored::of_tile(patch, tile);
         let tiles = patch.sums.iter().filter(|tile| span.contains(tile.span.start));
-        sums.extend(tiles.map(|tile| (stored(tile), patch.legs_in(tile.span).iter().map(stored).collect())));
+        sums.extend(tiles.map(|tile| (stored(tile), patch.legs_in(tile.span).iter().map(stored).collect(), None)));
     }
-    for (sum, inputs) in sums {
-        if !verdict(auditor.sum_agrees(&sum, &inputs).await)? {
+    for (sum, inputs, level) in sums {
+        if !verdict(auditor.sum_agrees(&sum, &inputs, level).await)? {
             return Ok(Err(IndexMismatch(sum.span)));
         }
     }
@@ -159,11 +162,13 @@ impl Auditor<'_> {
     }
 
     /// It compares the definitions, and the counts, that the sum and all of its inputs still have in common.
-    async fn sum_agrees(&self, sum: &Stored, inputs: &[Stored]) -> Result<bool, Unchecked> {
+    ///
+    /// `level` is a fold's. Its lists of emitters come from the highest files below it that have them.
+    async fn sum_agrees(&self, sum: &Stored, inputs: &[Stored], level: Option<usize>) -> Result<bool, Unchecked> {
         let (funds, span) = (&self.view.funds, sum.span);
         let decoder = sum.decoder.filter(|_| inputs.iter().all(|input| input.decoder == sum.decoder));
         let is_common = |name: &Name| {
-            inputs.iter().all(|input| name.is_in(&input.cohort, funds))
+            (name.lists_emitters() || inputs.iter().all(|input| name.is_in(&input.cohort, funds)))
                 && (decoder.is_some() || name.share() != Share::Counts)
         };
         let definitions = self.define(Name::members(&sum.cohort, funds).filter(is_common).collect()).await;
@@ -174,7 +179,7 @@ impl Auditor<'_> {
         for (side, stored) in [(0, sum)].into_iter().chain(inputs.iter().map(|input| (1, input))) {
             for &file in &stored.files {
                 let (head, keys, sources) = (self.read(file).await?, keys.clone(), stored.span);
-                for (list, pieces) in lists.iter().zip(&mut listed) {
+                for (list, pieces) in lists.iter().zip(&mut listed).filter(|_| side == 0 || level.is_none()) {
                     let section = Bytes::copy_from_slice(&piece(&head, list.key, sources)?.section);
                     pieces[side].push(Piece { section, sources });
                 }
@@ -183,6 +188,20 @@ impl Auditor<'_> {
             }
         }
         let mut agrees = totals[0] == totals[1];
+        let mut below = BTreeMap::<FileId, Vec<(usize, Span)>>::new();
+        for (nth, list) in lists.iter().enumerate() {
+            let Some(level) = level.filter(|_| agrees) else { break };
+            for (file, sources) in self.files_of(list, decoder.unwrap_or_default(), span, Detail::SumsBelow(level))? {
+                below.entry(file.id).or_default().push((nth, sources));
+            }
+        }
+        for (file, wanted) in below {
+            let head = self.read(file).await?;
+            for (nth, sources) in wanted {
+                let section = Bytes::copy_from_slice(&piece(&head, lists[nth].key, sources)?.section);
+                listed[nth][1].push(Piece { section, sources });
+            }
+        }
         for (list, sides) in lists.iter().zip(listed) {
             agrees = agrees && self.lists_agree(list, decoder.unwrap_or_default(), span, sides).await?;
         }
@@ -205,7 +224,7 @@ impl Auditor<'_> {
             return Ok(true);
         }
         let mut earlier = Vec::new();
-        for (file, sources) in self.files_of(list, decoder, Span::new(0, span.start))? {
+        for (file, sources) in self.files_of(list, decoder, Span::new(0, span.start), Detail::SUMS)? {
             earlier.push(Piece { section: self.section(file, list.key).await?, sources });
         }
         Ok(agree(earlier).await?)
@@ -217,12 +236,13 @@ impl Auditor<'_> {
         list: &Definition,
         decoder: DecoderVersion,
         span: Span,
+        detail: Detail,
     ) -> Result<Vec<(&File, Span)>, Unchecked> {
         let file = |step| match step {
             Ok(Step { source: Source::File(file), span, .. }) => Ok((self.file(file)?, span)),
             _ => Err(Unchecked::Lost),
         };
-        plan(self.view, list, (Share::All, decoder), span, Detail::SUMS).map(file).collect()
+        plan(self.view, list, (Share::All, decoder), span, detail).map(file).collect()
     }
 
     pub async fn section(&self, file: &File, key: Key) -> Result<Bytes, Unchecked> {

@@ -3,6 +3,7 @@
 use crate::audit::{Auditor, Unchecked, verdict};
 use crate::definition::{Definition, EMITTER_SHARDS, Name};
 use crate::first_blocks::{Fact, FirstBlocks};
+use crate::plan::Detail;
 use crate::section::{self, Malformed, Piece};
 use crate::{IndexMismatch, marks};
 use corvid::{Height, Span};
@@ -77,14 +78,12 @@ impl Listed {
         for shard in 0..EMITTER_SHARDS {
             let name = if list.is_some() { Name::UndecodedEmitters(shard) } else { Name::Emitters(shard) };
             let definition = Definition::new(name, &view.funds).expect("every registry has the lists");
-            for (file, sources) in auditor.files_of(&definition, decoder, span)? {
+            for (file, sources) in auditor.files_of(&definition, decoder, span, Detail::SUMS)? {
                 let (section, known) = (auditor.section(file, definition.key).await?, self.facts.clone());
                 let add = move || {
                     let mut facts = Vec::new();
                     section::merge(&[Piece { section, sources }], |contract, postings| {
-                        facts.extend(
-                            postings.iter().map(|it| Fact::new(decoder, &contract, it.kind, it.form, it.source)),
-                        );
+                        facts.extend(postings.iter().map(|it| Fact::listed(decoder, &contract, it)));
                     })?;
                     Ok::<_, Malformed>(known.note(&facts))
                 };

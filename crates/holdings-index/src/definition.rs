@@ -39,9 +39,9 @@ pub enum Name {
 /// hundred write them.
 pub const EMITTER_SHARDS: u8 = 16;
 
-/// By the last byte, since many contracts are given addresses that start alike.
-pub fn emitter_shard(contract: &Address) -> u8 {
-    contract[19] % EMITTER_SHARDS
+/// Of a token in such a list, which is a hash. Its other bytes pick a place in memory.
+pub fn emitter_shard(token: &Address) -> u8 {
+    token[8] % EMITTER_SHARDS
 }
 
 impl Name {
@@ -152,7 +152,8 @@ impl Definition {
             text.extend(end_of(stake).to_le_bytes());
         }
         let key = Key::from_le_bytes(*blake3::hash(&text).as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        Some(Self { name, key, stakes })
+        // The lists lie side by side at the start of a file, so they are read without the rest.
+        Some(Self { key: if name.lists_emitters() { kind.into() } else { key }, name, stakes })
     }
 
     pub fn stakes_on(&self, wallet: Address) -> impl Iterator<Item = &Ownership> {

@@ -111,10 +111,10 @@ mod tests {
     #[test]
     fn oversized_counts_and_amounts_are_refused() {
         assert_eq!(read(&[&MAGIC[..], &[0xff; 100]].concat()), Err(Malformed));
-        let section = |rest: &[&[u8]]| read_section([&[0; 21][..], &rest.concat()].concat().into());
-        assert_eq!(section(&[&[1, 0, 32], &[0xff; 32]]), Ok(1));
-        assert_eq!(section(&[&[1, 0, 41], &[0xff; 41]]), Err(Malformed));
-        assert_eq!(section(&[&[0xff; 9], &[1, 0, 0]]), Err(Malformed));
+        let section = |rest: &[&[u8]]| read_section([&[0; 11][..], &rest.concat()].concat().into());
+        assert_eq!(section(&[&[2, 0, 32], &[0xff; 32]]), Ok(1));
+        assert_eq!(section(&[&[2, 0, 41], &[0xff; 41]]), Err(Malformed));
+        assert_eq!(section(&[&[0xfe], &[0xff; 8], &[1, 0, 0]]), Err(Malformed));
         assert_eq!(section(&[&[0xff; 100]]), Err(Malformed));
     }
 

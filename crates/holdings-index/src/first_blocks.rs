@@ -4,7 +4,7 @@
 //! waits for one miss at a time, and for one on each of a contract's facts. Here those lie side by side, and come in batches.
 
 use crate::claims::part;
-use crate::posting::Kind;
+use crate::posting::{Kind, Posting};
 use corvid::{Address, Height, token::Form};
 use ledger::DecoderVersion;
 use parking_lot::RwLock;
@@ -27,18 +27,24 @@ pub struct Emitter(u128);
 impl Emitter {
     #[inline]
     pub fn new(contract: &Address) -> Self {
-        Self::seeded(contract, 0)
+        Self(xxhash_rust::xxh3::xxh3_128(contract.as_slice()) << CONTRACT_SHIFT)
     }
 
     /// What is undecoded depends on the version, so under each the contract counts as another.
     #[inline]
     pub fn under(decoder: DecoderVersion, contract: &Address) -> Self {
-        Self::seeded(contract, decoder.next().0)
+        Self::new(contract).salted(decoder)
     }
 
     #[inline]
-    fn seeded(contract: &Address, seed: u64) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_128_with_seed(contract.as_slice(), seed) << CONTRACT_SHIFT)
+    fn salted(self, decoder: DecoderVersion) -> Self {
+        Self(self.0 ^ u128::from(decoder.next().0).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39d) << CONTRACT_SHIFT)
+    }
+
+    /// The token that it stands under in a list of emitters. Its second half is zero, and takes no room.
+    #[inline]
+    pub fn token(self) -> Address {
+        Address::right_padding_from(&self.0.to_be_bytes())
     }
 
     #[inline]
@@ -62,8 +68,20 @@ impl Fact {
     /// `kind` is one that only counts events.
     #[inline]
     pub fn new(decoder: DecoderVersion, contract: &Address, kind: Kind, form: Form, block: Height) -> Self {
+        Self::of(decoder, Emitter::new(contract), kind, form, block)
+    }
+
+    /// What a list of emitters says by a posting of `token`.
+    #[inline]
+    pub fn listed(decoder: DecoderVersion, token: &Address, posting: &Posting) -> Self {
+        let hash = u128::from_be_bytes(*token.first_chunk().expect("16 of 20 bytes"));
+        Self::of(decoder, Emitter(hash >> CONTRACT_SHIFT << CONTRACT_SHIFT), posting.kind, posting.form, posting.source)
+    }
+
+    #[inline]
+    fn of(decoder: DecoderVersion, emitter: Emitter, kind: Kind, form: Form, block: Height) -> Self {
         assert!(block >> BLOCK_BITS == 0, "no ledger holds 2^40 blocks");
-        let emitter = if kind == Kind::Undecoded { Emitter::under(decoder, contract) } else { Emitter::new(contract) };
+        let emitter = if kind == Kind::Undecoded { emitter.salted(decoder) } else { emitter };
         Self(emitter.0 | u128::from((kind as u8) << 4 | form as u8) << BLOCK_BITS | u128::from(block))
     }
 

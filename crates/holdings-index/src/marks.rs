@@ -1,7 +1,7 @@
 //! The postings behind an answer's marks: counts of the events that name a definition, and the lists of emitters.
 
 use crate::claims::Claims;
-use crate::first_blocks::{Fact, FirstBlocks};
+use crate::first_blocks::{Emitter, Fact, FirstBlocks};
 use crate::posting::{Kind, Posting};
 use crate::section::{self, Malformed, Piece, SectionWriter, rank};
 use bytes::Bytes;
@@ -83,8 +83,10 @@ pub fn of_emitters(transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<(
     let (known, decoder) = earlier.unwrap_or((&none, DecoderVersion(0)));
     let facts = events.iter().map(|&(contract, kind, form, block)| Fact::new(decoder, contract, kind, form, block));
     let places = known.note(&facts.collect_vec()).into_iter().sorted_unstable();
-    let mut firsts =
-        places.map(|nth| events[nth]).map(|(it, kind, form, block)| (*it, kind, form, block)).collect_vec();
+    let mut firsts = places
+        .map(|nth| events[nth])
+        .map(|(it, kind, form, block)| (Emitter::new(it).token(), kind, form, block))
+        .collect_vec();
     firsts.sort_unstable_by_key(|&(contract, kind, form, block)| (rank(&contract), kind, form, block));
     firsts.dedup_by_key(|&mut (contract, kind, form, _)| (contract, kind, form));
     let mark = |(contract, kind, form, at)| (contract, Posting::one_event(kind, form, at, at));

@@ -12,6 +12,9 @@ use std::collections::BTreeSet;
 /// The spans that one fold sums. A look-up reads fewer than this many files from each level.
 pub const FAN_IN: usize = 8;
 
+/// Lower folds leave out the lists of emitters, which date from version 0. So few segments' lists have little in common.
+const FIRST_LISTING_LEVEL: usize = 1;
+
 /// Files that lack this many funds, and half of all, are written anew. A patch of them would be as large as the index,
 /// and one node would have to make it.
 const TOO_MANY_TO_PATCH: usize = 64;
@@ -238,7 +241,10 @@ impl Schedule<'_> {
         Job::Fold {
             level,
             span,
-            cohort: Cohort { at: self.view.funds.version, since: FundsVersion(0)..funds_end },
+            cohort: Cohort {
+                at: self.view.funds.version,
+                since: FundsVersion((level < FIRST_LISTING_LEVEL).into())..funds_end,
+            },
             decoder,
         }
     }

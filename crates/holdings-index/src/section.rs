@@ -14,6 +14,9 @@ const FORM_BITS: u32 = 2;
 const NEGATIVE: u8 = 0x80;
 const HAS_COUNT: u8 = 0x40;
 
+/// The second half of a token is left out if it is zero, as in the lists of emitters.
+pub(crate) const HALF_BYTES: usize = 10;
+
 /// A section with this much in its tokens starts with a table of where each of the finest shards ends.
 pub(crate) const TABLED_BYTES: usize = 64 << 10;
 const TABLE_BYTES: usize = 4 * FINEST;
@@ -73,8 +76,13 @@ impl SectionWriter {
         if bytes.is_empty() {
             varint::put(self.origin << 1, bytes);
         }
-        bytes.extend_from_slice(token.as_slice());
-        varint::put(postings.len() as u64, bytes);
+        let (first, second) = token.split_at(HALF_BYTES);
+        let is_whole = second != [0; HALF_BYTES];
+        bytes.extend_from_slice(first);
+        varint::put((postings.len() as u64) << 1 | u64::from(is_whole), bytes);
+        if is_whole {
+            bytes.extend_from_slice(second);
+        }
         postings.for_each(|posting| put(posting, bytes));
         self.ends[usize::from(finest_of(&token))] = u32::try_from(bytes.len()).expect("no section has 4 GiB");
     }
@@ -184,9 +192,9 @@ pub fn select(section: Bytes, share: Share) -> Result<Bytes, Malformed> {
         return Ok(section);
     }
     let SectionHead { origin, len, .. } = SectionHead::read(&section)?;
-    let mut reader = SectionReader { rest: &section[len..], origin, sources: Span::new(0, Height::MAX) };
+    let mut reader = SectionReader { rest: &section[len..], count: 0, origin, sources: Span::new(0, Height::MAX) };
     // A holder's counts stand under the zero address, which comes first. So the balances after it are copied as they are.
-    if share == Share::Balances && !reader.rest.starts_with(Address::ZERO.as_slice()) {
+    if share == Share::Balances && reader.clone().token()? != rank(&Address::ZERO) {
         return Ok(section);
     }
     let (mut writer, mut postings) = (SectionWriter::new(origin), Vec::new());
@@ -229,8 +237,11 @@ fn address((high, middle, low): Rank) -> Address {
     address
 }
 
+#[derive(Clone)]
 struct SectionReader<'a> {
     rest: &'a [u8],
+    /// The postings of the last token.
+    count: u64,
     origin: Height,
     sources: Span,
 }
@@ -248,14 +259,22 @@ impl SectionReader<'_> {
 
     #[inline(always)]
     fn token(&mut self) -> Result<Rank, Malformed> {
-        let (token, rest) = self.rest.split_first_chunk().ok_or(Malformed)?;
+        let (first, head) = (self.half()?, self.varint()?);
+        let second = if head & 1 == 1 { self.half()? } else { 0 };
+        self.count = head >> 1;
+        Ok(((first >> 16) as u64, (first << 48 | second >> 32) as u64, second as u32))
+    }
+
+    #[inline(always)]
+    fn half(&mut self) -> Result<u128, Malformed> {
+        let (&[high @ .., a, b], rest) = self.rest.split_first_chunk::<HALF_BYTES>().ok_or(Malformed)?;
         self.rest = rest;
-        Ok(rank(&Address::new(*token)))
+        Ok(u128::from(u64::from_be_bytes(high)) << 16 | u128::from(u16::from_be_bytes([a, b])))
     }
 
     #[inline(always)]
     fn postings(&mut self, into: &mut Vec<Posting>) -> Result<(), Malformed> {
-        for _ in 0..self.varint()? {
+        for _ in 0..self.count {
             let head = self.varint()?;
             let kind = Kind::ALL[head as usize % (1 << KIND_BITS)];
             let form = Form::ALL[(head >> KIND_BITS) as usize % (1 << FORM_BITS)];
@@ -312,7 +331,7 @@ pub fn merge(pieces: &[Piece], mut each: impl FnMut(Address, &mut Vec<Posting>))
     let (mut readers, mut heads) = (Vec::new(), Heads(vec![LAST; 2 * pieces.len().max(1)]));
     for piece in pieces.iter().filter(|piece| !piece.section.is_empty()) {
         let SectionHead { origin, len, .. } = SectionHead::read(&piece.section)?;
-        let mut reader = SectionReader { rest: &piece.section[len..], origin, sources: piece.sources };
+        let mut reader = SectionReader { rest: &piece.section[len..], count: 0, origin, sources: piece.sources };
         heads.set(readers.len(), head(reader.token()?, readers.len()));
         readers.push(reader);
     }

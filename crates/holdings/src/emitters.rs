@@ -387,7 +387,7 @@ impl Reader {
                 section::merge(&pieces, |contract, postings| {
                     postings.sort_unstable();
                     postings.dedup_by_key(|posting| (posting.kind, posting.form));
-                    facts.extend(postings.iter().map(|it| Fact::new(decoder, &contract, it.kind, it.form, it.source)));
+                    facts.extend(postings.iter().map(|it| Fact::listed(decoder, &contract, it)));
                     if facts.len() >= FACTS_AT_ONCE {
                         known.add(&std::mem::take(&mut facts));
                     }

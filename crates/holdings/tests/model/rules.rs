@@ -7,6 +7,7 @@ use alloy_primitives::{Address, B256, U256, hex, keccak256};
 use corvid::{Block, Height, Position};
 use holdings::{Amount, AsOf, Cursor, Subject};
 use holdings_index::FirstBlocks;
+use holdings_index::first_blocks::Emitter;
 use ledger::{Command, FundsVersion, Ownership, Token, TokenRule};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::json;
@@ -244,7 +245,7 @@ async fn a_contract_is_listed_with_its_first_block_in_whatever_order_segments_ar
             .unwrap()
             .bytes;
         assert_eq!(holdings_index::audit_segment(&view, segment, &bytes, decoder.version(), &transfers), Ok(()));
-        listed.push(bytes.array_windows().any(|bytes| *bytes == token.0.0));
+        listed.push(bytes.windows(10).any(|bytes| *bytes == Emitter::new(&token).token()[..10]));
     }
     assert_eq!(listed, [true, true, false, true]);
 }

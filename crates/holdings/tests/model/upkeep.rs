@@ -106,16 +106,17 @@ async fn the_audit_finds_a_fold_of_a_wrong_file_that_has_been_replaced() {
         |transfers| transfers.undecoded.iter_mut().for_each(|event| event.parties = [None; 3]),
         |transfers| transfers.undecoded[0].contract = Address::repeat_byte(7),
     ];
-    for change in changes {
+    // The lowest folds have no lists of emitters.
+    for (change, level, more) in itertools::izip!(changes, [0, 0, 1], [6, 6, 62]) {
         let mut trial = folded(122, 7).await;
         let span = Span::new(64, 6 * 64);
         trial.world.compact(span).await;
         trial.world.misindex(span, change).await;
-        trial.world.backfill(6).await;
+        trial.world.backfill(more).await;
         trial.world.until_folded().await;
         assert_eq!(trial.world.audit_above().await, []);
         trial.world.compact(span).await;
-        assert_eq!(trial.world.audit_above().await, [trial.world.view().index.levels[0][&0].span]);
+        assert_eq!(trial.world.audit_above().await, [trial.world.view().index.levels[level][&0].span]);
     }
 }
 
