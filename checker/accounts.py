@@ -54,6 +54,14 @@ class Fund:
     def holdings(self, block: int) -> dict[str, int]:
         return self._balances([wallet for wallet in self._holds_of if self.owns(wallet, block)], block)
 
+    def by_wallet(self, block: int) -> list[Json]:
+        return [
+            {"wallet": wallet, "token": token, "amount": str(amount)}
+            for wallet in sorted(self._holds_of)
+            if self.owns(wallet, block)
+            for token, amount in self._balances([wallet], block).items()
+        ]
+
     def _balances(self, wallets: list[str], block: int) -> dict[str, int]:
         sums: Counter[str] = Counter()
         for wallet in wallets:

@@ -29,6 +29,13 @@ class Admin(Visitor):
         steps = [self.import_fund, self.import_many, self.add_abi, self.add_user, self.revoke, self.list_registry]
         self.random.choices([*steps, self.rotate_key, self.impersonate], [3, 0.1, 0.3, 1, 0.4, 2, 0.5, 12])[0]()
 
+    def change_everything(self) -> None:
+        """Makes each kind of change once, since some are drawn so seldom that a short record may lack them."""
+        for step in (self.add_abi, self.import_fund, self.rotate_key, self.add_user, self.revoke, self.add_user):
+            step()
+        for user, fund in self.users[-1:]:
+            self.call("holdings", {"fund": fund}, user)
+
     def import_fund(self) -> None:
         self._import([self.random.randrange(FUNDS)])
 

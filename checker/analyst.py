@@ -2,17 +2,20 @@
 
 import random
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta, timezone
 
 from checker.client import Client, User
-from checker.history import Ask, Entry
-from checker.queries import BRANCH, FAR_BLOCK, INDEX_AGAINST_EVENTS, PAST_WATERMARK, QUERIES
+from checker.history import Ask, Entry, Json
+from checker.queries import BRANCH, FAR_BLOCK, INDEX_AGAINST_EVENTS, PAST_WATERMARK, QUERIES, WIDE
 
 PINS: tuple[str, ...] = ("funds_version", "decoder_version")
 PAGES_PER_WALK = 8
 TRIES_PER_PAGE = 10
 PAUSE_S = 0.05
+EPOCH = datetime.fromisoformat("1970-01-01T00:00Z")
+DAY_MS = 86_400_000
 
 
 @dataclass
@@ -24,6 +27,8 @@ class Shared:
     watermark: int = 0
     deposit_version: int | None = None
     times: list[str] = field(default_factory=list)
+    transfers: list[Json] = field(default_factory=list)
+    """Rows of movements, which lead to tokens, transactions and wallets that are in no fund."""
     answers: list[Entry] = field(default_factory=list)
 
 
@@ -58,10 +63,13 @@ class Visitor:
 
 
 class Analyst(Visitor):
+    def steps(self) -> list[Callable[[], None]]:
+        steps = [self.watermark, self.holdings, self.statement, self.movements, self.pages, self.reconcile]
+        steps += [self.certificate, self.branch, self.cross_check, self.overreach]
+        return [*steps, *[self.sql] * 5, *[self.repeat] * 2]
+
     def step(self) -> None:
-        steps = [self.watermark, self.holdings, self.statement, self.movements, self.reconcile, self.certificate]
-        steps += [self.branch, self.cross_check, self.overreach, *[self.sql] * 3, *[self.repeat] * 2]
-        self.random.choice(steps)()
+        self.random.choice(self.steps())()
 
     def ask(self, kind: str, ask: Ask) -> Entry:
         entry = self.call(kind, ask)
@@ -88,10 +96,18 @@ class Analyst(Visitor):
             return f"{moment.astimezone(UTC).date()}Z"
         return moment.isoformat(timespec="milliseconds")
 
+    def lead(self) -> Json:
+        """A transfer that some client has seen, or at first a made-up one."""
+        nobody = {"sender": self.shared.wallets[0], "token": self.shared.wallets[0], "tx_hash": "0x" + "0" * 64}
+        return self.random.choice(self.shared.transfers or [nobody])
+
+    def wallet(self) -> str:
+        return str(self.random.choice([self.random.choice(self.shared.wallets), self.lead()["sender"]]))
+
     def subject(self) -> Ask:
-        if self.random.random() < 0.2:
-            return {"wallet": self.random.choice(self.shared.wallets)}
-        return {"fund": self.random.choice(self.shared.funds)}
+        return (
+            {"wallet": self.wallet()} if self.random.random() < 0.3 else {"fund": self.random.choice(self.shared.funds)}
+        )
 
     def period(self) -> Ask:
         after = self.block()
@@ -111,18 +127,31 @@ class Analyst(Visitor):
         self.ask("statement", self.subject() | self.period())
 
     def movements(self) -> None:
-        ask = self.subject() | {"limit": self.random.choice([1, 7, 60])}
-        page = self.ask("movements", ask | self.period())
+        self.walk("movements", self.subject() | {"limit": self.random.choice([1, 7, 60])}, self.period())
+
+    def pages(self) -> None:
+        ask, fund = self.subject(), {"fund": self.random.choice(self.shared.funds)}
+        limit, token = {"limit": self.random.choice([1, 5, 50])}, {"token": self.lead()["token"]}
+        walks = [("holdings", ask | limit, self.bound()), ("statement", ask | limit, self.period())]
+        walks += [("holdings", ask | token, self.bound()), ("statement", ask | token, self.period())]
+        walks += [("wallets", fund | limit, self.bound()), ("unexplained", ask | limit, self.bound())]
+        self.walk(*self.random.choice(walks))
+
+    def walk(self, kind: str, ask: Ask, bound: Ask) -> None:
+        """Asks any node for each page."""
+        page = self.ask(kind, ask | bound)
+        origin = page.answered and [page.reply["block_hash"], *(page.reply[name] for name in PINS)]
         orphanable = page.answered and not page.reply["certified"]
         for _ in range(PAGES_PER_WALK):
-            if not page.answered or page.reply["next"] is None:
+            if not page.answered or page.reply.get("next") is None:
                 return
+            self.shared.transfers += [row for row in page.reply.get("movements", [])[:2] if row.get("tx_hash")]
             following = ask | {
                 "cursor": page.reply["next"],
-                "note": {"orphanable": orphanable, "block": page.reply["block"]},
+                "note": {"orphanable": orphanable, "block": page.reply["block"], "of": origin},
             }
             for _ in range(TRIES_PER_PAGE):
-                if not (page := self.call("movements", following)).undecided:
+                if not (page := self.call(kind, following)).undecided:
                     break
 
     def reconcile(self) -> None:
@@ -145,12 +174,19 @@ class Analyst(Visitor):
         ask = self.subject() | {"at": at, "since": self.block() + 1}
         if at and self.random.random() < 0.5:
             ask |= {"kind": "statement", "after": self.random.randrange(at)}
+        if self.shared.times and self.random.random() < 0.4:
+            earlier, later = sorted((self.moment(), self.moment()), key=moment_ms)
+            ask |= {"at": later} | ({"after": earlier} if "after" in ask else {})
         self.call("certificate", ask)
 
     def sql(self) -> None:
         name, last = self.random.choice(sorted(QUERIES)), self.block()
         first = max(0, last - self.random.choice([0, 3, 100, 3000]))
-        constants = {"first": first, "last": last, "wallet": self.random.choice(self.shared.wallets)}
+        if name in WIDE:
+            # Few spans, since the oracle takes long over each.
+            stride = 1 << max(self.shared.watermark.bit_length() - 3, 0)
+            first, last = 0, self.shared.watermark // stride * stride
+        constants = {"first": first, "last": last, "wallet": self.wallet(), "tx": self.lead()["tx_hash"]}
         ask = {"sql": QUERIES[name][0].format(**constants), "note": {"query": name, **constants}} | self.bound(
             last or 1
         )
@@ -179,6 +215,13 @@ class Analyst(Visitor):
         if self.shared.answers:
             earlier = self.random.choice(self.shared.answers)
             self.call(earlier.kind, pinned(earlier))
+
+
+def moment_ms(moment: str) -> int:
+    """A time, or the last millisecond of a day in UTC."""
+    if "T" not in moment:
+        return moment_ms(moment.replace("Z", "T00:00Z")) + DAY_MS - 1
+    return (datetime.fromisoformat(moment) - EPOCH) // timedelta(milliseconds=1)
 
 
 def pinned(answer: Entry) -> Ask:

@@ -1,10 +1,13 @@
 """What every judge works from: the record, the oracle, and what each fund was at each version of the list."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from itertools import zip_longest
 
 from checker.accounts import Fund, Hold, parse_funds
+from checker.analyst import moment_ms
 from checker.chain import Chain
 from checker.history import Entry, History
 from checker.proofs import Log
@@ -25,9 +28,15 @@ def differ(served: object, expected: object) -> str | None:
     return f"got {served}, expected {expected}"
 
 
+def _page_key(entry: Entry, cursor: str | None) -> tuple[object, ...]:
+    return cursor, entry.ask.get("limit"), entry.ask.get("token")
+
+
 class Case:
-    def __init__(self, history: History, chain: Chain) -> None:
-        self.history, self.chain, self.log = history, chain, Log(chain.headers)
+    """With `log_losses`, the query log may lack entries of the periods that it names."""
+
+    def __init__(self, history: History, chain: Chain, log_losses: bool = False) -> None:
+        self.history, self.chain, self.log, self.log_losses = history, chain, Log(chain.headers), log_losses
         self._given = {
             name: Fund(chain, [Hold(*hold) for hold in holds]) for name, holds in history.setting["funds"].items()
         }
@@ -40,6 +49,25 @@ class Case:
     def is_canonical(self, entry: Entry) -> bool:
         hashes, block = self.chain.hashes, entry.reply["block"]
         return bool(block < len(hashes) and entry.reply.get("block_hash", hashes[block]) == hashes[block])
+
+    def resolve(self, at: int | str) -> int:
+        return at if isinstance(at, int) else bisect_right(self.chain.times_ms, moment_ms(at)) - 1
+
+    def walks(self, kind: str, rows: str) -> Iterator[Entry]:
+        """The canonical answers of a kind. Pages are joined: their `rows` in turn, and their warnings added."""
+        answers = self.history.answers(kind)
+        page_at = {_page_key(entry, entry.ask["cursor"]): entry for entry in answers if "cursor" in entry.ask}
+        for first in answers:
+            if "cursor" in first.ask or not self.is_canonical(first):
+                continue
+            reply = dict(first.reply)
+            while page := page_at.get(_page_key(first, reply.get("next"))):
+                reply |= {rows: reply[rows] + page.reply[rows], "next": page.reply.get("next")}
+                for warning in reply.keys() & {"undecoded", "unexplained"}:
+                    reply[warning] = {
+                        n: reply[warning][n] + page.reply[warning][n] for n in ("wallet_events", "tokens")
+                    }
+            yield replace(first, reply=reply)
 
     def judge_fund(self, entry: Entry, version: int, judge: Callable[[Entry, Fund], str | None]) -> str | None:
         """An answer is right if it is right for any definition that the fund may have had at that version."""

@@ -11,6 +11,9 @@ from checker.client import fetch
 from checker.history import Json
 
 TRANSFER = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef"
+DEPOSIT = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c"
+"""Deposit(address,uint256), which Corvid has no ABI for."""
+APPROVAL = "0x8c5be1e5ebec7d5bd14f71427d1e84f3dd0314c0f7b2291e5b200ac8c7c3b925"
 PADDING = "0x" + "0" * 24
 BLOCKS_PER_CALL = 64
 """Keeps a reply of the densest blocks under Corvid's limit."""
@@ -62,6 +65,8 @@ class Chain:
         self.events: list[Event] = []
         self.transfers: list[Transfer] = []
         self.transfers_of: dict[str, list[Transfer]] = defaultdict(list)
+        self.events_of: dict[str, list[Event]] = defaultdict(list)
+        """By transaction hash."""
         end = min(last, settled_tip(url)) + 1
         for start in range(0, end, BLOCKS_PER_CALL):
             self._read(range(start, min(start + BLOCKS_PER_CALL, end)))
@@ -72,7 +77,7 @@ class Chain:
         logs, *blocks = rpc(self._url, calls + [("eth_getBlockByNumber", [hex(height), False]) for height in span])
         hashes = [block["hash"] for block in blocks]
         # JSON-RPC has neither milliseconds nor the log's leaves. The native endpoint has, but it may lie.
-        headers = _headers(fetch(f"{self._url}/v1/headers/{span.start}/{span.stop}", timeout=TIMEOUT_S)[1])
+        headers = _headers(fetch(f"{self._url}/v1/headers/{span.start}/{span.stop}", timeout=TIMEOUT_S).body)
         if ["0x" + hashlib.sha256(header).hexdigest() for header in headers] != hashes:
             raise ValueError(f"Corvid's headers from block {span.start} are not the chain's: release its faults")
         self.hashes += hashes
@@ -85,6 +90,7 @@ class Chain:
         index = self.events[-1].event_index + 1 if self.events and self.events[-1][:2] == place else 0
         event = Event(*place, index, log["transactionHash"], log["address"], log["topics"], log["data"])
         self.events.append(event)
+        self.events_of[event.tx_hash].append(event)
         if len(event.topics) == 3 and event.topics[0] == TRANSFER and len(event.data) == 66:
             sender, recipient = address_in(event.topics[1]), address_in(event.topics[2])
             if sender and recipient:
@@ -100,7 +106,7 @@ def rpc(url: str, calls: list[tuple[str, Json]]) -> list[Json]:
     batch = [
         {"jsonrpc": "2.0", "id": n, "method": method, "params": params} for n, (method, params) in enumerate(calls)
     ]
-    replies = json.loads(fetch(f"{url}/rpc", "POST", json.dumps(batch), timeout=TIMEOUT_S)[1])
+    replies = json.loads(fetch(f"{url}/rpc", "POST", json.dumps(batch), timeout=TIMEOUT_S).body)
     if errors := [reply["error"] for reply in replies if "error" in reply]:
         raise ValueError(f"Corvid refused a call: {errors[0]}")
     return [reply["result"] for reply in sorted(replies, key=lambda reply: reply["id"])]

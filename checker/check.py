@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
-from checker import judge_answers, judge_history, judge_undecoded
+from checker import judge_answers, judge_history, judge_marks
 from checker.case import Case, Verdicts
 from checker.chain import Chain, settled_tip
 from checker.history import History
@@ -14,6 +14,7 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_answers.bounds,
     judge_answers.dates,
     judge_answers.holdings,
+    judge_answers.by_wallet,
     judge_answers.statements,
     judge_answers.movements,
     judge_answers.reconciliations,
@@ -22,7 +23,8 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_answers.index_agrees,
     judge_answers.refusals,
     judge_answers.certificates,
-    judge_undecoded.undecoded,
+    judge_marks.undecoded,
+    judge_marks.unexplained,
     judge_history.watermark_never_falls,
     judge_history.same_answer_again,
     judge_history.registries_survive,
@@ -50,23 +52,35 @@ def read_chain(history: History, corvid: str) -> Chain:
     return Chain(corvid, last)
 
 
-def check(history: History, chain: Chain) -> bool:
+def check(case: Case) -> bool:
     """Prints a line for each promise. One that the record never put to the test does not pass."""
-    case, passed = Case(history, chain), True
-    statuses = Counter(entry.status for entry in history.entries if entry.kind != "fault")
-    orphans = sum(
-        e.bounded and e.reply["block"] < len(chain.hashes) and not case.is_canonical(e) for e in history.entries
-    )
-    print(f"{len(chain.hashes)} blocks, {len(chain.events)} events; {orphans} answers from orphaned branches")
-    print(f"requests by status (0: no reply): {dict(sorted(statuses.items()))}")
-    print(f"faults: {dict(Counter(entry.ask['what'] for entry in history.of('fault')))}")
+    print(summary(case))
+    passed = True
     for promise in PROMISES:
-        verdicts = list(promise(case))
-        broken = [(entry, fault) for entry, fault in verdicts if fault]
-        outcome = f"BROKEN {len(broken)} times" if broken else "kept" if verdicts else "UNTESTED"
-        print(f"{promise.__name__:24}{len(verdicts):7} judged  {outcome}")
-        passed &= outcome == "kept"
-        for entry, fault in broken[:SHOWN_FAULTS]:
-            print(f"    {entry.kind} {json.dumps(entry.ask)[:SHOWN_CHARACTERS]} to {entry.node}, sent {entry.sent:.3f}")
-            print(f"      {fault[:SHOWN_CHARACTERS]}")
+        kept, text = report(case, promise)
+        print(text)
+        passed &= kept
     return passed
+
+
+def summary(case: Case) -> str:
+    entries, blocks = case.history.entries, len(case.chain.hashes)
+    orphans = sum(e.bounded and e.reply["block"] < blocks and not case.is_canonical(e) for e in entries)
+    statuses = dict(sorted(Counter(entry.status for entry in entries).items()))
+    return (
+        f"{blocks} blocks, {len(case.chain.events)} events; {orphans} answers from orphaned branches\n"
+        f"requests by status (0: no reply): {statuses}; {sum(bool(e.retry_after) for e in entries)} met a busy node"
+    )
+
+
+def report(case: Case, promise: Callable[[Case], Verdicts]) -> tuple[bool, str]:
+    verdicts = list(promise(case))
+    broken = [(entry, fault) for entry, fault in verdicts if fault]
+    outcome = f"BROKEN {len(broken)} times" if broken else "kept" if verdicts else "UNTESTED"
+    lines = [f"{promise.__name__:24}{len(verdicts):7} judged  {outcome}"]
+    for entry, fault in broken[:SHOWN_FAULTS]:
+        lines.append(
+            f"    {entry.kind} {json.dumps(entry.ask)[:SHOWN_CHARACTERS]} to {entry.node}, sent {entry.sent:.3f}"
+        )
+        lines.append(f"      {fault[:SHOWN_CHARACTERS]}")
+    return outcome == "kept", "\n".join(lines)

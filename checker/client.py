@@ -9,6 +9,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import urlencode, urlsplit
 
 from checker import postgres
@@ -22,6 +23,7 @@ MOST_WAITING = 2
 ROUTES = {
     "sql": ("POST", "/v1/sql"),
     "csv": ("POST", "/v1/sql"),
+    "wallets": ("GET", "/v1/holdings/wallets"),
     "reconcile": ("POST", "/v1/reconcile"),
     "import": ("POST", "/v1/funds"),
     "add_abi": ("POST", "/v1/abis"),
@@ -44,6 +46,12 @@ class User:
     token: str
 
 
+class Response(NamedTuple):
+    status: int
+    body: bytes
+    retry_after: str | None
+
+
 def fetch(
     url: str,
     method: str = "GET",
@@ -51,7 +59,7 @@ def fetch(
     token: str = "",
     tls: ssl.SSLContext | None = None,
     timeout: float = TIMEOUT_S,
-) -> tuple[int, bytes]:
+) -> Response:
     target = urlsplit(url)
     link = (
         HTTPSConnection(target.netloc, timeout=timeout, context=tls)
@@ -64,7 +72,7 @@ def fetch(
     with closing(link):
         link.request(method, url.split(target.netloc, 1)[1], body and body.encode(), headers)
         response = link.getresponse()
-        return response.status, response.read()
+        return Response(response.status, response.read(), response.getheader("Retry-After"))
 
 
 class Client:
@@ -84,20 +92,20 @@ class Client:
         sent = time.monotonic()
         self._waiting.append(node)
         try:
-            status, reply = self._send(self.nodes[node], kind, ask, user or self._admin)
+            status, reply, retry_after = self._send(self.nodes[node], kind, ask, user or self._admin)
         except (OSError, HTTPException) as error:
-            status, reply = NO_REPLY, repr(error)
+            status, reply, retry_after = NO_REPLY, repr(error), None
         self._waiting.remove(node)
-        entry = Entry(kind, ask, node, user.name if user else None, sent, time.monotonic(), status, reply)
+        entry = Entry(kind, ask, node, user.name if user else None, sent, time.monotonic(), status, reply, retry_after)
         token = reply.pop("token") if kind == "add_user" and entry.answered else None
         self.recorder.add(entry)
         if token:
             reply["token"] = token
         return entry
 
-    def _send(self, node: Json, kind: str, ask: Ask, user: User) -> tuple[int, Json]:
+    def _send(self, node: Json, kind: str, ask: Ask, user: User) -> tuple[int, Json, str | None]:
         if kind == "pg":
-            return postgres.query(node["pg"], (user.name, user.token), ask, self._tls, TIMEOUT_S)
+            return *postgres.query(node["pg"], (user.name, user.token), ask, self._tls, TIMEOUT_S), None
         method, path = ROUTES.get(kind, ("GET", f"/v1/{kind}"))
         url, body = node["http"] + path.format(**ask), ask.get("body")
         parameters = {name: value for name, value in ask.items() if name not in NOTES}
@@ -105,11 +113,15 @@ class Client:
             body = json.dumps(parameters | ({"format": "csv"} if kind == "csv" else {}))
         elif parameters:
             url += "?" + urlencode({name: "true" if value is True else value for name, value in parameters.items()})
-        status, reply = fetch(url, method, body, user.token, self._tls)
+        status, reply, retry_after = fetch(url, method, body, user.token, self._tls)
         try:
-            return status, _export(reply.decode()) if kind == "csv" and status == 200 else json.loads(reply)
+            return (
+                status,
+                _export(reply.decode()) if kind == "csv" and status == 200 else json.loads(reply),
+                retry_after,
+            )
         except ValueError:
-            return status, reply.decode(errors="replace")
+            return status, reply.decode(errors="replace"), retry_after
 
 
 def _export(text: str) -> Json:

@@ -16,7 +16,7 @@ Ask = dict[str, Json]
 
 @dataclass
 class Entry:
-    """One request, or with the kind `fault` one injected fault. Times are seconds on the recorder's steady clock."""
+    """One request. Times are seconds on the recorder's steady clock."""
 
     kind: str
     ask: Ask
@@ -27,6 +27,7 @@ class Entry:
     done: float
     status: int
     reply: Json
+    retry_after: str | None = None
 
     @property
     def answered(self) -> bool:
@@ -43,7 +44,7 @@ class Entry:
 
 @dataclass
 class History:
-    """`setting` has the public keys, the nodes' names, and the funds that were registered before the record began."""
+    """`setting` has the public keys, the nodes' names, the earlier funds, and the clock's Unix `epoch`."""
 
     setting: Json
     entries: list[Entry]

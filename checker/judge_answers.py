@@ -4,22 +4,18 @@ import csv
 import hashlib
 import json
 import struct
-from bisect import bisect_right
 from collections import Counter
-from collections.abc import Callable, Iterator
-from datetime import datetime, timedelta
+from collections.abc import Callable
+from functools import cache
 from itertools import pairwise
 
 from checker.accounts import FIGURES, SIGN, Fund, Movement
-from checker.analyst import PINS
+from checker.analyst import PINS, moment_ms
 from checker.case import Case, Verdicts, differ
 from checker.chain import between
 from checker.history import Entry, Json
 from checker.proofs import is_signed
-from checker.queries import QUERIES, Scope
-
-EPOCH = datetime.fromisoformat("1970-01-01T00:00Z")
-DAY_MS = 86_400_000
+from checker.queries import QUERIES, WIDE, Rows, Scope
 
 
 def bounds(case: Case) -> Verdicts:
@@ -33,6 +29,8 @@ def _bound_fault(case: Case, entry: Entry) -> str | None:
     reply, block, at = entry.reply, entry.reply["block"], entry.ask.get("at")
     if isinstance(at, int) and at != block:
         return f"answered at {block}"
+    if "cursor" in entry.ask and [reply[name] for name in ("block_hash", *PINS)] != entry.ask["note"]["of"]:
+        return "its bound is not that of the first page"
     if not reply.get("certified", True):
         allowed = "provisional" in entry.ask or entry.ask.get("note", {}).get("orphanable")
         return None if allowed else "not certified, though nobody allowed that"
@@ -45,48 +43,60 @@ def _bound_fault(case: Case, entry: Entry) -> str | None:
             "root": case.log.root(block + 1),
             "events": len(between(case.chain.events, 0, block)),
         }
-    if "time" in reply and _ms(reply["time"]) != case.chain.times_ms[block]:
+    if "time" in reply and moment_ms(reply["time"]) != case.chain.times_ms[block]:
         return f"the block's time is not {reply['time']}"
     return differ({name: reply[name] for name in expected}, expected)
-
-
-def _ms(time: str) -> int:
-    return (datetime.fromisoformat(time) - EPOCH) // timedelta(milliseconds=1)
 
 
 def dates(case: Case) -> Verdicts:
     """A time resolves to the last block at or before it, and a date to the last of that day."""
     for entry in case.history.entries:
         if entry.bounded and isinstance(at := entry.ask.get("at"), str):
-            moment = _ms(at) if "T" in at else _ms(at.replace("Z", "T00:00Z")) + DAY_MS - 1
-            yield entry, differ(entry.reply["block"], bisect_right(case.chain.times_ms, moment) - 1)
+            yield entry, differ(entry.reply["block"], case.resolve(at))
 
 
-def _by_fund(case: Case, kind: str, judge: Callable[[Entry, Fund], str | None]) -> Verdicts:
-    for entry in case.history.answers(kind):
-        if "cursor" not in entry.ask and case.is_canonical(entry):
-            yield entry, case.judge_fund(entry, entry.reply["funds_version"], judge)
+def _by_fund(case: Case, kind: str, rows: str, judge: Callable[[Entry, Fund], str | None]) -> Verdicts:
+    for entry in case.walks(kind, rows):
+        yield entry, case.judge_fund(entry, entry.reply["funds_version"], judge)
 
 
 def _only(rows: list[Json], *names: str) -> list[Json]:
     return [{name: row[name] for name in names} for row in rows]
 
 
-def _holdings_fault(rows: list[Json], fund: Fund, block: int) -> str | None:
+def _rows_fault(entry: Entry, served: list[Json], expected: list[Json]) -> str | None:
+    """Allows for a request that named one token, and for pages that were not read to the end."""
+    expected = [row for row in expected if row["token"] == entry.ask.get("token", row["token"])]
+    return differ(served, expected[: len(served)] if entry.reply.get("next") else expected)
+
+
+def _holdings_fault(entry: Entry, rows: list[Json], fund: Fund, block: int) -> str | None:
     expected = [{"token": token, "amount": str(amount)} for token, amount in fund.holdings(block).items()]
-    return differ(_only(rows, "token", "amount"), expected)
+    return _rows_fault(entry, _only(rows, "token", "amount"), expected)
 
 
-def _statement_fault(rows: list[Json], fund: Fund, after: int, block: int) -> str | None:
+def _statement_fault(entry: Entry, rows: list[Json], fund: Fund, after: int, block: int) -> str | None:
     for row in rows:
         if int(row["opening"]) + sum(int(row[kind]) * sign for kind, sign in SIGN.items()) != int(row["closing"]):
             return f"does not foot: {row}"
-    return differ(_only(rows, "token", *FIGURES), fund.statement(after, block))
+    return _rows_fault(entry, _only(rows, "token", *FIGURES), fund.statement(after, block))
 
 
 def holdings(case: Case) -> Verdicts:
-    """Holdings are the oracle's, for the fund as that version of the list defines it."""
-    return _by_fund(case, "holdings", lambda e, fund: _holdings_fault(e.reply["holdings"], fund, e.reply["block"]))
+    """Holdings are the oracle's, for the fund as that version of the list defines it: whole, in pages or of a token."""
+    return _by_fund(
+        case, "holdings", "holdings", lambda e, fund: _holdings_fault(e, e.reply["holdings"], fund, e.reply["block"])
+    )
+
+
+def by_wallet(case: Case) -> Verdicts:
+    """Pages have the balances of just the wallets that the fund owns at the block."""
+
+    def judge(entry: Entry, fund: Fund) -> str | None:
+        served = _only(entry.reply["holdings"], "wallet", "token", "amount")
+        return _rows_fault(entry, served, fund.by_wallet(entry.reply["block"]))
+
+    return _by_fund(case, "wallets", "holdings", judge)
 
 
 def statements(case: Case) -> Verdicts:
@@ -94,7 +104,8 @@ def statements(case: Case) -> Verdicts:
     return _by_fund(
         case,
         "statement",
-        lambda e, fund: _statement_fault(e.reply["lines"], fund, e.ask.get("after", -1), e.reply["block"]),
+        "lines",
+        lambda e, fund: _statement_fault(e, e.reply["lines"], fund, e.ask.get("after", -1), e.reply["block"]),
     )
 
 
@@ -109,28 +120,15 @@ def reconciliations(case: Case) -> Verdicts:
             entry.reply["matched"], len(books.keys() - {row["token"] for row in expected})
         )
 
-    return _by_fund(case, "reconcile", judge)
+    return _by_fund(case, "reconcile", "breaks", judge)
 
 
 def movements(case: Case) -> Verdicts:
-    """Pages from different nodes join up into the oracle's rows, with the right running balances."""
-    page_after = {
-        entry.ask["cursor"] + str(entry.ask["limit"]): entry
-        for entry in case.history.answers("movements")
-        if "cursor" in entry.ask
-    }
+    """Pages from different nodes join up into the oracle's rows, with the right times and running balances."""
 
-    def pages(page: Entry | None) -> Iterator[Entry]:
-        while page:
-            yield page
-            page = page_after.get(f"{page.reply['next']}{page.ask['limit']}")
-
-    def judge(first: Entry, fund: Fund) -> str | None:
-        walk, after = list(pages(first)), first.ask.get("after", -1)
-        if len({(page.reply["block_hash"], page.reply["funds_version"]) for page in walk}) > 1:
-            return "the pages have different bounds"
-        rows = [row for page in walk for row in page.reply["movements"]]
-        served, expected = [_movement(row) for row in rows], fund.movements(after, first.reply["block"])
+    def judge(walk: Entry, fund: Fund) -> str | None:
+        rows, after = walk.reply["movements"], walk.ask.get("after", -1)
+        served, expected = [_movement(row) for row in rows], fund.movements(after, walk.reply["block"])
         if any(a[:3] > b[:3] for a, b in pairwise(served)):
             return "the rows are not in chain order"
         balances = Counter(fund.holdings(after))
@@ -138,13 +136,15 @@ def movements(case: Case) -> Verdicts:
             balances[movement.token] += SIGN[movement.kind] * movement.amount
             if str(balances[movement.token]) != row["balance"]:
                 return f"the balance should be {balances[movement.token]} in {row}"
-        if walk[-1].reply["next"] is not None:
+            if moment_ms(row["time"]) != case.chain.times_ms[movement.block]:
+                return f"the time is not the block's in {row}"
+        if walk.reply["next"] is not None:
             # The walk was left unfinished. Rows of wallets that join or leave have no set order within their block.
             cut = served[-1][:3] if served else ()
             served, expected = ([row for row in side if row[:3] < cut] for side in (served, expected))
         return differ(sorted(served), expected)
 
-    return _by_fund(case, "movements", judge)
+    return _by_fund(case, "movements", "movements", judge)
 
 
 def _movement(row: Json) -> Movement:
@@ -160,17 +160,19 @@ def sql(case: Case) -> Verdicts:
         if "query" in note and not entry.bounded:
             yield entry, "names no bound"
         elif "query" in note and case.is_canonical(entry):
-            scope = Scope(case.chain, note["first"], note["last"], note["wallet"], entry.reply["block"])
-            served, expected = entry.reply["rows"], QUERIES[note["query"]][1](scope)
-            yield (
-                entry,
-                differ(
-                    *(
-                        [[None if cell is None else str(cell) for cell in row] for row in rows]
-                        for rows in (served, expected)
-                    )
-                ),
-            )
+            scope = Scope(case.chain, note["first"], note["last"], note["wallet"], note["tx"], entry.reply["block"])
+            if note["query"] in WIDE:
+                scope = scope._replace(wallet="", tx="", bound=scope.last)
+            yield entry, differ(_as_text(entry.reply["rows"]), _expected_rows(note["query"], scope))
+
+
+@cache
+def _expected_rows(name: str, scope: Scope) -> list[list[str | None]]:
+    return _as_text(QUERIES[name][1](scope))
+
+
+def _as_text(rows: Rows) -> list[list[str | None]]:
+    return [[None if cell is None else str(cell) for cell in row] for row in rows]
 
 
 def one_branch(case: Case) -> Verdicts:
@@ -199,32 +201,52 @@ def refusals(case: Case) -> Verdicts:
 
 
 def certificates(case: Case) -> Verdicts:
-    """Each is signed, has the oracle's rows, and has the proofs of the one log that the chain's headers make."""
+    """Each is signed, has the oracle's rows, proves its cut-offs, and belongs to the log of the chain's headers."""
 
     def judge(entry: Entry, fund: Fund) -> str | None:
         answer, block = entry.reply["report"]["answer"], entry.reply["bound"]["block"]
         if "statement" in answer:
-            return _statement_fault(answer["statement"]["rows"], fund, entry.ask["after"], block)
-        return _holdings_fault(answer["holdings"]["rows"], fund, block)
+            return _statement_fault(entry, answer["statement"]["rows"], fund, case.resolve(entry.ask["after"]), block)
+        return _holdings_fault(entry, answer["holdings"]["rows"], fund, block)
 
     for entry in case.history.answers("certificate"):
         yield entry, _proof_fault(case, entry) or case.judge_fund(entry, entry.reply["report"]["funds_version"], judge)
 
 
-def _proof_fault(case: Case, entry: Entry) -> str | None:
-    file, bound, chain, log = entry.reply, entry.reply["bound"], case.chain, case.log
-    block, size, checkpoint = entry.ask.get("at", bound["block"]), file["log"]["size"], bound["checkpoint"]
-    if size > len(chain.hashes):
-        return "its log passes the settled tip"
+def _anchor_fault(case: Case, anchor: Json, at: int | str, size: int) -> str | None:
+    """Judges a file's `bound` or `opening`."""
+    chain, block, checkpoint = case.chain, case.resolve(at), anchor["checkpoint"]
     expected = {
         "block": block,
         "block_hash": chain.hashes[block],
         "time_ms": chain.times_ms[block],
-        "inclusion": log.inclusion(block, size),
+        "cut_off_ms": moment_ms(at) if isinstance(at, str) else None,
+        "inclusion": case.log.inclusion(block, size),
+        "headers": ["0x" + header.hex() for header in chain.headers[block : checkpoint["height"] + 1]],
     }
-    expected["headers"] = ["0x" + header.hex() for header in chain.headers[block : checkpoint["height"] + 1]]
-    if fault := differ({name: bound[name] for name in expected}, expected) or differ(
-        file["log"]["root"], log.root(size)
+    if chain.times_ms[checkpoint["height"]] < anchor.get("cut_off_ms", 0):
+        return "its headers end before its cut-off"
+    chain_id, height = chain.headers[0][:8], checkpoint["height"]
+    message = b"corvid-checkpoint-v1" + chain_id + struct.pack("<Q", height) + _bytes(chain.hashes[height])
+    return differ({name: anchor.get(name) for name in expected}, expected) or _signature_fault(
+        case.history.setting["chain_key"], message, checkpoint["signature"]
+    )
+
+
+def _proof_fault(case: Case, entry: Entry) -> str | None:
+    file, log, size = entry.reply, case.log, entry.reply["log"]["size"]
+    if size > len(case.chain.hashes):
+        return "its log passes the settled tip"
+    anchors = [(file["bound"], entry.ask.get("at", file["bound"]["block"]))]
+    if isinstance(entry.ask.get("after"), str):
+        if "opening" not in file:
+            return "it does not prove its start"
+        anchors.append((file["opening"], entry.ask["after"]))
+    for anchor, at in anchors:
+        if fault := _anchor_fault(case, anchor, at, size):
+            return fault
+    if fault := differ(
+        (file["log"]["root"], int(file["chain_id"])), (log.root(size), *struct.unpack_from("<Q", case.chain.headers[0]))
     ):
         return fault
     if (since := entry.ask.get("since")) and file["since"] != {
@@ -239,18 +261,13 @@ def _proof_fault(case: Case, entry: Entry) -> str | None:
         separators=(",", ":"),
         ensure_ascii=False,
     )
-    settled = struct.pack("<QQ", int(file["chain_id"]), checkpoint["height"]) + _bytes(
-        chain.hashes[checkpoint["height"]]
-    )
     digest = hashlib.sha256(content.encode()).digest()
     # `signing_keys` judges whether the file's own cluster key was the right one.
-    for key, message, signature in (
-        (case.history.setting["chain_key"], b"corvid-checkpoint-v1" + settled, checkpoint["signature"]),
-        (file["cluster_key"], b"ledgerproof-evidence-v1" + digest, file["signature"]),
-    ):
-        if not is_signed(_bytes(key), message, _bytes(signature)):
-            return f"it is not signed by {key}"
-    return None
+    return _signature_fault(file["cluster_key"], b"ledgerproof-evidence-v1" + digest, file["signature"])
+
+
+def _signature_fault(key: str, message: bytes, signature: str) -> str | None:
+    return None if is_signed(_bytes(key), message, _bytes(signature)) else f"it is not signed by {key}"
 
 
 def _bytes(text: str) -> bytes:

@@ -5,15 +5,16 @@ import json
 import re
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from itertools import accumulate
 
-from checker.analyst import PINS, pinned
+from checker.analyst import PINS, moment_ms, pinned
 from checker.case import Case, Verdicts, differ
-from checker.history import NO_REPLY, Entry
+from checker.history import NO_REPLY, Entry, Json
 from checker.load import is_whole, logged_at
 
 ERROR_CODES = {401: {"unauthorized"}, 403: {"forbidden"}, 409: {"past_watermark"}, 503: {"unavailable", "not_ready"}}
+BUSY = "this node is busy"
 
 
 def _highest_before(marks: Iterable[tuple[float, int]]) -> Callable[[Entry], int]:
@@ -111,24 +112,34 @@ def fund_limits(case: Case) -> Verdicts:
                 yield entry, differ(entry.status, 200 if asked == own and entry.kind != "users" else 403)
 
 
+def _may_be_lost(case: Case, entry: Entry, listing: Entry) -> bool:
+    sent, done = (1000 * (case.history.setting["epoch"] + time) for time in (entry.sent, entry.done))
+    return case.log_losses and any(
+        (not loss["since"] or moment_ms(loss["since"]) <= done) and sent <= moment_ms(loss["until"])
+        for loss in listing.reply["losses"]
+    )
+
+
+def _logged(case: Case, listing: Entry, rows: Iterable[Hashable], wanted: list[tuple[Entry, Hashable]]) -> Verdicts:
+    """Takes a row for each entry. Like questions have like rows, so those that may be lost come last."""
+    left = Counter(rows)
+    for entry, key in sorted(wanted, key=lambda pair: _may_be_lost(case, pair[0], listing)):
+        left[key] -= 1
+        is_fine = left[key] >= 0 or _may_be_lost(case, entry, listing)
+        yield entry, None if is_fine else f"is not in the query log, whose losses are {listing.reply['losses']}"
+
+
 def query_log(case: Case) -> Verdicts:
     """The log has each analyst's answered questions with their bounds, whatever became of the node."""
+
+    def bound(named: Json) -> tuple[int, ...]:
+        return tuple(named[name] for name in ("block", *PINS))
+
     for listing in case.history.answers("log"):
         if listing.user is None and "user" in listing.ask:
-            logged = Counter(
-                (row["node"], row["block"], row["funds_version"], row["decoder_version"])
-                for row in listing.reply["entries"]
-            )
-            for entry in case.history.entries:
-                if entry.user == listing.ask["user"] and entry.bounded:
-                    key = (
-                        entry.node,
-                        entry.reply["block"],
-                        entry.reply["funds_version"],
-                        entry.reply["decoder_version"],
-                    )
-                    logged[key] -= 1
-                    yield entry, "is not in the query log" if logged[key] < 0 else None
+            rows = ((row["node"], bound(row)) for row in listing.reply["entries"])
+            asked = [entry for entry in case.history.entries if entry.user == listing.ask["user"] and entry.bounded]
+            yield from _logged(case, listing, rows, [(entry, (entry.node, bound(entry.reply))) for entry in asked])
 
 
 def _whole_logs(case: Case) -> list[Entry]:
@@ -140,17 +151,20 @@ def admin_log(case: Case) -> Verdicts:
     for listing in _whole_logs(case):
         rows = listing.reply["entries"]
         yield listing, differ(len(rows), len({json.dumps(row) for row in rows}))
-        logged = Counter((row["node"], row["request"].removeprefix("postgres: "), row["block"]) for row in rows)
-        for entry in case.history.answers("sql", "csv", "pg"):
-            if entry.user is None and entry.bounded and entry.done < listing.sent:
-                key = (entry.node, entry.ask["sql"], entry.reply["block"])
-                logged[key] -= 1
-                yield entry, "is not in the query log" if logged[key] < 0 else None
+        asked = [
+            e for e in case.history.answers("sql", "csv", "pg") if not e.user and e.bounded and e.done < listing.sent
+        ]
+        yield from _logged(
+            case,
+            listing,
+            ((row["node"], row["request"].removeprefix("postgres: "), row["block"]) for row in rows),
+            [(entry, (entry.node, entry.ask["sql"], entry.reply["block"])) for entry in asked],
+        )
         changes = " ".join(row["request"] for row in rows if row["block"] is None)
         for entry in case.history.answers("add_user", "import", "add_abi"):
             digest = hashlib.sha256(entry.ask["body"].encode()).hexdigest()
             mark = f"{entry.ask['subject']}:" if entry.kind == "add_user" else digest
-            yield entry, None if mark in changes else "is not in the query log"
+            yield entry, None if mark in changes or _may_be_lost(case, entry, listing) else "is not in the query log"
 
 
 def log_windows(case: Case) -> Verdicts:
@@ -163,8 +177,15 @@ def log_windows(case: Case) -> Verdicts:
                 yield entry, differ(entry.reply["entries"], rows[-entry.ask["limit"] :])
 
 
+def _may_be_invalid(case: Case, entry: Entry) -> bool:
+    """A cursor may be of a replaced block, and two dates may leave no block between them."""
+    if isinstance(entry.ask.get("after"), str):
+        return case.resolve(entry.ask["after"]) == case.resolve(entry.ask["at"])
+    return bool(entry.ask.get("note", {}).get("orphanable"))
+
+
 def clean_errors(case: Case) -> Verdicts:
-    """A valid request is answered, or refused with a documented code that fits it."""
+    """A valid request is answered, or refused with a code that fits it, and with `Retry-After` by a busy node."""
     revocations = case.history.of("revoke")
     for entry in case.history.entries:
         if entry.answered or entry.status == NO_REPLY or entry.kind == "gave_up":
@@ -174,15 +195,17 @@ def clean_errors(case: Case) -> Verdicts:
                 entry,
                 None if any(r.ask == entry.ask and r.sent < entry.sent for r in revocations) else "the user was lost",
             )
-        elif not (entry.status == 400 and entry.ask.get("note", {}).get("orphanable")):
+        elif not (entry.status == 400 and _may_be_invalid(case, entry)):
             code = entry.reply.get("error", {}).get("code") if isinstance(entry.reply, dict) else None
             fits = code in ERROR_CODES.get(entry.status, ()) and (entry.user or entry.status not in (401, 403))
             yield entry, None if fits else f"got {entry.status} {entry.reply}"
+            if fits and entry.kind != "pg" and entry.reply["error"]["message"].startswith(BUSY):
+                yield entry, differ((entry.status, code, entry.retry_after), (503, "unavailable", "1"))
 
 
 def heals(case: Case) -> Verdicts:
-    """No node ends by itself, and after the last fault each one answers and has nothing left to repair."""
-    for entry in case.history.of("gave_up", "died"):
-        yield entry, f"{entry.kind}: {entry.reply}"
+    """After the last fault each node answers and has nothing left to repair."""
+    for entry in case.history.of("gave_up"):
+        yield entry, f"never answered: {entry.reply}"
     for entry in {entry.node: entry for entry in case.history.of("status") if entry.user is None}.values():
         yield entry, None if is_whole(entry) else f"ends as {entry.reply}"

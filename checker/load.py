@@ -3,6 +3,7 @@
 import json
 import random
 import secrets
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -13,7 +14,7 @@ from checker.admin import Admin
 from checker.analyst import Analyst, Shared, pinned
 from checker.client import Client, User, query_nodes
 from checker.history import Ask, Entry, Json, Recorder
-from checker.queries import UNDECODED
+from checker.queries import TOKENS, UNDECODED
 
 SAMPLED_FUNDS = 12
 MOST_WALLETS = 1000
@@ -38,8 +39,10 @@ class Load:
         funds = {name: listed[name] for name in chance.sample(names, min(len(names), SAMPLED_FUNDS))}
         setting = {key: cluster[key] for key in ("chain_key", "cluster_key")}
         setting |= {"corvid": cluster.get("corvid"), "funds": funds, "nodes": [n["name"] for n in query_nodes(cluster)]}
+        setting["epoch"] = time.time() - time.monotonic()
         self.client = Client(cluster, ca or cluster_file.with_name("ca.pem"), Recorder(out, setting))
         self._shared = Shared(list(funds), [hold.wallet for holds in funds.values() for hold in holds[:3]])
+        self.stop = threading.Event()
         self._seed, tag = seed, secrets.token_hex(3)
         self._admin = Admin(self.client, self._shared, f"{seed} {tag}", tag)
 
@@ -52,10 +55,11 @@ class Load:
         self._shared.wallets += {wallet for row in entry.reply["rows"] for wallet in row}
 
     def run(self, seconds: float, analysts: int) -> None:
+        """Ends early once `stop` is set."""
         deadline = time.monotonic() + seconds
 
         def work(visitor: Admin | Analyst) -> None:
-            while time.monotonic() < deadline:
+            while time.monotonic() < deadline and not self.stop.is_set():
                 visitor.step()
 
         visitors = [Analyst(self.client, self._shared, f"{self._seed} {n}") for n in range(analysts)]
@@ -66,6 +70,10 @@ class Load:
     def finish(self) -> None:
         """Every fault must have ended, or end within `PATIENCE_S`."""
         with ThreadPoolExecutor(len(self.client.nodes)) as pool:
+            list(pool.map(self._await_health, self.client.nodes))
+            self._admin.change_everything()
+            for step in Analyst(self.client, self._shared, f"{self._seed} last").steps():
+                step()
             list(pool.map(self._sweep, self.client.nodes))
         deadline = time.monotonic() + PATIENCE_S
 
@@ -80,6 +88,7 @@ class Load:
                 insist("log", {"since": since, "until": until, "limit": random.choice([1, 100, 2000])})
         for version in {answer.reply["decoder_version"] for answer in self._shared.answers}:
             insist("sql", {"sql": UNDECODED, "decoder_version": version, "note": {"undecoded": True}})
+        insist("sql", {"sql": TOKENS, "note": {"tokens": True}})
 
     def _sweep(self, node: str) -> None:
         deadline = time.monotonic() + PATIENCE_S
@@ -90,6 +99,10 @@ class Load:
             self._insist(node, kind, ask, deadline)
         for user, _ in self._admin.users:
             self._insist(node, "me", {}, deadline, user)
+        self._await_health(node)
+
+    def _await_health(self, node: str) -> None:
+        deadline = time.monotonic() + PATIENCE_S
         while not is_whole(self._insist(node, "status", {}, deadline)) and time.monotonic() < deadline:
             time.sleep(0.5)
 

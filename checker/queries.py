@@ -5,11 +5,9 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate, islice
 from typing import NamedTuple
 
-from checker.chain import Chain, Event, Transfer, address_in, between
+from checker.accounts import Fund, Hold
+from checker.chain import APPROVAL, DEPOSIT, Chain, Event, Transfer, address_in, between
 
-DEPOSIT = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c"
-"""Deposit(address,uint256), which Corvid has no ABI for."""
-APPROVAL = "0x8c5be1e5ebec7d5bd14f71427d1e84f3dd0314c0f7b2291e5b200ac8c7c3b925"
 SPAN = "block between {first} and {last}"
 POSITION = "block, tx_index, event_index"
 ROW_LIMIT = 200
@@ -25,6 +23,7 @@ class Scope(NamedTuple):
     first: int
     last: int
     wallet: str
+    tx: str
     bound: int
 
     @property
@@ -41,11 +40,15 @@ class Scope(NamedTuple):
 
 
 QUERIES: dict[str, tuple[str, Callable[[Scope], Rows]]] = {}
+WIDE: set[str] = set()
+"""Those that read most of history, and whose rows depend only on their span."""
 
 
-def query(sql: str) -> Callable[[Callable[[Scope], Rows]], None]:
+def query(sql: str, wide: bool = False) -> Callable[[Callable[[Scope], Rows]], None]:
     def register(rows: Callable[[Scope], Rows]) -> None:
         QUERIES[rows.__name__] = (f"{sql} limit {ROW_LIMIT}", lambda scope: islice(rows(scope), ROW_LIMIT))
+        if wide:
+            WIDE.add(rows.__name__)
 
     return register
 
@@ -134,6 +137,80 @@ def deposits(scope: Scope) -> Rows:
     return _decoded(between(scope.chain.events, 0, scope.bound), DEPOSIT, 1)
 
 
+@query(f"select {POSITION}, contract, data from events where tx_hash = '{{tx}}' order by 1, 2, 3")
+def transaction(scope: Scope) -> Rows:
+    return [(*e[:3], e.contract, e.data) for e in between(scope.chain.events_of[scope.tx], 0, scope.bound)]
+
+
+@query(
+    "select token, opening, inflow, outflow, closing, internal from statement('{wallet}', {first}, {last}) order by 1"
+)
+def statement_of_wallet(scope: Scope) -> Rows:
+    lines = Fund(scope.chain, [Hold(scope.wallet, 0, None)]).statement(scope.first, scope.last)
+    return [[line[name] for name in ("token", "opening", "in", "out", "closing", "internal")] for line in lines]
+
+
+@query(f"select * from (select {POSITION} from transfers where {SPAN} order by token desc limit 50) t order by 1, 2, 3")
+def ties_by_position(scope: Scope) -> Rows:
+    return sorted(t[:3] for t in sorted(scope.transfers, key=lambda t: (t.token, t[:3]))[-50:])
+
+
+@query(f"select distinct on (token) token, {POSITION} from transfers where {SPAN} order by token", wide=True)
+def first_of_each_token(scope: Scope) -> Rows:
+    return sorted({t.token: (t.token, *t[:3]) for t in reversed(scope.transfers)}.values())
+
+
+@query(
+    f"select * from (select sender, count(*) n, sum(amount) total from transfers where {SPAN} "
+    "group by 1 order by n limit 150) t order by 1",
+    wide=True,
+)
+def ties_among_groups(scope: Scope) -> Rows:
+    counts, sums = Counter(t.sender for t in scope.transfers), Counter[str]()
+    for t in scope.transfers:
+        sums[t.sender] += t.amount
+    return sorted(
+        (sender, counts[sender], sums[sender]) for sender in sorted(counts, key=lambda s: (counts[s], s))[:150]
+    )
+
+
+@query(
+    f"select count(*), sum(a.n * b.n) from (select sender, count(*) n from transfers where {SPAN} group by 1) a "
+    f"join (select recipient, count(*) n from transfers where {SPAN} group by 1) b on sender = recipient",
+    wide=True,
+)
+def join_of_groups(scope: Scope) -> Rows:
+    sent, received = Counter(t.sender for t in scope.transfers), Counter(t.recipient for t in scope.transfers)
+    products = [sent[wallet] * received[wallet] for wallet in sent.keys() & received.keys()]
+    return [(len(products), sum(products) if products else None)]
+
+
+@query(
+    "select token, count(*), sum(amount) from transfers t join events e on t.tx_hash = e.tx_hash "
+    "where t.block <= {last} and e.block <= {last} group by 1 order by 1",
+    wide=True,
+)
+def join_by_transaction(scope: Scope) -> Rows:
+    counts, sums = Counter[str](), Counter[str]()
+    for t in scope.transfers:
+        partners = len(scope.chain.events_of[t.tx_hash])
+        counts[t.token] += partners
+        sums[t.token] += partners * t.amount
+    return [(token, counts[token], sums[token]) for token in sorted(counts)]
+
+
+@query(
+    "select count(*), count(distinct tx_hash) from events e where e.block <= {last} and not exists "
+    "(select 1 from transfers t where t.block <= {last} "
+    "and t.block = e.block and t.tx_index = e.tx_index and t.event_index = e.event_index)",
+    wide=True,
+)
+def anti_join(scope: Scope) -> Rows:
+    positions = {t[:3] for t in scope.transfers}
+    hashes = [event.tx_hash for event in scope.events if event[:3] not in positions]
+    return [(len(hashes), len(set(hashes)))]
+
+
 def _decoded(events: list[Event], signature: str, addresses: int) -> Rows:
     for event in events:
         if event.topics[:1] == [signature] and len(event.topics) == addresses + 1 and len(event.data) == 66:
@@ -160,6 +237,8 @@ INDEX_AGAINST_EVENTS = (
 """Asked provisionally. It has no rows if the index and the events agree, which they must on an orphaned branch too."""
 
 UNDECODED = f"select {POSITION} from undecoded"
+
+TOKENS = "select token from tokens"
 
 FAR_BLOCK = 900_000_000
 PAST_WATERMARK = [

@@ -8,17 +8,31 @@ import os
 import tempfile
 import unittest
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
-from checker import history, judge_answers, judge_history, judge_undecoded
+from checker import history, judge_answers, judge_history, judge_marks
 from checker.case import Case, Verdicts
 from checker.chain import Chain
 from checker.check import PROMISES, read_chain
-from checker.demo import demo, write_profile
+from checker.demo import demo
+from checker.extremes import extreme_events
 from checker.history import Entry, History, Json
 from checker.load import Load
 
 WRONG_HASH = "0x" + "ab" * 32
+HISTORY_BLOCKS = 3200
+PROFILE = f"""
+seed = 1
+history_blocks = {HISTORY_BLOCKS}
+history_events = 150_000
+history_days = 400
+block_time_ms = 100
+tip_events = [10, 60]
+fork_rate = 0.05
+funds = 12
+extra_events = "extra.jsonl"
+"""
 ROUND_S = 5.0
 ENOUGH_ENTRIES = 6000
 """Counted rather than timed, so that a slow machine also asks each kind of question."""
@@ -40,7 +54,9 @@ class DoctoredRecords(unittest.TestCase):
         binary = Path(os.environ.get("LEDGERPROOF", "target/release/ledgerproof"))
         folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         record = folder / "record.jsonl"
-        with demo(binary, folder, write_profile(folder, seed=1), nodes=3) as (cluster, _):
+        (folder / "profile.toml").write_text(PROFILE)
+        (folder / "extra.jsonl").write_text(extreme_events(1, HISTORY_BLOCKS))
+        with demo(binary, folder, folder / "profile.toml", nodes=3) as cluster:
             load = Load(cluster, record, seed=1)
             load.wait_for_watermark()
             while not all(map(history.load(record).answers, RARE_CHANGES)):
@@ -60,8 +76,8 @@ class DoctoredRecords(unittest.TestCase):
         where: Callable[[Entry], object] = lambda entry: entry.answered,
     ) -> None:
         """Doctors the last entry of that kind which the promise judges and `where` accepts."""
-        judged = [entry for entry, _ in promise(Case(self.honest, self.chain))]
-        victim = [entry for entry in judged if entry.kind == kind and where(entry)][-1]
+        judged = {entry.sent for entry, _ in promise(Case(self.honest, self.chain))}
+        victim = [entry for entry in self.honest.of(kind) if entry.sent in judged and where(entry)][-1]
         self.caught_in(promise, victim, doctor)
 
     def caught_in(self, promise: Callable[[Case], Verdicts], victim: Entry, doctor: Callable[[Entry], object]) -> None:
@@ -88,7 +104,21 @@ class DoctoredRecords(unittest.TestCase):
             lambda e: e.reply["holdings"].pop(),
         ]
         for doctor in doctors:
-            self.caught(judge_answers.holdings, "holdings", doctor, lambda e: e.reply["holdings"])
+            self.caught(
+                judge_answers.holdings, "holdings", doctor, lambda e: e.reply["holdings"] and not e.reply.get("next")
+            )
+
+    def test_a_row_repeated_in_a_later_page(self) -> None:
+        for promise, kind, rows in (
+            (judge_answers.holdings, "holdings", "holdings"),
+            (judge_answers.by_wallet, "wallets", "holdings"),
+            (judge_answers.statements, "statement", "lines"),
+            (judge_marks.unexplained, "unexplained", "events"),
+        ):
+            pages = [e for e in self.honest.answers(kind) if "cursor" in e.ask and e.reply["certified"]]
+            page = next(e for e in pages if e.reply[rows])
+            self.caught_in(promise, page, lambda e, rows=rows: e.reply[rows].append(e.reply[rows][-1]))
+            self.caught_in(judge_answers.bounds, page, lambda e: add_one(e.reply, "funds_version"))
 
     def test_a_wrong_statement_that_still_foots(self) -> None:
         self.caught(
@@ -103,6 +133,9 @@ class DoctoredRecords(unittest.TestCase):
         page = next(e for e in pages if e.reply["certified"])
         self.caught_in(judge_answers.movements, page, lambda e: e.reply["movements"].pop(0))
         self.caught_in(judge_answers.movements, page, lambda e: e.reply["movements"].insert(0, e.reply["movements"][0]))
+        self.caught_in(
+            judge_answers.movements, page, lambda e: e.reply["movements"][0].update(time="2020-01-01T00:00Z")
+        )
 
     def test_a_missed_break(self) -> None:
         self.caught(judge_answers.reconciliations, "reconcile", lambda e: e.reply["breaks"].pop())
@@ -131,8 +164,19 @@ class DoctoredRecords(unittest.TestCase):
         self.caught(judge_answers.refusals, "pg", lambda e: setattr(e, "status", 200), lambda e: e.status == 409)
 
     def test_undecoded_events(self) -> None:
-        self.caught(judge_undecoded.undecoded, "holdings", lambda e: add_one(e.reply["undecoded"], "wallet_events"))
-        self.caught(judge_undecoded.undecoded, "sql", lambda e: e.reply["rows"].append(self.chain.transfers[0][:3]))
+        self.caught(judge_marks.undecoded, "holdings", lambda e: add_one(e.reply["undecoded"], "wallet_events"))
+        self.caught(judge_marks.undecoded, "sql", lambda e: e.reply["rows"].append(self.chain.transfers[0][:3]))
+
+    def test_unexplained_events(self) -> None:
+        self.caught(judge_marks.unexplained, "holdings", lambda e: add_one(e.reply["unexplained"], "wallet_events"))
+
+    def test_a_certificate_for_another_cut_off(self) -> None:
+        self.caught(
+            judge_answers.certificates,
+            "certificate",
+            lambda e: e.ask.update(at=e.reply["bound"]["block"]),
+            lambda e: isinstance(e.ask.get("at"), str),
+        )
 
     def test_certificates(self) -> None:
         self.caught(judge_answers.certificates, "certificate", lambda e: e.reply["log"].update(root=WRONG_HASH))
@@ -175,12 +219,27 @@ class DoctoredRecords(unittest.TestCase):
         fullest = max(self.honest.answers("log"), key=lambda e: len(e.reply["entries"]) * ("user" in e.ask))
         self.caught_in(judge_history.query_log, fullest, lambda e: e.reply.update(entries=[]))
 
+    def test_a_loss_excuses_only_its_own_period_and_only_if_allowed(self) -> None:
+        fullest = max(self.honest.answers("log"), key=lambda e: len(e.reply["entries"]) * ("user" in e.ask))
+        for until, allowed, excused in (("2999", True, True), ("2999", False, False), ("2001", True, False)):
+            losses = [{"since": None, "until": f"{until}-01-01T00:00:00Z"}]
+            emptied = replace(fullest, reply={"entries": [], "losses": losses})
+            doctored = History(self.honest.setting, [emptied if e is fullest else e for e in self.honest.entries])
+            faults = {fault for _, fault in judge_history.query_log(Case(doctored, self.chain, allowed))}
+            self.assertEqual(faults == {None}, excused)
+
     def test_a_log_with_an_entry_repeated_or_lost(self) -> None:
         self.caught(judge_history.admin_log, "log", lambda e: e.reply["entries"].append(e.reply["entries"][0]))
         self.caught(judge_history.log_windows, "log", lambda e: e.reply["entries"].pop())
 
     def test_an_internal_error(self) -> None:
         self.caught_in(judge_history.clean_errors, self.honest.of("sql")[-1], lambda e: setattr(e, "status", 500))
+
+    def test_a_busy_node_that_names_no_wait(self) -> None:
+        busy = {"error": {"code": "unavailable", "message": judge_history.BUSY}}
+        self.caught_in(
+            judge_history.clean_errors, self.honest.of("sql")[-1], lambda e: vars(e).update(status=503, reply=busy)
+        )
 
     def test_a_file_left_short_of_copies(self) -> None:
         self.caught(judge_history.heals, "status", lambda e: e.reply.update(under_replicated=1))

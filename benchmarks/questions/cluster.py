@@ -91,7 +91,7 @@ def own_cluster(
     # The tip is thin, so that the nodes' CPU time is that of the questions.
     (folder / "profile.toml").write_text("\n".join([*lines, "tip_events = [1, 2]", *settings]))
     (folder / "demo" / "cluster.json").unlink(missing_ok=True)
-    with demo(binary, folder, folder / "profile.toml", nodes) as (cluster_file, _):
+    with demo(binary, folder, folder / "profile.toml", nodes) as cluster_file:
         cluster = Cluster.of_demo(cluster_file, time_limit)
         while not _has_indexed(cluster.get("/v1/status"), blocks):
             time.sleep(0.5)

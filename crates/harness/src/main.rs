@@ -249,10 +249,16 @@ async fn execute(command: Command) -> Result<()> {
         Command::Gap { remote, source, block } => gap::run(&remote.clients()?, &sources(&source)?, block).await,
         Command::Run(run) => run.all().await,
         Command::RunOne { scenario, binary, dir } => {
-            conclude(&scenario::run(&Scenario::read(&scenario)?, &Site::new(&binary, &dir)?).await?)
+            print!("{}", scenario::run(&Scenario::read(&scenario)?, &Site::new(&binary, &dir)?).await?);
+            Ok(())
         }
         Command::Load(load) => load.run().await,
-        Command::Check(command) => conclude(&command.run().await?),
+        Command::Check(command) => {
+            let report = command.run().await?;
+            report.verdict()?;
+            print!("{report}");
+            Ok(())
+        }
         Command::Oracle(OracleCommand { profile, dir, marks, out }) => {
             history_oracle(&profile, &dir, Funds::read(&dir.join("funds.csv"))?, marks)?.save(&out)
         }
@@ -261,12 +267,6 @@ async fn execute(command: Command) -> Result<()> {
 
 fn sources(urls: &[String]) -> Result<Vec<Rpc>> {
     urls.iter().map(|url| Rpc::new(url)).collect()
-}
-
-fn conclude(report: &Report) -> Result<()> {
-    report.verdict()?;
-    print!("{report}");
-    Ok(())
 }
 
 impl Local {

@@ -21,6 +21,9 @@ pub struct Scenario {
     pub chain: toml::Table,
     #[serde(default)]
     pub load: Plan,
+    /// How many of the Python checker's clients ask as well. With none it does not run.
+    #[serde(default)]
+    pub analysts: usize,
     #[serde(default, rename = "lane")]
     pub lanes: Vec<Lane>,
 }

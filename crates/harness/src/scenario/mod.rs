@@ -1,5 +1,6 @@
 //! Runs a real cluster through a scenario's faults under load, and checks the record. Linux only.
 
+mod checker;
 mod file;
 mod machine;
 mod nemesis;
@@ -8,15 +9,16 @@ mod network;
 pub use file::Scenario;
 
 use crate::chain::{Chain, Site};
-use crate::check::{Report, check_against_chain};
+use crate::check::check_against_chain;
 use crate::cluster::{Cluster, NodeSpec};
 use crate::load::Load;
 use crate::question::{Outcome, Question};
 use crate::record::{Entry, Recorder, now};
 use crate::wait::{require, until};
 use anyhow::{Result, ensure};
+use checker::Checker;
 use file::{Action, Lane};
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use nemesis::Nemesis;
 use rand::prelude::*;
 use std::path::{Path, PathBuf};
@@ -42,16 +44,23 @@ pub fn run_apart(program: &Path) -> tokio::process::Command {
     command
 }
 
-/// Runs one scenario in this process, which [`run_apart`] must have started.
-pub async fn run(scenario: &Scenario, site: &Site) -> Result<Report> {
+/// Runs one scenario in this process, which [`run_apart`] must have started, and returns the judges' reports.
+pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     network::build(scenario.nodes.len())?;
-    let profile = site.write("profile.toml", &scenario.chain.to_string())?;
+    let mut profile = scenario.chain.clone();
+    if scenario.analysts > 0 {
+        checker::add_extreme_events(site, &mut profile, scenario.seed)?;
+    }
+    let profile = site.write("profile.toml", &profile.to_string())?;
     let chain = Chain::prepare(site, profile, network::ROUTER, scenario.sources)?;
     let cluster = build_cluster(scenario, site, &chain)?;
     let recorder = Recorder::to_file(&site.dir.join(RECORD_FILE))?;
     chain.start().await?;
     cluster.start()?;
     let load = Load::start(&scenario.load, &cluster.target(&chain)?, &recorder)?;
+    let manifest = site.dir.join("cluster/cluster.json");
+    let start_checker = || Checker::start(site, &chain, &manifest, scenario.seed, scenario.analysts);
+    let checker = (scenario.analysts > 0).then(start_checker).transpose()?;
     let trial = async {
         inflict(scenario, &chain, &cluster, &recorder).await?;
         heal(&chain, &cluster, &recorder).await
@@ -62,9 +71,20 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<Report> {
     };
     recorder.push(Entry::End { unhealed: outcome.err().map(|error| format!("{error:#}")).into_iter().collect() });
     load.finish().await?;
-    cluster.kill()?;
     chain.start().await?;
-    check_against_chain(&recorder.take(), chain.rpc(), chain.funds()?).await
+    let recorded = OptionFuture::from(checker.as_ref().map(Checker::finish)).await;
+    cluster.kill()?;
+    let report = check_against_chain(&recorder.take(), chain.rpc(), chain.funds()?).await?;
+    report.verdict()?;
+    recorded.transpose()?;
+    let judged = checker.as_ref().map(|checker| checker.judge(&chain, scenario.uses(Action::loses_data)));
+    let second = OptionFuture::from(judged).await.transpose()?;
+    // To a client, a panic in one request looks like any other 503.
+    for node in &cluster.nodes {
+        let log = std::fs::read(site.log(&node.name))?;
+        ensure!(!String::from_utf8_lossy(&log).contains("panicked at"), "{} panicked", node.name);
+    }
+    Ok(format!("{report}{}", second.map(|second| second + "\n").unwrap_or_default()))
 }
 
 fn clock_file(node_dir: &Path) -> PathBuf {
