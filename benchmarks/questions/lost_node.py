@@ -13,10 +13,9 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from checker.demo import Node
-
 from .__main__ import LITERAL
 from .cluster import Cluster, own_cluster
+from .node import Node
 from .questions import POSITION, QUESTIONS
 from .subjects import Subjects
 
