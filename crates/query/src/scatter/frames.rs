@@ -1,6 +1,6 @@
-//! Rows as bytes: Arrow's stream format, with the schema sent once and apart from the frames.
+//! Rows as bytes: Arrow's stream format, packed, with the schema sent once and apart from the frames.
 
-use super::Batches;
+use super::{Batches, packing};
 use crate::QueryError;
 use bytes::Bytes;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, StructArray};
@@ -37,7 +37,8 @@ impl Header {
 
     /// As few batches as the rows fit in.
     fn decode(&self, frames: &[u8]) -> Result<Vec<RecordBatch>> {
-        let reader = StreamReader::try_new(Read::chain(&self.0[..], frames), None)?;
+        let frames = packing::unpack(frames)?;
+        let reader = StreamReader::try_new(Read::chain(&self.0[..], &frames[..]), None)?;
         let (schema, mut groups, mut rows) = (reader.schema(), Vec::<Vec<RecordBatch>>::new(), 0);
         for batch in reader {
             let batch = batch?;
@@ -64,7 +65,7 @@ pub(super) fn encode(batch: &RecordBatch) -> Result<Bytes> {
     let mut writer = writer(batch.schema_ref())?;
     *writer.get_mut() = Vec::with_capacity(bytes_of(&batch)? + batch.num_columns() * (64 + batch.num_rows() / 8) + 256);
     writer.write(&batch)?;
-    Ok(std::mem::take(writer.get_mut()).into())
+    Ok(packing::pack(writer.get_ref()).into())
 }
 
 pub(super) fn map_columns(

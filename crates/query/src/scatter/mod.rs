@@ -18,6 +18,7 @@ mod fragment;
 mod frames;
 mod input;
 mod joining;
+mod packing;
 mod placing;
 mod shares;
 mod shuffle;

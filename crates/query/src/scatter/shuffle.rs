@@ -1,7 +1,7 @@
 //! A node's side of an exchange: it sorts rows by the hash of their keys, keeps them, and serves any range of hashes.
 
 use super::frames::{BATCH_ROWS, bytes_of, compacted, encode, map_columns};
-use super::{Cluster, spool::Spool};
+use super::{Cluster, packing::plain_bytes, spool::Spool};
 use crate::QueryError;
 use bytes::Bytes;
 use datafusion::arrow::array::{BooleanArray, RecordBatch, UInt32Array};
@@ -47,7 +47,7 @@ pub(super) fn within(batch: RecordBatch, keys: &[usize], range: &Hashes) -> Resu
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sizes {
     pub rows: usize,
-    /// Of each bucket.
+    /// Of each bucket, once unpacked.
     pub bytes: Vec<usize>,
 }
 
@@ -134,7 +134,7 @@ impl Writer {
         let (spool, index, sizes) = &mut *self.written.lock();
         for (bucket, count) in counts {
             index.push((bucket, spool.len() as u32));
-            sizes.bytes[usize::from(bucket)] += (frame.len() * count).div_ceil(rows.len());
+            sizes.bytes[usize::from(bucket)] += (plain_bytes(&frame) * count).div_ceil(rows.len());
         }
         sizes.rows += rows.len();
         spool.push(frame)
