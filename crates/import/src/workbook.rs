@@ -5,9 +5,10 @@ use crate::header::{Column, Header};
 use crate::table::{Row, Rows};
 use crate::{ImportError, Options};
 use calamine::{DataRef, Reader, SheetType, Xlsx, XlsxCellFormulaMetadataRecord, XlsxCellReader};
+use quick_xml::events::Event;
 use std::borrow::Cow;
 use std::fmt::Display;
-use std::io::{self, Cursor, Read};
+use std::io::{self, BufReader, Cursor, Read};
 
 /// The most that a workbook may unpack to, and that its cells may hold.
 const MAX_UNPACKED_BYTES: u64 = 512 << 20;
@@ -25,14 +26,53 @@ fn too_large() -> ImportError {
     ImportError::of_file(format!("a workbook may unpack to {} MiB at most: save it as CSV", MAX_UNPACKED_BYTES >> 20))
 }
 
+/// The styles, sheets and names, which calamine keeps in memory. It copies a font's name and a number's format into each
+/// style, and a path into each sheet, so a file of a few KiB could otherwise take all the memory.
+#[derive(Default)]
+struct Definitions {
+    count: u64,
+    /// The longest element that has such a text.
+    copied_bytes: u64,
+}
+
+impl Definitions {
+    /// About what one takes beside two such texts.
+    const BYTES: u64 = 512;
+
+    /// Reads a part for as long as it is XML. calamine gets no further.
+    fn add(&mut self, part: impl Read) -> Result<(), ImportError> {
+        let (mut xml, mut buffer) = (quick_xml::Reader::from_reader(BufReader::new(part)), Vec::new());
+        (xml.config_mut().check_end_names, xml.config_mut().expand_empty_elements) = (false, true);
+        loop {
+            buffer.clear();
+            let element = match xml.read_event_into(&mut buffer) {
+                Ok(Event::Start(element)) => element,
+                Err(quick_xml::Error::Io(error)) => return Err(damaged(error)),
+                Ok(Event::Eof) | Err(_) => return Ok(()),
+                Ok(_) => continue,
+            };
+            let name = element.local_name();
+            if matches!(name.as_ref(), "name" | "numFmt" | "Relationship") {
+                self.copied_bytes = self.copied_bytes.max(element.len() as u64);
+            }
+            self.count += u64::from(matches!(name.as_ref(), "xf" | "font" | "fill" | "border" | "sheet" | "definedName"));
+            if self.count * (Self::BYTES + 2 * self.copied_bytes) > MAX_UNPACKED_BYTES {
+                return Err(ImportError::of_file("the workbook has too many styles, sheets or names: save it as CSV"));
+            }
+        }
+    }
+}
+
 impl<'a> Workbook<'a> {
     pub fn open(bytes: &'a [u8]) -> Result<Self, ImportError> {
         // Unpacking each part also checks its CRC, and does not rely on the size that it declares.
         let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(damaged)?;
-        let mut left = MAX_UNPACKED_BYTES;
+        let (mut left, mut definitions) = (MAX_UNPACKED_BYTES, Definitions::default());
         for nth in 0..archive.len() {
             let mut part = archive.by_index(nth).map_err(damaged)?.take(left + 1);
-            left = left.checked_sub(io::copy(&mut part, &mut io::sink()).map_err(damaged)?).ok_or_else(too_large)?;
+            definitions.add(&mut part)?;
+            io::copy(&mut part, &mut io::sink()).map_err(damaged)?;
+            left = part.limit().checked_sub(1).ok_or_else(too_large)?;
         }
         Xlsx::new(Cursor::new(bytes)).map(Self).map_err(damaged)
     }

@@ -20,7 +20,7 @@ fn sheet(rows: &str) -> String {
 }
 
 /// The sheets are named `S1`, `S2` and so on. The one shared string is `Yew`, and style 1 is a date.
-fn workbook(sheets: &[String]) -> Vec<u8> {
+fn parts(sheets: &[String]) -> Vec<(String, String)> {
     const TYPES: &str = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
     let link = |id: usize, kind, target: &str| {
         format!(r#"<Relationship Id="r{id}" Type="{TYPES}/{kind}" Target="{target}"/>"#)
@@ -28,11 +28,8 @@ fn workbook(sheets: &[String]) -> Vec<u8> {
     let each = |part: &dyn Fn(usize) -> String| (1..=sheets.len()).map(part).collect::<String>();
     let listed = each(&|nth| format!(r#"<sheet name="S{nth}" sheetId="{nth}" r:id="r{nth}"/>"#));
     let links = each(&|nth| link(nth, "worksheet", &format!("worksheets/sheet{nth}.xml")));
-    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
-    let mut add = |name: &str, xml: &str| {
-        zip.start_file(name, SimpleFileOptions::default()).unwrap();
-        zip.write_all(xml.as_bytes()).unwrap();
-    };
+    let mut parts = Vec::new();
+    let mut add = |name: &str, xml: &str| parts.push((name.into(), xml.into()));
     add("_rels/.rels", &format!("<Relationships>{}</Relationships>", link(1, "officeDocument", "xl/workbook.xml")));
     add("xl/workbook.xml", &format!(r#"<workbook xmlns:r="{TYPES}"><sheets>{listed}</sheets></workbook>"#));
     add("xl/_rels/workbook.xml.rels", &format!("<Relationships>{links}</Relationships>"));
@@ -41,7 +38,20 @@ fn workbook(sheets: &[String]) -> Vec<u8> {
     for (sheet, nth) in sheets.iter().zip(1..) {
         add(&format!("xl/worksheets/sheet{nth}.xml"), &format!("<worksheet>{sheet}</worksheet>"));
     }
+    parts
+}
+
+fn zipped(parts: &[(String, String)]) -> Vec<u8> {
+    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+    for (name, xml) in parts {
+        zip.start_file(name, SimpleFileOptions::default()).unwrap();
+        zip.write_all(xml.as_bytes()).unwrap();
+    }
     zip.finish().unwrap().into_inner()
+}
+
+fn workbook(sheets: &[String]) -> Vec<u8> {
+    zipped(&parts(sheets))
 }
 
 fn of(rows: &str) -> Vec<u8> {
@@ -113,5 +123,55 @@ fn a_damaged_workbook_is_refused_or_reads_the_same() {
         let mut damaged = whole.clone();
         damaged[at] ^= 1;
         assert!(books(damaged).ok().is_none_or(|read| amounts(Ok(read)) == ["12345", "6"]), "byte {at}");
+    }
+}
+
+/// The archive's checksums are right, so the damage reaches the readers of XML, numbers and dates.
+#[test]
+fn any_number_or_end_in_a_part_is_read_or_refused() {
+    let rows = r#"fund|token|amount
+<c t="s"><v>0</v></c>|CASH|<c><f t="shared" si="0" ref="C2:C3">A1+1</f><v>6</v></c>
+Yew|GOLD|<c><f t="shared" si="0"/><v>7</v></c>|<c s="1"><v>46000.5</v></c>"#;
+    let merged = r#"<mergeCells count="1"><mergeCell ref="E1:F1"/></mergeCells>"#;
+    let table = sheet(&rows.replacen("amount", "amount|note", 1));
+    let sound = parts(&[format!(r#"<dimension ref="A1:D3"/>{table}{merged}"#)]);
+    let read = |parts: &[_]| books_with(zipped(parts), &crate::ignoring("note"), None);
+    assert_eq!(amounts(read(&sound)), ["6", "7"]);
+    for (nth, (_, xml)) in sound.iter().enumerate() {
+        let with = |xml: String| {
+            let mut parts = sound.clone();
+            parts[nth].1 = xml;
+            read(&parts)
+        };
+        for (at, _) in xml.match_indices(|it: char| it.is_ascii_digit()) {
+            for number in ["", "0", "-1", "1048576", "4294967296", "18446744073709551615", "1e999", "NaN", "é"] {
+                _ = with([&xml[..at], number, &xml[at + 1..]].concat());
+            }
+        }
+        for (at, _) in xml.match_indices(['<', '>', '=']) {
+            assert!(with(xml[..at].into()).ok().is_none_or(|read| amounts(Ok(read)) == ["6", "7"]), "{}", &xml[..at]);
+        }
+    }
+}
+
+/// The reader copies a font's name or a number's format into each style, and a path into each sheet.
+#[test]
+fn a_small_workbook_that_would_fill_the_memory_is_refused() {
+    let with = |edits: &[(&str, String)]| {
+        let mut parts = parts(&[sheet("fund|token|amount\nYew|CASH|#6")]);
+        for (before, more) in edits {
+            parts.iter_mut().for_each(|(_, xml)| *xml = xml.replace(before, &format!("{more}{before}")));
+        }
+        books(zipped(&parts))
+    };
+    let font = |name: &str| ("<cellXfs>", format!(r#"<fonts><font><name val="{name}"/></font></fonts>"#));
+    let format = |code: &str| ("<cellXfs>", format!(r#"<numFmts><numFmt numFmtId="200" formatCode="{code}"/></numFmts>"#));
+    let styles = |count| ("</cellXfs>", r#"<xf fontId="0" numFmtId="200"/>"#.repeat(count));
+    // As many and as long as Excel allows.
+    assert_eq!(amounts(with(&[font(&"f".repeat(31)), format(&"0".repeat(255)), styles(65_490)])), ["6"]);
+    let long = "0".repeat(200_000);
+    let sheets = ("</sheets>", r#"<sheet name="S" r:id="r1"/>"#.repeat(5000));
+    for edits in [[font(&long), styles(5000)], [format(&long), styles(5000)], [("sheet1.xml", long.clone()), sheets]] {
+        assert_refused(with(&edits), None, "too many styles");
     }
 }
