@@ -69,3 +69,23 @@ pub async fn keep_saving(local: Arc<LocalNode>, dir: PathBuf, mut saved: Revisio
 fn read(path: &Path) -> io::Result<Versioned> {
     Versioned::decode(checked(&fs::read(path)?)?).map_err(io::Error::other)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_with_any_change_is_refused_before_it_is_decoded() {
+        let (dir, sound) = (tempfile::tempdir().unwrap(), seal(&Versioned::from(State::default())));
+        let reads =
+            |bytes: &[u8]| fs::write(dir.path().join(FILE), bytes).map(|()| read(&dir.path().join(FILE)).is_ok());
+        assert!(reads(&sound).unwrap());
+        for at in 0..sound.len() {
+            let (before, after) = (&sound[..at], &sound[at + 1..]);
+            let endless = [before, &[0xff; 7], &[1], after].concat();
+            for bytes in [before, after, &[before, &[sound[at] ^ 1], after].concat(), &endless] {
+                assert!(!reads(bytes).unwrap(), "byte {at}");
+            }
+        }
+    }
+}

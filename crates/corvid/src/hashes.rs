@@ -253,21 +253,38 @@ mod tests {
     use super::*;
 
     #[test]
-    fn narrow_vectors_give_the_same_values_as_wide_ones() {
-        let mut lanes = Lanes::default();
-        for lane in 0..LANES {
-            let len = 64 * lane + 3;
-            lanes.inputs[lane][..len].fill(lane as u8 + 1);
-            (lanes.lens[lane], lanes.flags[lane]) = (len as u32, CHUNK_END | ROOT);
+    fn every_width_of_vector_gives_the_librarys_values() {
+        use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
+        let bytes: Vec<u8> =
+            (0..2 * CHUNK_BYTES as u32).map(|nth| (nth.wrapping_mul(0x9e37_79b9) >> 24) as u8).collect();
+        // A root chunk of every length, a later chunk of every length, and parents, side by side in the lanes.
+        let mut nodes = Vec::new();
+        for len in 0..=CHUNK_BYTES {
+            let (input, counter) = (&bytes[len..][..len], u32::MAX >> (len % 32));
+            nodes.push((input, 0, CHUNK_END | ROOT, *blake3::hash(input).as_bytes()));
+            if len > 0 {
+                let mut later = blake3::Hasher::new();
+                later.set_input_offset(u64::from(counter) * CHUNK_BYTES as u64).update(input);
+                nodes.push((input, counter, CHUNK_END, later.finalize_non_root()));
+            }
+            if len % 50 == 0 {
+                let pair = &bytes[len..][..BLOCK_BYTES];
+                let [left, right] = pair.as_chunks().0 else { unreachable!() };
+                nodes.push((pair, 0, PARENT, merge_subtrees_non_root(left, right, Mode::Hash)));
+                nodes.push((pair, 0, PARENT | ROOT, *merge_subtrees_root(left, right, Mode::Hash).as_bytes()));
+            }
         }
-        let hash = |lane: usize| *blake3::hash(&lanes.inputs[lane][..lanes.lens[lane] as usize]).as_bytes();
-        let mut levels = vec![Level::new(), Level::baseline()];
-        #[cfg(target_arch = "x86_64")]
-        levels.extend(Level::new().as_avx2().map(Level::Avx2));
-        for level in levels {
-            let mut values = Vec::new();
-            dispatch!(level, simd => lanes.hash(simd, LANES - 1, &mut values));
-            assert_eq!(values, (0..LANES - 1).map(hash).collect::<Vec<_>>(), "{level:?}");
+        for level in crate::testing::simd_levels() {
+            let (mut lanes, mut rest, mut values) = (Lanes::default(), &nodes[..], Vec::new());
+            for count in (1..=LANES).cycle() {
+                let Some(some) = rest.split_off(..count.min(rest.len())).filter(|some| !some.is_empty()) else { break };
+                for (lane, &(input, counter, flags, _)) in some.iter().enumerate() {
+                    lanes.inputs[lane] = crate::word::padded(input);
+                    (lanes.lens[lane], lanes.counters[lane], lanes.flags[lane]) = (input.len() as u32, counter, flags);
+                }
+                dispatch!(level, simd => lanes.hash(simd, some.len(), &mut values));
+            }
+            assert!(values.iter().eq(nodes.iter().map(|node| &node.3)), "{level:?}");
         }
     }
 }

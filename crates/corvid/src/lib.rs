@@ -7,6 +7,7 @@ pub mod fingerprint;
 mod hashes;
 mod header;
 mod span;
+pub mod testing;
 pub mod token;
 pub mod varint;
 pub mod wire;

@@ -191,9 +191,17 @@ proptest! {
         let (form, len) = dispatch!(Level::new(), simd => word::trim(simd, &word, &mut window));
         prop_assert_eq!(word::length(form), len);
         let bytes = &window[..len];
-        let mut plain = [0; 32];
-        prop_assert_eq!(dispatch!(Level::baseline(), simd => word::trim(simd, &word, &mut plain)), (form, len));
-        prop_assert_eq!(&plain[..len], bytes);
+        for level in corvid::testing::simd_levels() {
+            let mut other = [0; 32];
+            prop_assert_eq!(dispatch!(level, simd => word::trim(simd, &word, &mut other)), (form, len));
+            prop_assert_eq!(&other[..len], bytes);
+        }
+        let padding = |byte| word.iter().take_while(|&&it| it == byte).count();
+        let dense = &word[if padding(0xff) >= 2 { padding(0xff) } else { padding(0) }..];
+        let map = (0..32).map(|at| u32::from(word[at] != 0) << at).sum::<u32>().to_le_bytes();
+        let sparse = Vec::from_iter(map.into_iter().chain(word.into_iter().filter(|&it| it != 0)));
+        let is_sparse = dense.len() > 20 && sparse.len() < dense.len();
+        prop_assert_eq!(bytes, if is_sparse { sparse } else { dense.iter().rev().copied().collect() });
         let bits = corvid::U256::from_be_bytes(word).bit_len();
         prop_assert!(word::can_hold_name(form) || !(97..=160).contains(&bits));
         prop_assert_eq!(word::restore(form, bytes), word);

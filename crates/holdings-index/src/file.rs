@@ -68,10 +68,11 @@ impl Head {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::posting::{Kind, Posting};
-    use crate::section::{Piece, SectionWriter, merge};
+    use crate::posting::{Kind, Posting, Share};
+    use crate::section::{self, Piece, SectionWriter, merge};
+    use crate::shard::{FINEST, Shard};
     use corvid::{Address, Span, U256, token::Form};
-    use proptest::{collection::vec, prelude::*};
+    use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 
     const KEYS: [Key; 2] = [3, 8];
 
@@ -135,6 +136,39 @@ mod tests {
         fn random_bytes_are_read_within_bounds(bytes in vec(prop_oneof![0..6u8, any::<u8>()], 0..200)) {
             prop_assert!(read(&[&MAGIC[..], &bytes].concat()).unwrap_or(0) <= bytes.len());
             prop_assert!(read_section(bytes.clone().into()).unwrap_or(0) <= bytes.len());
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(5000) })]
+
+        #[test]
+        fn a_changed_section_is_cut_and_summed_or_refused(
+            is_tabled: bool,
+            edits in vec((any::<prop::sample::Index>(), vec(prop_oneof![0..42u8, any::<u8>(), Just(0xff)], 1..12)), 1..3),
+        ) {
+            let mut tokens = sound()[Head::new(sound().into()).unwrap().find(KEYS[0]).unwrap()].to_vec();
+            if is_tabled {
+                // The origin takes two bytes, and the two tokens are in the first of the finest shards.
+                let table = (tokens.len() as u32 - 2).to_le_bytes().repeat(FINEST);
+                tokens.splice(2..2, table);
+                tokens[0] |= 1;
+            }
+            for (at, run) in edits {
+                let at = at.index(tokens.len());
+                tokens.iter_mut().skip(at).zip(run).for_each(|(byte, new)| *byte = new);
+            }
+            let (section, span) = (Bytes::from(tokens), Span::new(1000, 5000));
+            let cuts = Shard::split(2).into_iter().map(|shard| section::cut(section.clone(), shard));
+            let shares = [Share::Balances, Share::Counts].map(|share| section::select(section.clone(), share));
+            let twice = vec![Piece { section: section.clone(), sources: span }; 2];
+            let sums = [section::join(&twice, span), section::sum(&twice, span), section::net(&twice, span, 9000)];
+            for made in cuts.chain(shares).flatten() {
+                _ = read_section(made);
+            }
+            for made in sums.into_iter().flatten() {
+                prop_assert!(read_section(made).is_ok());
+            }
         }
     }
 }

@@ -55,7 +55,8 @@ impl Definitions {
             if matches!(name.as_ref(), "name" | "numFmt" | "Relationship") {
                 self.copied_bytes = self.copied_bytes.max(element.len() as u64);
             }
-            self.count += u64::from(matches!(name.as_ref(), "xf" | "font" | "fill" | "border" | "sheet" | "definedName"));
+            self.count +=
+                u64::from(matches!(name.as_ref(), "xf" | "font" | "fill" | "border" | "sheet" | "definedName"));
             if self.count * (Self::BYTES + 2 * self.copied_bytes) > MAX_UNPACKED_BYTES {
                 return Err(ImportError::of_file("the workbook has too many styles, sheets or names: save it as CSV"));
             }

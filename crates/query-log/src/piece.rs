@@ -90,3 +90,39 @@ impl Builder {
         Ok(Some((piece, postcard::to_extend(&self.index, self.bytes)?.into())))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ledger::{CopyName, Epoch};
+    use store::{MemoryStore, Priority};
+
+    async fn read(piece: &Piece, bytes: Vec<u8>) -> Result<Vec<Entry>> {
+        let (store, mut entries) = (MemoryStore::default(), Vec::new());
+        let file =
+            store.put(vec![(CopyName { epoch: Epoch(1), seq: 0 }, bytes.into())], Priority::Bulk).await?.remove(0);
+        for frame in Index::read(&store, &file, piece).await?.frames {
+            entries.extend(frame.read(&store, &file).await?);
+        }
+        Ok(entries)
+    }
+
+    /// The store's hashes catch such damage, so a changed text may pass here.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_damaged_piece_is_refused_or_gives_no_more_entries_than_it_had() -> Result<()> {
+        let entry = |nonce| Entry { nonce, user: "ana".into(), request: format!("select {nonce}"), ..Entry::default() };
+        let (entries, mut builder) = (Vec::from_iter((0..9).map(entry)), Builder::default());
+        builder.add(entries.clone())?;
+        let (piece, sound) = builder.finish()?.expect("it has entries");
+        assert_eq!(read(&piece, sound.to_vec()).await?, entries);
+        for at in 0..sound.len() {
+            assert!(read(&piece, sound[..at].to_vec()).await.is_err(), "cut at {at}");
+            for run in [&[sound[at] ^ 1][..], &[sound[at] ^ 0xf0], &[0xff, 0xff, 0xff, 0xff, 0x0f]] {
+                let mut bytes = sound.to_vec();
+                bytes[at..].iter_mut().zip(run).for_each(|(byte, new)| *byte = *new);
+                assert!(read(&piece, bytes).await.map_or(0, |read| read.len()) <= entries.len(), "byte {at}");
+            }
+        }
+        Ok(())
+    }
+}

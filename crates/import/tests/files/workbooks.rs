@@ -165,7 +165,8 @@ fn a_small_workbook_that_would_fill_the_memory_is_refused() {
         books(zipped(&parts))
     };
     let font = |name: &str| ("<cellXfs>", format!(r#"<fonts><font><name val="{name}"/></font></fonts>"#));
-    let format = |code: &str| ("<cellXfs>", format!(r#"<numFmts><numFmt numFmtId="200" formatCode="{code}"/></numFmts>"#));
+    let format =
+        |code: &str| ("<cellXfs>", format!(r#"<numFmts><numFmt numFmtId="200" formatCode="{code}"/></numFmts>"#));
     let styles = |count| ("</cellXfs>", r#"<xf fontId="0" numFmtId="200"/>"#.repeat(count));
     // As many and as long as Excel allows.
     assert_eq!(amounts(with(&[font(&"f".repeat(31)), format(&"0".repeat(255)), styles(65_490)])), ["6"]);

@@ -81,6 +81,8 @@ impl Serialize for Versioned {
 
 impl Versioned {
     /// Reads what postcard made of a `Versioned`, or of an earlier version's state.
+    ///
+    /// The caller must have checked the bytes' hash: the maps reserve memory for whatever length they are told.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         if let Some(bytes) = current_part(bytes)? {
             return Ok(postcard::from_bytes::<State>(bytes)?.into());

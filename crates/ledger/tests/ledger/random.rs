@@ -2,7 +2,7 @@
 
 use crate::fixture::{Branch, Fixture, Holder, span};
 use corvid::Span;
-use ledger::{Command, State, Task, Work};
+use ledger::{Command, State, Task, Work, stored::Versioned};
 use proptest::{collection::vec, prelude::*};
 use std::collections::BTreeSet;
 
@@ -120,5 +120,14 @@ proptest! {
             let end = watermark.checkpoint.end();
             prop_assert_eq!((watermark.events, &watermark.tree), (end * 10, &ledger.branch.tree(end)));
         }
+    }
+
+    #[test]
+    fn a_state_that_is_cut_short_is_refused(steps in vec((0..13u8, 0..100_000u64), 60), cuts in vec(any::<prop::sample::Index>(), 40)) {
+        let (mut ledger, mut holders) = (Fixture::new(), Vec::new());
+        steps.into_iter().for_each(|step| act(&mut ledger, &mut holders, step));
+        let bytes = postcard::to_stdvec(&Versioned::from(ledger.state.clone())).unwrap();
+        prop_assert!(Versioned::decode(&bytes).unwrap().current() == Some(&ledger.state));
+        prop_assert!(cuts.iter().all(|cut| Versioned::decode(&bytes[..cut.index(bytes.len())]).is_err()));
     }
 }

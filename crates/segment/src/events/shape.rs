@@ -92,19 +92,18 @@ impl Shape {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use fearless_simd::{Level, dispatch};
+    use fearless_simd::dispatch;
 
     #[test]
     fn a_group_is_classed_as_its_words_are() {
         for (topics, slot, shift) in (0..5 * 6 * 33).map(|nth| (nth % 5, nth / 5 % 6 * GROUP, nth / 30)) {
             let word = |nth: usize| std::array::from_fn(|byte| u8::from(byte == (shift + 5 * nth) % 33));
             let words: [Word; GROUP] = std::array::from_fn(word);
-            let each = (0..GROUP).map(|nth| u8::from(is_address(topics, slot + nth, &words[nth])) << nth);
+            let each = (0..GROUP).map(|nth| u8::from(is_address(topics, slot + nth, &words[nth])) << nth).sum::<u8>();
             let group = words.as_flattened().try_into().unwrap();
-            assert_eq!(
-                dispatch!(Level::new(), simd => addresses_among(simd, topics as u8, slot, group)),
-                each.sum::<u8>()
-            );
+            for level in corvid::testing::simd_levels() {
+                assert_eq!(dispatch!(level, simd => addresses_among(simd, topics as u8, slot, group)), each);
+            }
         }
     }
 }

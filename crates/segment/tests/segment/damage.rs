@@ -4,8 +4,9 @@ use crate::chain::{Log, SIMULATED, TRANSFER, account, blocks, decoder, log, word
 use crate::stored::{Stored, whole};
 use bytes::Bytes;
 use corvid::{Address, Header, U256};
+use proptest::{collection::vec, prelude::*, sample::Index, test_runner::RngSeed};
 use segment::{Decoder, ReadError, SealError, Sealed, seal, unseal, verify};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 fn small(amount: u64) -> Vec<corvid::VerifiedBlock> {
     let transfer = |from| log(TRANSFER, &[account(from), account(9)], &[word(amount)]);
@@ -25,8 +26,8 @@ async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
         assert!(count.is_err() || count == Ok(rows as usize), "{table} came back short");
     }
     // These may fail or not, but must not panic.
-    for table in ["tx_counts", "transfers", "undecoded"] {
-        _ = stored.count(whole(decoder, table)).await;
+    for table in decoder.tables().iter().filter(|table| !["blocks", "events"].contains(&&*table.name)) {
+        _ = stored.count(whole(decoder, &table.name)).await;
     }
     let (reader, wallets) = (stored.reader(), segment::Wallets::new(&[Address::repeat_byte(9)]));
     _ = reader.transfers(decoder, summary.span(), None).await;
@@ -93,6 +94,47 @@ async fn any_run_of_random_bytes_is_caught_or_harmless() {
 #[tokio::test]
 async fn any_oversized_count_or_offset_is_caught_or_harmless() {
     assert!(caught(|rest| overwrite(rest, &[0xff, 0xff, 0xff, 0xff, 0x0f])).await > 500);
+}
+
+/// Unlike [`small`], it has bit-packed columns, events of over 32 words, every form of word, and tables of an ABI.
+static VARIED: LazyLock<(Vec<corvid::VerifiedBlock>, Arc<Decoder>, Sealed)> = LazyLock::new(|| {
+    let abi = r#"[{"type": "event", "name": "Note", "inputs": [
+        {"name": "who", "type": "address", "indexed": true}, {"name": "text", "type": "string"}]}]"#;
+    let sparse = std::array::from_fn(|at| u8::from(at % 9 == 1));
+    let words = [account(4), [0xff; 32], sparse, word(0), [0x5a; 32], word(1 << 40)];
+    let event = |nth: usize| match nth % 7 {
+        0 => Log { data: words.repeat(7).concat()[32 * (nth % 5)..][..nth * 37 % 1200].to_vec(), ..Log::default() },
+        1 => log("Note(address,string)", &[account(1)], &[word(32), word(32), [b'a'; 32]]),
+        2 => log(TRANSFER, &words[nth % 3..][..nth % 4], &[]),
+        _ => log(TRANSFER, &[account(nth as u8 % 11), account(9)], &[words[nth % 6]]),
+    };
+    let block =
+        |block: usize| (0..block % 5).map(|tx| (0..tx * 2).map(|nth| event(block * 9 + tx + nth)).collect()).collect();
+    let (blocks, decoder) = (blocks(&Vec::from_iter((0..20).map(block))), decoder(&[abi]).unwrap());
+    let sealed = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
+    (blocks, decoder, sealed)
+});
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(1000) })]
+
+    #[test]
+    fn several_changes_to_varied_events_are_caught_or_harmless(
+        file in prop_oneof![1 => Just(0), 6 => Just(1), 1 => Just(2usize)],
+        edits in vec((any::<Index>(), prop_oneof![1..4u8, any::<u8>(), Just(0xff)]), 1..4),
+    ) {
+        let (blocks, decoder, sound) = &*VARIED;
+        let mut damaged = sound.clone();
+        let mut bytes = files(&mut damaged)[file].to_vec();
+        edits.into_iter().for_each(|(at, more)| *at.get_mut(&mut bytes) = at.get(&bytes).wrapping_add(more));
+        *files(&mut damaged)[file] = bytes.into();
+        if tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(exercise(&damaged, decoder)) {
+            prop_assert_eq!(&unseal(&sound.summary, &damaged.records, &damaged.events).unwrap().0, blocks);
+        }
+        if let Ok((read, _)) = unseal(&sound.summary, &damaged.records, &damaged.events) {
+            prop_assert_eq!(&read, blocks);
+        }
+    }
 }
 
 #[tokio::test]
