@@ -28,6 +28,9 @@ use tokio::time::{Instant, timeout};
 /// A scan of no more pages than this is a look-up.
 const LOOK_UP_PAGES: u64 = 1024;
 
+/// The same for a fund. Beyond the tip's blocks, it is scanned only when it is new, and hundreds may be at once.
+const FUND_LOOK_UP_PAGES: u64 = 64;
+
 /// A definition is not cut into shards while more segments than this are to be scanned, since each shard plans that.
 const MOST_SEGMENTS_SCANNED_IN_SHARDS: usize = 256;
 
@@ -235,7 +238,12 @@ impl Gatherer {
         }
         let steps = self.steps_in_time(&mut order).await?;
         if steps.pages == 0 || steps.pages <= self.long_pages(&order.view) {
-            let lane = if steps.pages <= LOOK_UP_PAGES { Lane::LookUp } else { Lane::Medium };
+            let is_fund = order.definitions.iter().any(|it| matches!(it.name, Name::Fund { .. }));
+            let lane = if steps.pages <= if is_fund { FUND_LOOK_UP_PAGES } else { LOOK_UP_PAGES } {
+                Lane::LookUp
+            } else {
+                Lane::Medium
+            };
             return self.fetch(&order, steps, lane).await;
         }
         let not_ready = order.not_ready();

@@ -18,13 +18,13 @@ use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
 use std::{convert::Infallible, num::NonZero, sync::Arc, time::Duration};
 use store::{Cache, Errand, Patience, Remote, Store, blocking, cache, in_background};
-use tokio::sync::Semaphore;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 /// The events in a page, roughly. Scans are weighed in pages.
 const PAGE_EVENTS: u64 = 4096;
 
-/// A target of no more pages was located, and is no stretch of a scan.
-const FEW_PAGES: u64 = 2;
+/// A target of no more pages was probably located, and is no stretch of a scan.
+const FEW_PAGES: u64 = 8;
 
 /// How long a holder waits to learn of a new fund or segment. A large import takes a while to reach every node, and the
 /// caller would otherwise fetch whole segments.
@@ -40,7 +40,8 @@ const SMALL_ROSTER: usize = 256;
 /// Single pages that a node reads at once in one lane. They wait mostly for the disk.
 const PAGES_AT_ONCE: usize = 16;
 
-/// Each kind of scan has slots of its own on every node, so none waits behind another kind.
+/// Each kind of scan has slots of its own on every node, so none waits behind another kind. All but look-ups run
+/// at a low priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lane {
     /// A question that reads few pages, as most wallets' do.
@@ -49,7 +50,7 @@ pub enum Lane {
     Medium,
     /// One that keeps the whole cluster busy.
     Long,
-    /// Nobody asks again, so nothing is remembered. It takes what questions have found.
+    /// Only one definition's located pages are remembered, since a new fund's first question wants the same.
     Background,
 }
 
@@ -200,23 +201,31 @@ impl Scanning<'_> {
     /// A section for each definition.
     async fn read(&self, wanted: &Arc<Wanted>, target: Target) -> Result<Vec<Bytes>, HoldingsError> {
         let _slot = self.slots(target.pages).1.acquire().await;
-        let (segment, wallets) = (listed(self.view, target.span.start, target.events)?, wanted.wallets.as_ref());
-        let transfers =
-            transfers(&*self.scanner.store, self.view, segment, target.decoder, target.span, wallets).await?;
-        let (wanted, is_small) = (wanted.clone(), transfers.rows.len() < 64 && self.definitions.len() == 1);
-        let make = move || sections(&wanted.roster, target, &transfers);
-        if is_small && target.pages == 1 { make() } else { blocking(make).await }
+        let (store, view, wanted) = (self.scanner.store.clone(), self.view.clone(), wanted.clone());
+        let (is_alone, is_look_up) = (self.definitions.len() == 1, self.lane == Lane::LookUp);
+        let read = async move {
+            let (segment, wallets) = (listed(&view, target.span.start, target.events)?, wanted.wallets.as_ref());
+            let transfers = transfers(&*store, &view, segment, target.decoder, target.span, wallets).await?;
+            let is_small = transfers.rows.len() < 64 && is_alone && target.pages == 1;
+            let make = move || sections(&wanted.roster, target, &transfers);
+            if is_small || !is_look_up { make() } else { blocking(make).await }
+        };
+        if is_look_up {
+            return read.await;
+        }
+        // A few pages are searched where they are asked for, which must not be on the threads that answer look-ups.
+        let home = Handle::current();
+        in_background(blocking(move || home.block_on(in_background(read)))).await
     }
 
     async fn recall_or_read(&self, wanted: &Arc<Wanted>, (target, needers): Job) -> Result<Filled, HoldingsError> {
         let sections = match &self.definitions[..] {
-            [only] if self.lane != Lane::Background => {
+            [only] if self.lane != Lane::Background || target.pages <= FEW_PAGES => {
                 // A copy has no spare capacity, so the cache's weights are true.
                 let read =
                     async { Ok::<_, HoldingsError>(Bytes::copy_from_slice(&self.read(wanted, target).await?[0])) };
                 vec![self.scanner.found.get_or_insert_async(&(only.key, target), read.boxed()).await?]
             }
-            [only] if let Some(found) = self.scanner.found.get(&(only.key, target)) => vec![found],
             _ => self.read(wanted, target).await?,
         };
         let fill = |nth: usize| Ok(((nth, target.span), section::cut(sections[nth].clone(), self.extent.shard)?));
@@ -254,7 +263,7 @@ impl Errand for Scanning<'_> {
             let reads = stream::iter(jobs).map(|job| self.recall_or_read(&wanted, job)).buffer_unordered(width);
             self.extent.combine(reads.try_concat().boxed().await?).await
         };
-        if matches!(self.lane, Lane::Long | Lane::Background) { in_background(scan).boxed() } else { scan.boxed() }
+        if self.lane == Lane::LookUp { scan.boxed() } else { in_background(scan).boxed() }
     }
 }
 
