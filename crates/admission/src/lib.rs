@@ -6,7 +6,7 @@ mod budget;
 mod turns;
 
 pub use budget::{Account, Budget, Held};
-pub use turns::{Limits, Turn, Turns};
+pub use turns::{Arrival, Limits, Turn, Turns};
 
 use ledger::{Ledger, State, User};
 use std::time::Duration;

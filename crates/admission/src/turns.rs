@@ -57,7 +57,15 @@ struct Queue {
     load: Load,
     /// By ticket.
     waiting: BTreeMap<u64, oneshot::Sender<()>>,
+    /// Those that have passed [`Turns::arrive`] and have yet to ask for a turn.
+    arriving: usize,
     last_empty: Instant,
+}
+
+/// Counts against its user's queue until it is dropped, which is just before its request asks for a turn.
+pub struct Arrival {
+    turns: Turns,
+    user: String,
 }
 
 /// Dropping it lets another run.
@@ -86,6 +94,11 @@ impl Load {
 }
 
 impl State {
+    fn queue(&mut self, user: &str) -> &mut Queue {
+        let new = || Queue { load: Load::new(), waiting: BTreeMap::new(), arriving: 0, last_empty: Instant::now() };
+        self.users.entry(user.into()).or_insert_with(new)
+    }
+
     fn active_users(&self) -> usize {
         self.users.values().filter(|queue| queue.load.running + queue.waiting.len() > 0).count().max(1)
     }
@@ -109,7 +122,7 @@ impl State {
 
     fn is_full(&self, user: &str, limits: &Limits) -> bool {
         let Some(queue) = self.users.get(user).filter(|queue| !queue.waiting.is_empty()) else { return false };
-        let waiting = queue.waiting.len();
+        let waiting = queue.waiting.len() + queue.arriving;
         let least = || if queue.last_empty.elapsed() < WINDOW { BURST } else { limits.queue / self.active_users() };
         waiting >= (queue.load.ended_lately() * WAITING_PART) as usize && waiting >= least()
     }
@@ -131,6 +144,13 @@ impl Turns {
         Ok(())
     }
 
+    /// The same, and keeps a place. Otherwise all who come at once would pass, and be refused after work was done for them.
+    pub fn arrive(&self, user: &str) -> Result<Arrival, Busy> {
+        self.check(user)?;
+        self.0.state.lock().queue(user).arriving += 1;
+        Ok(Arrival { turns: self.clone(), user: user.into() })
+    }
+
     /// Refuses at once if the user's queue is full.
     pub async fn admit(&self, user: &str) -> Result<Turn, Busy> {
         self.check(user)?;
@@ -146,8 +166,7 @@ impl Turns {
             let mut state = self.0.state.lock();
             state.tickets += 1;
             let (ticket, now) = (state.tickets, Instant::now());
-            let new = || Queue { load: Load::new(), waiting: BTreeMap::new(), last_empty: now };
-            let queue = state.users.entry(user.into()).or_insert_with(new);
+            let queue = state.queue(user);
             if queue.waiting.is_empty() {
                 queue.last_empty = now;
             }
@@ -167,6 +186,12 @@ impl Turn {
         drop(self);
         let outcome = other.await;
         (turns.wait(&user).await, outcome)
+    }
+}
+
+impl Drop for Arrival {
+    fn drop(&mut self) {
+        self.turns.0.state.lock().queue(&self.user).arriving -= 1;
     }
 }
 
@@ -228,6 +253,18 @@ mod tests {
             turns.admit("bob").then(async |turn| (sleep(Duration::from_millis(10)).await, turn).1).await.is_ok()
         };
         assert!(join_all((0..1200).map(one)).await.into_iter().all(|answered| answered));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn arrivals_fill_a_standing_queue_before_they_wait_in_it() {
+        let turns = Turns::new("questions", Limits { least: 1, most: 1, ..LIMITS });
+        let (_running, mut waiting) = (turns.wait("ann").await, Box::pin(turns.wait("ann")));
+        assert!((&mut waiting).now_or_never().is_none());
+        sleep(WINDOW).await;
+        let mut arrivals: Vec<_> = (0..100).flat_map(|_| turns.arrive("ann")).collect();
+        assert_eq!(arrivals.len(), LIMITS.queue - 1);
+        arrivals.pop();
+        assert!(turns.arrive("ann").is_ok());
     }
 
     #[tokio::test(start_paused = true)]

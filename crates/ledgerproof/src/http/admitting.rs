@@ -7,7 +7,7 @@ use super::connections::{Connection, InUse};
 use super::error::{ApiError, Result};
 use super::request::{self, Caller};
 use crate::node::Node;
-use admission::{Budget, Busy, Held, Limits, Turn, Turns};
+use admission::{Arrival, Budget, Busy, Held, Limits, Turn, Turns};
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
@@ -83,6 +83,10 @@ impl Admission {
 #[derive(Clone, Default)]
 struct Pass(Arc<Mutex<Option<Admitted>>>);
 
+/// A question's place in its queue, until it asks for its turn. It is among the request's extensions too.
+#[derive(Clone)]
+struct Place(Arc<Mutex<Option<Arrival>>>);
+
 struct Admitted {
     user: User,
     in_use: InUse,
@@ -105,11 +109,15 @@ impl Pass {
 }
 
 /// Whether the sender's queue is full. In a flood nine requests in ten end here, so this comes before the router.
-pub fn check_queue<B>(node: &Node, request: &axum::http::Request<B>) -> std::result::Result<(), Busy> {
+pub fn check_queue<B>(node: &Node, request: &mut axum::http::Request<B>) -> std::result::Result<(), Busy> {
     let view = node.ledger.view();
     let user = request::bearer(request.headers()).ok().and_then(|token| view.access.authenticate(token));
     match (node.admission.kind(request.uri()), user) {
-        (Kind::Question(turns), Some(user)) => turns.check(&user.name),
+        (Kind::Question(turns), Some(user)) => {
+            let place = Place(Arc::new(Some(turns.arrive(&user.name)?).into()));
+            request.extensions_mut().insert(place);
+            Ok(())
+        }
         (Kind::Sql, Some(user)) => node.engine.check_admission(&user.name),
         _ => Ok(()),
     }
@@ -121,6 +129,7 @@ pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
     pass.admit(node, parts, user)?;
     let Kind::Question(turns) = node.admission.kind(&parts.uri) else { return Ok(()) };
     if pass.0.lock().as_ref().is_some_and(|admitted| admitted.turn.is_none()) {
+        drop(parts.extensions.get::<Place>().map(|place| place.0.lock().take()));
         let turn = turns.admit(&user.name).await?;
         // An answer is charged once it is made, so none is begun while those before it fill the budget.
         node.engine.memory(&user.name).try_hold(0)?;

@@ -71,7 +71,7 @@ impl Service {
         mut request: Request<hyper::body::Incoming>,
         connection: &Arc<connections::Connection>,
     ) -> impl Future<Output = std::result::Result<Response, Infallible>> + Send + use<> {
-        if let Err(busy) = admitting::check_queue(&self.node, &request) {
+        if let Err(busy) = admitting::check_queue(&self.node, &mut request) {
             let refusal = ApiError::from(busy).into_response();
             self.requests.count(request.uri().path(), refusal.status(), Duration::ZERO);
             request::discard(Body::new(request.into_body()));
