@@ -33,6 +33,10 @@ const BACKLOG: u32 = 4096;
 /// However high the limit on open files is. An idle connection takes about 20 KiB.
 const MAX_CLIENT_DESCRIPTORS: u64 = 16_384;
 
+/// HTTP's connections have threads of their own, which yield to the work on questions that were admitted. So a flood
+/// that the node cannot even refuse slows the refusals, and not the answers. See journal/admission.md.
+const HTTP_NICENESS: i32 = 4;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
@@ -78,8 +82,12 @@ impl Run {
         // Heartbeats and Raft have threads of their own, so that a node that is only busy is never taken for down.
         let mut control = tokio::runtime::Builder::new_multi_thread();
         let control = control.thread_name("control").worker_threads(2).enable_all().build()?;
-        let result = crate::block_on(threads.max(2), serve(config, workers, control.handle()));
+        let mut clients = tokio::runtime::Builder::new_multi_thread();
+        clients.thread_name("http").on_thread_start(|| store::lower_priority(HTTP_NICENESS));
+        let clients = clients.worker_threads(if roles.query { share } else { 1 }).enable_all().build()?;
+        let result = crate::block_on(threads.max(2), serve(config, workers, control.handle(), clients.handle()));
         control.shutdown_background();
+        clients.shutdown_background();
         result
     }
 }
@@ -107,10 +115,10 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
     socket.bind(address).and_then(|()| socket.listen(BACKLOG)).with_context(|| format!("cannot listen on {address}"))
 }
 
-async fn serve(config: Config, workers: usize, control: &Handle) -> Result<()> {
+async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handle) -> Result<()> {
     let credentials = Credentials::load(&config.keys)?;
     let peer_listener = within(control, || listen((config.bind, config.peer_port()).into()))?;
-    let http_listener = listen((config.bind, config.port).into())?;
+    let http_listener = within(clients, || listen((config.bind, config.port).into()))?;
     let postgres_listener = crate::postgres::bind(&config)?;
     let client_credentials = Credentials::load(config.client_keys.as_ref().unwrap_or(&config.keys))?;
     let tls = config.uses_tls().then(|| client_credentials.server_config()).transpose()?;
@@ -122,7 +130,7 @@ async fn serve(config: Config, workers: usize, control: &Handle) -> Result<()> {
     tracing::info!(node = config.name, http = config.http_url(), workers, "started");
 
     let service = crate::http::Service::new(node.clone(), config.info().roles.query);
-    let http = tokio::spawn(crate::http::serve(service, http_listener, tls.clone(), client_descriptors()?));
+    let http = clients.spawn(crate::http::serve(service, http_listener, tls.clone(), client_descriptors()?));
     let postgres = crate::postgres::serve(&node, postgres_listener, tls, client_descriptors()?);
     let prepared = async {
         found_ledger(&config, &node.ledger).await?;

@@ -31,7 +31,9 @@ use axum::{Extension, Json, Router, middleware};
 use error::{ApiError, Result};
 use futures::future::Either;
 use ledger::Ledger;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
+use tokio::runtime::Handle;
+use tokio::task::{JoinError, JoinSet};
 use tower_http::catch_panic::CatchPanicLayer;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -57,20 +59,27 @@ pub struct Service {
     node: Arc<Node>,
     requests: Arc<metrics::Requests>,
     router: Router,
+    /// Where handlers run.
+    runtime: Handle,
 }
 
 impl Service {
-    /// A node without the query role answers only orchestrators and Prometheus.
+    /// Handlers run on the caller's runtime. A node without the query role answers only orchestrators and Prometheus.
     pub fn new(node: Arc<Node>, answers_queries: bool) -> Arc<Self> {
         let requests = Arc::<metrics::Requests>::default();
-        Arc::new(Self { router: router(node.clone(), requests.clone(), answers_queries), node, requests })
+        Arc::new(Self {
+            router: router(node.clone(), requests.clone(), answers_queries),
+            node,
+            requests,
+            runtime: Handle::current(),
+        })
     }
 
     fn call(
         &self,
         mut request: Request<hyper::body::Incoming>,
         connection: &Arc<connections::Connection>,
-    ) -> impl Future<Output = std::result::Result<Response, Infallible>> + Send + use<> {
+    ) -> impl Future<Output = std::result::Result<Response, JoinError>> + Send + use<> {
         if let Err(busy) = admitting::check_queue(&self.node, &mut request) {
             let refusal = ApiError::from(busy).into_response();
             self.requests.count(request.uri().path(), refusal.status(), Duration::ZERO);
@@ -78,7 +87,10 @@ impl Service {
             return Either::Left(std::future::ready(Ok(refusal)));
         }
         request.extensions_mut().insert(connection.clone());
-        Either::Right(tower_service::Service::call(&mut self.router.clone(), request))
+        let (mut router, mut task) = (self.router.clone(), JoinSet::new());
+        // Dropping the set stops the handler, as when its client hangs up.
+        task.spawn_on(async move { tower_service::Service::call(&mut router, request).await }, &self.runtime);
+        Either::Right(async move { task.join_next().await.expect("it was spawned").map(|Ok(response)| response) })
     }
 }
 
