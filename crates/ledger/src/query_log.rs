@@ -37,6 +37,8 @@ pub struct Spools {
     pub by_node: BTreeMap<NodeName, Spool>,
     /// Periods that a spool lost, while another one did too or has not been collected since.
     pub lapses: Vec<Lapse>,
+    /// Periods that ended with a restart, perhaps on an image of the disk, while another spool had a lapse begin.
+    pub restarts: Vec<Lapse>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +49,8 @@ pub struct Spool {
     pub round: u64,
     /// The same, by the collector's clock.
     pub time: Option<Timestamp>,
+    /// A number that the process drew from which it was last collected.
+    pub process: u64,
 }
 
 /// A place in a spool's files, whose names are unique and sort by age.

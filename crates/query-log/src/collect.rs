@@ -22,7 +22,7 @@ const READ_BYTES: u64 = 1 << 20;
 /// Rounds to try while other nodes commit theirs first.
 const ATTEMPTS: usize = 10;
 
-/// Asks for the end of each file of a node's spool.
+/// Asks for a number that the node's process drew, and the end of each file of its spool.
 #[derive(Serialize, Deserialize)]
 struct List {
     /// The position that the ledger has. Files before it may go.
@@ -31,7 +31,7 @@ struct List {
 
 impl Call for List {
     const NAME: &'static str = "query-log/list";
-    type Reply = Result<Vec<Position>, String>;
+    type Reply = Result<(u64, Vec<Position>), String>;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,9 +48,12 @@ impl Call for Read {
 impl QueryLog {
     pub(crate) fn serve_collectors(self: &Arc<Self>, routes: &mut Routes) {
         let (listed, read) = (self.spool.clone(), self.spool.clone());
+        let process: u64 = rand::random();
         routes.handle(move |List { collected }| {
             let spool = listed.clone();
-            blocking(move || spool.list(collected.as_ref()).map_err(|error| error.to_string()))
+            blocking(move || {
+                spool.list(collected.as_ref()).map(|files| (process, files)).map_err(|error| error.to_string())
+            })
         });
         routes.handle(move |Read { file, range }| {
             let spool = read.clone();
@@ -110,7 +113,7 @@ impl QueryLog {
         &self,
         address: &str,
         collected: Option<Position>,
-        files: Vec<Position>,
+        (process, files): (u64, Vec<Position>),
         writer: &mut Writer<'_>,
     ) -> Result<Finding> {
         let Some(end) = files.last().cloned() else { return Ok(Finding::Silent) };
@@ -131,7 +134,7 @@ impl QueryLog {
                 return Ok(Finding::Silent);
             }
         }
-        Ok(Finding::Collected { end, is_intact: collected.is_none() || start.is_some() })
+        Ok(Finding::Collected { end, is_intact: collected.is_none() || start.is_some(), process })
     }
 
     async fn call<T, C: Call<Reply = Result<T, String>>>(&self, address: &str, call: &C) -> Result<T> {

@@ -2,6 +2,8 @@
 //!
 //! Every entry is in two spools. So none is missing unless two spools lapse in the same round, where a spool lapses from
 //! its last collection until it is collected intact: for good if it lost something meanwhile, or its node was removed.
+//! A node that restarts on an image taken since its last collection looks intact. So a restart counts as the second lapse
+//! of a spool that is lost for good in the same round.
 
 use crate::Loss;
 use crate::replicate::WRITE_TIMEOUT;
@@ -15,7 +17,7 @@ const OPEN: u64 = u64::MAX;
 
 /// What a collection made of one spool.
 pub(crate) enum Finding {
-    Collected { end: Position, is_intact: bool },
+    Collected { end: Position, is_intact: bool, process: u64 },
     Silent,
     Removed,
 }
@@ -28,38 +30,45 @@ pub(crate) fn advance(
     now: Timestamp,
 ) -> Spools {
     let (round, began) = (before.round + 1, before.began.or(Some(now)));
-    let mut after = Spools { round, began, by_node: BTreeMap::new(), lapses: before.lapses.clone() };
+    let mut after = Spools { round, began, by_node: BTreeMap::new(), ..before.clone() };
     for (node, finding) in findings {
-        let new = Spool { position: None, round: before.round, time: None };
+        let new = Spool { position: None, round: before.round, time: None, process: 0 };
         let earlier = before.by_node.get(&node).cloned().unwrap_or(new);
         if matches!(finding, Finding::Removed | Finding::Collected { is_intact: false, .. }) {
             after.lapses.push(lapse(&node, &earlier, round, now));
+        } else if matches!(finding, Finding::Collected { process, .. } if process != earlier.process)
+            && earlier.position.is_some()
+        {
+            after.restarts.push(lapse(&node, &earlier, round, now));
         }
         let spool = match finding {
             // An entry's time is taken before it is written.
-            Finding::Collected { end, .. } => Spool { position: Some(end), round, time: Some(started - WRITE_TIMEOUT) },
+            Finding::Collected { end, process, .. } => {
+                Spool { position: Some(end), round, time: Some(started - WRITE_TIMEOUT), process }
+            }
             Finding::Silent => earlier,
             Finding::Removed => continue,
         };
         after.by_node.insert(node, spool);
     }
     let all = lapses(&after, now);
-    after.lapses.retain(|lapse| all.iter().any(|other| coincide(lapse, other)));
+    after.restarts.retain(|restart| all.iter().any(|lapse| begins_during(lapse, restart)));
+    after.lapses.retain(|lapse| partners(lapse, &all, &after.restarts).next().is_some());
     after
 }
 
 /// Whether more than the rounds and times differ. An idle cluster commits nothing.
 pub(crate) fn differs(before: &Spools, after: &Spools) -> bool {
     let positions = |spools: &Spools| {
-        Vec::from_iter(spools.by_node.iter().map(|(node, spool)| (node.clone(), spool.position.clone())))
+        Vec::from_iter(spools.by_node.iter().map(|(node, spool)| (node.clone(), spool.position.clone(), spool.process)))
     };
-    before.lapses != after.lapses || positions(before) != positions(after)
+    before.lapses != after.lapses || before.restarts != after.restarts || positions(before) != positions(after)
 }
 
 pub(crate) fn losses(spools: &Spools, now: Timestamp) -> Vec<Loss> {
     let all = lapses(spools, now);
     let loss = |lapse: &Lapse| {
-        let others = || all.iter().filter(|other| coincide(lapse, other));
+        let others = || partners(lapse, &all, &spools.restarts);
         let since = lapse.since.max(others().map(|other| other.since).min()?);
         let until = lapse.until.min(others().map(|other| other.until).max()?);
         let error = match lapse.rounds.end {
@@ -80,6 +89,16 @@ fn lapses(spools: &Spools, now: Timestamp) -> Vec<Lapse> {
 
 fn lapse(node: &NodeName, spool: &Spool, end: u64, until: Timestamp) -> Lapse {
     Lapse { node: node.clone(), rounds: spool.round..end, since: spool.time, until }
+}
+
+/// The lapses and restarts of other spools, with which `lapse` may have lost both copies of an entry.
+fn partners<'a>(lapse: &'a Lapse, all: &'a [Lapse], restarts: &'a [Lapse]) -> impl Iterator<Item = &'a Lapse> {
+    let restarts = restarts.iter().filter(move |restart| lapse.rounds.end != OPEN && begins_during(lapse, restart));
+    all.iter().filter(move |other| coincide(lapse, other)).chain(restarts)
+}
+
+fn begins_during(lapse: &Lapse, restart: &Lapse) -> bool {
+    lapse.node != restart.node && restart.rounds.contains(&lapse.rounds.start)
 }
 
 fn coincide(a: &Lapse, b: &Lapse) -> bool {

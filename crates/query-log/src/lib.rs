@@ -24,7 +24,7 @@ pub use request::{Outcome, Request};
 pub use scan::Filter;
 
 use anyhow::Result;
-use ledger::{Ledger, Node, NodeName};
+use ledger::{Incarnation, Ledger, Node, NodeName};
 use net::{Peers, Routes};
 use spool::Spool;
 use std::path::PathBuf;
@@ -39,6 +39,9 @@ const COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How soon a new node's spool is collected, which it must be before it takes entries.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The pause after a collection that failed.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct QueryLog {
     ledger: Arc<dyn Ledger>,
@@ -80,13 +83,22 @@ impl QueryLog {
     /// Collects and merges, whenever this node is the collector. It never returns.
     pub async fn maintain(self: Arc<Self>) {
         let collect = async {
-            let mut last = Instant::now();
+            let (mut last, mut collected_from) = (Instant::now(), Vec::new());
             loop {
                 tokio::time::sleep(POLL_INTERVAL).await;
-                if self.is_collector() && (last.elapsed() >= COLLECTION_INTERVAL || self.has_new_spool()) {
+                if !self.is_collector() {
+                    continue;
+                }
+                // After a node has stopped or started, some entries may have only one copy.
+                let running = self.running_spools();
+                if last.elapsed() >= COLLECTION_INTERVAL || running != collected_from || self.has_new_spool() {
                     last = Instant::now();
-                    if let Err(error) = self.collect().await {
-                        tracing::warn!(error = format!("{error:#}"), "could not collect the query log yet");
+                    match self.collect().await {
+                        Ok(_) => collected_from = running,
+                        Err(error) => {
+                            tracing::warn!(error = format!("{error:#}"), "could not collect the query log yet");
+                            tokio::time::sleep(RETRY_INTERVAL).await;
+                        }
                     }
                 }
             }
@@ -110,6 +122,15 @@ impl QueryLog {
         let view = self.ledger.view();
         view.chain.is_some()
             && view.nodes.iter().find(|node| takes_entries(node)).is_some_and(|node| node.info.name == *self.name())
+    }
+
+    fn running_spools(&self) -> Vec<(NodeName, Incarnation)> {
+        let view = self.ledger.view();
+        view.nodes
+            .iter()
+            .filter(|node| takes_entries(node))
+            .map(|node| (node.info.name.clone(), node.incarnation))
+            .collect()
     }
 
     fn has_new_spool(&self) -> bool {

@@ -203,6 +203,57 @@ async fn every_way_to_lose_a_spool_is_noticed_but_only_two_at_once_are_a_loss() 
     Ok(())
 }
 
+/// Takes an image of `n0`'s spool, has `n0` and `n1` record a question, and restarts `n0` on the image.
+async fn undo_a_copy_unseen(cluster: &mut Cluster, question: &str) -> Result<()> {
+    let image = cluster.spool(0).with_extension("image");
+    assert!(std::process::Command::new("cp").arg("-r").args([&cluster.spool(0), &image]).status()?.success());
+    cluster.ask_n0_and_n1_alone(question).await?;
+    cluster.restart(0, |dir| fs::remove_dir_all(&dir).and_then(|()| fs::rename(image, dir))).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_disk_is_a_loss_if_another_node_may_have_restarted_on_a_recent_image() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    undo_a_copy_unseen(&mut cluster, "lost").await?;
+    cluster.stop(1).await;
+    assert_eq!(cluster.summary().await?, of(&[], &[]));
+    fs::remove_dir_all(cluster.spool(1))?;
+    cluster.start(1).await?;
+    assert_eq!(cluster.summary().await?, of(&[], &["n1"]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_long_after_a_node_fell_silent_is_no_loss_when_its_disk_is() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.stop(1).await;
+    cluster.ask(3, "kept").await?;
+    cluster.log(4).collect().await?;
+    cluster.restart(0, |_| Ok(())).await?;
+    fs::remove_dir_all(cluster.spool(1))?;
+    cluster.start(1).await?;
+    assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_is_followed_by_a_collection_at_once() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    undo_a_copy_unseen(&mut cluster, "kept").await?;
+    let (view, collecting) = (cluster.ledger.view(), tokio::spawn(cluster.log(0).clone().maintain()));
+    let collected = async {
+        while cluster.ledger.view().query_log.spools.round == view.query_log.spools.round {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    // Sooner than the interval of 10 s.
+    tokio::time::timeout(std::time::Duration::from_secs(9), collected).await?;
+    collecting.abort();
+    cluster.restart(1, fs::remove_dir_all).await?;
+    assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn restarting_every_node_loses_nothing_and_says_so() -> Result<()> {
     let mut cluster = Cluster::new().await?;
