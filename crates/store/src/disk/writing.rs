@@ -159,6 +159,8 @@ impl Batch {
             return Err(io::Error::other(format!("{} arrived with another hash", copy.name)));
         }
         self.disk.save_sums(&copy, &sums);
+        // A fenced writer's copy may have been collected before its sums were there.
+        self.disk.created.lock().push(copy.name);
         self.written.push(file);
         Ok(())
     }
