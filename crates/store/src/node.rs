@@ -3,7 +3,7 @@
 use crate::disk::{Disk, Stored, blames_the_disk};
 use crate::hedging::Hedges;
 use crate::load::Meter;
-use crate::survey::Ranking;
+use crate::survey::Choice;
 use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
 use crate::{blocking, lower_priority};
 use async_trait::async_trait;
@@ -42,10 +42,10 @@ pub struct Config {
 /// Adds the store's routes and starts its background work, which lasts as long as the routes or the result.
 pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> io::Result<Arc<dyn Store>> {
     Disk::prepare(&config.dir)?;
-    let (meter, ranking, listed, suspects) = Default::default();
+    let (meter, choice, listed, suspects) = Default::default();
     let read_hedges = Hedges::after(crate::read::HEDGE_AFTER);
     let disk = SetOnce::new();
-    let node = Arc::new(Local { config, ledger, peers, read_hedges, meter, ranking, listed, disk, suspects });
+    let node = Arc::new(Local { config, ledger, peers, read_hedges, meter, choice, listed, disk, suspects });
     let bulk_threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_BULK_THREAD);
     let bulk_threads = Threads::new("bulk-copies", bulk_threads, || lower_priority(BULK_NICENESS))?;
     let tip_thread = Threads::new("tip-copies", 1, || {})?;
@@ -96,7 +96,8 @@ pub(crate) struct Local {
     pub peers: Peers,
     pub read_hedges: Hedges,
     pub meter: Meter,
-    pub ranking: Mutex<Ranking>,
+    /// Where large writes go for now.
+    pub choice: Mutex<Option<Choice>>,
     /// The copies that the ledger lists on this node, as collection last saw them.
     pub listed: Mutex<OrdMap<CopyName, Stored>>,
     disk: SetOnce<Arc<Disk>>,

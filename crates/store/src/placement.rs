@@ -1,18 +1,13 @@
 //! Which nodes may get a new file, and which of its holders to ask first.
 //!
 //! The stores form fixed sets of three, and a file's copies go to one set. Nodes that fail together take a file with them
-//! only if they include a whole set, so the sets are few: a store is in one, or in two where the risk allows.
+//! only if they include a whole set, so the sets are as few as can be: most stores are in one.
 
 use ledger::{COPIES, File, Node, NodeName, Nodes};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The ways in which a group that lacks a store is completed. Each has other lenders, who share the load.
 const COMPLETIONS: usize = 4;
-
-/// A second set doubles the paths that a store's writes take, and the stores that rebuild it. Second sets are made while
-/// all sets are no more than a hundred stores need, and no more than this share of the ways to pick three stores.
-const MOST_SETS: usize = 37;
-const TRIPLES_PER_SET: usize = 25;
 
 /// In the order of their names. It has fewer than three only if the cluster has.
 pub(crate) type CopySet<'a> = Vec<&'a Node>;
@@ -33,11 +28,10 @@ pub fn holders<'a>(nodes: &'a Nodes, file: &File) -> Vec<&'a Node> {
 pub(crate) fn copy_sets<'a>(nodes: &'a Nodes, gone: &BTreeSet<NodeName>) -> Vec<CopySet<'a>> {
     let slots = || nodes.iter().filter_map(|node| Some((node.slot? as usize, node)));
     let zones = Vec::from_iter(BTreeSet::from_iter(slots().map(|(_, node)| &node.info.zone)));
-    let (mut groups, mut places) = (BTreeMap::<usize, Vec<&Node>>::new(), BTreeMap::new());
+    let mut groups = BTreeMap::<usize, Vec<&Node>>::new();
     for (slot, node) in slots().filter(|(_, node)| !node.draining && !gone.contains(&node.info.name)) {
         let place = slot * zones.len() + zones.partition_point(|zone| **zone < node.info.zone);
         groups.entry(place / COPIES).or_default().push(node);
-        places.insert(place, node);
     }
     let mut sets = Vec::new();
     for (&number, group) in &groups {
@@ -49,20 +43,9 @@ pub(crate) fn copy_sets<'a>(nodes: &'a Nodes, gone: &BTreeSet<NodeName>) -> Vec<
             sets.extend((0..COMPLETIONS).map(|_| complete(group.clone(), &mut lenders)));
         }
     }
-    let triples = (0..COPIES).map(|nth| places.len().saturating_sub(nth)).product::<usize>() / 6;
-    let room = MOST_SETS.min(triples / TRIPLES_PER_SET).saturating_sub(sets.len());
-    sets.extend(groups.keys().take(room).filter_map(|&group| second_set(group, &places)));
     sets.sort_by(|a, b| names(a).cmp(names(b)));
     sets.dedup_by(|a, b| names(a).eq(names(b)));
     sets
-}
-
-/// Three groups in a row make a square, whose diagonals are their second sets, if they are whole and share no zone.
-fn second_set<'a>(group: usize, places: &BTreeMap<usize, &'a Node>) -> Option<CopySet<'a>> {
-    let place = |nth| (group / COPIES * COPIES + (group + nth) % COPIES) * COPIES + nth;
-    let mut set: CopySet = (0..COPIES).map(|nth| places.get(&place(nth)).copied()).collect::<Option<_>>()?;
-    set.sort_by_key(|node| &node.info.name);
-    set.iter().all(|node| zone_mates(node, set.iter().copied()) == 0).then_some(set)
 }
 
 /// Fills each vacancy with the first lender in the best zones, who then goes last.

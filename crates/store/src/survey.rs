@@ -9,7 +9,6 @@ use crate::put::BULK_PATIENCE;
 use futures::future::join_all;
 use ledger::{Command, Epoch, Node, NodeName, Nodes};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -25,10 +24,10 @@ const DETOUR_COST: f64 = 4.0;
 /// The writer's own partners get [`BULK_PATIENCE`]: one that is merely busy must not cause a detour, which adds to the load.
 const SURVEY_PATIENCE: Duration = Duration::from_millis(200);
 
-/// A survey stands for this long and this many writes. Most writes then wait for no answers, and a node keeps connections
-/// to few others.
-const RANKING_TIME: Duration = Duration::from_secs(5);
-const RANKING_WRITES: u32 = 8;
+/// A chosen set stands for this long and this many writes, unless it meets trouble. Most writes then wait for no answers,
+/// and a node keeps connections to few others.
+const CHOICE_TIME: Duration = Duration::from_secs(5);
+const CHOICE_WRITES: u32 = 8;
 
 /// How long the question stands, so that a slow handshake still ends in a connection for next time.
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,67 +40,38 @@ const CAPACITY_SHARE: u64 = 32;
 const CAPACITY_BYTES: u64 = 64 << 20;
 const CAPACITY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Where a node's large writes go.
-#[derive(Default)]
-pub(crate) struct Ranking {
-    /// Each with its cost.
-    sets: Vec<(f64, Destination)>,
-    /// Until when they stand, and for how many more writes.
-    until: Option<Instant>,
-    writes_left: u32,
-    /// The sets that writes are under way to, among others.
-    used: Vec<Weak<[NodeName]>>,
-}
-
-/// A copy set. A write counts as under way for as long as it holds this.
-pub(crate) type Destination = Arc<[NodeName]>;
-
-impl Ranking {
-    /// The cheapest that is still `fit`. The path to a store may be slower than the store, and only the writer sees that.
-    /// So its own writes count against their sets: one for each of its `cores` as much as a detour.
-    fn take(&mut self, fit: impl Fn(&[NodeName]) -> bool, cores: usize) -> Option<Destination> {
-        self.used.retain(|set| set.strong_count() > 0);
-        let writes = |set: &Destination| self.used.iter().filter(|it| it.upgrade().as_ref() == Some(set)).count();
-        let sets = self.sets.iter().filter(|(_, set)| fit(set));
-        let costs = sets.map(|(cost, set)| (cost + DETOUR_COST * writes(set) as f64 / cores as f64, set));
-        let (_, set) = costs.min_by(|a, b| a.0.total_cmp(&b.0))?;
-        let write = Destination::from(&**set);
-        self.used.push(Arc::downgrade(&write));
-        self.writes_left = self.writes_left.saturating_sub(1);
-        Some(write)
-    }
-
-    fn stands(&self) -> bool {
-        self.writes_left > 0 && self.until.is_some_and(|until| Instant::now() < until)
-    }
+pub(crate) struct Choice {
+    set: Vec<NodeName>,
+    at: Instant,
+    writes: u32,
 }
 
 impl Local {
     /// The set for a small write. It stays the same while its stores are well, so their connections stay open.
-    pub fn usual_set(&self) -> Destination {
+    pub fn usual_set(&self) -> Vec<NodeName> {
         let nodes = self.ledger.view().nodes.clone();
-        self.fit_sets(&nodes, 0).first().map_or_else(Destination::default, |set| names(set).cloned().collect())
+        self.fit_sets(&nodes, 0).first().map_or(Vec::new(), |set| names(set).cloned().collect())
     }
 
-    /// The set for a large write, of a few that depend on `lease`.
-    pub async fn choose_set(&self, lease: Epoch, bytes: u64) -> Destination {
+    /// The set whose stores were lately best placed to take `bytes`, of a few that depend on `lease`.
+    pub async fn choose_set(&self, lease: Epoch, bytes: u64) -> Vec<NodeName> {
         let nodes = self.ledger.view().nodes.clone();
         let sets = self.fit_sets(&nodes, lease.0);
-        let is_fit = |stores: &[NodeName]| sets.iter().any(|set| names(set).eq(stores));
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        if let Some(set) = Some(self.ranking.lock()).filter(|it| it.stands()).and_then(|mut it| it.take(is_fit, cores))
+        if let Some(choice) = &mut *self.choice.lock()
+            && choice.at.elapsed() < CHOICE_TIME
+            && choice.writes < CHOICE_WRITES
+            && sets.iter().any(|set| names(set).eq(&choice.set))
         {
-            return set;
+            choice.writes += 1;
+            return choice.set.clone();
         }
-        let ranked = self.survey(&sets, bytes).await;
-        let mut ranking = self.ranking.lock();
-        (ranking.sets, ranking.until, ranking.writes_left) =
-            (ranked, Some(Instant::now() + RANKING_TIME), RANKING_WRITES);
-        ranking.take(is_fit, cores).unwrap_or_default()
+        let set = self.survey(&sets, bytes).await;
+        *self.choice.lock() = Some(Choice { set: set.clone(), at: Instant::now(), writes: 1 });
+        set
     }
 
-    /// The first few of this node's own `sets` and of the others, with what speaks against sending them `bytes`.
-    async fn survey(&self, sets: &[CopySet<'_>], bytes: u64) -> Vec<(f64, Destination)> {
+    /// The best of the first few of this node's own `sets`, and of the others.
+    async fn survey(&self, sets: &[CopySet<'_>], bytes: u64) -> Vec<NodeName> {
         let (own, others) = sets.split_at(sets.partition_point(|set| includes(set, self.name())));
         let choices: Vec<&CopySet> = own.iter().take(SETS_ASKED).chain(others.iter().take(SETS_ASKED)).collect();
         let stores: BTreeMap<_, _> =
@@ -113,7 +83,8 @@ impl Local {
             let of_store = |store| loads.get(store).and_then(|load: &Load| load.cost(bytes)).unwrap_or(UNFIT_COST);
             names(set).map(of_store).sum::<f64>() + if includes(set, self.name()) { 0.0 } else { DETOUR_COST }
         };
-        choices.into_iter().map(|set| (cost(set), names(set).cloned().collect())).collect()
+        let best = choices.into_iter().min_by(|a, b| cost(a).total_cmp(&cost(b)));
+        best.map_or(Vec::new(), |set| names(set).cloned().collect())
     }
 
     /// The sets with the fewest stores in trouble: this node's own first, and otherwise in an order drawn from `seed`.
@@ -159,22 +130,5 @@ impl Local {
             }
             sleep(CAPACITY_INTERVAL).await;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn writes_take_turns_at_the_own_sets_and_overflow_only_while_those_have_many_under_way() {
-        let sets = ["own", "second", "other"].map(|name| Destination::from([name.into()]));
-        let costs = [0.0, 0.5, DETOUR_COST - 0.5];
-        let mut ranking = Ranking { sets: costs.into_iter().zip(sets.clone()).collect(), ..Ranking::default() };
-        let mut writes = Vec::from_iter((0..6).filter_map(|_| ranking.take(|_| true, 2)));
-        assert_eq!(writes, [0, 1, 0, 1, 2, 0].map(|nth| sets[nth].clone()));
-        writes.clear();
-        assert_eq!(ranking.take(|_| true, 2).as_ref(), Some(&sets[0]));
-        assert_eq!(ranking.take(|set| *set == *sets[2], 2).as_ref(), Some(&sets[2]));
     }
 }

@@ -34,7 +34,7 @@ impl Model {
     fn write(&mut self, writer: usize) {
         let mut sets = copy_sets(&self.state.nodes, &BTreeSet::new());
         sets.retain(|set| includes(set, &name(writer)));
-        let set = &sets[self.state.files.all().len() / self.planners.len() % sets.len()];
+        let set = &sets[self.state.files.all().len() % sets.len()];
         self.write_to(&set.iter().map(|store| store.info.name.clone()).collect::<Vec<_>>());
     }
 
@@ -141,17 +141,13 @@ fn a_node_that_is_down_for_twenty_seconds_costs_no_repair() {
 fn the_copies_of_a_dead_node_are_made_once_each_and_spread_out() {
     let mut model = Model::new(30, 70);
     let (lost, sets) = (model.files_on(4), model.sets_of_holders());
-    assert_eq!(sets, 10 + 9);
+    assert_eq!(sets, 10);
     model.kill(4);
     model.run(32);
     assert_eq!(model.sent_by.values().sum::<usize>(), lost);
     model.assert_three_zones();
-    assert_eq!(model.sent_by.len(), 4, "both survivors of both sets send");
-    assert_eq!(
-        model.sets_of_holders(),
-        sets - 2 + 4 + 2,
-        "four stores stand in for its first set, and two for its second"
-    );
+    assert_eq!(model.sent_by.len(), 2, "both survivors send");
+    assert_eq!(model.sets_of_holders(), sets - 1 + 4, "four stores stand in");
 }
 
 #[test]
@@ -262,7 +258,7 @@ fn files_that_lie_anywhere_are_gathered_into_sets_and_then_rest() {
     assert!(model.sets_of_holders() > 500);
     model.run(300);
     model.assert_three_zones();
-    assert_eq!((model.sets_of_holders(), model.run(100)), (10 + 9, 0));
+    assert_eq!((model.sets_of_holders(), model.run(100)), (10, 0));
 }
 
 #[test]
@@ -273,6 +269,6 @@ fn a_new_store_takes_the_place_of_one_that_was_removed() {
     model.apply(Command::RemoveNode { node: name(4), force: false });
     model.add_node(13);
     model.run(120);
-    assert_eq!(model.sets_of_holders(), 4 + 3);
+    assert_eq!(model.sets_of_holders(), 4);
     assert!((48..=72).contains(&model.files_on(13)), "it has {} of about 60", model.files_on(13));
 }
