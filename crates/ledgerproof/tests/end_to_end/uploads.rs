@@ -56,13 +56,14 @@ async fn oversized_input_gets_a_short_refusal_that_names_the_limit() -> Result<(
     let (admin, client, bytes) = (&world.cluster.manifest, world.client(), 200 * MIB as u64);
     let declared = format!("Content-Length: {bytes}");
     for (token, status) in [(admin.token.as_str(), 413), ("unknown", 401)] {
-        let request = Begun::new(&world, "POST /v1/certificate", token, &declared).await?;
+        let request = Begun::new(&world, "POST /v1/funds", token, &declared).await?;
         assert_eq!(request.finish(tokio::io::repeat(b'a').take(bytes)).await?, status);
     }
     for (token, status) in [(admin.token.as_str(), 413), ("unknown", 401)] {
-        let mut books =
-            Begun::new(&world, "POST /v1/reconcile", token, &format!("Content-Length: {}", 1025 * MIB)).await?;
-        assert_eq!(books.status().await?, status);
+        for call in ["POST /v1/reconcile", "POST /v1/certificate"] {
+            let mut books = Begun::new(&world, call, token, &format!("Content-Length: {}", 1025 * MIB)).await?;
+            assert_eq!(books.status().await?, status);
+        }
     }
     assert_eq!(Begun::new(&world, "POST /v1/sql", &admin.token, &declared).await?.status().await?, 413);
 
