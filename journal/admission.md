@@ -57,9 +57,32 @@ One more run was of a release build that still had the 64, with three nodes on o
 | Small funds | 2,725/s | 32,890/s | 103/s | 1,144 ms | 251,284 |
 
 Costly questions keep their capacity; more than 100% is noise. **Very cheap ones still collapse.** One core cannot even refuse 33,000 a
-second, and an open-loop client opens a connection for each reply that is late. It was not profiled. The likely cause is that accepting and
-refusing share a runtime with admitted work, whose every step then waits behind thousands of connections. The next thing to try is
-connections on threads of a lower priority, with admitted handlers moved to the node's own.
+second, and an open-loop client opens a connection for each reply that is late. The next section is about that.
+
+## A flood of cheap questions
+
+These are release builds, with three nodes on one core of an idle virtual machine and the harness on the other seven: 1M events, one run each. The
+capacity moved between 2,600 and 5,300 a second from run to run, so only the shares compare. Each row adds to the one above.
+
+| Change | Right answers against the capacity: any number of connections; 4,000 | What the profile showed next |
+|---|---|---|
+| None | 7% | Over half was the kernel accepting and closing connections |
+| Refuse before the router, and accept one connection for each round of the scheduler | 40% | TLS handshakes **between our own nodes** |
+| Keep up to 2,048 idle connections to peers, not 32 for each; accept four in a round | 40%, and in another run 23%; 57% | Requests that passed the first check together and were refused after a confirmed read |
+| A request counts against its queue from its arrival | 27%; 64% | No hot spot. Every stage ran on cold memory, and each step of admitted work waited behind a thousand sockets |
+| Connections on threads of their own at niceness 4, and handlers on the node's | **84%; 87%** | |
+
+I first worked on making a refusal cheap, since nine come with each answer. That was the wrong lever. Its system calls and cache misses are a fifth or
+more of a cheap answer, so a node that refuses everything promptly has little left for answers. What helped was to let the kernel's scheduler give admitted work the
+core, and refusals what is left. The price shows only past that point: at 41,000 a second on one core most requests got no reply within 10 s,
+and any user's new connection waits with them. With wallets, at 650 a second, the median refusal took 2 ms, and the answers were 123% and 149% of the
+capacity, since a longer queue shares more reads.
+
+The row with 4,000 connections is a lighter flood than it sounds. Once replies take a second those connections can offer only about the capacity, and the
+harness prints that.
+
+The handshakes mattered beyond overload. Calls take one connection each, and a node with over 32 under way to one peer closed the rest after use. A queue
+of a quarter of a second was tried too, and dropped: a steady load that is still earning its turns overflowed it, and it gained nothing here.
 
 ## Work that does not yield
 

@@ -97,3 +97,18 @@ Pieces of 0.2.0 are sorted once, in the background or by the first reader, so th
 A folder in which 0.2.0 had logged 700 refused statements of 8 MiB was upgraded with a development build, on a busy machine. Sorting
 it took 11 minutes of one core, most of it in unoptimised JSON escaping, and the first `log` waited for that. The node peaked at
 266 MiB, where 0.2.0 took over 5 GiB. After that `log --limit 1` took 0.6 s, and the command 67 MiB.
+
+## A recent image beside a lost disk
+
+We had written that only two nodes on recent disk images could lose an entry unnoticed. The checker, once it ran under the harness's faults, showed
+that one image is enough. `n1` restarted on an image that was 4 s old, which still had its collected position and so looked intact. `n1` was also the
+collector, and a collector that has just started waited a whole interval. Just before that ended, the holder of the other copies was wiped. One
+lapse alone is no loss, so four answered questions were gone and `losses` was empty.
+
+| Option | Verdict |
+|---|---|
+| Collect as soon as a node with a spool stops or starts | Built. In that run nothing is lost now |
+| Count every restart as a lapse | A total restart, or an upgrade, would leave a lasting loss on record and fail every backup |
+| Count a restart as the second lapse of any lost spool | The same for a rolling restart while one machine is dead |
+| **Count it only if the lost spool's lapse began in the same round** | Built. The price is a reported loss that may not be real, when a disk is replaced during a total restart |
+| Have heartbeats carry each spool's end, so that an image is recognised | Not built. The leader forgets them at an election, so the limit would only move |
