@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
 
 /// The nodes that one part fetches from at once.
-const FETCHES_AT_ONCE: usize = 8;
+const FETCHES_AT_ONCE: usize = 4;
 /// How often a part that does not fit in memory is cut in two.
 const MAX_HALVINGS: usize = 8;
 

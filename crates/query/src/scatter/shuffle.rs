@@ -25,8 +25,10 @@ pub(super) const BUCKET_HASHES: u64 = ALL_HASHES.end / BUCKETS as u64;
 /// Rows are sorted once so many bytes wait, or this fraction of the user's memory. More make fewer, larger frames.
 const RUN_BYTES: usize = 32 << 20;
 const RUN_SHARE: usize = 32;
-/// Buckets share a frame until it has so many rows.
+/// Buckets share a frame until it has so many rows or bytes. A row that lists distinct values can have megabytes.
 const LEAST_FRAME_ROWS: usize = 256;
+const LEAST_FRAME_BYTES: usize = 8 << 10;
+const MOST_FRAME_BYTES: usize = 512 << 10;
 
 fn hashes(batch: &RecordBatch, keys: &[usize]) -> Result<impl Iterator<Item = u64> + use<>> {
     let mut hashes = vec![0; batch.num_rows()];
@@ -114,12 +116,15 @@ impl Writer {
         for (hash, row) in hashes(&run, &self.keys)?.zip(0u32..) {
             buckets[(hash / BUCKET_HASHES) as usize].push(row);
         }
+        let row_bytes = bytes_of(&run)?.div_ceil(run.num_rows().max(1)).max(1);
+        let least = LEAST_FRAME_ROWS.min(LEAST_FRAME_BYTES.div_ceil(row_bytes));
+        let most = (BATCH_ROWS - least).min(MOST_FRAME_BYTES.div_ceil(row_bytes));
         let (mut rows, mut counts) = (Vec::new(), Vec::new());
         for (bucket, own) in (0..).zip(&buckets) {
-            for some in own.chunks(BATCH_ROWS - LEAST_FRAME_ROWS) {
+            for some in own.chunks(most) {
                 rows.extend_from_slice(some);
                 counts.push((bucket, some.len()));
-                if rows.len() >= LEAST_FRAME_ROWS {
+                if rows.len() >= least {
                     self.write_frame(&run, std::mem::take(&mut rows), std::mem::take(&mut counts))?;
                 }
             }

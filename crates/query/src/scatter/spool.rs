@@ -10,16 +10,18 @@ use futures::{StreamExt, stream, stream::BoxStream};
 use parking_lot::Mutex;
 use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
 
-/// A spool keeps up to this fraction of a user's memory.
+/// A spool keeps up to this fraction of a user's memory, and the next once the disk has no more room for it.
 const HELD_SHARE: usize = 64;
+const HELD_SHARE_WITHOUT_DISK: usize = 2;
 /// Frames are read, and sent, about this much at a time.
 const READ_BYTES: usize = 512 << 10;
 
 pub(super) struct Spool {
     frames: Vec<Frame>,
     memory: MemoryReservation,
-    most_held: usize,
-    disk: Arc<DiskManager>,
+    memory_bytes: usize,
+    /// `None` once a write has failed, and may have left the file with any length.
+    disk: Option<Arc<DiskManager>>,
     spilled: Option<Spilled>,
 }
 
@@ -45,9 +47,8 @@ impl Spilled {
 
 impl Spool {
     pub fn new(cluster: &Cluster) -> Self {
-        let (most_held, disk) =
-            (cluster.node.memory_bytes / HELD_SHARE, cluster.context.runtime_env().disk_manager.clone());
-        Self { frames: Vec::new(), memory: cluster.reservation(), most_held, disk, spilled: None }
+        let (memory_bytes, disk) = (cluster.node.memory_bytes, cluster.context.runtime_env().disk_manager.clone());
+        Self { frames: Vec::new(), memory: cluster.reservation(), memory_bytes, disk: Some(disk), spilled: None }
     }
 
     pub fn len(&self) -> usize {
@@ -55,19 +56,31 @@ impl Spool {
     }
 
     pub fn push(&mut self, frame: Bytes) -> Result<(), QueryError> {
-        let is_held = self.memory.size() + frame.len() <= self.most_held && self.memory.try_grow(frame.len()).is_ok();
-        let frame = if is_held { Ok(Frame::Held(frame)) } else { self.spill(&frame) };
-        self.frames.push(frame.map_err(|error| {
-            tracing::debug!(%error, "a query cannot spill");
-            QueryError::Limit("the query needs more memory and disk than are free for queries: narrow it".into())
-        })?);
+        let share = if self.disk.is_some() { HELD_SHARE } else { HELD_SHARE_WITHOUT_DISK };
+        if self.memory.size() + frame.len() <= self.memory_bytes / share && self.memory.try_grow(frame.len()).is_ok() {
+            self.frames.push(Frame::Held(frame));
+            return Ok(());
+        }
+        let Some(disk) = self.disk.take() else {
+            return Err(QueryError::Limit(
+                "the query needs more memory and disk than are free for queries: narrow it".into(),
+            ));
+        };
+        match self.spill(&disk, &frame) {
+            Ok(spilled) => self.frames.push(spilled),
+            Err(error) => {
+                tracing::warn!(%error, "a query's rows cannot be spilled");
+                return self.push(frame);
+            }
+        }
+        self.disk = Some(disk);
         Ok(())
     }
 
-    fn spill(&mut self, frame: &[u8]) -> io::Result<Frame> {
+    fn spill(&mut self, disk: &Arc<DiskManager>, frame: &[u8]) -> io::Result<Frame> {
         let spilled = match &mut self.spilled {
             Some(spilled) => spilled,
-            none => none.insert(Spilled::create(&self.disk)?),
+            none => none.insert(Spilled::create(disk)?),
         };
         spilled.writer.get_mut().write_all(frame)?;
         let start = spilled.end;

@@ -134,6 +134,15 @@ async fn one_group_may_have_more_distinct_values_than_fit_in_memory() {
 }
 
 #[tokio::test]
+async fn shuffled_rows_stay_in_memory_when_the_disk_has_no_room() {
+    let full =
+        |config: &mut Config| (config.memory_bytes, config.spill_bytes, config.wide_rows) = (32 << 20, 100_000, 0);
+    let sql = "select sum(n) from (select count(*) n from events, generate_series(1, 12) value group by tx_hash, event_index, value) e";
+    let rows = 12 * events_in(corvid::Span::new(0, W + 1));
+    Cluster::empty(None, full).await.filled().await.expect(&[(sql, rows.to_string())]).await;
+}
+
+#[tokio::test]
 async fn a_join_larger_than_memory_is_answered_and_frees_what_it_took() {
     let small = |config: &mut Config| (config.memory_bytes, config.wide_rows) = (24 << 20, 0);
     let cluster = Cluster::empty(None, small).await.filled().await;
