@@ -22,6 +22,9 @@ pub const PULSE_INTERVAL: Duration = Duration::from_millis(40);
 /// The TLS application protocol. Its version covers every call, so nodes that would misread each other never connect.
 pub(crate) const CALLS: &[u8] = b"ledgerproof/2";
 
+/// Linux doubles it. Left to itself it lets each upload have 4 MiB in flight, which overflows the queues on the way.
+const SEND_BUFFER_BYTES: usize = 400_000;
+
 /// Idle time after which the kernel probes a connection, so that those of a machine that lost power are freed.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
@@ -51,6 +54,7 @@ pub(crate) fn prepare(socket: &impl AsFd) -> io::Result<()> {
     // Every kernel allows Reno, and CUBIC acts the same over the short paths within a cluster.
     #[cfg(target_os = "linux")]
     socket.set_tcp_congestion(b"reno")?;
+    socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))
 }
