@@ -21,7 +21,7 @@ and so 61.5 bytes an event for 48.5. BLAKE3's work is the same in both, so its r
 | Writing | 0.85 | 0.49 | 4 MiB for each direct write, not 1. At most 128 KiB of a large file go through the page cache, not 1 MiB |
 | Syncing | 0.46 | 0.15 | One thread syncs a bulk write's files in turn. Five at once had spun on the same locks |
 | AES-GCM | 0.76 | 0.34 | `aws-lc-rs` has AVX-512 code, and `ring` only AVX2. It builds with a C compiler alone |
-| Copies in memory | 0.61 | 0.48 | None: they are inside rustls |
+| Copies in memory | 0.61 | 0.48 | None yet: they were inside rustls |
 | Creating files | 1.01 | 0.67 | None. It is ext4 searching past what other processes have deleted |
 
 That pair flatters us. Run side by side at a load of 110, with 20M events and two workers a node, 0.2.0's async threads took 313 ns an event. The new bulk threads took 227,
@@ -32,13 +32,48 @@ We first meant to give bulk copies one multi-threaded runtime. But an upload han
 waking another worker. So `net::Threads` is a row of single-threaded runtimes, and backfill uses it too. A socket is watched by the runtime that opened it, so idle connections are
 kept by runtime, and the server moves a connection to the runtime of the route that is called. The same mechanism gives consensus and the tip's copies threads that no question can hold.
 
+## The kernel's share
+
+A profile on idle cores then gave the copies' threads 258 ns an event: BLAKE3 36, AES 30, copies in memory 30, other user code 21, sockets 79, the disk 28 and other kernel work 34.
+The sockets moved 16 of their 79. The rest was for each packet, much of it *sending* inside the receiver's calls. The kernel's default was BBR, whose pacing sets a timer for each packet.
+
+A bare transfer over loopback, beside seven busy threads, in ns a byte for both ends, twice each:
+
+| | Reads of 64 KiB | Of 512 KiB |
+|---|---|---|
+| BBR | 0.68, 0.59 | 0.40, 0.37 |
+| CUBIC | 0.30, 0.33 | 0.19, 0.25 |
+| Reno | | 0.17, 0.25 |
+
+Nodes now ask for Reno, which every kernel lets any user have. A first try in the product showed no gain. It had set the option after connecting, and we think that pacing had stayed on.
+Between machines the choice of algorithm made no difference, but [a bound on the send buffer](copy-sets.md#what-the-sets-cost-between-machines) gained about 5%.
+
+## Records without rustls's buffers
+
+rustls asks its socket for 4 KiB at a time, allocates for each record, and with our buffers copied a byte five times between two nodes. Its unbuffered interface still copies twice at each end.
+So after the handshake we take the keys, as kernel TLS would, and seal and open records with the same library that rustls uses (`net/src/tls.rs`). That is 200 lines that must be
+right, for 2% of a backfill. The tests have rustls itself at the other end. If a later rustls decrypts in place, this file should go.
+
+| Change | Gain | Measured by |
+|---|---|---|
+| Our own records | User time from 1.97 and 1.82 ns a stored byte to 1.63 and 1.65 | Three processes that only store, alternating |
+| Reno, with those | Kernel time from 3.23 and 2.89 to 2.78 and 2.19 | The same. It is noisy |
+| Copying a record's content and encrypting it in place | 0.195 ns a byte, against 0.22 and 0.26 for encrypting it from where it lies | 1 GiB of cold memory. We had expected the opposite: the copy fetches memory faster than the cipher does |
+| Building files at an aligned address, so that the writer's copy needs no other buffer | One cold copy of five | Not measured apart |
+
+All together, in alternating profiles of 40M events on an idle machine of 8 cores, the copies' threads went from 255 and 261 ns an event to 218 and 237. Without the bound on the send buffer it was 237 and 201.
+That leaves out creating files, which took 4 to 33 ns in either version, by how many files had just been deleted. **It is 3.6 ns a stored byte, and the floor is about 2.** BLAKE3 and AES are 60 ns, copies in memory 27,
+the sockets 60 and the disk 25. We had expected twice the gain. What remains is mostly waiting for memory: the writer reads a cold file three times, and the kernel clears each page that it sends from.
+
+Consensus takes 2% of the steady part of a backfill. The audit and the scrubber take nothing then, since they have not begun.
+
 ## What did not help
 
 | | Result |
 |---|---|
 | Parsing plain frames in the socket's buffer | Copies in memory fell from 37 ns an event to 24, and the socket's own rose by 2 to 10, probably because a buffer that is still referred to cannot be reused. It was kept, since it holds a frame and not a chunk |
 | Huge pages | 29.7 and 27.1 CPU-s against 27.2 and 26.2 on 0.2.0, and 43.4 against 42.3 now, with a quarter more memory. So the receiving buffers are ordinary ones |
-| `SO_RCVLOWAT`, to wake a receiver once for each 512 KiB | Not tried: none of our libraries offers it without unsafe code |
+| `SO_RCVLOWAT`, to wake a receiver once for each 512 KiB | 0.20 and 0.30 ns a byte in the bare transfer, against 0.19 and 0.25 |
 | No file of sums beside each large file | Not built. It is one or two creations in about six, and without it the first read after a restart would hash the whole file |
 
 ## Page faults

@@ -77,10 +77,36 @@ We kept one set for each node, or two others for 4 s.
 ## The price
 
 In the model backfill is 7% slower when healthy and 15% with slow disks, since a writer is tied to its partners. The model's links are its
-bottleneck, so machines that are short of CPU should lose less. That was not measured on separate machines. Disks fill less evenly, and some fill up.
+bottleneck, so machines that are short of CPU should lose less. [Below](#what-the-sets-cost-between-machines) it is measured. Disks fill less evenly, and some fill up.
 
 Repair takes ten times as long, since only two nodes have the bytes. The risk from failures that follow one another still falls. It goes with the
 sets times the square of the time at risk: 2,400 × 33² before, and 37 × 135² now, about a quarter.
+
+## What the sets cost between machines
+
+In [a race without a source](erasure-coding.md#built-and-raced-between-machines), fixed sets were 28% slower than any two partners. We first blamed BBR, since 3 to 7% of the bytes were sent twice, but CUBIC
+changed nothing. Nor did allowing two uploads to a partner at once, and one was worse. The rates of single machines showed two limits in the tunnels: 160 to 430 MB/s for a pair,
+and about 350 MB/s for a slow machine. The model had only the second.
+
+So we built two ways to use more pairs (f697608). A store got a second set while the cluster had at most 37, and a writer's uploads under way counted against their set, so that
+it overflowed into others. Then we ran the product: nine workers of 4 cores, four replicas of the chain, 300M events and a million contracts. "Steady" is from a tenth to nine tenths.
+
+| Placement | Send buffer | W, seconds | Steady, million events a second |
+|---|---|---|---|
+| One set | The kernel's | 37, 33, 32 | 10.1, 10.9, 10.8 |
+| | 800 KB, or once 300 | 31, 32, 32, 31 | 11.6, 11.4, 11.5, 10.8 |
+| Overflow past four uploads | The kernel's; 800 KB | 35; 33 | 10.4; 10.4 |
+| Two sets | 800 KB | 32, 30 | 11.0, 12.1 |
+| Any two partners | 800 KB | 30 | 12.3 |
+
+Times are to the second, so differences under 5% mean little. **In the product the sets cost about 8%**, as the model had said. With any partners a range still spent 2.1 s storing and 1.1 s
+fetching and sealing, and the cores were a fifth idle: each machine's own limit comes next. Overflow pays for its freedom with a third upload. Second sets gain too little to see, and
+100 stores have no room for them. Both were removed.
+
+Two things stayed. A writer had waited 200 ms for its partners' loads and then took them for unfit, so a partner that was merely busy caused a third upload. It now waits as long as a write
+would. The test that had allowed 4 of 12 files to go astray allows none. And a choice stands for eight writes, so that a node does not meet every other during a backfill.
+
+Repair now runs on the bulk threads, below questions, and so may go twice as fast. A lost machine's repair was not timed again.
 
 ## Keeping the sets few
 

@@ -44,3 +44,29 @@ Copies were four fifths of its traffic, and three eighths of that would go: abou
 
 Against that stand the costs above, a repair that reads four shards for one whole copy, and a second stored form of a file, with a
 migration. We did not build it. It would pay where disk or traffic between zones is what costs money.
+
+## Built, and raced between machines
+
+With the indexes an event takes 69 bytes, and on 32 workers the tunnels and their interrupts had 38% of the cores, more than the product. So we built the schemes.
+`race`, in `experiments/erasure-coding`, stores 32 MiB segments over the product's own connections. Each holder hashes what it gets, writes it directly, and syncs file and
+folder. Hashing stands in for sealing, and there is no source and no ledger. The machines had 4 cores. Figures are thousands of events a second on each, in alternating runs of 8 s.
+
+| Scheme | Moved | 14 machines | 12 machines | Idle, % | Ten of 100 paused hide a file, % |
+|---|---|---|---|---|---|
+| Three copies in sets | 2.00 | 1,112, 1,152, 1,291 | 1,398, 1,141 | 25 to 31 | 2.7 |
+| Three copies anywhere | 2.00 | 1,552, 1,656, 1,592 | 1,709, 1,810 | 10 to 14 | 100 |
+| Whole, 4+1, in sets of six | 1.25 | 1,853, 1,974, 1,853 | 2,067, 1,999 | 5 to 18 | About 20 |
+| Whole, 4+2, in sets of seven | 1.50 | 1,360, 1,760, 1,528 | 1,790, 1,668 | 10 to 26 | About 3 |
+
+The last column is calculated. A set of six has 20 ways to lose a writer and two of its five shards, where two sets of three have two. With 4+2 it takes four of a set's seven.
+
+**4+1 wins the race by 60%, and cannot be had.** It is four times over the limit of 5%. 4+2 keeps the odds, survives any three losses, and wins by a third.
+
+The race flatters both. More than half of 4+1's lead, and all of 4+2's, is had by three copies with as many partners. And in the product, more partners [gained 8% and not 40](copy-sets.md#what-the-sets-cost-between-machines),
+since a worker's link also carries the source's bytes. Of the 333 bytes that cross a worker's link for each event, 4+2 would save 69 and 4+1 103. If time follows those bytes,
+4+2 would make a backfill about a quarter faster, at 2.5 disks for 3.
+
+We kept three copies. A commit would no longer mean three nodes that each checked the whole file, and the commit rule, repair, balancing, collection and every read of a
+file whose writer is down would get a second path. **On these machines it is the one change left that could reach the targets between machines**, and 4+2 is the scheme to build.
+
+Compressing in transit is no substitute: zstd at level 1 saves 1 to 3% of an events file, and 6% of the smaller files, for 3 to 4 ns a byte.

@@ -41,9 +41,15 @@ One run had shown a lag of 18 s, with stored blocks dropped and fetched again. W
 sources on four cores of an overloaded machine. The lag reached 110 s. An owner that is two checkpoints behind loses its blocks to backfill, and each new owner began with the same
 backlog while the last one finished its step. The sources were starved too. With 2 s blocks, two checkpoints are over four minutes.
 
-At ten times the brief's rate (`experiments/fast-tip.toml`: 20,000 to 60,000 events every 2 s), on the same busy machine, the lag was 0.06 s with the owner paused and 0.04 s with it killed, before any change.
-That is one checkpoint each, and the fault came up to 6 s before it. A second run, at 90ef19e, gave 0.04 and 0.10 s, with new owners 1.6 and 1.8 s after the faults, and no wrong answer
-among 13,633. The harness still fails that scenario, since its last question asks for more events than a JSON answer may have.
+Two long scenarios run the tip at ten times Corvid's rate, on five nodes, while its owner fails. These runs shared 24 cores with builds, at a load of 50 to 100.
+
+| Blocks | Faults | Worst lag | Checkpoints | Answers, all right |
+|---|---|---|---|---|
+| 20,000 to 60,000 events every 2 s (`large-blocks`) | A pause and a kill, of 11 s | 0.08 s | 2 | 13,793 |
+| 2,000 to 6,000 every 200 ms (`quick-blocks`) | Two pauses, a kill and a cut, of 20 s | 0.05 s | 9 | 5,993 |
+| 30,000 every 300 ms, to reproduce the 18 s | Two pauses of 20 s | 0.88 s, and once 2.5 s with no fault | 4 | 4,167 |
+
+The first is too easy: a checkpoint comes 30 blocks after its block, so a new owner has a minute to catch up. The second leaves it 6 s, and the third, at 50 times the rate, 9 s.
 
 Reading the step showed a real waste. It asked for eight blocks at a time, and dropped those in flight when 36 MB had come. With blocks of 6 MB that is more than it kept. A step now keeps its
 requests across commits, and fetches the next commit's blocks while one is sealed and stored. A test counts the requests. We did not time it.
