@@ -12,7 +12,7 @@ use std::time::Duration;
 /// How long a node may take over one call, even if it shows that it is working.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// A node is not called while a call that it lost to another way has had no sign from it for this long.
+/// A node is not called while a call whose work was begun another way has had no sign from it for this long.
 const STALLED: Duration = PULSE_INTERVAL.saturating_mul(3);
 
 /// An error in a call's reply.
@@ -38,7 +38,7 @@ pub struct Remote {
     peers: Peers,
     /// For each [`Patience`].
     hedges: Arc<[Hedges; 2]>,
-    /// For each node, one call whose work was finished another way, for as long as it goes on.
+    /// For each node, one call whose work was begun another way, for as long as it goes on.
     overtaken: Arc<Mutex<HashMap<NodeName, Weak<Pulse>>>>,
 }
 
@@ -80,17 +80,25 @@ impl Remote {
             tracing::debug!(node = %node.info.name, call = C::NAME, cause, "a call failed, and its work is done another way");
             Err(())
         });
-        let attempts = vec![judged.left_future(), otherwise.map(Ok).right_future()];
+        let mut is_watched = false;
+        // From its start, since the other way may lead to the same node.
+        let otherwise = async {
+            is_watched = self.watch(&node.info.name, &pulse);
+            Ok(otherwise.await)
+        };
+        let attempts = vec![judged.left_future(), otherwise.right_future()];
         let first = self.hedges[patience as usize].race(attempts, 1, |_| pulse.silence()).await;
-        if !there.is_terminated() {
-            let mut overtaken = self.overtaken.lock();
-            let watched = overtaken.entry(node.info.name.clone()).or_default();
-            if watched.strong_count() == 0 {
-                *watched = Arc::downgrade(&pulse);
-                tokio::spawn(async move { drop(there.await) });
-            }
+        if is_watched && !there.is_terminated() {
+            tokio::spawn(async move { drop(there.await) });
         }
         first.expect("the other way always ends the race").remove(0)
+    }
+
+    /// Whether this call is now the one by which the node is judged.
+    fn watch(&self, node: &NodeName, pulse: &Arc<Pulse>) -> bool {
+        let mut overtaken = self.overtaken.lock();
+        let watched = overtaken.entry(node.clone()).or_default();
+        (watched.strong_count() == 0).then(|| *watched = Arc::downgrade(pulse)).is_some()
     }
 
     fn is_stalled(&self, node: &NodeName) -> bool {
