@@ -249,7 +249,7 @@ async fn get_holdings(
                         rows.await?,
                         version,
                         &node.export_spool,
-                        node.engine.memory(&caller.user.name),
+                        (&caller.user.name, node.engine.memory(&caller.user.name)),
                     )
                     .await?;
                     return Ok((stamp, JSON, reply));
@@ -329,7 +329,7 @@ async fn statement(
                 lines,
                 version,
                 &node.export_spool,
-                node.engine.memory(&caller.user.name),
+                (&caller.user.name, node.engine.memory(&caller.user.name)),
             )
             .await?,
         ))

@@ -5,15 +5,21 @@
 use super::answers::Reply;
 use super::error::{ApiError, Result};
 use super::export::{Export, Spool};
-use admission::Account;
+use admission::{Account, Budget};
 use axum::http::Version;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdings::{Holding, Label, MOST_PARTS_AHEAD, Parts, Rows, Warnings};
 use serde::Serialize;
+use std::sync::LazyLock;
 
 /// About what a row takes, so that a part's buffer seldom has to grow.
 const ROW_BYTES: usize = 128;
+
+/// Answers of [`MOST_PARTS_AHEAD`] parts or more that one user may have under way on a node. More would be no faster, and
+/// would leave the user no memory or turn for small questions.
+const LARGE_ANSWERS: usize = 24;
+static PLACES: LazyLock<Budget> = LazyLock::new(|| Budget::new("places for very large answers", LARGE_ANSWERS));
 
 /// A part's rows as a JSON array.
 pub fn render<T: Serialize>(rows: Vec<T>) -> Vec<u8> {
@@ -61,8 +67,10 @@ pub async fn reply(
     mut parts: Parts<Vec<u8>>,
     version: Version,
     spool: &Spool,
-    memory: Account,
+    (user, memory): (&str, Account),
 ) -> Result<Reply> {
+    let is_large = parts.size_hint().0 >= MOST_PARTS_AHEAD;
+    let place = is_large.then(|| PLACES.account(user).try_hold(1)).transpose()?;
     let mut start = serde_json::to_vec(&head).expect("a bound is plain data");
     start.pop();
     start.extend(format!(",\"{list}\":[").bytes());
@@ -74,7 +82,7 @@ pub async fn reply(
         return Ok(Reply::Whole(start.into()));
     };
     let ahead = memory.try_hold(second.0.len() * MOST_PARTS_AHEAD)?;
-    let parts = stream::iter([Ok(second)]).chain(parts).inspect(move |_| _ = &ahead);
+    let parts = stream::iter([Ok(second)]).chain(parts).inspect(move |_| _ = (&ahead, &place));
     let rest = stream::try_unfold(Some((parts, joiner)), async |state| {
         let Some((mut parts, mut joiner)) = state else { return Ok::<_, ApiError>(None) };
         Ok(Some(match parts.try_next().await? {
@@ -128,7 +136,7 @@ mod tests {
         };
         let (parts, spool) = (stream::iter(parts).map(part).boxed(), Spool::new(std::env::temp_dir()));
         let memory = admission::Budget::new("memory", 1 << 30).account("ann");
-        let body = match reply(json!({"block": 7}), "rows", parts, Version::HTTP_11, &spool, memory).await {
+        let body = match reply(json!({"block": 7}), "rows", parts, Version::HTTP_11, &spool, ("ann", memory)).await {
             Ok(Reply::Whole(body)) => body,
             Ok(Reply::Export(export)) => export.send("application/json", drop).into_body(),
             Err(_) => return (Vec::new(), false),
@@ -152,6 +160,24 @@ mod tests {
             write_balance(&row, &mut text);
             assert_eq!(text, serde_json::to_vec(&row).unwrap());
         }
+    }
+
+    #[tokio::test]
+    async fn large_answers_that_are_not_read_leave_room_for_small_ones_and_for_other_users() {
+        let (spool, memory) = (Spool::new(std::env::temp_dir()), Budget::new("memory", 1 << 30));
+        let ask = async |user, count| {
+            let parts = stream::iter(0..count).map(|_| Ok((render(vec!["a".repeat(1 << 20)]), Warnings::default())));
+            reply(json!({"block": 7}), "rows", parts.boxed(), Version::HTTP_11, &spool, (user, memory.account(user)))
+                .await
+        };
+        let mut unread = Vec::new();
+        while let Ok(answer) = ask("bob", MOST_PARTS_AHEAD).await {
+            unread.push(answer);
+        }
+        assert_eq!(unread.len(), LARGE_ANSWERS);
+        assert!(ask("bob", 2).await.is_ok() && ask("eve", MOST_PARTS_AHEAD).await.is_ok());
+        unread.pop();
+        assert!(ask("bob", MOST_PARTS_AHEAD).await.is_ok());
     }
 
     #[tokio::test]
