@@ -41,6 +41,47 @@ facts once for each of the widest folds: by our estimate 30M entries for 5M fact
 - A fold leaves out what the earlier folds of its level list. That costs a read of the whole list, so only the first 8 folds of 64 segments
   do it, the first 64 of 512, and so on. The example does not include it, and it has not been measured on the full chain.
 
+## Halving it
+
+Backfill had become slower than 0.2.0's, and the indexes were a third of it. These figures are from profiles of `harness backfill` on three nodes and 8 cores,
+by symbol. The machine's speed varied by 1.7 times, so we compare only runs in which the locator's unchanged code took about the same time.
+
+| CPU-ns an event | `uneven`, 50M: before | With the filter | After | A million contracts, 60M: before | After |
+|---|---|---|---|---|---|
+| Indexing a segment, once its events are out of the pages | 86 | 61 | 33 | 89 | 50 |
+| Folds, and the answers that end the run | 22 | 24 | 15 | 74 | 48 |
+| The locator, as a control | 25 | 28 | 24 | 26 | 25 |
+| Bytes an event, all files | 61.8 | 61.8 | 61.7 | 69.0 | 66.8 |
+
+So the holdings index takes 45 to 60% of the time it did. **Its bytes are not halved**, and [the locator](locator.md#why-it-is-not-half-the-size) is as it was.
+
+**A filter at the page.** Every transfer was copied out of its page, 25 MB a segment, and nine in ten were dropped later. Now a page's dictionary is tried
+against a Bloom filter of the wallets. That took about 100 MB off each node's peak. It saved less time than the table shows: taking events out of a page, which the table leaves out,
+went from about 35 ns to 65 at first. The filter is 500 KB, and we had taken it to stay in the cache. Sealing a page evicts it, and that one load was 17 ns an event.
+
+**Encoding before sorting.** Transfers of 104 bytes were sorted by token, and each then fetched its claims from a table of 10 MB. Now postings are encoded in chain
+order, from copies of the claims, and only words are sorted. That is the step from 61 to 33.
+
+**Merging without branches.** A tournament tree replaced the heap, and varints of up to eight bytes are read and written in one word. That is the second row.
+
+**Shorter lists.** Readers keep 80 bits of a contract's hash, so the lists now store those in place of the address. The lowest folds no longer repeat them. Together that
+is the 2.2 bytes, and nothing where contracts are few.
+
+Not built:
+
+| Idea | Why not |
+|---|---|
+| No lists in the second level of folds either | About 0.5 bytes, by our estimate. The model test has too few segments to reach the third |
+| Token numbers in place of addresses in funds' sections | A look-up reads one section, and would need the file's dictionary too |
+| No lowest folds | A look-up would read up to 63 segments' files |
+| Fewer copies of the index | Only a commit of three copies makes a file exist |
+
+## An emitter that a list omits
+
+A file may leave out what earlier blocks list, so the audit had taken any omission for that, and a lost mark would have been a silently wrong answer. It now looks for
+each of a segment's emitters in the lists through that segment. That is a read of all earlier lists, so the 64 segments of one call share it. The audit takes emitters from whole
+events and backfill from shapes and dictionaries, so each checks the other.
+
 ## Keeping up with W
 
 The keeper answered each request for news with a pass over all its facts. It now keeps its last additions at hand. Nodes read the lists

@@ -89,10 +89,50 @@ SQL needed two changes beside the look-up, made together and not timed apart. A 
 segments, and would make a hundred located pages wait for a hundred round trips: it now reads 16 short pieces at once. And such a scan
 counted as wide from about 80 pages, and so queued behind sweeps: a located page now counts for less, and a `LIMIT` for no more pages than rows.
 
+## Just after a backfill
+
+On the full chain, 100 wallets a second had a p99 of 1.8 s in the first minute, and 130 to 170 ms later. The benchmark above had missed it because its store is
+in memory. By counting, both suspects are guilty. We did not time them apart, since that takes the full cluster.
+
+| At 750 runs | Before | Now |
+|---|---|---|
+| A look-up | 750 reads of 64 KiB from cold disks, since runs are written past the page cache. At 100 a second that is 5 GB/s | None: each writer keeps its runs in memory until they are merged |
+| Its pages' spans | A remote read for each run that has a hit | They come with the hits |
+| A holder that is busy for 50 ms | Counted as silent, so the asker fetched its rows as well | It says that it is working |
+| A shard of the merge | 1,500 remote reads, as fast as they would go | About 100 calls, from memory, 2 MiB at a time, and then a rest of twice as long |
+
+With 3B events on 32 workers, straight after backfill, 100 wallets a second then had a p99 of 140 ms, and a transaction 73 ms. That is one run, with no
+run of the earlier code at that size.
+
+Larger runs would have cut the reads only fourfold, for as much memory. Sending each key to an owner during backfill would put the merge's bytes on the clock.
+
+`index_backlog` had left merges out, because "nothing waits for them". It now counts them. Large runs are merged only at sixteen, no longer at three: that
+many probes cost half a millisecond, and each merge writes the index again. So a chain below about 270M events owes no merge.
+
+## Why it is not half the size
+
+An entry must name one of 2.7M pages, which takes 21.4 bits, and the order of the keys takes about 1.4 more. It has 26.3. Each bit less of key saves 0.18 bytes
+an event and doubles the false pages: at 34 bits a transaction would cost two pages today and ten at ten times the history. Only coarser pages would halve it, and every
+look-up would read them. Neither was built. Building takes about 33 ns an event, in four passes of 5 to 8 ns and no hot spot.
+
+## Ten times the history
+
+`harness wallets`, three nodes on an idle machine of 8 cores, one run each. The CPU is that of all nodes while 40 questions are asked one at a time.
+
+| CPU-ms; MB read | 4M events | 40M events | Ratio |
+|---|---|---|---|
+| A transaction by hash | 9.0; 0.5 | 18.0; 0.6 | 2.0; 1.2 |
+| A wallet's holdings | 23.5; 15.0 | 48.2; 21.4 | 2.1; 1.4 |
+| A wallet's last 100 transfers | 37.0; 15.9 | 101.0; 25.2 | 2.7; 1.6 |
+
+Only the transaction has the same answer at both sizes. The wallets have 20 to 300 transfers, which in the smaller chain more often share a page. Bytes are within
+the threefold target. CPU is at the twofold target or over it, and grew more than the bytes. We suspect that the smaller chain is soon all in the page
+cache, and did not check.
+
 ## What is still weak
 
 - A look-up finds all of a key's pages before any is read. The last few rows of a wallet or token that is on 100,000 to 500,000 pages
   pay for all of them, where a scan from the end would stop early.
 - One lost shard discards its whole run.
 - The audit samples large runs. An exact check would need the pages as they were when the run was built.
-- Nothing here was measured on separate machines, from a cold disk, or beyond 40M real events.
+- Until the merge ends, a look-up calls every worker. A worker that restarts, or has sealed over 130M events, reads its runs from its disk.
