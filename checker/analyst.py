@@ -65,7 +65,7 @@ class Visitor:
 class Analyst(Visitor):
     def steps(self) -> list[Callable[[], None]]:
         steps = [self.watermark, self.holdings, self.statement, self.movements, self.pages, self.reconcile]
-        steps += [self.certificate, self.branch, self.cross_check, self.overreach]
+        steps += [self.by_wallet, self.certificate, self.branch, self.cross_check, self.overreach]
         return [*steps, *[self.sql] * 5, *[self.repeat] * 2]
 
     def step(self) -> None:
@@ -127,15 +127,19 @@ class Analyst(Visitor):
         self.ask("statement", self.subject() | self.period())
 
     def movements(self) -> None:
-        self.walk("movements", self.subject() | {"limit": self.random.choice([1, 7, 60])}, self.period())
+        self.walk("movements", self.subject() | self.page_size(), self.period())
 
     def pages(self) -> None:
-        ask, fund = self.subject(), {"fund": self.random.choice(self.shared.funds)}
-        limit, token = {"limit": self.random.choice([1, 5, 50])}, {"token": self.lead()["token"]}
+        ask, limit, token = self.subject(), self.page_size(), {"token": self.lead()["token"]}
         walks = [("holdings", ask | limit, self.bound()), ("statement", ask | limit, self.period())]
         walks += [("holdings", ask | token, self.bound()), ("statement", ask | token, self.period())]
-        walks += [("wallets", fund | limit, self.bound()), ("unexplained", ask | limit, self.bound())]
-        self.walk(*self.random.choice(walks))
+        self.walk(*self.random.choice([*walks, ("unexplained", ask | limit, self.bound())]))
+
+    def by_wallet(self) -> None:
+        self.walk("wallets", {"fund": self.random.choice(self.shared.funds)} | self.page_size(), self.bound())
+
+    def page_size(self) -> Ask:
+        return {"limit": self.random.choice([1, 7, 60])}
 
     def walk(self, kind: str, ask: Ask, bound: Ask) -> None:
         """Asks any node for each page."""

@@ -72,8 +72,7 @@ class Load:
         with ThreadPoolExecutor(len(self.client.nodes)) as pool:
             list(pool.map(self._await_health, self.client.nodes))
             self._admin.change_everything()
-            for step in Analyst(self.client, self._shared, f"{self._seed} last").steps():
-                step()
+            list(pool.map(self._ask_everything, self.client.nodes))
             list(pool.map(self._sweep, self.client.nodes))
         deadline = time.monotonic() + PATIENCE_S
 
@@ -89,6 +88,11 @@ class Load:
         for version in {answer.reply["decoder_version"] for answer in self._shared.answers}:
             insist("sql", {"sql": UNDECODED, "decoder_version": version, "note": {"undecoded": True}})
         insist("sql", {"sql": TOKENS, "note": {"tokens": True}})
+
+    def _ask_everything(self, seed: str) -> None:
+        """So that a short record, or one of a slow machine, still puts every promise to the test."""
+        for step in Analyst(self.client, self._shared, f"{self._seed} {seed}").steps():
+            step()
 
     def _sweep(self, node: str) -> None:
         deadline = time.monotonic() + PATIENCE_S
