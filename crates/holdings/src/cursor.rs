@@ -153,6 +153,10 @@ impl Cursor {
     }
 }
 
+pub(crate) fn not_a_cursor() -> HoldingsError {
+    HoldingsError::Invalid("that is not a cursor: pass a page's `next` unchanged".into())
+}
+
 fn of_another_list() -> HoldingsError {
     HoldingsError::Invalid("the cursor belongs to another kind of list".into())
 }
@@ -174,7 +178,7 @@ impl FromStr for Cursor {
             let (version, cursor): (u8, Self) = postcard::from_bytes(fields).ok()?;
             (version == FORMAT_VERSION && blake3::hash(fields).as_bytes().starts_with(check)).then_some(cursor)
         };
-        parse().ok_or_else(|| HoldingsError::Invalid("that is not a cursor: pass a page's `next` unchanged".into()))
+        parse().ok_or_else(not_a_cursor)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Pages of the events behind the mark `unexplained`.
 
-use crate::cursor::MAX_PAGE_SEGMENTS;
+use crate::cursor::{MAX_PAGE_ROWS, MAX_PAGE_SEGMENTS, not_a_cursor};
 use crate::legs::Legs;
 use crate::parts::Asked;
 use crate::tokens::Tokens;
@@ -29,6 +29,7 @@ impl Holdings {
         limit: usize,
     ) -> Result<UnexplainedEvents, HoldingsError> {
         let (wanted, tokens) = (cursor.rows_wanted(as_of, limit)?, self.tokens(as_of).await?);
+        self.check_skip(as_of, cursor).await?;
         let (definition, (places, end)) = match (&cursor.subject, cursor.token) {
             (Some(subject), _) => {
                 let asked = self.asked(as_of, subject).await?;
@@ -66,6 +67,17 @@ impl Holdings {
         }
         let (events, next) = cursor.page(rows, wanted, end, |row| row.block);
         Ok(UnexplainedEvents { events, next })
+    }
+
+    /// Anyone can write a cursor, and the rows that it skips are read into memory. Earlier pages gave only its first block's.
+    async fn check_skip(&self, as_of: &AsOf, cursor: &Cursor) -> Result<(), HoldingsError> {
+        let most = match as_of.view.log.segment_at(cursor.from_block).filter(|_| cursor.skip > MAX_PAGE_ROWS as u64) {
+            Some(it) => {
+                Reader::new(&*self.store, &as_of.view, it).record(cursor.from_block).await?.stored_events.into()
+            }
+            None => MAX_PAGE_ROWS as u64,
+        };
+        if cursor.skip <= most { Ok(()) } else { Err(not_a_cursor()) }
     }
 
     /// The places that hold the next `wanted` events, or fewer, and the end of the blocks that they account for.

@@ -155,6 +155,10 @@ impl Trial {
         limit: usize,
     ) -> Vec<Position> {
         let (mut next, mut positions) = (Some(Cursor::first(as_of, subject, 0, token)), Vec::new());
+        let mut forged = serde_json::json!(next);
+        forged["skip"] = u64::MAX.into();
+        let page = self.world.nodes[0].unexplained(as_of, &serde_json::from_value(forged).unwrap(), limit).await;
+        assert!(page.is_err_and(|error| error.to_string().contains("not a cursor")));
         while let Some(cursor) = next {
             let page = ready(async || self.world.nodes[0].unexplained(as_of, &cursor, limit).await).await;
             assert!(page.events.len() <= limit);
