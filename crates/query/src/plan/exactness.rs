@@ -54,6 +54,7 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     let has_results = matches!(plan, LogicalPlan::Projection(_));
     let exact_part = |part| {
         let mut part = retyped(part, outer);
+        lists::check_searched(&part, &schema)?;
         supported::types::check(&part, &schema)?;
         widths::settle(&mut part, &scope, &schema)?;
         numerics::check_halves(&mut part, &scope);

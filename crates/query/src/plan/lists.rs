@@ -2,7 +2,7 @@
 
 use super::syntax::{Param, cast, literal};
 use super::walk::{Node, Step::Enter, Tree};
-use crate::{Mistake, QueryError, error::invalid, exact::function::Exact};
+use crate::{Mistake, NUMERIC, QueryError, error::invalid, exact::function::Exact};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, expr::ScalarFunction};
@@ -144,6 +144,20 @@ pub(super) fn mend_subscripts(call: &mut ScalarFunction) {
             *nth = Exact::NotNegative.call(vec![std::mem::take(nth)]);
         }
     }
+}
+
+/// `ANY` and `ALL` are planned as a search for NULL in the list, which DataFusion cannot do among our numerics.
+pub(super) fn check_searched(expr: &Expr, schema: &DFSchema) -> Result<()> {
+    if let Expr::ScalarFunction(call) = expr
+        && let ("array_position", [list, ..]) = (call.name(), &call.args[..])
+        && matches!(list.get_type(schema)?, DataType::List(item) if *item.data_type() == NUMERIC)
+    {
+        return invalid!(
+            Unsupported: "a list of numeric can follow only = ANY or <> ALL: \
+             join the comparisons with OR or AND, or compare with least(...) or greatest(...)"
+        );
+    }
+    Ok(())
 }
 
 /// `x > ANY (list)` is planned as a comparison with the least item, which for text is not the least number or time.

@@ -63,6 +63,18 @@ async fn integers_and_what_is_made_of_them_keep_to_their_types() {
 }
 
 #[tokio::test]
+async fn any_and_all_over_numerics_name_their_rewrite() {
+    let cases = [
+        ("select count(*) from transfers where amount > any(array[1.5, 100])", "!with OR or AND"),
+        ("select count(*) from transfers where amount > any('{1,100}'::numeric[])", "!with OR or AND"),
+        ("select 2 = all(array[2.0, 2])", "!with OR or AND"),
+        ("select 2 > all(a) from (values (array[1.5])) t(a)", "!with OR or AND"),
+        ("select 2 = any(array[1.5, 2]), 2 <> all(array[1.5, 2]), 1.5 > any(array[1, 2])", "true false true"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
 async fn a_pattern_refuses_the_characters_that_it_would_misread() {
     let cases = [
         (r"select ('e' || chr(769) || 'a') ~ '\ya'", "!combining mark"),
