@@ -67,18 +67,20 @@ export const pinned = (stamp) => ({
 /** Asking again by its number gave another block than the one on the screen. */
 export const FORKED = "a fork has replaced this block";
 
-/** @type {(stamp: Stamp | Answer, ...content: Child[]) => HTMLElement} */
+/** @type {(stamp: (Stamp | Answer) & { readsClock?: boolean }, ...content: Child[]) => HTMLElement} */
 export function bounded(stamp, ...content) {
-  const { certified, block, time } = stamp;
+  const { certified, block, time, readsClock } = stamp;
   const [kind, verdict] =
     block === null
       ? ["unbounded", "No bound"]
       : certified
         ? ["certified", "✓ Certified"]
-        : ["provisional", "⚠ Provisional"];
+        : ["provisional", readsClock ? "⚠ Not certified" : "⚠ Provisional"];
   const reach = block === null ? "No block is certified yet" : `through block ${count(block)}`;
   const versions = ` · fund list v${stamp.funds_version} · tokens v${stamp.tokens_version} · decoder v${stamp.decoder_version}`;
-  const warning = "Not certified. A fork may still replace these blocks, so do not report these figures.";
+  const warning = readsClock
+    ? "The query reads the clock, so it may give other rows when it is run again. Write the date to have it certified."
+    : "Not certified. A fork may still replace these blocks, so do not report these figures.";
   return h(
     "section",
     { class: `answer ${kind}` },
@@ -92,7 +94,7 @@ export function bounded(stamp, ...content) {
     "unexplained" in stamp && unexplainedWarning(stamp),
     "undecoded" in stamp && undecodedRemark(stamp.undecoded),
     ...content,
-    kind === "provisional" && h("footer", {}, "⚠ Provisional, not certified"),
+    kind === "provisional" && h("footer", {}, readsClock ? verdict : "⚠ Provisional, not certified"),
   );
 }
 

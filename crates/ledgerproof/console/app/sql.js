@@ -84,7 +84,7 @@ async function run(request, signal) {
   const tools = h("div", { class: "spread" }, h("span", { class: "muted" }, took), exports);
   const rows = pagedTable({ name: "result", columns, rows: answer.rows, none: "The query gave no rows.", tools });
   rows.element.classList.add("result");
-  return bounded(answer, outcome, rows.element);
+  return bounded({ ...answer, readsClock: !answer.certified && !request.provisional }, outcome, rows.element);
 }
 
 /** @type {(value: unknown, type: string) => Child} */

@@ -226,6 +226,9 @@ test("SQL keeps 64-bit integers exact, and exports the answer on the screen", as
   await runSql("select count(*) from generate_series(1, 1000000000000) n where n % 7 = 9");
   await user.press("Cancel");
   await user.sees("The query was cancelled.");
+  await runSql("select current_date, count(*) from blocks");
+  await user.sees("The query reads the clock");
+  assert.equal(await page.locator(".verdict").textContent(), "⚠ Not certified");
   await runSql("select nothing from transfers");
   await user.sees("The request was refused");
   await user.photograph("sql-error");
