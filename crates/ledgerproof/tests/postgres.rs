@@ -569,7 +569,7 @@ async fn the_catalogue_and_the_limits_hold_before_any_block_is_certified() -> Re
         ]
     );
     opened.pop();
-    until("a free seat", || Session::of_admin(&world)).await.map(drop)
+    until("room for a connection", || Session::of_admin(&world)).await.map(drop)
 }
 
 /// What the command printed, on both streams.

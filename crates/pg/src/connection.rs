@@ -5,7 +5,7 @@ use crate::execute::{Cursor, Started};
 use crate::logging::Suspended;
 use crate::params::{self, Parameter};
 use crate::rows::{self, Columns};
-use crate::server::Seat;
+use crate::server::Backend;
 use crate::settings::{REPORTED, Settings, TIME_ZONE};
 use crate::statement::{self, Statement};
 use crate::transaction::Transaction;
@@ -66,7 +66,7 @@ pub enum Stage {
 }
 
 pub struct Connection {
-    pub seat: Seat,
+    pub backend: Backend,
     pub writer: Writer,
     pub transaction: Transaction,
     pub prepared: HashMap<String, Prepared>,
@@ -81,10 +81,10 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(seat: Seat, settings: Settings, writer: Writer) -> Self {
+    pub fn new(backend: Backend, settings: Settings, writer: Writer) -> Self {
         let (prepared, portals, cursors, request, answering, reported_zone) = Default::default();
         Self {
-            seat,
+            backend,
             writer,
             transaction: Transaction::new(settings),
             prepared,
@@ -138,7 +138,7 @@ impl Connection {
     async fn interruptibly(&mut self, request: Request, reader: &mut Reader) -> Result<()> {
         // Each of a simple query's statements has a time limit of its own.
         let timeout = self.transaction.settings().timeout.filter(|_| !matches!(request, Request::Query(_)));
-        let cancel = self.seat.cancel.clone();
+        let cancel = self.backend.cancel.clone();
         tokio::select! {
             biased;
             () = cancel.notified() => Err(cancelled("user request")),

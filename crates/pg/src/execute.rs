@@ -101,12 +101,14 @@ impl Connection {
         check_copies(query, params.unwrap_or_default())?;
         // The catalogue's types are read only in casts of single items.
         query::lists::spell_out(query, params.unwrap_or_default())?;
-        let Rewritten { reads_catalog, has_bound } = catalog::rewrite(query, &self.seat, self.transaction.settings())?;
+        let Rewritten { reads_catalog, has_bound } =
+            catalog::rewrite(query, &self.backend, self.transaction.settings())?;
         let snapshot = match has_bound && params.is_some() {
-            true => self.transaction.snapshot(&self.seat).await?,
-            false => self.transaction.schema_snapshot(&self.seat).await?,
+            true => self.transaction.snapshot(&self.backend).await?,
+            false => self.transaction.schema_snapshot(&self.backend).await?,
         };
-        let session = self.seat.server.engine.session(snapshot, &self.seat.user(&self.seat.server.ledger.view())?);
+        let session =
+            self.backend.server.engine.session(snapshot, &self.backend.user(&self.backend.server.ledger.view())?);
         let session = session.in_zone(self.transaction.settings().zone.clone());
         if reads_catalog {
             catalog::install(&session, self.transaction.settings())?;
@@ -135,7 +137,7 @@ impl Connection {
 
     /// Returns the portal if it may have more rows.
     pub async fn execute(&mut self, name: &str, mut portal: Portal, max_rows: Option<usize>) -> Result<Option<Portal>> {
-        self.seat.user(&self.seat.server.ledger.view())?;
+        self.backend.user(&self.backend.server.ledger.view())?;
         portal.promised = portal.promised.or_else(|| portal.heard.lock().clone());
         let mut portal = self.start(portal).await?;
         match portal.stage {

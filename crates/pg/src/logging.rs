@@ -23,7 +23,7 @@ impl Drop for Suspended {
 
 impl Connection {
     fn logged(&self, statement: &str) -> Request {
-        self.seat.server.query_log.request(&self.seat.name, format!("postgres: {statement}"))
+        self.backend.server.query_log.request(&self.backend.name, format!("postgres: {statement}"))
     }
 
     /// For a statement whose answer can no longer fail.

@@ -56,7 +56,7 @@ pub struct Server {
     tls: Option<TlsAcceptor>,
     connections: Budget,
     /// How to interrupt each signed-in connection, by its process ID and secret.
-    seats: Mutex<HashMap<(i32, i32), Arc<Notify>>>,
+    backends: Mutex<HashMap<(i32, i32), Arc<Notify>>>,
 }
 
 /// Serves until the future is dropped.
@@ -66,8 +66,8 @@ pub async fn serve(
 ) -> std::io::Result<()> {
     let tls = tls.map(|tls| TlsAcceptor::from(Arc::new(tls)));
     let connections = Budget::new("PostgreSQL connections", MAX_CONNECTIONS.min(descriptors * 3 / 5));
-    let (home, seats) = (Handle::current(), Mutex::default());
-    let server = Arc::new(Server { ledger, engine, query_log, home, tls, connections, seats });
+    let (home, backends) = (Handle::current(), Mutex::default());
+    let server = Arc::new(Server { ledger, engine, query_log, home, tls, connections, backends });
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     let mut builder = Builder::new_multi_thread();
     let runtime = builder.worker_threads(threads).thread_name("postgres").thread_stack_size(STACK_BYTES).enable_all();
@@ -88,8 +88,8 @@ struct Startup {
     is_encrypted: bool,
 }
 
-/// One of the [`MAX_CONNECTIONS`], and who holds it.
-pub struct Seat {
+/// One of the [`MAX_CONNECTIONS`], and who holds it. PostgreSQL has a process for each.
+pub struct Backend {
     pub server: Arc<Server>,
     pub name: String,
     pub cancel: Arc<Notify>,
@@ -99,7 +99,7 @@ pub struct Seat {
     _counted: Option<Held>,
 }
 
-impl Seat {
+impl Backend {
     /// The user with today's rights, unless the token has been revoked.
     pub fn user(&self, state: &State) -> Result<User> {
         let user = state.access.authenticate(&self.token).filter(|user| user.name == self.name);
@@ -108,9 +108,9 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for Backend {
     fn drop(&mut self) {
-        self.server.seats.lock().remove(&self.key);
+        self.server.backends.lock().remove(&self.key);
     }
 }
 
@@ -152,14 +152,14 @@ impl Server {
         let (socket, mut startup) = tokio::time::timeout_at(deadline, self.negotiate(socket)).await.ok()?.ok()?;
         if startup.code == CANCEL_REQUEST {
             let key = startup.body.try_get_i32().ok().zip(startup.body.try_get_i32().ok());
-            self.seats.lock().get(&key?)?.notify_waiters();
+            self.backends.lock().get(&key?)?.notify_waiters();
             return None;
         }
         let (reader, writer) = tokio::io::split(socket);
         let (mut reader, mut writer) = (Reader::new(reader), Writer::new(writer));
         let signed_in = tokio::time::timeout_at(deadline, self.sign_in(startup, &mut reader, &mut writer)).await;
         match signed_in.unwrap_or_else(|late| Err(std::io::Error::from(late).into())) {
-            Ok((seat, settings)) => Some((Connection::new(seat, settings, writer), reader)),
+            Ok((backend, settings)) => Some((Connection::new(backend, settings, writer), reader)),
             Err(error) => {
                 writer.close(error).await;
                 None
@@ -197,7 +197,7 @@ impl Server {
         Startup { code, mut body, is_encrypted }: Startup,
         reader: &mut Reader,
         writer: &mut Writer,
-    ) -> Result<(Seat, Settings)> {
+    ) -> Result<(Backend, Settings)> {
         if code >> 16 != PROTOCOL_MAJOR {
             return Err(Error::unsupported(format_args!("version {} of the protocol", code >> 16)));
         } else if self.tls.is_some() && !is_encrypted {
@@ -220,15 +220,15 @@ impl Server {
         };
         let name = parameters.iter().find(|(name, _)| name == "user").map(|(_, user)| user.clone()).unwrap_or_default();
         let key = (rand::random_range(1..i32::MAX), rand::random());
-        let mut seat = Seat { server: self.clone(), name, token, key, cancel: Arc::default(), _counted: None };
-        seat.user(&*self.confirmed_view().await?)?;
+        let mut backend = Backend { server: self.clone(), name, token, key, cancel: Arc::default(), _counted: None };
+        backend.user(&*self.confirmed_view().await?)?;
         let settings = Settings::at_startup(&parameters)?;
-        let counted = self.connections.account(&seat.name).try_hold(1);
-        seat._counted = Some(counted.map_err(|busy| Error::new("53300", "limit", busy))?);
-        self.seats.lock().insert(seat.key, seat.cancel.clone());
+        let counted = self.connections.account(&backend.name).try_hold(1);
+        backend._counted = Some(counted.map_err(|busy| Error::new("53300", "limit", busy))?);
+        self.backends.lock().insert(backend.key, backend.cancel.clone());
         writer.send(Authentication::Ok)?;
         writer.send(BackendKeyData::new(key.0, SecretKey::I32(key.1)))?;
-        Ok((seat, settings))
+        Ok((backend, settings))
     }
 
     pub async fn confirmed_view(&self) -> Result<ledger::View> {

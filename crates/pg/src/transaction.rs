@@ -3,7 +3,7 @@
 //! Statements outside `BEGIN` form an implicit transaction that lasts until the client is told that we are ready.
 
 use crate::error::{Error, Result};
-use crate::server::Seat;
+use crate::server::Backend;
 use crate::settings::Settings;
 use pgwire::messages::response::TransactionStatus as Status;
 use query::{Ask, At, Snapshot, Stamp};
@@ -149,9 +149,9 @@ impl Transaction {
     }
 
     /// The transaction's snapshot. On return, this node's ledger is as new as any when the call began.
-    pub async fn snapshot(&mut self, seat: &Seat) -> Result<Snapshot> {
+    pub async fn snapshot(&mut self, backend: &Backend) -> Result<Snapshot> {
         if let Some((snapshot, _)) = self.view.as_ref().filter(|(_, expiry)| Instant::now() < *expiry) {
-            seat.server.confirmed_view().await?;
+            backend.server.confirmed_view().await?;
             return Ok(snapshot.clone());
         }
         let ask = self.settings.now.ask;
@@ -162,7 +162,7 @@ impl Transaction {
             decoder_version: Some(bound.decoder_version),
             ..ask
         };
-        let snapshot = pin(seat, self.bound.map_or(ask, again)).await?;
+        let snapshot = pin(backend, self.bound.map_or(ask, again)).await?;
         if *self.bound.get_or_insert(snapshot.stamp) != snapshot.stamp {
             return Err(Error::new("40001", "unavailable", "this transaction's bound is gone: start another"));
         }
@@ -171,9 +171,9 @@ impl Transaction {
     }
 
     /// A snapshot for looking at the tables' shapes. It fixes no bound, and works whatever block is asked for.
-    pub async fn schema_snapshot(&self, seat: &Seat) -> Result<Snapshot> {
+    pub async fn schema_snapshot(&self, backend: &Backend) -> Result<Snapshot> {
         let decoder_version = self.bound.map(|bound| bound.decoder_version).or(self.settings.now.ask.decoder_version);
-        pin(seat, Ask { decoder_version, ..Ask::default() }).await
+        pin(backend, Ask { decoder_version, ..Ask::default() }).await
     }
 
     /// Lets go of the view when its time is up. It never returns.
@@ -186,11 +186,11 @@ impl Transaction {
     }
 }
 
-async fn pin(seat: &Seat, ask: Ask) -> Result<Snapshot> {
-    let engine = seat.server.engine.clone();
-    let pinned = seat.server.home.spawn(async move { engine.pin(ask).await }).await?;
+async fn pin(backend: &Backend, ask: Ask) -> Result<Snapshot> {
+    let engine = backend.server.engine.clone();
+    let pinned = backend.server.home.spawn(async move { engine.pin(ask).await }).await?;
     // A revoked user learns nothing from why a bound was refused.
-    seat.user(&seat.server.ledger.view())?;
+    backend.user(&backend.server.ledger.view())?;
     Ok(pinned?)
 }
 

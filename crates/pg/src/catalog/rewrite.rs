@@ -3,7 +3,7 @@
 use super::{SCHEMA, asyncpg, empty, functions, lookup};
 use crate::error::{Error, Result};
 use crate::params::{cast, quoted};
-use crate::server::Seat;
+use crate::server::Backend;
 use crate::settings::Settings;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
@@ -33,14 +33,14 @@ pub struct Rewritten {
     pub has_bound: bool,
 }
 
-pub fn rewrite(statement: &mut Statement, seat: &Seat, settings: &Settings) -> Result<Rewritten> {
+pub fn rewrite(statement: &mut Statement, backend: &Backend, settings: &Settings) -> Result<Rewritten> {
     asyncpg::answer(statement);
     let mut survey = Survey::default();
     statement.walk(|step| survey.visit(step));
     if survey.system_tables > MAX_SYSTEM_TABLES {
         return Err(Error::limit(format_args!("a statement may read {MAX_SYSTEM_TABLES} system tables")));
     }
-    let mut rewriter = Rewriter { survey: &survey, seat, settings, reads_catalog: survey.system_tables > 0 };
+    let mut rewriter = Rewriter { survey: &survey, backend, settings, reads_catalog: survey.system_tables > 0 };
     statement.try_walk(|step| rewriter.visit(step))?;
     Ok(Rewritten { reads_catalog: rewriter.reads_catalog, has_bound: survey.reads_data || !rewriter.reads_catalog })
 }
@@ -96,7 +96,7 @@ impl Survey {
 
 struct Rewriter<'a> {
     survey: &'a Survey,
-    seat: &'a Seat,
+    backend: &'a Backend,
     settings: &'a Settings,
     reads_catalog: bool,
 }
@@ -196,8 +196,8 @@ impl Rewriter<'_> {
             ("set_config", _) => return Err(Error::unsupported("set_config")),
             ("current_schemas", Some(Value::Boolean(false))) => array(vec![quoted(query::SCHEMA)]),
             ("current_schemas", _) => array(vec![quoted(SCHEMA), quoted(query::SCHEMA)]),
-            ("pg_backend_pid", _) => Expr::value(Value::Number(self.seat.key.0.to_string(), false)),
-            _ if functions::USER.contains(&function) => quoted(&self.seat.name),
+            ("pg_backend_pid", _) => Expr::value(Value::Number(self.backend.key.0.to_string(), false)),
+            _ if functions::USER.contains(&function) => quoted(&self.backend.name),
             _ => return Ok(given.cloned()),
         }))
     }
