@@ -73,7 +73,7 @@ Shares of one profile of sealing. They are scaled to 235 ns, about what a less d
 | Transfers, keys and records | 9% | 22 | 4 |
 
 No instruction stands out in the two loops that are left. At five events a block over half is hashing: BLAKE3 takes a 1 KB body one round at a time. Hashing
-sixteen blocks abreast would save perhaps a third there, but the library offers that only as an unstable interface for its benchmarks.
+sixteen blocks abreast would save perhaps a third there, but the library offers that only as an unstable interface for its benchmarks. [It has since been built.](sealing-in-short-loops.md#sealing)
 
 Bytes: addresses 17.9, trimmed words 10.3, transaction hashes 10.1, contracts 9.0, shapes 2.1, forms 1.9, counts 0.5. Only 2% of a page's contracts
 are among its addresses, so one dictionary for both would save little.

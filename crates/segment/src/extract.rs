@@ -182,7 +182,8 @@ fn add_emissions(
     // Loaded in a loop of their own, as they have left the cache.
     let recalled: Vec<_> = (0..fingerprints.len()).map(|id| recent[slot(id)]).collect();
     let recalled = recalled.iter().zip(page.contracts.entries);
-    let mut seen: Vec<Signs> = recalled.map(|((known, signs), contract)| signs.keep_if(known == contract)).collect();
+    let mut seen: Vec<Signs> =
+        recalled.map(|((known, signs), contract)| signs.keep_if(known.0.0 == *contract)).collect();
     let (mut news, mut len) = (vec![(0, Signs::default()); page.cut.events as usize], 0usize);
     for (number, &id) in (0..page.cut.events).zip(&page.contracts.ids) {
         let new = seen[id as usize].add(signs(number));
