@@ -67,7 +67,7 @@ A page's warnings could not be the whole answer's without reading the whole. The
 ## Keepers
 
 They stay, for registered funds only. Without them the node that is asked gets a net sum from each of some 30 files and merges those. For
-all funds that is about 100 million entries on five nodes, by our estimate, against 8.2 million. This was reasoned, and not measured again.
+all funds that is about 100 million entries on five nodes, by our estimate, against 8.2 million. [It was measured later](cost-of-a-row.md#keepers-earn-their-place).
 
 ## Books
 
@@ -92,7 +92,7 @@ With the stored format before pages stood alone, the same look-up read 92 MB at 
 ## Left undone
 
 - A remembered answer of 31,000 rows costs 3 µs a row, and 65% of that is probes of the list of emitters, one at a time. Most ask whether a
-  contract that named one of the wallets is a token. JSON is about 4%. Probing in batches should overlap the cache misses, and was not tried.
+  contract that named one of the wallets is a token. JSON is about 4%. [Batches came later](cost-of-a-row.md).
 - A giant's page of movements still sums the whole fund, for its opening balances and its warnings.
 - Certificates are built and verified whole in memory, so that of a reconciliation keeps the limit of 128 MiB.
 - SQL's functions take no filter from `WHERE`, and all their rows pass through the node that is asked.
