@@ -59,7 +59,8 @@ A located page on another node took two round trips, for 96 KB of directory and 
 searches it and sends the rows, up to 128 at once. After 100 ms of silence the page is fetched as before. Such a page counts for a fifth of the work, so up to
 1,000 stay off the wide threads.
 
-On nine nodes of one machine, a wallet's 26 last transfers moved 0.7 MB in place of 6.0. **There the time did not clearly change**: `harness wallets` gave
+On nine nodes of one machine, a wallet's 26 last transfers moved 0.25 MB in place of 3.9, and a transaction 15 KB in place of 400. Those count all
+traffic on loopback: just after the backfill they were 0.7 for 6.0 MB, and 2.3 for 0.2 MB, which we put down to upkeep. **There the time did not clearly change**: `harness wallets` gave
 medians of 25 and 38 ms before, and 26 and 32 after. Loopback has no latency and cheap bytes, so only a run between machines can show the gain.
 
 Building DataFusion's planners for size costs nothing that we could measure. Five small statements at block 0 took 7.3, 7.3, 9.7, 9.2 and 12.7 ms in 0.2.0, and
