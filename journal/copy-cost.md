@@ -21,7 +21,7 @@ and so 61.5 bytes an event for 48.5. BLAKE3's work is the same in both, so its r
 | Writing | 0.85 | 0.49 | 4 MiB for each direct write, not 1. At most 128 KiB of a large file go through the page cache, not 1 MiB |
 | Syncing | 0.46 | 0.15 | One thread syncs a bulk write's files in turn. Five at once had spun on the same locks |
 | AES-GCM | 0.76 | 0.34 | `aws-lc-rs` has AVX-512 code, and `ring` only AVX2. It builds with a C compiler alone |
-| Copies in memory | 0.61 | 0.48 | None yet: they were inside rustls |
+| Copies in memory | 0.61 | 0.48 | None: they are inside rustls |
 | Creating files | 1.01 | 0.67 | None. It is ext4 searching past what other processes have deleted |
 
 That pair flatters us. Run side by side at a load of 110, with 20M events and two workers a node, 0.2.0's async threads took 313 ns an event. The new bulk threads took 227,
@@ -51,18 +51,18 @@ Between machines the choice of algorithm made no difference, but [a bound on the
 ## Records without rustls's buffers
 
 rustls asks its socket for 4 KiB at a time, allocates for each record, and with our buffers copied a byte five times between two nodes. Its unbuffered interface still copies twice at each end.
-So after the handshake we take the keys, as kernel TLS would, and seal and open records with the same library that rustls uses (`net/src/tls.rs`). That is 200 lines that must be
-right, for 2% of a backfill. The tests have rustls itself at the other end. If a later rustls decrypts in place, this file should go.
+So we took the keys after the handshake, as kernel TLS would, and sealed and opened records ourselves (`net/src/tls.rs` at ed9fdf1), tested against rustls at the other end.
+**It gained about 2% of a backfill, and we removed it**: that does not pay for 200 lines of TLS of our own. What stayed is a buffer under rustls that is filled 512 KiB at a time, and freed when it is empty.
 
 | Change | Gain | Measured by |
 |---|---|---|
-| Our own records | User time from 1.97 and 1.82 ns a stored byte to 1.63 and 1.65 | Three processes that only store, alternating |
+| Our own records (removed) | User time from 1.97 and 1.82 ns a stored byte to 1.63 and 1.65 | Three processes that only store, alternating |
 | Reno, with those | Kernel time from 3.23 and 2.89 to 2.78 and 2.19 | The same. It is noisy |
-| Copying a record's content and encrypting it in place | 0.195 ns a byte, against 0.22 and 0.26 for encrypting it from where it lies | 1 GiB of cold memory. We had expected the opposite: the copy fetches memory faster than the cipher does |
+| Copying a record's content and encrypting it in place (removed with them) | 0.195 ns a byte, against 0.22 and 0.26 for encrypting it from where it lies | 1 GiB of cold memory. We had expected the opposite: the copy fetches memory faster than the cipher does |
 | Building files at an aligned address, so that the writer's copy needs no other buffer | One cold copy of five | Not measured apart |
 
-All together, in alternating profiles of 40M events on an idle machine of 8 cores, the copies' threads went from 255 and 261 ns an event to 218 and 237. Without the bound on the send buffer it was 237 and 201.
-That leaves out creating files, which took 4 to 33 ns in either version, by how many files had just been deleted. **It is 3.6 ns a stored byte, and the floor is about 2.** BLAKE3 and AES are 60 ns, copies in memory 27,
+All together, with our own records, in alternating profiles of 40M events on an idle machine of 8 cores, the copies' threads went from 255 and 261 ns an event to 218 and 237. Without the bound on the send buffer it was 237 and 201.
+That leaves out creating files, which took 4 to 33 ns in either version, by how many files had just been deleted. **It was 3.6 ns a stored byte, and the floor is about 2.** Going back to rustls should give up 15 to 20 ns an event, and was not timed. BLAKE3 and AES are 60 ns, copies in memory 27,
 the sockets 60 and the disk 25. We had expected twice the gain. What remains is mostly waiting for memory: the writer reads a cold file three times, and the kernel clears each page that it sends from.
 
 Consensus takes 2% of the steady part of a backfill. The audit and the scrubber take nothing then, since they have not begun.

@@ -94,19 +94,21 @@ it overflowed into others. Then we ran the product: nine workers of 4 cores, fou
 | Placement | Send buffer | W, seconds | Steady, million events a second |
 |---|---|---|---|
 | One set | The kernel's | 37, 33, 32 | 10.1, 10.9, 10.8 |
-| | 800 KB, or once 300 | 31, 32, 32, 31 | 11.6, 11.4, 11.5, 10.8 |
+| | 800 KB, or once 300 | 31, 32, 32, 31, 32 | 11.6, 11.4, 11.5, 10.8, 10.6 |
+| | The kernel's, with a receive buffer of 1 MiB | 35, 33 | 10.5, 10.3 |
 | Overflow past four uploads | The kernel's; 800 KB | 35; 33 | 10.4; 10.4 |
 | Two sets | 800 KB | 32, 30 | 11.0, 12.1 |
 | Any two partners | 800 KB | 30 | 12.3 |
 
-Times are to the second, so differences under 5% mean little. **In the product the sets cost about 8%**, as the model had said. With any partners a range still spent 2.1 s storing and 1.1 s
+Times are to the second, so differences under 5% mean little. **In the product the sets cost about 10%**, as the model had said. With any partners a range still spent 2.1 s storing and 1.1 s
 fetching and sealing, and the cores were a fifth idle: each machine's own limit comes next. Overflow pays for its freedom with a third upload. Second sets gain too little to see, and
 100 stores have no room for them. Both were removed.
 
 Two things stayed. A writer had waited 200 ms for its partners' loads and then took them for unfit, so a partner that was merely busy caused a third upload. It now waits as long as a write
 would. The test that had allowed 4 of 12 files to go astray allows none. And a choice stands for eight writes, so that a node does not meet every other during a backfill.
 
-Repair now runs on the bulk threads, below questions, and so may go twice as fast. A lost machine's repair was not timed again.
+Repair now runs on the bulk threads, below questions, and so may send twice as much. The links allow little of that: an idle cluster of nine stores made up a lost one's 6.8 GB in 45 s,
+of which 25 were the wait. That is about 350 MB/s, where the old limit was 320. A backfill's 290 to 560 connections on each worker had fallen to between 23 and 88 by two minutes later.
 
 ## Keeping the sets few
 

@@ -62,7 +62,7 @@ The last column is calculated. A set of six has 20 ways to lose a writer and two
 
 **4+1 wins the race by 60%, and cannot be had.** It is four times over the limit of 5%. 4+2 keeps the odds, survives any three losses, and wins by a third.
 
-The race flatters both. More than half of 4+1's lead, and all of 4+2's, is had by three copies with as many partners. And in the product, more partners [gained 8% and not 40](copy-sets.md#what-the-sets-cost-between-machines),
+The race flatters both. More than half of 4+1's lead, and all of 4+2's, is had by three copies with as many partners. And in the product, more partners [gained about 10% and not 40](copy-sets.md#what-the-sets-cost-between-machines),
 since a worker's link also carries the source's bytes. Of the 333 bytes that cross a worker's link for each event, 4+2 would save 69 and 4+1 103. If time follows those bytes,
 4+2 would make a backfill about a quarter faster, at 2.5 disks for 3.
 

@@ -2,20 +2,23 @@
 
 use crate::credentials::PEER_NAME;
 use crate::pool::Pool;
-use crate::tls::Connection;
+use crate::socket::{BATCH_BYTES, Socket};
 use crate::wire::{self, Frame, Kind};
 use crate::{Call, Credentials, CredentialsError};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
-use rustls::{ClientConfig, ClientConnection, pki_types::ServerName};
+use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use std::{io, sync::Arc, time::Duration};
 use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 /// The longest wait for a peer's machine to accept. The kernel's own retries back off too far to notice a return.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+
+type Connection = TlsStream<Socket>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -49,13 +52,17 @@ impl Pulse {
 /// This node's connections to the others. Clones share them.
 #[derive(Clone)]
 pub struct Peers {
-    config: Arc<ClientConfig>,
+    connector: TlsConnector,
     idle: Arc<Pool<Connection>>,
 }
 
 impl Peers {
     pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
-        Ok(Self { config: Arc::new(credentials.dialling_config()?), idle: Pool::new() })
+        let mut config = credentials.dialling_config()?;
+        config.alpn_protocols = vec![wire::CALLS.to_vec()];
+        // All peers go by one name, so a ticket would mostly be shown to a node that did not issue it.
+        config.resumption = rustls::client::Resumption::disabled();
+        Ok(Self { connector: TlsConnector::from(Arc::new(config)), idle: Pool::new() })
     }
 
     /// Calls a route made with [`crate::Routes::handle`]. `address` is `host:port`.
@@ -123,14 +130,14 @@ impl Peers {
         body: &[Bytes],
         pulse: &Pulse,
     ) -> io::Result<(Connection, (Kind, Vec<u8>))> {
-        if let Some(mut connection) = self.idle.take(address).filter(|it| !it.is_worn()) {
+        if let Some(mut connection) = self.idle.take(address) {
             match exchange(&mut connection, request, body, pulse).await {
                 Ok(frame) => return Ok((connection, frame)),
                 // The peer has probably restarted since, and is well.
                 Err(_) => self.idle.forget(address),
             }
         }
-        let mut connection = Box::pin(connect(&self.config, address)).await?;
+        let mut connection = Box::pin(connect(&self.connector, address)).await?;
         let frame = exchange(&mut connection, request, body, pulse).await?;
         Ok((connection, frame))
     }
@@ -154,10 +161,10 @@ impl Peers {
     }
 }
 
-async fn connect(config: &Arc<ClientConfig>, address: &str) -> io::Result<Connection> {
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, wire::dial(address)).await??;
+async fn connect(connector: &TlsConnector, address: &str) -> io::Result<Connection> {
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, wire::dial(address)).await??;
     let name = ServerName::try_from(PEER_NAME).expect("the name is well formed");
-    Connection::handshake(socket, ClientConnection::new(config.clone(), name).map_err(io::Error::other)?.into()).await
+    connector.connect_with(name, stream.into(), |tls| tls.set_buffer_limit(Some(BATCH_BYTES))).await
 }
 
 async fn exchange(
@@ -198,5 +205,22 @@ fn refusal((kind, payload): (Kind, Vec<u8>)) -> CallError {
     match kind {
         Kind::Refusal => decode(&payload).map_or_else(|error| error, CallError::Invalid),
         _ => CallError::Invalid("the route gives another kind of reply".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Routes, testing};
+    use rustls::{CipherSuite, HandshakeKind, NamedGroup};
+
+    #[tokio::test]
+    async fn a_handshake_takes_one_round_trip_and_the_fast_algorithms() {
+        let (peers, address) = testing::pair(Routes::default()).await;
+        let connection = connect(&peers.connector, &address).await.unwrap();
+        let (_, tls) = connection.get_ref();
+        assert_eq!(tls.handshake_kind(), Some(HandshakeKind::Full));
+        assert_eq!(tls.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+        assert_eq!(tls.negotiated_cipher_suite().unwrap().suite(), CipherSuite::TLS13_AES_128_GCM_SHA256);
     }
 }

@@ -3,11 +3,10 @@
 //! Certificates are valid from 1975 to 4096, so no clock jump cuts a node off. They end when their authority is
 //! no longer trusted.
 
-use crate::{durable, wire::CALLS};
+use crate::durable;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
-use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
@@ -127,32 +126,23 @@ impl Credentials {
 
     /// For serving clients, who show no certificate.
     pub fn server_config(&self) -> Result<ServerConfig, CredentialsError> {
-        let builder = ServerConfig::builder_with_provider(provider().into()).with_safe_default_protocol_versions()?;
+        let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
         Ok(builder.with_no_client_auth().with_single_cert(certificates(&self.certificate)?, self.private_key()?)?)
     }
 
     pub(crate) fn accepting_config(&self) -> Result<ServerConfig, CredentialsError> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, peer_provider()).build()?;
-        let mut config = ServerConfig::builder_with_provider(peer_provider())
+        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build()?;
+        Ok(ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
-            .with_single_cert(certificates(&self.certificate)?, self.private_key()?)?;
-        config.alpn_protocols = vec![CALLS.to_vec()];
-        config.send_tls13_tickets = 0;
-        config.enable_secret_extraction = true;
-        Ok(config)
+            .with_single_cert(certificates(&self.certificate)?, self.private_key()?)?)
     }
 
     pub(crate) fn dialling_config(&self) -> Result<ClientConfig, CredentialsError> {
-        let mut config = ClientConfig::builder_with_provider(peer_provider())
+        Ok(ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.roots()?)
-            .with_client_auth_cert(certificates(&self.certificate)?, self.private_key()?)?;
-        config.alpn_protocols = vec![CALLS.to_vec()];
-        // All peers go by one name, so a ticket would mostly be shown to a node that did not issue it.
-        config.resumption = rustls::client::Resumption::disabled();
-        config.enable_secret_extraction = true;
-        Ok(config)
+            .with_client_auth_cert(certificates(&self.certificate)?, self.private_key()?)?)
     }
 
     fn roots(&self) -> Result<Arc<RootCertStore>, CredentialsError> {
@@ -170,16 +160,11 @@ fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
     CertificateDer::pem_slice_iter(pem.as_bytes()).collect()
 }
 
-/// It has only the cipher that [`crate::tls`] knows.
-fn peer_provider() -> Arc<CryptoProvider> {
-    Arc::new(CryptoProvider { cipher_suites: vec![TLS13_AES_128_GCM_SHA256], ..provider() })
-}
-
-fn provider() -> CryptoProvider {
+fn provider() -> Arc<CryptoProvider> {
     let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     // P-384 takes many times the CPU, and a server that has it asks for it, whatever the order here.
     provider.kx_groups.retain(|group| [NamedGroup::X25519, NamedGroup::secp256r1].contains(&group.name()));
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    provider
+    Arc::new(provider)
 }

@@ -8,17 +8,17 @@ mod credentials;
 pub mod durable;
 mod pool;
 mod server;
+mod socket;
 pub mod testing;
 mod threads;
-mod tls;
 mod upload;
 mod wire;
 
 pub use client::{CallError, Peers, Pulse};
 pub use credentials::{Authority, Credentials, CredentialsError};
 pub use server::{Routes, Server};
+pub use socket::BATCH_BYTES;
 pub use threads::Threads;
-pub use tls::BATCH_BYTES;
 pub use upload::Upload;
 pub use wire::{MAX_MESSAGE_BYTES, PULSE_INTERVAL};
 

@@ -3,20 +3,20 @@
 //! A route is answered on the runtime that added it, and a connection moves there with the call. So threads that are busy
 //! with one kind of call delay no other kind.
 
-use crate::tls::Connection;
+use crate::socket::Socket;
 use crate::upload::{Upload, upload};
 use crate::wire::{self, Frame, Kind, PULSE_INTERVAL};
 use crate::{Call, Credentials, CredentialsError, Threads};
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
 use parking_lot::Mutex;
-use rustls::{ServerConfig, ServerConnection};
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::{runtime::Handle, task::JoinSet};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 /// How long a stranger may hold a connection before it has shown a certificate.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -90,11 +90,13 @@ impl Routes {
 
     /// Answers in the background, to holders of a certificate from a trusted authority.
     pub fn serve(self, listener: TcpListener, credentials: &Credentials) -> Result<Server, CredentialsError> {
-        let config = credentials.accepting_config()?;
+        let mut config = credentials.accepting_config()?;
+        config.alpn_protocols = vec![wire::CALLS.to_vec()];
+        config.send_tls13_tickets = 0;
         wire::prepare(&listener).map_err(CredentialsError::Listener)?;
         let tasks = Server(Arc::new(Mutex::new(Some(JoinSet::new()))));
         let serving = Arc::new(Serving { routes: self.routes, tasks: Server(tasks.0.clone()) });
-        tasks.spawn(&Handle::current(), serving.accept(listener, Arc::new(config)).boxed());
+        tasks.spawn(&Handle::current(), serving.accept(listener, TlsAcceptor::from(Arc::new(config))).boxed());
         Ok(tasks)
     }
 
@@ -112,11 +114,11 @@ struct Serving {
 }
 
 impl Serving {
-    async fn accept(self: Arc<Self>, listener: TcpListener, config: Arc<ServerConfig>) -> io::Result<()> {
+    async fn accept(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) -> io::Result<()> {
         loop {
             match listener.accept().await {
                 Ok((stream, _)) => {
-                    self.tasks.spawn(&Handle::current(), self.clone().greet(stream, config.clone()).boxed())
+                    self.tasks.spawn(&Handle::current(), self.clone().greet(stream, acceptor.clone()).boxed())
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer's connection");
@@ -126,21 +128,19 @@ impl Serving {
         }
     }
 
-    async fn greet(self: Arc<Self>, stream: TcpStream, config: Arc<ServerConfig>) -> io::Result<()> {
-        let tls = ServerConnection::new(config).map_err(io::Error::other)?;
-        let mut connection =
-            tokio::time::timeout(HANDSHAKE_TIMEOUT, Connection::handshake(stream, tls.into())).await??;
+    async fn greet(self: Arc<Self>, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<()> {
+        let mut connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream.into())).await??;
         let request = next_request(&mut connection).await?;
         self.serve(connection, request).await
     }
 
     /// Answers `request` and those that follow it, until one is for another runtime.
-    fn serve(self: Arc<Self>, mut connection: Connection, mut request: Vec<u8>) -> Task {
+    fn serve(self: Arc<Self>, mut connection: TlsStream<Socket>, mut request: Vec<u8>) -> Task {
         Box::pin(async move {
             loop {
                 let (name, ..) = parse(&request)?;
                 if let Some(runtime) = self.routes.get(name).and_then(Route::elsewhere) {
-                    wire::move_to(&mut connection.socket, runtime)?;
+                    wire::move_to(&mut connection.get_mut().0.stream, runtime)?;
                     self.tasks.spawn(runtime, self.clone().serve(connection, request));
                     return Ok(());
                 }
@@ -150,7 +150,7 @@ impl Serving {
         })
     }
 
-    async fn answer(&self, connection: &mut Connection, request: Vec<u8>) -> io::Result<()> {
+    async fn answer(&self, connection: &mut TlsStream<Socket>, request: Vec<u8>) -> io::Result<()> {
         let (name, upload_bytes, call) = parse(&request)?;
         let (feed, upload) = upload(upload_bytes);
         let route = self.routes.get(name);
@@ -193,7 +193,7 @@ impl Serving {
     }
 }
 
-async fn next_request(connection: &mut Connection) -> io::Result<Vec<u8>> {
+async fn next_request(connection: &mut TlsStream<Socket>) -> io::Result<Vec<u8>> {
     match wire::receive(connection).await? {
         (Kind::Call, request) => Ok(request),
         _ => Err(io::ErrorKind::InvalidData.into()),

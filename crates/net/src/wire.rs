@@ -3,7 +3,7 @@
 //! The caller sends one `Call` frame, and then the raw bytes of its upload, if any. The callee sends any number of
 //! `Pulse` and `Item` frames, and ends with `Reply` or `Refusal`. The connection is then free for the next call.
 
-use crate::tls::BATCH_BYTES;
+use crate::socket::BATCH_BYTES;
 use serde::Serialize;
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, ErrorKind};
@@ -150,7 +150,6 @@ pub(crate) async fn read_onto(
 pub(crate) async fn write(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
     for (nth, slice) in bytes.chunks(BATCH_BYTES).enumerate() {
         if nth > 0 {
-            to.flush().await?;
             yield_now().await;
         }
         to.write_all(slice).await?;
