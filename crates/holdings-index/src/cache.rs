@@ -121,15 +121,7 @@ impl Sections {
     }
 
     async fn sweep(&self, file: &File, head: &Head, ranges: &[Range<usize>]) -> Result<Vec<Bytes>, HoldingsError> {
-        let mut reads: Vec<Range<usize>> = ranges.iter().filter(|range| head.slice(range).is_none()).cloned().collect();
-        reads.sort_unstable_by_key(|range| range.start);
-        reads.dedup_by(|next, read| {
-            let is_near = next.start <= read.end + GAP_BYTES;
-            if is_near {
-                read.end = read.end.max(next.end);
-            }
-            is_near
-        });
+        let reads = store::coalesce(ranges.iter().filter(|range| head.slice(range).is_none()).cloned(), GAP_BYTES);
         let bytes = try_join_all(reads.iter().map(|range| self.read_range(file, range))).await?;
         let section = |range: &Range<usize>| {
             head.slice(range).unwrap_or_else(|| {

@@ -74,15 +74,8 @@ impl Job {
             Job::Patch { series, .. } | Job::Retire { series, .. } => (None, series.first.0),
             Job::Segment(span) | Job::Fold { span, .. } => (Some(span.start), span.start / corvid::CHECKPOINT_INTERVAL),
         };
-        let works = |node: &&ledger::Node| node.info.roles.worker && node.health.up;
-        let events = start.and_then(|start| view.files.get(view.log.segment_at(start)?.events));
-        let mut holders =
-            events.into_iter().flat_map(|file| &file.copies).filter_map(|copy| view.nodes.get(&copy.node));
-        let any = || {
-            let workers = view.nodes.iter().filter(works).count();
-            view.nodes.iter().filter(works).nth(turn as usize % workers.max(1))
-        };
-        holders.find(works).or_else(any).map(|node| &node.info.name)
+        let holder = start.and_then(|start| view.workers_with(view.log.segment_at(start)?.events).next());
+        holder.or_else(|| view.workers().nth(turn as usize % view.workers().count().max(1)))
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Turns only save requests. Two nodes that disagree about them are kept apart by leases.
 
-use ledger::{Node, NodeName, State};
+use ledger::{NodeName, State};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
@@ -16,18 +16,9 @@ pub(crate) fn scatter(key: impl Hash) -> u64 {
     hasher.finish()
 }
 
-/// Whether it is up and has the worker role.
-pub(crate) fn is_worker(node: &Node) -> bool {
-    node.health.up && node.info.roles.worker
-}
-
-pub(crate) fn workers(view: &State) -> impl Iterator<Item = &NodeName> {
-    view.nodes.iter().filter(|node| is_worker(node)).map(|node| &node.info.name)
-}
-
-/// All of [`workers`], in their order for the task named by `key`.
+/// All of [`State::workers`], in their order for the task named by `key`.
 pub(crate) fn line(view: &State, key: u64) -> Vec<&NodeName> {
-    let mut line: Vec<&NodeName> = workers(view).collect();
+    let mut line: Vec<&NodeName> = view.workers().collect();
     let first = scatter(key).checked_rem(line.len() as u64).unwrap_or(0);
     line.rotate_left(first as usize);
     line

@@ -32,6 +32,7 @@ pub mod stored;
 mod takeover;
 mod tokens;
 mod vitals;
+mod workers;
 
 pub use access::{Access, Role, SigningSecret, User, public_key};
 pub use client::{Grant, Ledger, LedgerError, View};

@@ -3,7 +3,7 @@
 use crate::{Config, format, overlap};
 use corvid::{CHECKPOINT_INTERVAL, Span, ends_on_checkpoint};
 use ledger::locator::{NUMBER_BITS, Run, RunId, Shape};
-use ledger::{Node, NodeName, Segment, State, Task};
+use ledger::{NodeName, Segment, State, Task};
 use std::sync::Arc;
 
 /// A merge of small runs makes one at least this many times as large as each. So there are fewer than this many runs of
@@ -54,18 +54,9 @@ pub fn shards_owed(view: &State, config: &Config) -> u64 {
     merges.filter(|(shape, _)| shape.shards() > 1).map(|(shape, done)| u64::from(shape.shards()) - done as u64).sum()
 }
 
-fn works(node: &Node) -> bool {
-    node.info.roles.worker && node.health.up
-}
-
-pub fn workers(view: &State) -> Vec<&NodeName> {
-    view.nodes.iter().filter(|node| works(node)).map(|node| &node.info.name).collect()
-}
-
 /// The worker that sealed a segment, and so knows whether its keys are in memory. Failing that, a holder, or any one.
 pub fn owner<'a>(view: &'a State, workers: &[&'a NodeName], segment: &Segment) -> Option<&'a NodeName> {
-    let copies = view.files.get(segment.events).into_iter().flat_map(|file| &file.copies);
-    let holder = copies.map(|copy| &copy.node).find(|name| view.nodes.get(name).is_some_and(works));
+    let holder = view.workers_with(segment.events).next();
     holder.or(workers.get((segment.events.epoch.0 as usize).checked_rem(workers.len())?).copied())
 }
 

@@ -77,7 +77,7 @@ impl Locator {
             // A worker that is no store owns none of what it sealed, and needs a moment to write it.
             let is_sealed_here = view.nodes.iter().all(|node| node.info.roles.store || !node.info.roles.worker);
             let is_over = !is_busy && (is_sealed_here || last_busy.elapsed() > LONGEST_REST);
-            let workers = schedule::workers(&view);
+            let workers = Vec::from_iter(view.workers());
             let is_mine = |&(segment, span): &(&Arc<Segment>, Span)| {
                 let is_overdue = || ledger::locator::is_settled(&old, span);
                 span.start >= resume
@@ -124,7 +124,7 @@ impl Locator {
         loop {
             let (view, started) = (self.ledger.view(), Instant::now());
             let mut changes = Vec::new();
-            if schedule::workers(&view).first() != Some(&self.remote.here()) {
+            if view.workers().next() != Some(self.remote.here()) {
                 last_busy = started;
                 stranded.clear();
             } else {
@@ -216,7 +216,7 @@ impl Locator {
     /// The newest merges go first: they are the small ones, which keep the tip's runs few.
     fn next_shard(&self, view: &State) -> Option<(MergeId, u32)> {
         view.locator.merges.iter().rev().find_map(|(&id, merge)| {
-            let workers = schedule::workers(view);
+            let workers = Vec::from_iter(view.workers());
             let place = workers.iter().position(|&name| name == self.remote.here())?;
             let first = (place + id.0 as usize) % workers.len();
             let is_open = |&shard: &u32| {

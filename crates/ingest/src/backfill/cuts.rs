@@ -1,7 +1,7 @@
 //! Where ranges end: by events, not blocks.
 
 use super::density::Density;
-use crate::{Ingest, Sizes, turns};
+use crate::{Ingest, Sizes};
 use corvid::{Height, Span};
 
 /// Ranges in one span, whatever the source claims. It keeps the command that carries them under a megabyte.
@@ -17,7 +17,7 @@ impl Ingest {
     /// The ends of ranges for `span`, whose borders are checkpoints.
     pub(crate) async fn cuts(&self, span: Span) -> Vec<Height> {
         let density = Density::of(self, span).await;
-        let nodes = turns::workers(&self.ledger.view()).count().max(LEAST_NODES);
+        let nodes = self.ledger.view().workers().count().max(LEAST_NODES);
         cut(&density, (nodes * self.workers.max(1) * super::batches_per_worker(self)) as u64, &self.sizes)
     }
 }

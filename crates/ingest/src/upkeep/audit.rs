@@ -1,7 +1,7 @@
 //! A second node's check of each segment: records, anti-joins, index and folds are recomputed from the stored bytes.
 
 use super::Undone;
-use super::plan::{Chore, keeper};
+use super::plan::{Chore, owner};
 use crate::backfill::is_busy;
 use crate::pack::Unpublished;
 use crate::{Class, Ingest, turns};
@@ -109,7 +109,7 @@ fn unchecked(spans: &[Span], cause: &str) -> impl Iterator<Item = AuditReport> {
 
 /// A file's first copy is its writer's.
 fn auditor<'a>(view: &'a State, segment: &Segment) -> Option<&'a NodeName> {
-    keeper(view, segment, view.files.get(segment.events)?.copies.first().map(|copy| &copy.node))
+    owner(view, segment, view.files.get(segment.events)?.copies.first().map(|copy| &copy.node))
 }
 
 /// Goes round this node's share of the segments, slowly, and not at all during backfill.

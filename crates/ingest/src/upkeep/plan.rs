@@ -4,7 +4,7 @@ use crate::fetch::window_of;
 use crate::{Sizes, turns};
 use corvid::{Height, Span, ends_on_checkpoint};
 use imbl::{OrdMap, ordmap::DiffItem};
-use ledger::{DecoderVersion, FileId, NodeName, Segment, State, Task};
+use ledger::{DecoderVersion, FileId, Node, NodeName, Segment, State, Task};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -67,7 +67,7 @@ pub(super) struct Planner<'a> {
 impl Planner<'_> {
     /// The chores that fall to `node`. No two overlap.
     pub fn chores_of(&self, node: &NodeName, progress: &mut Progress) -> Vec<Chore> {
-        let is_own = |(_, first): &(Chore, &Segment)| keeper(self.view, first, None) == Some(node);
+        let is_own = |(_, first): &(Chore, &Segment)| owner(self.view, first, None) == Some(node);
         let mut chores: Vec<Chore> = self.chores(progress).into_iter().filter(is_own).map(|(chore, _)| chore).collect();
         chores.sort_unstable();
         chores
@@ -168,12 +168,10 @@ pub(super) fn most_ranges(view: &State, start: Height) -> u64 {
 }
 
 /// The worker that looks after a segment: one that has a copy if there is one, and `but` only if it is alone.
-pub(super) fn keeper<'a>(view: &'a State, segment: &Segment, but: Option<&'a NodeName>) -> Option<&'a NodeName> {
-    let is_worker = |node: &&NodeName| view.nodes.get(node).is_some_and(turns::is_worker);
-    let holders = view.files.get(segment.events)?.copies.iter().map(|copy| &copy.node);
-    let holder = holders.filter(is_worker).find(|&node| Some(node) != but);
+pub(super) fn owner<'a>(view: &'a State, segment: &Segment, but: Option<&'a NodeName>) -> Option<&'a NodeName> {
+    let holder = view.workers_with(view.files.get(segment.events)?.id).find(|&node| Some(node) != but);
     let anyone = || turns::line(view, segment.span().start).into_iter().find(|&node| Some(node) != but);
-    holder.or_else(anyone).or(but.filter(is_worker))
+    holder.or_else(anyone).or(but.filter(|node| view.nodes.get(node).is_some_and(Node::works)))
 }
 
 #[cfg(test)]

@@ -280,7 +280,7 @@ fn stall(view: &ledger::State, certified_losses: &[(Span, Loss)]) -> Option<Stri
     if view.nodes.iter().filter(|node| node.takes_writes()).count() < 2 {
         return Some("fewer than two stores take writes".into());
     }
-    let workers = || view.nodes.iter().filter(|node| node.health.up && node.info.roles.worker);
+    let workers = || view.nodes.iter().filter(|node| node.works());
     if workers().next().is_none() {
         return Some("no worker is up".into());
     }

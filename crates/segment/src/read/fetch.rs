@@ -146,13 +146,5 @@ impl<'a> Remote<'a> {
 /// What to read for `file` to have these columns of these pages.
 fn lacking(file: &File, pages: impl Iterator<Item = usize>, columns: &[usize]) -> Vec<Range<u64>> {
     let ranges = pages.flat_map(|page| columns.iter().map(move |&column| file.directory.range(page, column)));
-    let mut ranges: Vec<Range<u64>> = ranges.filter(|range| file.get(range).is_none()).collect();
-    ranges.dedup_by(|next, joined| {
-        let is_near = next.start <= joined.end + NEAR_BYTES;
-        if is_near {
-            joined.end = next.end;
-        }
-        is_near
-    });
-    ranges
+    store::coalesce(ranges.filter(|range| file.get(range).is_none()), NEAR_BYTES)
 }
