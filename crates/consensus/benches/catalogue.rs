@@ -11,7 +11,7 @@ use corvid::{B256, Chain, Checkpoint, Height, Span};
 use ed25519_dalek::SigningKey;
 use futures::stream::{self, StreamExt};
 use ledger::{Command, DecoderVersion, Decoding, File, FundsVersion, Genesis, Grant, Ledger, LedgerError, Ownership};
-use ledger::{Replica, Segment, Summary, Task, Work, index::SegmentIndex, merkle};
+use ledger::{FileCopy, Segment, Summary, Task, Work, index::SegmentIndex, merkle};
 use rig::Cluster;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -61,7 +61,7 @@ async fn store_range(ledger: Arc<dyn Ledger>) -> Result<Duration, LedgerError> {
     let nodes = ledger.view().nodes.clone();
     let file = |id| {
         let copy =
-            |node: &ledger::Node| Replica { node: node.info.name.clone(), incarnation: node.incarnation, name: id };
+            |node: &ledger::Node| FileCopy { node: node.info.name.clone(), incarnation: node.incarnation, name: id };
         File {
             id,
             hash: hash_before(span.end + id.seq),

@@ -6,7 +6,7 @@ use crate::definition::{Definition, Key, Name};
 use crate::holders::{Extent, Holders, Read};
 use crate::plan::{Detail, Source};
 use crate::posting::Share;
-use crate::scan::{Lane, Scanner, Scanning};
+use crate::scan::{ScanClass, Scanner, Scanning};
 use crate::section::{self, Piece};
 use crate::shard::Shard;
 use crate::steps::{Steps, plan_of};
@@ -228,7 +228,7 @@ impl Gatherer {
     /// Each definition's pieces, however long it takes. Every file is read, and every segment scanned, once for all.
     pub async fn for_fold(&self, order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
         let steps = self.steps(&order, false).await?.expect("it was not allowed to wait");
-        self.fetch(&order, steps, Lane::Background).await
+        self.fetch(&order, steps, ScanClass::Background).await
     }
 
     /// The same in a bounded time, or else [`HoldingsError::NotReady`]. Scans are remembered.
@@ -239,12 +239,12 @@ impl Gatherer {
         let steps = self.steps_in_time(&mut order).await?;
         if steps.pages == 0 || steps.pages <= self.long_pages(&order.view) {
             let is_fund = order.definitions.iter().any(|it| matches!(it.name, Name::Fund { .. }));
-            let lane = if steps.pages <= if is_fund { FUND_LOOK_UP_PAGES } else { LOOK_UP_PAGES } {
-                Lane::LookUp
+            let class = if steps.pages <= if is_fund { FUND_LOOK_UP_PAGES } else { LOOK_UP_PAGES } {
+                ScanClass::LookUp
             } else {
-                Lane::Medium
+                ScanClass::Medium
             };
-            return self.fetch(&order, steps, lane).await;
+            return self.fetch(&order, steps, class).await;
         }
         let not_ready = order.not_ready();
         let long = async {
@@ -339,7 +339,7 @@ impl Gatherer {
         // The scan that this one waited for may have been the same.
         let steps = self.steps(&order, false).await?.expect("it was not allowed to wait");
         let lacking = steps.lacking();
-        let pieces = self.fetch(&order, steps, Lane::Long).await?;
+        let pieces = self.fetch(&order, steps, ScanClass::Long).await?;
         if let Some(whole) = order.whole() {
             for nth in lacking {
                 let all = pieces[nth].clone();
@@ -351,7 +351,7 @@ impl Gatherer {
     }
 
     /// A question needs little of each file, so the holders sum that. Background work needs all of it, and only once.
-    async fn fetch(&self, order: &Order, mut steps: Steps, lane: Lane) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+    async fn fetch(&self, order: &Order, mut steps: Steps, class: ScanClass) -> Result<Vec<Vec<Piece>>, HoldingsError> {
         let listed =
             |((file, share), slots)| (order.view.files.get(file).expect("it was planned").clone(), share, slots);
         let read = Read {
@@ -360,21 +360,21 @@ impl Gatherer {
             extent: order.extent(),
         };
         let reads = async {
-            match lane {
-                Lane::Background => self.holders.read_here(&read).await,
+            match class {
+                ScanClass::Background => self.holders.read_here(&read).await,
                 _ => self.holders.read(&order.view, read).await,
             }
         };
-        let (sections, ()) = futures::try_join!(reads, self.scan(order, &mut steps, lane))?;
+        let (sections, ()) = futures::try_join!(reads, self.scan(order, &mut steps, class))?;
         sections.into_iter().for_each(|(slot, section)| steps.fill(slot, section));
         Ok(steps.pieces)
     }
 
-    async fn scan(&self, order: &Order, steps: &mut Steps, lane: Lane) -> Result<(), HoldingsError> {
+    async fn scan(&self, order: &Order, steps: &mut Steps, class: ScanClass) -> Result<(), HoldingsError> {
         let lacking = steps.lacking();
         let definitions = lacking.iter().map(|&nth| order.definitions[nth].clone()).collect();
         let scanning =
-            Scanning { scanner: &self.scanner, view: &order.view, definitions, extent: order.extent(), lane };
+            Scanning { scanner: &self.scanner, view: &order.view, definitions, extent: order.extent(), class };
         let mut replies = scanning.run(steps.take_scans(&lacking));
         let (mut unsummed, mut summed) = (0, 0);
         while let Some(reply) = replies.try_next().await? {

@@ -1,7 +1,7 @@
 //! Makes a patch. Its postings come from the files that have them, or else from the pages that the locator names.
 
 use crate::definition::Definition;
-use crate::folder::{Folder, JobError};
+use crate::fold_worker::{FoldWorker, JobError};
 use crate::gather::Order;
 use crate::plan::Detail;
 use crate::posting::Share;
@@ -26,7 +26,7 @@ const MOST_TILES: usize = 128;
 /// A strip reads at most this many times the pages that a long scan has for each store: about 130 segments.
 const STRIP_FACTOR: u64 = 8;
 
-impl Folder {
+impl FoldWorker {
     pub(crate) async fn patch(
         &self,
         grant: &Grant,

@@ -71,7 +71,7 @@ pub fn plan<'a>(
     let (share, mut rest) = (share.within(definition.name.share()), span);
     std::iter::from_fn(move || {
         let start = Some(rest.start).filter(|_| !rest.is_empty())?;
-        let step = Planner { view, definition, decoder, detail, share: share? }.step(rest);
+        let step = StepPlanner { view, definition, decoder, detail, share: share? }.step(rest);
         rest.start = step.as_ref().map_or(rest.end, |step| step.span.end.min(rest.end));
         let hole = || HoldingsError::Unavailable(format!("block {start} is not stored"));
         Some(step.map(|step| Step { span: Span::new(start, rest.start), ..step }).ok_or_else(hole))
@@ -90,7 +90,7 @@ pub fn survives(view: &State, id: FileId) -> bool {
     view.file_loss(id) != Some(Loss::Destroyed)
 }
 
-struct Planner<'a> {
+struct StepPlanner<'a> {
     view: &'a State,
     definition: &'a Definition,
     decoder: DecoderVersion,
@@ -98,7 +98,7 @@ struct Planner<'a> {
     share: Share,
 }
 
-impl<'a> Planner<'a> {
+impl<'a> StepPlanner<'a> {
     /// Something that has the first block of `rest`.
     fn step(&self, rest: Span) -> Option<Step<'a>> {
         let furthest = |a: Option<Step<'a>>, b| a.into_iter().chain(b).max_by_key(|step| step.span.end);

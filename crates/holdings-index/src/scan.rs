@@ -37,13 +37,13 @@ const BYTES_PER_WALLET: usize = 128;
 /// A roster of fewer wallets is made anew for each call, which costs less than to keep it.
 const SMALL_ROSTER: usize = 256;
 
-/// Single pages that a node reads at once in one lane. They wait mostly for the disk.
+/// Single pages that a node reads at once in one class. They wait mostly for the disk.
 const PAGES_AT_ONCE: usize = 16;
 
 /// Each kind of scan has slots of its own on every node, so none waits behind another kind. All but look-ups run
 /// at a low priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lane {
+pub enum ScanClass {
     /// A question that reads few pages, as most wallets' do.
     LookUp,
     /// One that reads thousands, as a new fund's does.
@@ -108,7 +108,7 @@ pub struct Scan {
     pub names: Vec<Name>,
     pub jobs: Vec<Job>,
     pub extent: Extent,
-    pub lane: Lane,
+    pub class: ScanClass,
     /// Of the caller's view.
     revision: Revision,
 }
@@ -150,7 +150,7 @@ fn stakes(definitions: &[Arc<Definition>]) -> usize {
 pub struct Scanner {
     remote: Remote,
     store: Arc<dyn Store>,
-    /// For each [`Lane`], how many targets are read at once, and last for single pages in the background. It bounds memory,
+    /// For each [`ScanClass`], how many targets are read at once, and last for single pages in the background. It bounds memory,
     /// yet lets some compute while others wait.
     slots: [(usize, Semaphore); 5],
     rosters: Cache<Vec<Key>, Arc<Wanted>>,
@@ -164,7 +164,7 @@ pub struct Scanning<'a> {
     pub view: &'a View,
     pub definitions: Vec<Arc<Definition>>,
     pub extent: Extent,
-    pub lane: Lane,
+    pub class: ScanClass,
 }
 
 impl Scanner {
@@ -195,14 +195,15 @@ impl Scanning<'_> {
     }
 
     fn slots(&self, pages: u64) -> &(usize, Semaphore) {
-        &self.scanner.slots[self.lane as usize + usize::from(self.lane == Lane::Background && pages <= FEW_PAGES)]
+        &self.scanner.slots
+            [self.class as usize + usize::from(self.class == ScanClass::Background && pages <= FEW_PAGES)]
     }
 
     /// A section for each definition.
     async fn read(&self, wanted: &Arc<Wanted>, target: Target) -> Result<Vec<Bytes>, HoldingsError> {
         let _slot = self.slots(target.pages).1.acquire().await;
         let (store, view, wanted) = (self.scanner.store.clone(), self.view.clone(), wanted.clone());
-        let (is_alone, is_look_up) = (self.definitions.len() == 1, self.lane == Lane::LookUp);
+        let (is_alone, is_look_up) = (self.definitions.len() == 1, self.class == ScanClass::LookUp);
         let read = async move {
             let (segment, wallets) = (listed(&view, target.span.start, target.events)?, wanted.wallets.as_ref());
             let transfers = transfers(&*store, &view, segment, target.decoder, target.span, wallets).await?;
@@ -220,7 +221,7 @@ impl Scanning<'_> {
 
     async fn recall_or_read(&self, wanted: &Arc<Wanted>, (target, needers): Job) -> Result<Filled, HoldingsError> {
         let sections = match &self.definitions[..] {
-            [only] if self.lane != Lane::Background || target.pages <= FEW_PAGES => {
+            [only] if self.class != ScanClass::Background || target.pages <= FEW_PAGES => {
                 // A copy has no spare capacity, so the cache's weights are true.
                 let read =
                     async { Ok::<_, HoldingsError>(Bytes::copy_from_slice(&self.read(wanted, target).await?[0])) };
@@ -248,12 +249,12 @@ impl Errand for Scanning<'_> {
     }
 
     fn patience(&self) -> Patience {
-        if matches!(self.lane, Lane::LookUp | Lane::Medium) { Patience::LookUp } else { Patience::Scan }
+        if matches!(self.class, ScanClass::LookUp | ScanClass::Medium) { Patience::LookUp } else { Patience::Scan }
     }
 
     fn call(&self, jobs: Vec<Job>) -> Scan {
         let names = self.definitions.iter().map(|definition| definition.name.clone()).collect();
-        Scan { names, jobs, extent: self.extent, lane: self.lane, revision: self.view.revision }
+        Scan { names, jobs, extent: self.extent, class: self.class, revision: self.view.revision }
     }
 
     fn here(&self, jobs: Vec<Job>) -> BoxFuture<'_, Found<Self::Result>> {
@@ -263,7 +264,7 @@ impl Errand for Scanning<'_> {
             let reads = stream::iter(jobs).map(|job| self.recall_or_read(&wanted, job)).buffer_unordered(width);
             self.extent.combine(reads.try_concat().boxed().await?).await
         };
-        if self.lane == Lane::LookUp { scan.boxed() } else { in_background(scan).boxed() }
+        if self.class == ScanClass::LookUp { scan.boxed() } else { in_background(scan).boxed() }
     }
 }
 

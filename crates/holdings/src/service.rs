@@ -8,7 +8,7 @@ use crate::tokens::Tokens;
 use crate::{AsOf, HoldingsError, Subject};
 use holdings_index::agenda::Agenda;
 use holdings_index::definition::{Definition, Name};
-use holdings_index::folder::Folder;
+use holdings_index::fold_worker::FoldWorker;
 use holdings_index::gather::{Gatherer, Limits};
 use holdings_index::holders::Read;
 use holdings_index::scan::{Scan, Scanning};
@@ -71,7 +71,7 @@ impl Holdings {
         if config.folds {
             let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(20));
             tokio::spawn(
-                Folder { ledger, store, gatherer: gatherer.clone(), agenda: agenda.clone(), batch_bytes }.run(),
+                FoldWorker { ledger, store, gatherer: gatherer.clone(), agenda: agenda.clone(), batch_bytes }.run(),
             );
         }
         let holdings = Arc::new(Self {
@@ -88,8 +88,8 @@ impl Holdings {
         holdings.serve(routes, |this, scan: Scan| async move {
             let view = scan.view(&this.gatherer.remote).await?;
             let definitions = this.gatherer.define(&view, scan.names.clone()).await?;
-            let (scanner, Scan { extent, lane, jobs, .. }) = (&this.gatherer.scanner, scan);
-            Scanning { scanner, view: &view, definitions, extent, lane }.here(jobs).await
+            let (scanner, Scan { extent, class, jobs, .. }) = (&this.gatherer.scanner, scan);
+            Scanning { scanner, view: &view, definitions, extent, class }.here(jobs).await
         });
         holdings.serve(routes, |this, pick: Pick| async move { pick.serve(&this.gatherer.remote, &*this.store).await });
         holdings.serve(routes, |_, Greeting| async { Ok(()) });

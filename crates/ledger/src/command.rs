@@ -3,8 +3,8 @@
 use crate::index::IndexWork;
 use crate::locator::{LocatorChange, LocatorWork};
 use crate::{
-    Abi, Access, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileId, Funds, FundsVersion, Gap, Health,
-    Incarnation, Lease, NodeInfo, NodeName, Ownership, Replica, Revision, Segment, Task, Token, Tokens, TokensVersion,
+    Abi, Access, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileCopy, FileId, Funds, FundsVersion, Gap,
+    Health, Incarnation, Lease, NodeInfo, NodeName, Ownership, Revision, Segment, Task, Token, Tokens, TokensVersion,
     User,
 };
 use corvid::{Address, B256, Chain, Checkpoint, Height, Span};
@@ -168,7 +168,7 @@ pub enum Work {
     Index(IndexWork),
     /// A copy is dropped only if the file keeps enough on nodes that are up.
     Copy {
-        added: Vec<(FileId, Replica)>,
+        added: Vec<(FileId, FileCopy)>,
         dropped: Vec<(FileId, NodeName)>,
     },
     QueryLog(Box<crate::query_log::Change>),

@@ -4,7 +4,7 @@ use crate::command::require;
 use crate::merkle::CompactRange;
 use crate::segment::files_of;
 use crate::{
-    COPIES, DecoderVersion, Decoding, Epoch, File, FileId, Gap, Lease, NodeName, Refusal, Replica, Segment, State,
+    COPIES, DecoderVersion, Decoding, Epoch, File, FileCopy, FileId, Gap, Lease, NodeName, Refusal, Segment, State,
     Task, Work,
 };
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
@@ -83,7 +83,7 @@ impl State {
         Ok(())
     }
 
-    fn check_receipt(&self, lease: &Lease, copy: &Replica) -> Result<(), Refusal> {
+    fn check_receipt(&self, lease: &Lease, copy: &FileCopy) -> Result<(), Refusal> {
         require!(
             copy.name.epoch == lease.epoch && copy.name.seq >= lease.next_seq,
             "{} cannot be published",
@@ -205,7 +205,7 @@ impl State {
     fn commit_copies(
         &mut self,
         lease: &Lease,
-        added: Vec<(FileId, Replica)>,
+        added: Vec<(FileId, FileCopy)>,
         dropped: Vec<(FileId, NodeName)>,
     ) -> Result<(), Refusal> {
         for (id, copy) in added {

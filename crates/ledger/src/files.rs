@@ -11,7 +11,7 @@ pub const COPIES: usize = 3;
 
 /// A store's receipt for one synced, hash-checked copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Replica {
+pub struct FileCopy {
     pub node: NodeName,
     pub incarnation: Incarnation,
     pub name: CopyName,
@@ -23,11 +23,11 @@ pub struct File {
     pub hash: B256,
     pub bytes: u64,
     /// On distinct nodes, the writer's own first. Empty while every copy is reported lost.
-    pub copies: Vec<Replica>,
+    pub copies: Vec<FileCopy>,
 }
 
 impl File {
-    pub fn copy_on(&self, node: &NodeName) -> Option<&Replica> {
+    pub fn copy_on(&self, node: &NodeName) -> Option<&FileCopy> {
         self.copies.iter().find(|copy| copy.node == *node)
     }
 
@@ -75,13 +75,13 @@ impl Files {
     }
 
     /// Does nothing if the file has gone meanwhile, or has a copy on that node.
-    pub(crate) fn add_copy(&mut self, id: FileId, copy: Replica) {
+    pub(crate) fn add_copy(&mut self, id: FileId, copy: FileCopy) {
         if let Some(file) = self.by_id.get_mut(&id).filter(|file| file.copy_on(&copy.node).is_none()) {
             file.copies.push(copy);
         }
     }
 
-    pub(crate) fn drop_copies(&mut self, id: FileId, is_dropped: impl Fn(&Replica) -> bool, now: Revision) {
+    pub(crate) fn drop_copies(&mut self, id: FileId, is_dropped: impl Fn(&FileCopy) -> bool, now: Revision) {
         if self.get(id).is_some_and(|file| file.copies.iter().any(&is_dropped)) {
             self.by_id[&id].copies.retain(|copy| !is_dropped(copy));
             self.last_unlisted = now;

@@ -39,7 +39,7 @@ pub use client::{Grant, Ledger, LedgerError, View};
 pub use command::{Command, Genesis, Outcome, Refusal, Request, Work};
 pub use decoders::{Abi, Decoders};
 pub use digest::{DigestPrefix, Pin};
-pub use files::{COPIES, File, Files, Replica};
+pub use files::{COPIES, File, FileCopy, Files};
 pub use forks::{Fork, Forks};
 pub use funds::{Funds, Ownership};
 pub use gap::{EventRun, Gap, GapKind, GapReason};

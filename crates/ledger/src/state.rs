@@ -6,8 +6,8 @@ use crate::locator::Runs;
 use crate::query_log::QueryLog;
 use crate::segment::files_of;
 use crate::{
-    Access, Command, Decoders, Epoch, File, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog, Lease,
-    Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Replica, Request, Revision, Task, Tokens,
+    Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog,
+    Lease, Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Request, Revision, Task, Tokens,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
@@ -139,7 +139,7 @@ impl State {
                 self.nodes.check_current(&node, incarnation)?;
                 for (id, name) in copies {
                     require!(!self.leases.can_publish(name), "{name} may yet be published as another file");
-                    self.files.add_copy(id, Replica { node: node.clone(), incarnation, name });
+                    self.files.add_copy(id, FileCopy { node: node.clone(), incarnation, name });
                 }
             }
             Command::RaiseReaderFloor(floor) => self.files.reader_floor = self.files.reader_floor.max(floor),

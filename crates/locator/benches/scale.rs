@@ -9,7 +9,7 @@ use bytes::Bytes;
 use corvid::{B256, Span};
 use corvid_sim::{Profile, Simulator};
 use ledger::{
-    COPIES, Command, CopyName, File, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Replica, Roles, Segment, Work,
+    COPIES, Command, CopyName, File, FileCopy, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Roles, Segment, Work,
 };
 use locator::{Config, Locator};
 use segment::{Decoder, Key, PageKeys};
@@ -41,7 +41,7 @@ impl Store for Disk {
         let own = stores.iter().position(|node| node.info.name == *self.1.vitals().node()).unwrap();
         for file in &mut files {
             let step = 1 + file.id.epoch.0 as usize % ((stores.len() - 1) / 2);
-            let copy = |node: &ledger::Node| Replica {
+            let copy = |node: &ledger::Node| FileCopy {
                 node: node.info.name.clone(),
                 incarnation: node.incarnation,
                 name: file.id,

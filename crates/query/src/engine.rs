@@ -2,7 +2,7 @@
 
 use crate::exact::{collecting::Collecting, distinct::CountDistinct, picking::Picking, spread::Spread, sum::Summing};
 use crate::memory::{Pool, spilling};
-use crate::plan::functions::{Planner, deferred};
+use crate::plan::functions::{ExactPlanner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, scopes::BareNames, stars::SharedFirst};
 use crate::scatter::{self, Cluster, RunTask};
 use crate::stop::CheckStopped;
@@ -90,7 +90,7 @@ impl Config {
 }
 
 /// Threads, and a limit on the queries that share them.
-pub(crate) struct Lane {
+pub(crate) struct QueryClass {
     pub threads: Threads,
     pub turns: Turns,
     pub idle_bytes: usize,
@@ -106,8 +106,8 @@ pub(crate) struct Share {
 
 pub struct Engine {
     pub(crate) config: Config,
-    pub(crate) quick: Lane,
-    pub(crate) wide: Lane,
+    pub(crate) quick: QueryClass,
+    pub(crate) wide: QueryClass,
     pub(crate) ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
     holders: Arc<Holders>,
@@ -132,13 +132,13 @@ impl Engine {
         fs::create_dir_all(&config.dir)?;
         crate::stop::pass_to_datafusion();
         let threads = config.threads.max(2);
-        let lane = |name, niceness, what, (least, most), idle_bytes| {
+        let class = |name, niceness, what, (least, most), idle_bytes| {
             let turns = Turns::new(what, Limits { least, most, queue: QUEUE, patience: config.queue_limit });
-            io::Result::Ok(Lane { threads: Threads::start(name, threads, niceness)?, turns, idle_bytes })
+            io::Result::Ok(QueryClass { threads: Threads::start(name, threads, niceness)?, turns, idle_bytes })
         };
         let (quick, wide) = ((QUICK_QUERIES.0 * threads, QUICK_QUERIES.1 * threads), config.wide_queries);
-        let quick = lane("sql-quick", QUICK_NICENESS, "queries", quick, QUICK_IDLE_BYTES)?;
-        let wide = lane("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), WIDE_IDLE_BYTES * threads)?;
+        let quick = class("sql-quick", QUICK_NICENESS, "queries", quick, QUICK_IDLE_BYTES)?;
+        let wide = class("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), WIDE_IDLE_BYTES * threads)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(spilling::disk(&config.dir)).build()?;
         spilling::limit(&runtime.disk_manager, &config.dir, config.spill_bytes)?;
@@ -255,13 +255,13 @@ fn exact_state(plain: SessionState) -> SessionState {
         aggregates.push(Arc::new(function));
     }
     let planners =
-        [vec![Arc::new(BareNames) as Arc<dyn ExprPlanner>, Arc::new(Planner)], Defaults::default_expr_planners()]
+        [vec![Arc::new(BareNames) as Arc<dyn ExprPlanner>, Arc::new(ExactPlanner)], Defaults::default_expr_planners()]
             .concat();
     SessionStateBuilder::new_from_existing(plain)
         .with_scalar_functions(scalars)
         .with_aggregate_functions(aggregates)
         .with_expr_planners(planners)
-        .with_type_planner(Arc::new(Planner))
+        .with_type_planner(Arc::new(ExactPlanner))
         .with_relation_planners(vec![Arc::new(ForgetKeys), Arc::new(SharedFirst)])
         .with_optimizer_rules(rules::logical().into_iter().flat_map(|rule| [Arc::new(CheckStopped), rule]).collect())
         .with_physical_optimizer_rules(

@@ -1,6 +1,6 @@
 //! Plans and runs one user's statements at one bound.
 
-use crate::engine::{Lane, Share};
+use crate::engine::{QueryClass, Share};
 use crate::plan::{
     exactness, finish::finished, limits, names, narrowing::narrow, parameters, size, syntax, ties, zones,
 };
@@ -157,19 +157,19 @@ impl Session {
         let (mut turn, planned) = self.in_turn(&engine.quick, &supervisor, planning).await?;
         let Planned { logical, mut physical, is_explained, reads_clock, memory } = planned;
         let is_wide = work(&physical) >= engine.config.wide_rows;
-        let lane = if is_wide { &engine.wide } else { &engine.quick };
+        let class = if is_wide { &engine.wide } else { &engine.quick };
         let mut columns = shown(&crate::plan::numerics::results(&logical));
         let unspread = (!is_wide && !is_explained).then(|| logical.clone());
         if is_wide {
             drop(turn);
-            (turn, physical) = self.in_turn(lane, &supervisor, self.clone().spread(logical, is_explained)).await?;
+            (turn, physical) = self.in_turn(class, &supervisor, self.clone().spread(logical, is_explained)).await?;
         }
         if is_explained {
             physical = explanation(&*physical)?;
             columns = physical.schema();
         }
-        let (session, schema, running) = (self.clone(), columns.clone(), self.running(lane, turn));
-        let threads = lane.threads.handle.clone();
+        let (session, schema, running) = (self.clone(), columns.clone(), self.running(class, turn));
+        let threads = class.threads.handle.clone();
         let batches = produce_on(&engine.quick.threads.handle, |sender| {
             let (threads, outer) = (threads.clone(), supervisor.clone());
             let work = async move {
@@ -198,19 +198,19 @@ impl Session {
     /// Waits for a turn and plans in it. The turn lasts until the planner has stopped, even if nobody waits for that.
     async fn in_turn<T: Send + 'static>(
         &self,
-        lane: &Lane,
+        class: &QueryClass,
         supervisor: &Supervisor,
         planning: impl Future<Output = Result<T, QueryError>> + Send + 'static,
     ) -> Result<(Turn, T), QueryError> {
         let work = async {
-            let turn = lane.turns.admit(&self.tables.user.name).await?;
-            run_on(&lane.threads.handle, async { preemptible(planning).await.map(|plan| (turn, plan)) }).await
+            let turn = class.turns.admit(&self.tables.user.name).await?;
+            run_on(&class.threads.handle, async { preemptible(planning).await.map(|plan| (turn, plan)) }).await
         };
         supervisor.clone().watch(work).await
     }
 
-    fn running(&self, lane: &Lane, turn: Turn) -> Running {
-        Running { turn, memory: self.share.memory.clone(), idle_bytes: lane.idle_bytes }
+    fn running(&self, class: &QueryClass, turn: Turn) -> Running {
+        Running { turn, memory: self.share.memory.clone(), idle_bytes: class.idle_bytes }
     }
 
     fn execute(&self, plan: Arc<dyn ExecutionPlan>, columns: SchemaRef) -> Result<Batches, QueryError> {

@@ -3,7 +3,7 @@
 use crate::{Priority, Store, StoreError, file_hash};
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledger::{COPIES, CopyName, File, FileId, Ledger, Replica};
+use ledger::{COPIES, CopyName, File, FileCopy, FileId, Ledger};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -26,13 +26,13 @@ impl MemoryStore {
         self.files.lock().remove(&file);
     }
 
-    fn receipts(&self, name: CopyName) -> Vec<Replica> {
+    fn receipts(&self, name: CopyName) -> Vec<FileCopy> {
         let Some(ledger) = &self.ledger else { return Vec::new() };
         let view = ledger.view();
         let mut nodes: Vec<_> = view.nodes.iter().filter(|node| node.takes_writes()).collect();
         nodes.sort_by_key(|node| node.info.name != *ledger.vitals().node());
         let nodes = nodes.into_iter().take(COPIES);
-        nodes.map(|node| Replica { node: node.info.name.clone(), incarnation: node.incarnation, name }).collect()
+        nodes.map(|node| FileCopy { node: node.info.name.clone(), incarnation: node.incarnation, name }).collect()
     }
 }
 

@@ -8,7 +8,7 @@ use crate::placement::{write_order, zone_mates};
 use crate::{Priority, StoreError};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use ledger::{CopyName, File, Incarnation, Node, NodeName, Nodes, Replica};
+use ledger::{CopyName, File, FileCopy, Incarnation, Node, NodeName, Nodes};
 use net::Pulse;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
@@ -108,7 +108,7 @@ impl Local {
         // The writer's copy is listed first even if its disk was slow for a moment, and so was tried last.
         receipts.sort_by_key(|(store, _)| store.info.name != *self.name());
         let file = |&Stored { name, hash, bytes, .. }| {
-            let replica = |(store, incarnation): &(Node, Incarnation)| Replica {
+            let replica = |(store, incarnation): &(Node, Incarnation)| FileCopy {
                 node: store.info.name.clone(),
                 incarnation: *incarnation,
                 name,

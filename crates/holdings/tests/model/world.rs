@@ -9,8 +9,8 @@ use holdings::{AsOf, Config, Holdings, Limits};
 use holdings_index::Indexer;
 use ledger::index::{IndexTask, IndexWork};
 use ledger::{
-    Abi, COPIES, Command, CopyName, File, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger, Node,
-    NodeInfo, Replica, Roles, Segment, Task, View, Work,
+    Abi, COPIES, Command, CopyName, File, FileCopy, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger,
+    Node, NodeInfo, Roles, Segment, Task, View, Work,
 };
 use locator::Locator;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
@@ -47,7 +47,7 @@ impl Store for CountingStore {
             for File { id, copies, .. } in &mut files {
                 let nodes = view.nodes.iter().choose_multiple(&mut StdRng::seed_from_u64(id.epoch.0 ^ id.seq), COPIES);
                 let copy =
-                    |node: &Node| Replica { node: node.info.name.clone(), incarnation: node.incarnation, name: *id };
+                    |node: &Node| FileCopy { node: node.info.name.clone(), incarnation: node.incarnation, name: *id };
                 *copies = nodes.into_iter().map(copy).collect();
             }
         }

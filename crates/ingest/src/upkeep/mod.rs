@@ -13,7 +13,7 @@ use bytes::Bytes;
 use corvid::{Checkpoint, Span};
 use futures::{StreamExt, stream};
 use ledger::{DecoderVersion, FileId, Grant, Loss, Segment, State, View, Work};
-use plan::{Chore, Planner, Progress, most_ranges};
+use plan::{Chore, Progress, UpkeepPlanner, most_ranges};
 use segment::{Decode, SealError, Sealed, Sealer};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -105,7 +105,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
             let (view, is_quiet) = (&*planned_view, now - last_busy > QUIET);
             let lost = lost_files(view, &mut stranded, now);
             let chores =
-                Planner { view, sizes: &this.sizes, lost: &lost, is_quiet }.chores_of(this.name(), &mut progress);
+                UpkeepPlanner { view, sizes: &this.sizes, lost: &lost, is_quiet }.chores_of(this.name(), &mut progress);
             (chores, stranded, progress)
         };
         let mut chores;

@@ -55,7 +55,7 @@ pub(super) struct Progress {
     pub examined: usize,
 }
 
-pub(super) struct Planner<'a> {
+pub(super) struct UpkeepPlanner<'a> {
     pub view: &'a State,
     pub sizes: &'a Sizes,
     /// Files that are not expected back.
@@ -64,7 +64,7 @@ pub(super) struct Planner<'a> {
     pub is_quiet: bool,
 }
 
-impl Planner<'_> {
+impl UpkeepPlanner<'_> {
     /// The chores that fall to `node`. No two overlap.
     pub fn chores_of(&self, node: &NodeName, progress: &mut Progress) -> Vec<Chore> {
         let is_own = |(_, first): &(Chore, &Segment)| owner(self.view, first, None) == Some(node);

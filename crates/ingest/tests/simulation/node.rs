@@ -201,7 +201,7 @@ impl Store for Node {
             return Err(StoreError::TooFewStores("no answer".into()));
         }
         let put = |(id, bytes): (CopyName, Bytes)| {
-            let receipt = |node: &&ledger::Node| ledger::Replica {
+            let receipt = |node: &&ledger::Node| ledger::FileCopy {
                 node: node.info.name.clone(),
                 incarnation: node.incarnation,
                 name: id,

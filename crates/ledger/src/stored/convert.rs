@@ -111,7 +111,7 @@ fn fork(old::Fork { orphaned, events, head_hash, head_time }: old::Fork) -> Fork
 }
 
 fn files(old::Files { by_id, bytes, last_unlisted, reader_floor }: old::Files) -> Files {
-    let replica = |old::Replica { node, incarnation, name }| Replica { node, incarnation, name };
+    let replica = |old::Replica { node, incarnation, name }| FileCopy { node, incarnation, name };
     let by_id = values(by_id, |old::File { id, hash, bytes, copies }| File {
         id,
         hash,

@@ -6,8 +6,8 @@ use ledger::index::IndexWork;
 use ledger::locator::LocatorWork;
 use ledger::merkle::{self, CompactRange};
 use ledger::{
-    Command, CopyName, DecoderVersion, Decoding, Epoch, File, FileId, Gap, GapKind, Genesis, NodeInfo, Outcome,
-    Refusal, Replica, Request, Roles, Segment, State, Summary, Task, Work,
+    Command, CopyName, DecoderVersion, Decoding, Epoch, File, FileCopy, FileId, Gap, GapKind, Genesis, NodeInfo,
+    Outcome, Refusal, Request, Roles, Segment, State, Summary, Task, Work,
 };
 use std::{cell::Cell, collections::BTreeMap};
 
@@ -196,8 +196,8 @@ impl Fixture {
         self.try_acquire("a", None).unwrap()
     }
 
-    pub fn receipt(&self, node: &str, name: CopyName) -> Replica {
-        Replica { node: node.into(), incarnation: self.state.nodes.get(&node.into()).unwrap().incarnation, name }
+    pub fn receipt(&self, node: &str, name: CopyName) -> FileCopy {
+        FileCopy { node: node.into(), incarnation: self.state.nodes.get(&node.into()).unwrap().incarnation, name }
     }
 
     /// The files of `work`, each with a copy on every one of the three nodes.

@@ -1,6 +1,6 @@
 //! Certificates and proofs. They are given for certified blocks only, and noted in the query log like any answer.
 
-mod notary;
+mod issuer;
 mod report;
 
 use super::App;
@@ -18,8 +18,8 @@ use axum::http::Uri;
 use axum::response::Response;
 use corvid::{Address, Height, Millis};
 use evidence::Event;
+use issuer::{Content, CutOffs, Form, Format, Issuer};
 use ledger::Pin;
-use notary::{Content, CutOffs, Form, Format, Notary};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
 use std::sync::Arc;
@@ -27,14 +27,12 @@ use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-type Office = Extension<Arc<Notary>>;
-
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
         .routes(routes!(certify, certify_books))
         .routes(routes!(prove_event))
         .routes(routes!(prove_link))
-        .layer(Extension(Arc::new(Notary::default())))
+        .layer(Extension(Arc::new(Issuer::default())))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -106,7 +104,7 @@ impl Order {
 ))]
 async fn certify(
     State(node): App,
-    Extension(notary): Office,
+    Extension(issuer): Extension<Arc<Issuer>>,
     caller: Caller,
     uri: Uri,
     Params(order): Params<Order>,
@@ -127,7 +125,7 @@ async fn certify(
             let balances = node.holdings.holdings(&as_of(&bound), &subject).await?;
             block_in_place(|| report::of_holdings(&bound, subject, balances))
         };
-        notary.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await
+        issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await
     })
     .await
 }
@@ -139,7 +137,7 @@ async fn certify(
 )]
 async fn certify_books(
     State(node): App,
-    Extension(notary): Office,
+    Extension(issuer): Extension<Arc<Issuer>>,
     uri: Uri,
     WithFileParams(order, params): WithFileParams<Order>,
     upload: BooksUpload,
@@ -154,7 +152,7 @@ async fn certify_books(
         let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
         let (bound, result) = question.reconcile(&node, caller, read).await?;
         let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, books, result));
-        let (stamp, reply) = notary.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
+        let (stamp, reply) = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
         Ok((stamp, with_titles(&titles, reply)))
     })
     .await
@@ -181,18 +179,18 @@ struct EventOrder {
 ))]
 async fn prove_event(
     State(node): App,
-    Extension(notary): Office,
+    Extension(issuer): Extension<Arc<Issuer>>,
     caller: Caller,
     uri: Uri,
     Params(EventOrder { block, tx_index, event_index, log_size, format }): Params<EventOrder>,
 ) -> Result<Response> {
     logged(&node, &caller, uri.to_string(), async {
         let bound = certified(&node, &caller, Some(block)).await?;
-        let body = notary.body(&*node.store, &bound).await?;
+        let body = issuer.body(&*node.store, &bound).await?;
         let absent =
             || ApiError::not_found(format!("block {block} has no event {event_index} in transaction {tx_index}"));
         let event = Event::find(body.into(), tx_index, event_index).ok_or_else(absent)?;
-        notary.issue(&node, &bound, Content::Event(event), Form { log_size, since: None, format }).await
+        issuer.issue(&node, &bound, Content::Event(event), Form { log_size, since: None, format }).await
     })
     .await
 }
@@ -214,7 +212,7 @@ struct LinkOrder {
 ))]
 async fn prove_link(
     State(node): App,
-    Extension(notary): Office,
+    Extension(issuer): Extension<Arc<Issuer>>,
     caller: Caller,
     uri: Uri,
     Params(LinkOrder { since, log_size }): Params<LinkOrder>,
@@ -222,7 +220,7 @@ async fn prove_link(
     logged(&node, &caller, uri.to_string(), async {
         let bound = certified(&node, &caller, log_size.and_then(|size| size.checked_sub(1))).await?;
         let form = Form { log_size, since: Some(since), format: Format::Json };
-        notary.issue(&node, &bound, Content::Link, form).await
+        issuer.issue(&node, &bound, Content::Link, form).await
     })
     .await
 }

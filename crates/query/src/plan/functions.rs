@@ -274,7 +274,7 @@ impl ScalarUDFImpl for Deferred {
 
 /// Plans operators and type names.
 #[derive(Debug)]
-pub(crate) struct Planner;
+pub(crate) struct ExactPlanner;
 
 fn defer(function: Deferred, args: Vec<Expr>) -> Expr {
     ScalarUDF::from(function).call(args)
@@ -290,7 +290,7 @@ fn check_before_conversion(raw: &RawBinaryExpr, schema: &DFSchema) -> Result<()>
     }
 }
 
-impl ExprPlanner for Planner {
+impl ExprPlanner for ExactPlanner {
     fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::*;
         let operation = match raw.op {
@@ -360,7 +360,7 @@ impl ExprPlanner for Planner {
     }
 }
 
-impl TypePlanner for Planner {
+impl TypePlanner for ExactPlanner {
     fn plan_type(&self, sql_type: &ast::DataType) -> Result<Option<DataType>> {
         Ok(match sql_type {
             _ if super::syntax::exact_number_info(sql_type).is_some() => Some(NUMERIC),

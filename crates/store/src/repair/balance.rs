@@ -1,6 +1,6 @@
 //! Moving files in quiet times: those whose holders are no copy set into one, and others from fuller sets to emptier.
 
-use super::plan::{Planner, QUIET, Round, Step};
+use super::plan::{QUIET, RepairPlanner, Round, Step};
 use crate::placement::{CopySet, holders, includes, lot, names, zone_mates};
 use ledger::{COPIES, File, FileId, Node, NodeName, State};
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ const BALANCE_REST: Duration = Duration::from_secs(30);
 /// Bytes for each store.
 type Amounts<'a> = BTreeMap<&'a NodeName, f64>;
 
-impl Planner {
+impl RepairPlanner {
     pub(super) fn balance(&mut self, state: &State, now: Instant) -> Vec<Step> {
         if self.balance_rested.is_some_and(|rested| now < rested) {
             return Vec::new();

@@ -16,9 +16,9 @@ use crate::disk::{Disk, Stored};
 use crate::node::Local;
 use crate::put::Parcel;
 use futures::{StreamExt, future::join_all, stream};
-use ledger::{COPIES, File, FileId, Grant, LedgerError, NodeName, Nodes, Replica, Task, Work};
+use ledger::{COPIES, File, FileCopy, FileId, Grant, LedgerError, NodeName, Nodes, Task, Work};
 use parking_lot::Mutex;
-use plan::{Planner, Step};
+use plan::{RepairPlanner, Step};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use std::{ops::RangeInclusive, sync::Arc};
@@ -46,7 +46,7 @@ const PARCEL_FILES: usize = 32;
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
-    let mut planner = Planner::new(node.name().clone());
+    let mut planner = RepairPlanner::new(node.name().clone());
     loop {
         // Held through the round, so that no copy that it reads or asks about is collected meanwhile.
         let view = node.ledger.view();
@@ -71,7 +71,12 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
 }
 
 /// Returns how many of the steps it carried out in full.
-async fn round(node: &Local, disk: &Arc<Disk>, planner: &mut Planner, steps: &[Step]) -> Result<usize, LedgerError> {
+async fn round(
+    node: &Local,
+    disk: &Arc<Disk>,
+    planner: &mut RepairPlanner,
+    steps: &[Step],
+) -> Result<usize, LedgerError> {
     let nodes = node.ledger.view().nodes.clone();
     let grant = Grant::acquire(&node.ledger, Some(Task::Copy)).await?;
     let (added, failed) = add_copies(node, disk, &nodes, &grant, steps).await;
@@ -99,7 +104,7 @@ async fn add_copies(
     nodes: &Nodes,
     grant: &Grant,
     steps: &[Step],
-) -> (BTreeMap<(FileId, NodeName), Replica>, BTreeSet<NodeName>) {
+) -> (BTreeMap<(FileId, NodeName), FileCopy>, BTreeSet<NodeName>) {
     let is_urgent = steps.iter().any(|step| step.file.copies_up(nodes) < COPIES);
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let urgent_pace = URGENT_BYTES_PER_MICROSECOND * cores.clamp(*URGENT_CORES.start(), *URGENT_CORES.end());
@@ -114,7 +119,7 @@ async fn add_copies(
         let parcel = pack(node, disk, grant, &files).await;
         match node.send_while_heard(&store.info.address, &parcel).await {
             Ok(incarnation) => added.lock().extend((parcel.copies.iter()).map(|copy| {
-                ((copy.file, target.clone()), Replica { node: target.clone(), incarnation, name: copy.name })
+                ((copy.file, target.clone()), FileCopy { node: target.clone(), incarnation, name: copy.name })
             })),
             Err(error) => {
                 tracing::warn!(%target, error, "cannot add copies");

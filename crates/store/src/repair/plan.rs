@@ -37,7 +37,7 @@ pub(super) struct Step {
     pub drop: Vec<NodeName>,
 }
 
-pub(super) struct Planner {
+pub(super) struct RepairPlanner {
     pub node: NodeName,
     seen: Seen,
     pub nodes: Nodes,
@@ -62,7 +62,7 @@ pub(super) struct Planner {
     pub draws: u64,
 }
 
-impl Planner {
+impl RepairPlanner {
     pub fn new(node: NodeName) -> Self {
         let (seen, nodes, down_since, gone, shunned_since, bytes_on, own_files, unsettled, balance_rested) =
             Default::default();

@@ -1,9 +1,9 @@
 //! The planners of a whole cluster against the real state machine, with no disks and a clock of our own.
 
-use super::plan::{Planner, Step};
+use super::plan::{RepairPlanner, Step};
 use crate::placement::{copy_sets, includes};
 use ledger::{
-    Command, CopyName, File, Health, Lease, NodeInfo, NodeName, Outcome, Replica, Request, Roles, State, Task, Work,
+    Command, CopyName, File, FileCopy, Health, Lease, NodeInfo, NodeName, Outcome, Request, Roles, State, Task, Work,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ const DISK_BYTES: u64 = 4 << 30;
 
 struct Model {
     state: State,
-    planners: BTreeMap<NodeName, Planner>,
+    planners: BTreeMap<NodeName, RepairPlanner>,
     now: Instant,
     sent_by: BTreeMap<NodeName, usize>,
 }
@@ -62,14 +62,14 @@ impl Model {
         }
     }
 
-    fn receipt(&self, node: &NodeName, name: CopyName) -> Replica {
-        Replica { node: node.clone(), incarnation: self.state.nodes.get(node).unwrap().incarnation, name }
+    fn receipt(&self, node: &NodeName, name: CopyName) -> FileCopy {
+        FileCopy { node: node.clone(), incarnation: self.state.nodes.get(node).unwrap().incarnation, name }
     }
 
     fn add_node(&mut self, nth: usize) {
         let zone = Some(format!("zone{}", nth % 3));
         self.apply(Command::Register(NodeInfo { name: name(nth), address: String::new(), zone, roles: Roles::ALL }));
-        self.planners.insert(name(nth), Planner::new(name(nth)));
+        self.planners.insert(name(nth), RepairPlanner::new(name(nth)));
         self.set_capacity(nth, DISK_BYTES);
     }
 
@@ -85,7 +85,8 @@ impl Model {
         let mut taken = 0;
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
-            let plan = |(node, planner): (&NodeName, &mut Planner)| (node.clone(), planner.plan(&self.state, self.now));
+            let plan =
+                |(node, planner): (&NodeName, &mut RepairPlanner)| (node.clone(), planner.plan(&self.state, self.now));
             let rounds: Vec<_> = self.planners.iter_mut().map(plan).filter(|(_, steps)| !steps.is_empty()).collect();
             for (node, steps) in rounds {
                 taken += steps.iter().map(|step| step.add.len().max(1)).sum::<usize>();

@@ -55,7 +55,8 @@ impl Catalogue {
 
     /// Does every merge that is planned, which must be those of a plan that starts afresh.
     fn merge(&mut self) {
-        let planner = Planner { view: &self.state, sizes: &Sizes::default(), lost: &BTreeSet::new(), is_quiet: true };
+        let planner =
+            UpkeepPlanner { view: &self.state, sizes: &Sizes::default(), lost: &BTreeSet::new(), is_quiet: true };
         let chores: Vec<Chore> = planner.chores(&mut self.progress).into_iter().map(|(chore, _)| chore).collect();
         assert!(planner.chores(&mut Progress::default()).iter().map(|(chore, _)| chore).eq(&chores));
         for span in chores.into_iter().map(Chore::span) {

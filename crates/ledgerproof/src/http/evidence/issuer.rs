@@ -49,18 +49,18 @@ pub enum Content {
     Link,
 }
 
-pub struct Notary {
+pub struct Issuer {
     prover: Prover,
     turns: Semaphore,
 }
 
-impl Default for Notary {
+impl Default for Issuer {
     fn default() -> Self {
         Self { prover: Prover::default(), turns: Semaphore::new(FILES_AT_ONCE) }
     }
 }
 
-impl Notary {
+impl Issuer {
     /// Ties `content` to the chain and the log at `bound`, which must be certified.
     pub async fn issue(&self, node: &Node, bound: &Bound, content: Content, form: Form) -> Result<(Stamp, Response)> {
         assert!(bound.certified, "nothing provisional is ever signed");

@@ -55,7 +55,7 @@ pub(crate) enum JobError {
     Mismatch(#[from] crate::IndexMismatch),
 }
 
-pub struct Folder {
+pub struct FoldWorker {
     pub ledger: Arc<dyn Ledger>,
     pub store: Arc<dyn Store>,
     pub gatherer: Arc<Gatherer>,
@@ -64,7 +64,7 @@ pub struct Folder {
     pub batch_bytes: u64,
 }
 
-impl Folder {
+impl FoldWorker {
     pub async fn run(self) {
         let (mut running, mut waiting, mut strips) = (FuturesUnordered::new(), Vec::<Job>::new(), 0);
         // Each task that is under way, or has failed and is not to be tried before some time.
