@@ -84,10 +84,10 @@ not called while that call stays silent. That needs no timer to forget by: the n
 |---|---|---|---|---|
 | Before | 1,332 | 1,210 | 28 | 49 |
 | A call is watched once the other way has won | 247 | 11 | 12 | 7 |
-| It is watched from when the other way begins (kept) | 126 | 26 | 25 | 32 |
+| It is watched from when the other way begins (kept), three runs | 126, 126, 247 | 26, 12, 126 | 25, 16, 25 | 32, 21, 23 |
 
-In the second row a question could wait for one node twice, as keeper and then as holder. The first row also has the dearer rows. In the 4 s before
-the last row's pause the p99 was 0.9 to 2.3 s. We take that for a draw of cold giants, but did not keep that run's sizes.
+In the second row a question could wait for one node twice, as keeper and then as holder. The first row also has the dearer rows. Each node still learns for
+itself, so the last change shows no clear gain. In the 4 s before the first of its pauses the p99 was 0.9 to 2.3 s. We take that for a draw of cold giants, but did not keep that run's sizes.
 
 ## Keepers earn their place
 
