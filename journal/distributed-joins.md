@@ -72,9 +72,10 @@ The 11 s is a fetch's patience. We left it long, because a node that is wrongly 
 - **A series has no size.** An endless one was taken for a join's small side, and was being written to disk. A side that passes its guess by far now stays where it is.
 - **A timer ran while nobody read.** A join that was still building left its other side's fetches half done, and their senders would have counted as silent. Found by reading, not by a failure.
 - **Frames were cut by rows alone.** A row of `count(DISTINCT ...)` lists a day's senders, so 256 rows were a whole run, and each reader fetched every byte. One machine hid it. On 32 the question took 22 s.
-  Cut by bytes too, it sends 6 MB where it sent 31, at 30M events on three nodes.
+  Cut by bytes too, it sends 6 MB where it sent 31, at 30M events on three nodes, and took 9.5 s on the 32.
 - **We expected wallets to repeat.** At 3B events, 2.7M transfers have 2.2M recipients and 52M have 33M, so no partial aggregate helps much. A quarter's groups were 1.1 to 1.4 GB on each store, and
   some had only 1.2 GB of room. Their shares went to partners that had no more, and at last to the node that was asked. Frames are now packed (144 MB for 226, at 30M events), and stay in memory when the disk is full.
+  That moved the failure on: the next stage's groups had to spill, and could not. Such a part is now halved too. **That was not run again at 3B.**
 
 ## Not done
 

@@ -60,6 +60,10 @@ impl Mistake {
 }
 
 impl QueryError {
+    pub(crate) fn out_of_disk() -> Self {
+        Self::Limit("the query needs more memory and disk than are free for queries: narrow it".into())
+    }
+
     /// The name that clients match on.
     pub fn code(&self) -> &'static str {
         match self {
@@ -126,6 +130,10 @@ impl From<DataFusionError> for QueryError {
                 return Self::Limit(
                     "the query needs more memory than is free for queries: narrow it, or ask again".into(),
                 );
+            }
+            (None, DataFusionError::ArrowError(cause, _)) if matches!(**cause, ArrowError::IoError(..)) => {
+                tracing::warn!(%cause, "a query's rows cannot be spilled");
+                return Self::out_of_disk();
             }
             (None, DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_)) => {
                 return Self::Unavailable(root.strip_backtrace());

@@ -7,7 +7,7 @@ use crate::tables::scan::{Reading, ScanExec, Source};
 use crate::threads::{forward, produce_on};
 use crate::{QueryError, groups::with_quick_groups, plan::rules};
 use bytes::Bytes;
-use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
+use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef, error::ArrowError};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DataFusionError, Result, config::ConfigOptions};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
@@ -138,7 +138,7 @@ impl Runnable {
         self.plan.schema()
     }
 
-    /// Hands each of a part's batches to `take`, in one of the user's turns. A part that runs out of memory before its
+    /// Hands each of a part's batches to `take`, in one of the user's turns. A part that runs out of room before its
     /// first row, as a join does, is run in halves.
     pub async fn run(
         &self,
@@ -154,7 +154,7 @@ impl Runnable {
             let mut batches = batches.try_filter(|batch| ready(batch.num_rows() > 0));
             let mut next = batches.next().await;
             if let Some(Err(error)) = &next
-                && matches!(error.find_root(), DataFusionError::ResourcesExhausted(_))
+                && lacks_room(error)
                 && let Some(halves) = part.halves().filter(|_| halvings > 0)
             {
                 left.extend(halves.map(|half| (half, halvings - 1)));
@@ -200,6 +200,14 @@ impl Runnable {
             _ => Box::new(|| stream::empty().boxed()),
         };
         Ok(InputExec::plan(schema, 0, Origin::Rows(rows)))
+    }
+}
+
+/// Whether a step found no memory, or no disk to spill to.
+fn lacks_room(error: &DataFusionError) -> bool {
+    match error.find_root() {
+        DataFusionError::ArrowError(cause, _) => matches!(**cause, ArrowError::IoError(..)),
+        other => matches!(other, DataFusionError::ResourcesExhausted(_) | DataFusionError::IoError(_)),
     }
 }
 

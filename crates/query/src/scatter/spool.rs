@@ -61,11 +61,7 @@ impl Spool {
             self.frames.push(Frame::Held(frame));
             return Ok(());
         }
-        let Some(disk) = self.disk.take() else {
-            return Err(QueryError::Limit(
-                "the query needs more memory and disk than are free for queries: narrow it".into(),
-            ));
-        };
+        let disk = self.disk.take().ok_or_else(QueryError::out_of_disk)?;
         match self.spill(&disk, &frame) {
             Ok(spilled) => self.frames.push(spilled),
             Err(error) => {

@@ -143,11 +143,26 @@ async fn shuffled_rows_stay_in_memory_when_the_disk_has_no_room() {
 }
 
 #[tokio::test]
+async fn groups_that_cannot_spill_are_made_in_halves_and_a_sort_that_cannot_meets_a_limit() {
+    let full = |config: &mut Config| (config.memory_bytes, config.spill_bytes, config.wide_rows) = (32 << 20, 0, 0);
+    let events = events_in(corvid::Span::new(0, 32));
+    let copies = 400_000 / events;
+    let rows = format!("events, generate_series(1, {copies}) value where block < 32");
+    let groups =
+        format!("select sum(n) from (select count(*) n from {rows} group by block, tx_hash, event_index, value) e");
+    let sorted = format!("select tx_hash, topic0, value from {rows} order by 1, 2, 3");
+    let cases = [(groups, (copies * events).to_string()), (sorted, "!limit".into())];
+    Cluster::empty(None, full).await.filled().await.expect(&cases).await;
+}
+
+#[tokio::test]
 async fn a_join_larger_than_memory_is_answered_and_frees_what_it_took() {
     let small = |config: &mut Config| (config.memory_bytes, config.wide_rows) = (24 << 20, 0);
     let cluster = Cluster::empty(None, small).await.filled().await;
     // The first is shuffled. The second is by block, and one segment's rows are too many.
-    for (key, blocks, copies) in [("block * 1000 + tx_index", W + 1, 30), ("block", 32, 500)] {
+    for (key, blocks, copies) in
+        [("block * 1000 + tx_index", W + 1, 30), ("block", 32, 400_000 / events_in(corvid::Span::new(0, 32)))]
+    {
         let rows = format!(
             "(select tx_hash, contract, {key} k, tx_index, event_index, value
             from events, generate_series(1, {copies}) value where block < {blocks})"
