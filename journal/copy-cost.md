@@ -52,7 +52,7 @@ Between machines the choice of algorithm made no difference, but [a bound on the
 
 rustls asks its socket for 4 KiB at a time, allocates for each record, and with our buffers copied a byte five times between two nodes. Its unbuffered interface still copies twice at each end.
 So we took the keys after the handshake, as kernel TLS would, and sealed and opened records ourselves (`net/src/tls.rs` at ed9fdf1), tested against rustls at the other end.
-**It gained about 2% of a backfill, and we removed it**: that does not pay for 200 lines of TLS of our own. What stayed is a buffer under rustls that is filled 512 KiB at a time, and freed when it is empty.
+**It promised 2% of a backfill, and we removed it**: that does not pay for 200 lines of TLS of our own. What stayed is a buffer under rustls that is filled 512 KiB at a time, and freed when it is empty.
 
 | Change | Gain | Measured by |
 |---|---|---|
@@ -61,9 +61,10 @@ So we took the keys after the handshake, as kernel TLS would, and sealed and ope
 | Copying a record's content and encrypting it in place (removed with them) | 0.195 ns a byte, against 0.22 and 0.26 for encrypting it from where it lies | 1 GiB of cold memory. We had expected the opposite: the copy fetches memory faster than the cipher does |
 | Building files at an aligned address, so that the writer's copy needs no other buffer | One cold copy of five | Not measured apart |
 
-All together, with our own records, in alternating profiles of 40M events on an idle machine of 8 cores, the copies' threads went from 255 and 261 ns an event to 218 and 237. Without the bound on the send buffer it was 237 and 201.
-That leaves out creating files, which took 4 to 33 ns in either version, by how many files had just been deleted. **It was 3.6 ns a stored byte, and the floor is about 2.** Going back to rustls should give up 15 to 20 ns an event, and was not timed. BLAKE3 and AES are 60 ns, copies in memory 27,
-the sockets 60 and the disk 25. We had expected twice the gain. What remains is mostly waiting for memory: the writer reads a cold file three times, and the kernel clears each page that it sends from.
+In alternating profiles of 40M events on an idle machine of 8 cores, the copies' threads took 255, 261 and 262 ns an event before these changes, and 201 to 237 in four runs with our own records.
+**Back on rustls they took 211 and 208**, so in the product the gain of our own records could not be seen. That leaves out creating files, which took 3 to 33 ns in any version, by how many
+files had just been deleted. It is 3.4 ns a stored byte, and the floor is about 2. BLAKE3 and AES are 55 ns, copies in memory 30, the sockets 54 and the disk 21.
+We had expected twice the gain. What remains is mostly waiting for memory: the writer reads a cold file three times, and the kernel clears each page that it sends from.
 
 Consensus takes 2% of the steady part of a backfill. The audit and the scrubber take nothing then, since they have not begun.
 
