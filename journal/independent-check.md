@@ -297,3 +297,48 @@ declared. The testing page now shows the declaration.
 
 Restores, new TLS credentials and heavy writing were not repeated on separate machines. The checker's SQL is a fixed set
 of queries, so it says little about the constructs that were mended last.
+
+## For 0.3.0: one fault driver
+
+**Problem.** Each judge had its own launcher and faults, so the one that sees every field never met a partition, a full disk or a wrong
+clock in CI. And the manual had gained promises that neither asked about.
+
+**The harness drives both.** A scenario with `analysts` starts `checker record` beside its own load, ends it with SIGTERM once the cluster
+has healed, and then runs `checker check`. `checker run` and its faults are gone. Running the checker in every scenario was rejected:
+they have up to 5M events at 1 kB each, and its imports and ABIs would cloud their figures for lag. One short scenario takes 71 s on
+two busy cores. A short record could leave a promise untested by chance, which fails, so each now ends with one change of every kind and
+a round of every question for each node.
+
+| Promise | What is asked, and judged against the chain |
+|---|---|
+| Any wallet, any transaction | Counterparties and hashes that the clients saw in movements: holdings, statements, SQL |
+| Pages join up | Holdings, statements, balances by wallet and unexplained events, each page of a random node. Warnings must add up to the whole answer's. |
+| Movements have their block's time | Every row |
+| Unexplained events | Counts, marks and lists, worked out from the manual's definition. It agreed at the first try. |
+| A certificate proves its cut-off | Dates and times in five zones, for both ends of a statement |
+| Ties are broken in one way | `LIMIT` over rows and over groups, and `DISTINCT ON`, against the rule in the manual |
+| Joins and groups over the cluster | A join by hash, a join of two groupings and an anti-join, over most of history |
+| A busy node says when to return | Each such refusal has 503, `unavailable` and `Retry-After: 1` |
+
+### What it found
+
+**The query log was silently short, in the first run under the new driver.** A node restarted on an image that was 3.6 s old, and 10 s
+later another was wiped. Two seconds of answered questions were gone, and `losses` was empty. The manual allowed that only for two images.
+I suspected a clock that was 600 s behind in between. Older disks passed beside such clocks, and beside deaf and paused nodes. Alternating
+older disks and wipes lost entries, but named every period. The silent case needed both: an image newer than the last collection, which
+looks like a restart, and a collection held up by other faults. Since 44c8796 a restart is followed by a collection, and a restart beside
+a lost disk is a named loss. The scenario failed in both runs before that and passed in both after it.
+
+**A total power loss dropped one entry, unnamed.** It was of an export that ended milliseconds before. A spool knows a power loss by the
+kernel's boot ID, and these machines dropped their unsynced writes without a reboot. The manual now gives that limit, and later runs gave
+the restarted processes a new boot ID.
+
+**The checker now excuses named losses**, where two nodes lose data between collections, and only entries of the named periods. Like
+questions leave like entries, and it first blamed the last of them for one that was lost 25 s earlier. Those that may be lost are now matched last.
+
+### Where the check was wrong
+
+- Two dates with no block between them make no statement, and the 400 was taken for a fault.
+- In an upgrade, a 404 came from a node that was still on 0.2.0, and a `sum` had the type `numeric` where it had been `bigint`, as the changelog says.
+- The first run on 60M events asked its wide queries of a node that then lost power. Its clients waited 150 s on dead connections, through
+  nearly all the faults that they were meant to meet.
