@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what went wrong on the way. Figures
-here compare designs as they stood then. The product's own are in [docs/performance.md](../docs/performance.md).
+here compare designs as they stood then. An entry that a later decision reversed says so at its top. The product's own are in [docs/performance.md](../docs/performance.md).
 
 ## The chain
 
@@ -26,8 +26,9 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [backfill-ranges](backfill-ranges.md): cutting history into ranges from estimates that may be wrong
 - [source-cost](source-cost.md): what compression and hashing cost when fetching
 - [backfill-cost](backfill-cost.md): why a whole cluster spent more than the sum of its stages
-- [copy-cost](copy-cost.md): threads of their own for copies and fetching, and what did not help
+- [copy-cost](copy-cost.md): threads of their own for copies, BBR's pacing, TLS records of our own that were not worth it, and what did not help
 - [sealing-cost](sealing-cost.md): why an idle machine was slower, and four ways to build a dictionary
+- [sealing-in-short-loops](sealing-in-short-loops.md): a backfill's profile against the roofline, buffers that were never reused, hashing abreast, and the runs against 0.2.0
 - [idle-cores](idle-cores.md): what a large cluster waited for, and sharing ranges among unequal endpoints
 - [tip](tip.md): following forks with one step that keeps no memory
 - [gaps](gaps.md): naming a missing event when the source controls the evidence
@@ -37,22 +38,24 @@ here compare designs as they stood then. The product's own are in [docs/performa
 
 ## Storage
 
-- [segment-format](segment-format.md): the first layout of stored events, and where its bytes went. Replaced by the next
+- [segment-format](segment-format.md): the first layout of stored events, and where its bytes went
 - [pages-that-stand-alone](pages-that-stand-alone.md): the second, with dictionaries for each page, and the size of a page
 - [derived-tables](derived-tables.md): whether decoded tables are stored or built on reading
 - [storage](storage.md): writing, reading, collecting and repairing copies
-- [placement](placement.md): which stores get a file, between quick repair and few sets of holders. Reversed by the next
-- [copy-sets](copy-sets.md): few fixed sets of holders, so that ten paused nodes seldom hide a file
-- [erasure-coding](erasure-coding.md): three copies against erasure coding
+- [placement](placement.md): which stores get a file, between quick repair and few sets of holders
+- [copy-sets](copy-sets.md): few fixed sets of holders, so that ten paused nodes seldom hide a file, and what they cost between machines
+- [erasure-coding](erasure-coding.md): three copies against 4+1 and 4+2, priced and then raced between machines
 
 ## Answers
 
 - [locator](locator.md): finding the pages of any wallet or transaction, and merging an index that no node sees whole
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
 - [imports-and-recounts](imports-and-recounts.md): patches that cost by what an import changes, ABIs that pause nothing, and auditing sums
+- [giant-imports](giant-imports.md): a large patch made in strips along the folds, and new funds' scans that give way to questions
 - [index-costs](index-costs.md): what the marks cost on the main figure's clock, and what was cut
 - [holdings-at-scale](holdings-at-scale.md): folding ahead of W, and which nodes sum a question
 - [answers-by-size](answers-by-size.md): any wallet by its located pages, giants in shards of tokens, and books from disk
+- [cost-of-a-row](cost-of-a-row.md): what a row of holdings costs the node that is asked, large answers beside small ones, and whether keepers earn their place
 - [undecoded-counts](undecoded-counts.md): keeping counts of undecoded events repeatable as ABIs are added
 - [marks-and-rules](marks-and-rules.md): warnings that no ABI removes, and rules that cost nothing to change
 - [reading-files](reading-files.md): unknown columns, units and totals, without guessing
@@ -60,16 +63,20 @@ here compare designs as they stood then. The product's own are in [docs/performa
 - [limits-fail-closed](limits-fail-closed.md): refusing every limit that is not shown to be within W
 - [exact-numbers](exact-numbers.md): 256-bit amounts in SQL with no rounding
 - [distributed-scans](distributed-scans.md): running scans where the data is
+- [distributed-joins](distributed-joins.md): joins and groups in stages that outlive a node, and why not `datafusion-distributed`
 - [sql-against-postgres](sql-against-postgres.md): holding SQL to PostgreSQL's answers
 - [postgres-types](postgres-types.md): PostgreSQL's types for sums and parts of times, with numbers kept in JSON
 - [session-time-zone](session-time-zone.md): writing a session's time zone into its plan
 - [supported-sql](supported-sql.md): one table of what is supported, and everything else refused
+- [ties](ties.md): how `LIMIT`, `DISTINCT ON` and windows take the same rows in every run, and still stop early
 - [trusting-less](trusting-less.md): taking whole classes of wrong answer out of the SQL optimiser
 - [admission](admission.md): turns by measured cost, one memory budget, and stopping work that does not yield
 - [query-memory](query-memory.md): keeping one query from taking a node's memory
 - [scan-cost](scan-cost.md): what a SQL scan spends on each event
+- [analysts-questions](analysts-questions.md): a benchmark of 33 questions, and what made scans, groups and look-ups cheaper
 - [postgres-protocol](postgres-protocol.md): the server, its catalogue, and a transaction's bound
 - [proof-scheme](proof-scheme.md): what a certificate proves, and with which accumulator
+- [large-certificates](large-certificates.md): books named by their digest, proofs of a date's cut-off, and one replay for many files
 - [query-log](query-log.md): keeping the record of a question through the loss of its node, naming what it may lack, and merging it
 - [requests](requests.md): when a request's sender is confirmed
 - [console](console.md): a console with no build step

@@ -1,5 +1,7 @@
 # What a whole cluster spends on a backfill
 
+*Partly reversed: [sealing-in-short-loops](sealing-in-short-loops.md) found that the test of the allocator's purge delay could show nothing.*
+
 Each stage had been timed alone, and they added up to about 1 µs an event. Five real nodes took 1.7 µs on 20M events.
 `perf record` over all their processes showed why: about a third of the nodes' samples were the kernel clearing fresh
 pages. In a virtual machine that cost about a second for each GB, and a short run uses most of its memory only once. So

@@ -1,5 +1,7 @@
 # Cutting history into ranges
 
+*Partly reversed: [backfill-cost](backfill-cost.md) changed the lanes and the sizes of ranges.*
+
 Density varies a thousandfold along the chain, and the only figures to be had before fetching are the source's sampled
 estimates, which nothing commits to.
 

@@ -1,5 +1,7 @@
 # Calls between nodes
 
+*Partly reversed: [copy-cost](copy-cost.md) gave uploads threads of their own.*
+
 Heartbeats, Raft and the tip share a port with uploads of up to 100 MB, and a heartbeat that is 2 s late fails a node.
 
 HTTP/2 and gRPC put all calls to a peer on one TCP connection, where a small frame waits behind whatever the socket

@@ -1,5 +1,7 @@
 # Replicating the ledger
 
+*Partly reversed: Raft has threads of its own since [copy-cost](copy-cost.md), and mirrors keep their state since [catalogue-at-scale](catalogue-at-scale.md).*
+
 The ledger must survive any one node, answer linearizable reads on every node, and be readable by up to 400 workers. The
 state machine is pure, so the questions were who runs Raft, how the others follow, and how fast a failure is noticed.
 

@@ -1,11 +1,11 @@
 # Scans that run where the data is
 
+*Partly reversed: [distributed-joins](distributed-joins.md) replaced the held rows and the merging described here.*
+
 ## The problem
 
 A node holds three copies in N of the history, and moving an event between machines costs more than processing it. A
 sum over all transfers must not pull every file to the node that was asked.
-
-[Joins and groups on the whole cluster](distributed-joins.md) later replaced the held rows and the merging described here.
 
 ## The extension, or our own
 

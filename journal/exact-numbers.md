@@ -1,5 +1,7 @@
 # Exact numbers in SQL
 
+*Partly reversed: [postgres-types](postgres-types.md) rounds quotients, and [analysts-questions](analysts-questions.md) brought back sums in 128 bits.*
+
 ## The problem
 
 A `uint256` has 78 digits and Arrow's widest decimal has 76, so 2^256-1 reads as -1. A survey of DataFusion also found

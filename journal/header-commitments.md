@@ -1,5 +1,7 @@
 # What a header commits to
 
+*Partly reversed: [packed-codec](packed-codec.md) replaced zstd and LZ4. The commitments stand.*
+
 **Problem.** A gap must be named by block, transaction and event index, and the source is not trusted. Whatever proves
 a block whole is paid for on each of 11 billion events, by an indexer that has about 1,000 ns for an event in all.
 

@@ -1,5 +1,7 @@
 # Holdings in a large cluster
 
+*Partly reversed: the [locator](locator.md) ended a new fund's scan of history, and [imports-and-recounts](imports-and-recounts.md) the pause for a new ABI.*
+
 **Problem.** On about 100 machines, 4 to 10% of holdings questions failed during backfill, and all funds' answers came 8 to
 22 s after W ([many-machines](many-machines.md)). In that time the five nodes that took the questions were fully busy and
 the others idle. One machine had never shown it: with three nodes, every file is local.

@@ -1,5 +1,7 @@
 # The holdings index
 
+*Partly reversed: [imports-and-recounts](imports-and-recounts.md) replaced the patch on each fold, and with the [locator](locator.md) a new fund or a stray wallet needs no scan of history.*
+
 **Problem.** A fund's balances at any of 45M blocks, in about 10 ms, when a fund has from one to 50,000 wallets that
 come and go. Segments are written in any order by 400 workers, so none of them knows an opening balance. The budget was
 100 ns and 10 bytes for each raw event, folding included, because the index counts in the main figure.

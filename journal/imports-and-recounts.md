@@ -1,5 +1,7 @@
 # Imports, recounts and auditing sums
 
+*Partly reversed: [giant-imports](giant-imports.md) makes a large patch in strips on all workers, which this entry rejects.*
+
 **Problem.** Each fold had one patch, with every fund changed since the fold was made. So one import of one wallet rewrote a file
 for every fold, 3,140 on the full chain, at two ledger entries each, and copied all earlier corrections as it went. A few hundred
 imports kept a cluster busy for as long as they lasted. An ABI rewrote every file, because counts of undecoded events shared them

@@ -1,5 +1,7 @@
 # Marks from raw events, and tokens' rules
 
+*Partly reversed: the audit now [finds an emitter that a list omits](index-costs.md#an-emitter-that-a-list-omits).*
+
 **Problem.** A wrapped token mints by `Deposit`, which no balance counted. The only warning was `undecoded`, and adding the
 token's ABI removed it. So a fund that held 750 against books of 0 was certified with no break and no warning. We needed a
 warning that no ABI can remove, and a way to read such tokens rightly, whose change costs nothing for other tokens.

@@ -1,6 +1,8 @@
 # Placement
 
-These rings were replaced by [copy sets](copy-sets.md). The model has changed a little since the tables below.
+*Reversed: [copy-sets](copy-sets.md) replaced these rings.*
+
+The model has changed a little since the tables below.
 
 ## The problem
 

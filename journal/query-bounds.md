@@ -1,5 +1,7 @@
 # Bounding a query
 
+*Partly reversed: [limits-fail-closed](limits-fail-closed.md) refuses the limits that this check could not trace.*
+
 ## The problem
 
 Cutting every table at the bound is easy. The danger is the query that asks for more and looks answered: a sum

@@ -1,5 +1,7 @@
 # One query and a node's memory
 
+*Partly reversed: [admission](admission.md) gives each user a share of the pool, and [distributed-joins](distributed-joins.md) cuts large joins into parts that fit.*
+
 ## The problem
 
 DataFusion charges a pool for hash tables and sort buffers, but not for the batches between steps. A batch has 8,192 rows

@@ -1,5 +1,7 @@
 # When a request's sender is confirmed
 
+*Partly reversed: with [stored-formats](stored-formats.md), a restore no longer has to fit in one request.*
+
 **Problem.** The token and the view were confirmed when a request's head arrived, and the body was read afterwards. A client
 chooses how long that takes. An admin who held `PUT /v1/users/NAME` open could finish it after being removed, and get a new
 admin's token. The view also counted as a reader's, so an upload that never ended would have kept replaced files from being

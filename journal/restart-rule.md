@@ -1,8 +1,10 @@
 # The restart rule
 
+*Partly reversed: [older-disks](older-disks.md) waits for more answers and takes a higher floor.*
+
 Raft assumes that a disk never goes back. With openraft's defaults, an experiment before this work lost ten acknowledged
 writes to one wiped follower. An empty disk can be recognised and given a new ID. An older one passes every checksum, so
-every start has to be treated as suspect. The rule, stated in `docs/consensus.md`, was derived by hand. It was then
+every start has to be treated as suspect. The rule, stated in `docs/internals/consensus.md`, was derived by hand. It was then
 implemented, and then modelled with stateright in `crates/consensus/tests/model`.
 
 ## Changes from the rule as first derived

@@ -1,5 +1,7 @@
 # Why an idle machine was slower, and what sealing could shed
 
+*Partly reversed: [pages-that-stand-alone](pages-that-stand-alone.md) replaced these sorted dictionaries, and [sealing-in-short-loops](sealing-in-short-loops.md) reuses buffers after all.*
+
 ## The problem
 
 A backfill took 1.6 times the CPU on an idle machine as on our busy one, and its 32 cores were idle for half of the 12 s. We

@@ -1,5 +1,7 @@
 # The segment format
 
+*Replaced: [pages-that-stand-alone](pages-that-stand-alone.md) gives each page its own dictionaries.*
+
 ## The problem
 
 Sealing is the largest cost of an event, and every stored byte is then hashed, encrypted, sent twice and synced three

@@ -1,5 +1,7 @@
 # What fetching costs
 
+*Partly reversed: [packed-codec](packed-codec.md) replaced zstd, and [sealing-in-short-loops](sealing-in-short-loops.md) found that refaulting did cost.*
+
 Measured with `cargo run --release -p ingest --example pipeline`, as thread CPU time, in ns per event, on a busy machine.
 Sealing took 500 to 740 in the same runs.
 

@@ -1,5 +1,7 @@
 # Holding SQL to PostgreSQL's answers
 
+*Partly reversed: [supported-sql](supported-sql.md) takes only what is listed, where this entry refuses faults one by one.*
+
 ## The problem
 
 Seventy-seven handwritten audit questions agreed with PostgreSQL, and the manual listed three known differences. But a

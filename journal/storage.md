@@ -1,5 +1,7 @@
 # The store
 
+*Partly reversed: [copy-sets](copy-sets.md) replaced the ring of partners.*
+
 ## The problem
 
 Three synced copies stand before every commit, so the store is on the path of both headline numbers: CPU per event in

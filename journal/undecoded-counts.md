@@ -1,5 +1,7 @@
 # Undecoded counts and decoder versions
 
+*Partly reversed: with [imports-and-recounts](imports-and-recounts.md), an ABI no longer rewrites the index or pauses holdings, and folds are audited.*
+
 **Problem.** Answers say how many undecoded events touch their wallets and tokens, and certificates attest it. The index
 counted them with whichever ABIs were active when a file was made. That had been judged safe, as a warning that stays too
 long. It was worse: a rebuilt file, a compaction or a scan counted again with newer ABIs, so one block and one pair of

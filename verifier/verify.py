@@ -1,4 +1,4 @@
-"""Checks LedgerProof certificates and proofs by the steps in docs/certificates.md.
+"""Checks LedgerProof certificates and proofs by the steps in docs/internals/certificate-format.md.
 
 It shares no code with LedgerProof. Exits 0 if every file is accepted, 1 if one is rejected, and 2 on an error.
 """

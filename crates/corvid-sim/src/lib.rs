@@ -1,4 +1,4 @@
-//! A deterministic simulation of the Corvid chain. `docs/corvid.md` describes its profiles and endpoints.
+//! A deterministic simulation of the Corvid chain. `docs/internals/corvid.md` describes its profiles and endpoints.
 
 mod canon;
 mod fault;

@@ -1,4 +1,4 @@
-//! The TOML file that decides a chain. `docs/corvid.md` describes each key.
+//! The TOML file that decides a chain. `docs/internals/corvid.md` describes each key.
 
 use crate::{
     fault::Fault,

@@ -1,4 +1,4 @@
-//! The Corvid chain's formats and their verification. `docs/corvid.md` specifies the bytes.
+//! The Corvid chain's formats and their verification. `docs/internals/chain-format.md` specifies the bytes.
 
 mod block;
 pub mod body;

@@ -1,4 +1,4 @@
-//! Certificates and proofs that can be checked with no cluster. `docs/certificates.md` specifies the files.
+//! Certificates and proofs that verify with no cluster. `docs/internals/certificate-format.md` has the format.
 //!
 //! Nothing here uses the index, the stores or the decoder, so a fault in those cannot hide from [`replay()`].
 

@@ -1,4 +1,4 @@
-//! Recomputes reports from raw events, straight from the definitions in `docs/certificates.md`.
+//! Recomputes reports from raw events, straight from the definitions in `docs/internals/certificate-format.md`.
 
 use crate::rejection::{Rejection, require};
 use crate::{Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Line, Report, Wallet};

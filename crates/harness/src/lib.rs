@@ -1,6 +1,6 @@
 //! The independent judge of LedgerProof: an oracle, real clusters, faults, a history checker and benchmarks.
 //!
-//! It reaches the product only as a user does, through its binary and HTTP. `docs/testing.md` is its manual.
+//! It reaches the product only as a user does, through its binary and HTTP. `docs/internals/testing.md` is its manual.
 
 pub mod bench;
 pub mod chain;

@@ -1,4 +1,4 @@
-//! The harness's command line. `docs/testing.md` is its manual.
+//! The harness's command line. `docs/internals/testing.md` is its manual.
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};

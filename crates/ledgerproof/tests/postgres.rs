@@ -1,7 +1,7 @@
 //! The PostgreSQL interface of real node processes.
 //!
 //! The ignored tests need psql, Python with psycopg 3, asyncpg, pandas and SQLAlchemy, and Java with the JDBC driver:
-//! `docs/postgres.md` lists the packages.
+//! `docs/internals/testing.md` lists the packages.
 
 #[expect(dead_code, reason = "these tests need no load and no judge")]
 #[path = "end_to_end/world.rs"]

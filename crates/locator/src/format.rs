@@ -1,4 +1,4 @@
-//! The bytes of one shard of a run. `docs/locator.md` describes them.
+//! The bytes of one shard of a run. `docs/internals/locator.md` describes them.
 
 use bytes::Bytes;
 use corvid::Span;

@@ -1,4 +1,4 @@
-//! Says on which pages an address, a contract or a transaction may be. `docs/locator.md` has the design.
+//! Says on which pages an address, a contract or a transaction may be. `docs/internals/locator.md` has the design.
 //!
 //! It may name too many blocks, and never too few. A worker's `intake` turns the keys of what it sealed into runs, and
 //! `upkeep` does what the `schedule` finds to be owed: runs for what was missed, and each `merge`. A `look_up` probes them.

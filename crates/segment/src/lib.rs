@@ -1,4 +1,4 @@
-//! The stored form of a span of blocks, its decoding, and the checks on both. `docs/segments.md` has the formats.
+//! The stored form of a span of blocks, its decoding, and the checks on both. See `docs/internals/segments.md`.
 //!
 //! [`seal()`] turns verified blocks into files and proves them complete by reading them back. A [`Reader`] and [`scan`]
 //! read them from a store. A [`Decoder`] says which tables there are.

@@ -1,4 +1,4 @@
-//! The format of 0.1.0 and 0.2.0, which is only ever turned into today's. `docs/segments.md` has it.
+//! The format of 0.1.0 and 0.2.0, which is only ever turned into today's. `docs/internals/segments.md` has it.
 //!
 //! Its files have one row for each block, and the Parquet library reads them. Nothing is checked here that reading the
 //! new file checks.

@@ -1,4 +1,4 @@
-//! The `packed` codec, which knows that a body consists of ABI words. `docs/corvid.md` specifies it.
+//! The `packed` codec, which knows that a body consists of ABI words. `docs/internals/chain-format.md` specifies it.
 //!
 //! A general compressor spends its time searching for matches at every byte. Here only whole words can match, so each
 //! word takes one look-up. Whether it matches is as good as random, so neither direction branches on that.

@@ -1,4 +1,4 @@
-//! The scenario file. `docs/testing.md` describes each key.
+//! The scenario file. `docs/internals/testing.md` describes each key.
 
 use crate::load::Plan;
 use anyhow::{Context, Result, ensure};

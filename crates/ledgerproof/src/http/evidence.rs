@@ -99,7 +99,7 @@ impl Order {
 
 /// A certificate of holdings or of a statement.
 #[utoipa::path(get, path = "/v1/certificate", params(Order), responses(
-    (status = OK, body = Object, description = "The signed file that docs/certificates.md specifies, or its page."),
+    (status = OK, body = Object, description = "The signed file (docs/internals/certificate-format.md), or its page."),
     ApiError,
 ))]
 async fn certify(

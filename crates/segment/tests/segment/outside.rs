@@ -1,4 +1,4 @@
-//! An ordinary Parquet reader, following only `docs/segments.md`, finds the same blocks and events.
+//! An ordinary Parquet reader, following only `docs/internals/segments.md`, finds the same blocks and events.
 
 use crate::chain::SIMULATED;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
