@@ -1,1 +1,1 @@
-"""Checks LedgerProof's promises from outside, knowing only its manual. See docs/guarantees.md."""
+"""Checks LedgerProof's promises from outside, knowing only its manual. See docs/internals/promises.md."""
