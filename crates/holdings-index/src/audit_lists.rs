@@ -1,6 +1,7 @@
 //! Checks that the lists of emitters lack nothing. A file may leave out what earlier blocks list, so none can be checked alone.
 
 use crate::audit::{Auditor, Unchecked, verdict};
+use crate::cpu::blocking_unless_small;
 use crate::definition::{Definition, EMITTER_SHARDS, Name};
 use crate::first_blocks::{Fact, FirstBlocks};
 use crate::plan::Detail;
@@ -11,7 +12,7 @@ use ledger::{DecoderVersion, State};
 use segment::Transfers;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use store::{Store, StoreError, blocking};
+use store::{Store, StoreError};
 use tokio::sync::Mutex;
 
 /// What the stored lists of one view were found to have. The audits of many segments share it, and read history once.
@@ -34,7 +35,8 @@ impl Listed {
         span: Span,
         (decoder, transfers): (DecoderVersion, Arc<Transfers>),
     ) -> Result<Result<(), IndexMismatch>, StoreError> {
-        let due = blocking(move || {
+        let events = transfers.rows.len() + transfers.irregular.len() + transfers.undecoded.len();
+        let due = blocking_unless_small(events * size_of::<Fact>(), move || {
             let emissions = marks::emissions(&transfers).into_iter();
             let facts = emissions.map(|(contract, kind, form, block)| Fact::new(decoder, contract, kind, form, block));
             facts.partition::<Vec<_>, _>(|fact| fact.is_undecoded())
@@ -70,7 +72,7 @@ impl Listed {
 
     async fn lacking(&self, due: Vec<Fact>) -> Vec<Fact> {
         let facts = self.facts.clone();
-        blocking(move || facts.lacking(due)).await
+        blocking_unless_small(size_of_val(&due[..]), move || facts.lacking(due)).await
     }
 
     async fn read(&self, auditor: &Auditor<'_>, list: Option<DecoderVersion>, span: Span) -> Result<(), Unchecked> {
@@ -80,6 +82,7 @@ impl Listed {
             let definition = Definition::new(name, &view.funds).expect("every registry has the lists");
             for (file, sources) in auditor.files_of(&definition, decoder, span, Detail::SUMS)? {
                 let (section, known) = (auditor.section(file, definition.key).await?, self.facts.clone());
+                let bytes = section.len();
                 let add = move || {
                     let mut facts = Vec::new();
                     section::merge(&[Piece { section, sources }], |contract, postings| {
@@ -87,7 +90,7 @@ impl Listed {
                     })?;
                     Ok::<_, Malformed>(known.note(&facts))
                 };
-                blocking(add).await?;
+                blocking_unless_small(bytes, add).await?;
             }
         }
         Ok(())

@@ -22,13 +22,18 @@ static LARGE: LazyLock<Runtime> = LazyLock::new(|| {
     pool.on_thread_start(|| store::lower_priority(LARGE_NICENESS)).build().expect("it opens nothing")
 });
 
+/// Runs `work`, which goes through about `bytes`.
+pub(crate) async fn blocking_unless_small<T: Send + 'static>(
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if bytes < INLINE_BYTES { work() } else { store::blocking(work).await }
+}
+
 /// Runs `work`, which goes through `bytes` of one shard. If it is dropped before its turn, it never runs.
 pub async fn compute<T: Send + 'static>(bytes: usize, shard: Shard, work: impl FnOnce() -> T + Send + 'static) -> T {
-    if bytes < INLINE_BYTES {
-        return work();
-    }
     if bytes * FINEST / usize::from(shard.last - shard.first + 1) < LARGE_BYTES {
-        return store::blocking(work).await;
+        return blocking_unless_small(bytes, work).await;
     }
     let mut task = JoinSet::new();
     task.spawn_blocking_on(work, LARGE.handle());
