@@ -1,5 +1,9 @@
 //! One definition's postings over some blocks, by token. Segments' files, folds and scans all use this form.
 
+mod sums;
+
+pub use sums::{combine_each, join, net, sum, sum_each};
+
 use crate::posting::{Kind, Posting, Share};
 use crate::shard::{FINEST, Shard, finest_of};
 use crate::{Amount, HoldingsError};
@@ -353,83 +357,6 @@ pub fn merge(pieces: &[Piece], mut each: impl FnMut(Address, &mut Vec<Posting>))
         }
     }
     Ok(())
-}
-
-/// Joins pieces of `span` into one section that keeps every posting.
-pub fn join(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
-    let mut writer = SectionWriter::new(span.start);
-    merge(pieces, |token, postings| writer.push(token, postings.iter().copied()))?;
-    Ok(writer.finish())
-}
-
-/// Sums pieces of `span` into one section, which is right for any block from the span's last on.
-///
-/// Each token keeps one posting of each kind and form, and one more for each later block at which some take effect.
-pub fn sum(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
-    sum_as(pieces, span, Height::MAX, |posting| *posting, |_| true)
-}
-
-/// Like [`sum`], but all that has changed a balance within the span becomes one signed [`Kind::In`] of each form, or nothing if that
-/// is zero. What takes effect only after `until` is left out.
-pub fn net(pieces: &[Piece], span: Span, until: Height) -> Result<Bytes, Malformed> {
-    let counted_as = |posting: &Posting| {
-        let (amount, count) = posting.change();
-        if posting.kind.is_count() { *posting } else { Posting { kind: Kind::In, amount, count, ..*posting } }
-    };
-    sum_as(pieces, span, until, counted_as, |sum| !sum.amount.is_zero() || sum.count != 0)
-}
-
-/// The [`sum`] of each definition's pieces, for a file of the index.
-pub async fn sum_each(pieces: Vec<Vec<Piece>>, span: Span) -> Result<Vec<Bytes>, Malformed> {
-    store::blocking(move || pieces.iter().map(|pieces| sum(pieces, span)).collect()).await
-}
-
-/// Applies `combine` to each definition's pieces of a question's shard.
-pub async fn combine_each<T: Send + 'static>(
-    pieces: Vec<Vec<Piece>>,
-    shard: Shard,
-    combine: impl Fn(&[Piece]) -> Result<T, Malformed> + Send + 'static,
-) -> Result<Vec<T>, Malformed> {
-    let bytes = pieces.iter().flatten().map(|piece| piece.section.len()).sum();
-    crate::cpu::compute(bytes, shard, move || pieces.iter().map(|pieces| combine(pieces)).collect()).await
-}
-
-fn sum_as(
-    pieces: &[Piece],
-    span: Span,
-    until: Height,
-    counted_as: impl Fn(&Posting) -> Posting,
-    is_kept: impl Fn(&Posting) -> bool,
-) -> Result<Bytes, Malformed> {
-    let mut writer = SectionWriter::with_room(span.start, pieces.iter().map(|it| it.section.len()).max().unwrap_or(0));
-    let (mut sums, mut later) = (Vec::<Posting>::new(), Vec::new());
-    merge(pieces, |token, postings| {
-        for posting in postings.iter() {
-            if posting.effective >= span.end {
-                later.extend((posting.effective <= until).then_some(*posting));
-                continue;
-            }
-            let posting = counted_as(posting);
-            match sums.iter_mut().find(|sum| (sum.kind, sum.form) == (posting.kind, posting.form)) {
-                Some(sum) => sum.add(&posting),
-                None => sums.push(posting),
-            }
-        }
-        sums.iter_mut().for_each(|sum| sum.effective = sum.source);
-        let group = |posting: &Posting| (posting.effective, posting.kind, posting.form);
-        later.sort_unstable_by_key(group);
-        for same in later.chunk_by(|a, b| group(a) == group(b)) {
-            let mut sum = same[0];
-            same[1..].iter().for_each(|posting| sum.add(posting));
-            sums.push(sum);
-        }
-        later.clear();
-        sums.retain(&is_kept);
-        if !sums.is_empty() {
-            writer.push(token, sums.drain(..));
-        }
-    })?;
-    Ok(writer.finish())
 }
 
 #[cfg(test)]
