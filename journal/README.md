@@ -88,6 +88,8 @@ here compare designs as they stood then. An entry that a later decision reversed
 - [simulation](simulation.md): running the real ingest code by seed
 - [independent-check](independent-check.md): a second checker, written without reading the source
 - [mutations](mutations.md): removing each safeguard to see a test fail
+- [damaged-input](damaged-input.md): what changed and oversized input did to each new reader, and what rests on a checksum alone
+- [build-size](build-size.md): making the binary smaller and its build shorter, without slowing a benchmark
 - [baseline](baseline.md): against the first version that ran end to end
 - [against-0.1.0](against-0.1.0.md): against the first release, on shapes that were not tuned on
 - [many-machines](many-machines.md): faults on separate machines, scaling, and the full chain
