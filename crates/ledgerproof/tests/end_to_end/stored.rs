@@ -1,7 +1,7 @@
 //! What released versions stored must open whole in this one.
 //!
-//! Each archive in `tests/stored` has three nodes' data folders, a backup, and the answers that they gave. Never replace
-//! one. To add one for a new release: `cargo test --test end_to_end -- --ignored store_for_later_versions`.
+//! Each archive in `tests/stored` has three nodes' data folders, a backup, and the answers that they gave. From 0.3.0 on it
+//! has the wrapping key and a certificate too. Never replace one. To add one for a new release: `cargo test --test end_to_end -- --ignored store_for_later_versions`.
 //!
 //! In `0.1.0-miscounted`, an ABI took over during backfill, and a fold has counts that are too high, though its segments
 //! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
@@ -71,13 +71,19 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
             .arg(site.dir.join("backup.json"))
             .args(layout(&dir, &no_source)))?;
         let manifest = Manifest::read(&dir)?;
+        let name = archive.file_name().unwrap_or_default().to_string_lossy();
+        let is_first_format = name.starts_with("0.1.") || name.starts_with("0.2.");
         for node in &manifest.nodes {
             fs::remove_dir_all(&node.dir)?;
             fs::rename(site.dir.join(&node.name), &node.dir)?;
             keep_cluster_id(&dir.join(format!("{}.toml", node.name)), &node.dir)?;
+            if !is_first_format {
+                fs::copy(site.dir.join("wrapping.key"), dir.join(format!("{}.keys/wrapping.key", node.name)))?;
+            }
         }
         let started = Timestamp::now();
-        ensure!(files_in_format(&manifest, b'1')? > 0, "no segment is in the released format");
+        let format = if is_first_format { b'1' } else { b'2' };
+        ensure!(files_in_format(&manifest, format)? > 0, "no segment is in its release's format");
         // All nodes are killed as soon as one has begun to convert the segments.
         let running = start_nodes(site, &manifest, 0)?;
         let has_begun = || async {
@@ -109,6 +115,18 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         ask().await?;
         until_indexed(&manifest, token).await?;
         assert_eq!(cli_as(&manifest, token, &["check"]).await?["clean"], true);
+        let fresh = site.dir.join("fresh.json");
+        cli_as(&manifest, token, &["certify", "fund-0001", "--at=1151", "--out", text(&fresh)]).await?;
+        let keys = cli_as(&manifest, token, &["keys", "list"]).await?;
+        for file in [fresh].into_iter().chain((!is_first_format).then(|| site.dir.join("certificate.json"))) {
+            let [chain, cluster] = [&keys["chain_key"], &keys["cluster_keys"][0]].map(|key| key.as_str().unwrap_or(""));
+            run(Command::new(&site.binary).arg("verify").arg(file).args([
+                "--chain-key",
+                chain,
+                "--cluster-key",
+                cluster,
+            ]))?;
+        }
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
         let first = &then["first_log_entry"];
         assert_eq!(&without_new_fields(first_stored_entry(&log, started)?.clone(), first), first);
@@ -224,13 +242,15 @@ async fn store_for_later_versions() -> Result<()> {
     let first_log_entry = cli(&manifest, WHOLE_LOG).await?["entries"][0].take();
     let then = json!({"token": manifest.token, "answers": answers, "first_log_entry": first_log_entry});
     fs::write(dir.join("answers.json"), then.to_string())?;
+    let certificate = dir.join("certificate.json");
+    cli(&manifest, &["certify", "fund-0001", "--at=2025-12-31T23:59:50Z", "--out", text(&certificate)]).await?;
     cli(&manifest, &["backup", "--out", text(&dir.join("backup.json"))]).await?;
     until_indexed(&manifest, &manifest.token).await?;
     drop(running);
     run(Command::new("tar")
         .arg("-cJf")
         .arg(archive)
-        .args(["n1", "n2", "n3", "backup.json", "answers.json"])
+        .args(["n1", "n2", "n3", "wrapping.key", "backup.json", "certificate.json", "answers.json"])
         .current_dir(dir))?;
     Ok(())
 }
