@@ -42,4 +42,5 @@ pub use definition::Subject;
 pub use error::HoldingsError;
 pub use first_blocks::FirstBlocks;
 pub use indexing::{IndexMismatch, Indexed, Indexer, audit_segment};
+pub use patching::is_being_imported;
 pub use schedule::backlog;

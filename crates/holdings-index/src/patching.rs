@@ -55,6 +55,19 @@ pub fn widest(view: &State) -> Vec<Stretch> {
     std::iter::successors(from(0), |last| from(last.span.end)).collect()
 }
 
+/// Whether a fund was imported after the first blocks were indexed, and its patches do not reach both ends of the folded
+/// history yet. A question about it may then take seconds.
+pub fn is_being_imported(view: &State, fund: &str) -> bool {
+    let Some((since, _)) = view.funds.get(fund, view.funds.version) else { return false };
+    let lacks = |block| {
+        view.index.patches.at(None, since, block).is_none()
+            && Stretch::all_at(view, block).next().is_some()
+            && !Stretch::all_at(view, block).any(|stretch| stretch.has(None, since))
+    };
+    let folded = view.index.levels[0].values().next_back().map_or(0, |fold| fold.span.end - 1);
+    lacks(0) || lacks(folded)
+}
+
 /// Every job on patches that is under way or could start.
 pub fn owed(view: &State, oldest_to_patch: FundsVersion) -> Vec<Job> {
     let patching = Patching { view, oldest_to_patch, widest: widest(view) };

@@ -249,7 +249,7 @@ impl Errand for Scanning<'_> {
     }
 
     fn patience(&self) -> Patience {
-        if matches!(self.class, ScanClass::LookUp | ScanClass::Medium) { Patience::LookUp } else { Patience::Scan }
+        if self.class == ScanClass::LookUp { Patience::LookUp } else { Patience::Scan }
     }
 
     fn call(&self, jobs: Vec<Job>) -> Scan {

@@ -9,8 +9,9 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-/// How long a node may take over one call, even if it shows that it is working.
-const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a node may take over one call, even if it shows that it is working, for each [`Patience`]. A busy holder
+/// shares its time among all scans, so they end together. Giving them up would send each caller to fetch its files.
+const CALL_TIMEOUTS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(600)];
 
 /// A node is not called while a call whose work was begun another way has had no sign from it for this long.
 const STALLED: Duration = PULSE_INTERVAL.saturating_mul(3);
@@ -70,7 +71,8 @@ impl Remote {
             return otherwise.await;
         };
         let pulse = Arc::<Pulse>::default();
-        let mut there = Box::pin(ask(self.peers.clone(), node.info.address.clone(), call(), pulse.clone())).fuse();
+        let (address, limit) = (node.info.address.clone(), CALL_TIMEOUTS[patience as usize]);
+        let mut there = Box::pin(ask(self.peers.clone(), address, call(), pulse.clone(), limit)).fuse();
         let judged = (&mut there).map(|reply| {
             let cause = match reply {
                 Ok(Err(error)) if !error.is_final() => error.to_string(),
@@ -118,6 +120,12 @@ impl Remote {
     }
 }
 
-async fn ask<C: net::Call>(peers: Peers, address: String, call: C, pulse: Arc<Pulse>) -> Result<C::Reply, CallError> {
-    peers.upload(&address, &call, &[], &pulse, CALL_TIMEOUT).await
+async fn ask<C: net::Call>(
+    peers: Peers,
+    address: String,
+    call: C,
+    pulse: Arc<Pulse>,
+    limit: Duration,
+) -> Result<C::Reply, CallError> {
+    peers.upload(&address, &call, &[], &pulse, limit).await
 }

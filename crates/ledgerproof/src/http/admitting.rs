@@ -17,6 +17,7 @@ use bytes::Bytes;
 use http_body::{Frame, SizeHint};
 use ledger::{Ledger, User};
 use parking_lot::Mutex;
+use std::borrow::Cow;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -37,6 +38,7 @@ const STREAM_BYTES: usize = 8 << 20;
 /// Kinds of question whose costs differ by orders of magnitude are measured apart.
 pub struct Admission {
     funds: Turns,
+    new_funds: Turns,
     wallets: Turns,
     reports: Turns,
     requests: Budget,
@@ -57,18 +59,24 @@ impl Admission {
         let turns = |what| Turns::new(what, Limits { least, most, queue: QUEUE, patience: PATIENCE });
         Self {
             funds: turns("questions about funds"),
+            new_funds: turns("questions about funds that are being imported"),
             wallets: turns("questions about wallets"),
             reports: turns("requests for reports and proofs"),
             requests: Budget::new("open requests", connections * 2 / 3),
         }
     }
 
-    fn kind(&self, uri: &axum::http::Uri) -> Kind<'_> {
-        let names_wallet = || uri.query().is_some_and(|query| query.split('&').any(|pair| pair.starts_with("wallet=")));
+    fn kind(&self, view: &ledger::State, uri: &axum::http::Uri) -> Kind<'_> {
+        let turns_of = |(key, value): (Cow<str>, Cow<str>)| match &*key {
+            "wallet" => Some(&self.wallets),
+            "fund" => holdings::is_being_imported(view, &value).then_some(&self.new_funds),
+            _ => None,
+        };
         match uri.path() {
             "/v1/sql" => Kind::Sql,
             "/v1/holdings" | "/v1/statement" | "/v1/movements" | "/v1/unexplained" | "/v1/console/balances" => {
-                Kind::Question(if names_wallet() { &self.wallets } else { &self.funds })
+                let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+                Kind::Question(parameters.find_map(turns_of).unwrap_or(&self.funds))
             }
             "/v1/holdings/wallets" | "/v1/console/movements.csv" | "/v1/console/wallets.csv" => {
                 Kind::Question(&self.reports)
@@ -112,7 +120,7 @@ impl Pass {
 pub fn check_queue<B>(node: &Node, request: &mut axum::http::Request<B>) -> std::result::Result<(), Busy> {
     let view = node.ledger.view();
     let user = request::bearer(request.headers()).ok().and_then(|token| view.access.authenticate(token));
-    match (node.admission.kind(request.uri()), user) {
+    match (node.admission.kind(&view, request.uri()), user) {
         (Kind::Question(turns), Some(user)) => {
             let place = Place(Arc::new(Some(turns.arrive(&user.name)?).into()));
             request.extensions_mut().insert(place);
@@ -127,7 +135,7 @@ pub fn check_queue<B>(node: &Node, request: &mut axum::http::Request<B>) -> std:
 pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
     let Some(pass) = parts.extensions.get::<Pass>() else { return Ok(()) };
     pass.admit(node, parts, user)?;
-    let Kind::Question(turns) = node.admission.kind(&parts.uri) else { return Ok(()) };
+    let Kind::Question(turns) = node.admission.kind(&node.ledger.view(), &parts.uri) else { return Ok(()) };
     if pass.0.lock().as_ref().is_some_and(|admitted| admitted.turn.is_none()) {
         drop(parts.extensions.get::<Place>().map(|place| place.0.lock().take()));
         let turn = turns.admit(&user.name).await?;
@@ -146,7 +154,7 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         request::discard(body);
         return ApiError::from(busy).into_response();
     }
-    let is_question = matches!(node.admission.kind(&parts.uri), Kind::Question(_));
+    let is_question = matches!(node.admission.kind(&node.ledger.view(), &parts.uri), Kind::Question(_));
     let revoked = async {
         match user.filter(|_| is_question) {
             Some(user) => admission::revocation(&*node.ledger, &user).await,
