@@ -11,7 +11,7 @@ use std::time::Duration;
 
 /// How long a node may take over one call, even if it shows that it is working, for each [`Patience`]. A busy holder
 /// shares its time among all scans, so they end together. Giving them up would send each caller to fetch its files.
-const CALL_TIMEOUTS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(600)];
+const CALL_TIMEOUTS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(300)];
 
 /// A node is not called while a call whose work was begun another way has had no sign from it for this long.
 const STALLED: Duration = PULSE_INTERVAL.saturating_mul(3);

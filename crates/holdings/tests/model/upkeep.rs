@@ -33,8 +33,14 @@ async fn an_import_writes_a_file_or_two_however_many_came_before() {
     let mut trial = folded(120, 70).await;
     let before = trial.world.view();
     for nth in 0..IMPORTS {
+        let unpatched = trial.world.view().index.patches.clone();
         import_one(&trial, &format!("fund {}", nth % 20), &trial.wallets[nth..nth + 2]);
+        let imported = trial.world.view();
         trial.world.until_folded().await;
+        let is_imported = |view, name: &str| holdings::is_being_imported(view, name);
+        let (name, patched) = (format!("fund {}", nth % 20), trial.world.view());
+        assert!(is_imported(&imported, &name) || imported.index.patches != unpatched);
+        assert!(!is_imported(&imported, "oak") && !is_imported(&patched, &name));
         assert!(trial.world.view().index.patches.iter().count() <= 8);
     }
     let after = trial.world.view();

@@ -58,7 +58,10 @@ fn summary(status: &Status) -> Vec<String> {
         format!("Gaps         {}", status.gaps),
         format!("Copies       {} files under-replicated", status.under_replicated),
         format!("Leader       {}, tip owner {}", or_none(&status.leader), or_none(&status.tip_owner)),
-        format!("Versions     fund list {}, decoder {}", status.funds_version, status.decoder_version),
+        match status.funds_version.zip(status.decoder_version) {
+            Some((funds, decoder)) => format!("Versions     fund list {funds}, decoder {decoder}"),
+            None => "Versions     unknown".into(),
+        },
     ]);
     let building = status.next_decoder.iter();
     lines.extend(building.map(|next| format!("Building     decoder {}, at block {}", next.version, next.decoded_to)));

@@ -76,8 +76,9 @@ pub struct Status {
     pub index_backlog: u64,
     /// Commits that were refused because their lease had ended.
     pub fenced_commits: u64,
-    pub funds_version: u64,
-    pub decoder_version: u64,
+    /// Null, like the next two, while this node cannot confirm the ledger.
+    pub funds_version: Option<u64>,
+    pub decoder_version: Option<u64>,
     /// Present while a newer decoder version is being built.
     pub next_decoder: Option<NextDecoder>,
     /// Two validly signed checkpoints that cannot both be true.
@@ -196,9 +197,9 @@ impl Status {
             ranges_left: log.pending.len() + leased_ranges,
             index_backlog,
             fenced_commits: view.leases.fenced_commits,
-            funds_version: view.funds.version.0,
-            decoder_version: decoders.active.0,
-            next_decoder: (decoders.active != decoders.newest())
+            funds_version: is_confirmed.then_some(view.funds.version.0),
+            decoder_version: is_confirmed.then_some(decoders.active.0),
+            next_decoder: (is_confirmed && decoders.active != decoders.newest())
                 .then(|| NextDecoder { version: decoders.newest().0, decoded_to: decoders.newest_decoded_to }),
             conflict: log.conflict,
             ledger_conflict: ledger_conflict.cloned(),

@@ -101,6 +101,10 @@ async fn a_node_without_a_quorum_says_so_and_does_not_answer_from_the_past() -> 
     assert_eq!(client.get("/v1/watermark", &[]).await?.status, 503);
     assert_eq!(client.post("/v1/sql", &json!({"sql": "SELECT count(*) FROM events"})).await?.status, 503);
     assert_eq!(client.get("/readyz", &[]).await?.status, 503);
+    let status = client.get("/v1/status", &[]).await?.ok()?;
+    assert!(
+        ["watermark", "funds_version", "decoder_version"].iter().all(|&name| status.get(name) == Some(&json!(null)))
+    );
     world.cluster.start()?;
     until("the node to answer again", || async { require(client.watermark().await? == Some(W), "W differs") }).await
 }

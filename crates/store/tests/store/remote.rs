@@ -52,3 +52,16 @@ async fn a_stalled_node_is_not_called_again_until_it_answers() {
     };
     tokio::time::timeout(PATIENCE, back).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_scan_outlasts_the_limit_of_a_look_up() {
+    let mut routes = net::Routes::default();
+    routes.handle(|Where| async { (sleep(Duration::from_secs(24)).await, Ok("there".to_owned())).1 });
+    let ((peers, address), ledger) = (net::testing::pair(routes).await, LocalLedger::new(info("w0", String::new())));
+    ledger.apply(Command::Found(Box::default())).unwrap();
+    ledger.join(info("n1", address));
+    let (view, remote) = (ledger.view(), Remote::new(ledger, peers, [Duration::MAX / 8; 2]));
+    let ask = |patience| remote.call_or(view.nodes.get(&"n1".into()), || Where, patience, async { Ok("here".into()) });
+    let (look_up, scan) = tokio::join!(ask(Patience::LookUp), ask(Patience::Scan));
+    assert_eq!([look_up.unwrap(), scan.unwrap()], ["here", "there"]);
+}
