@@ -342,3 +342,43 @@ questions leave like entries, and it first blamed the last of them for one that 
 - In an upgrade, a 404 came from a node that was still on 0.2.0, and a `sum` had the type `numeric` where it had been `bigint`, as the changelog says.
 - The first run on 60M events asked its wide queries of a node that then lost power. Its clients waited 150 s on dead connections, through
   nearly all the faults that they were meant to meet.
+- One run stalled at block 65,151, with that gap named. The source of the run before was still up, and had written a checkpoint of its own chain
+  into the new chain's folder. The cluster was right to refuse it. Its hash was the other chain's at that height, so the run was made again.
+
+### Runs
+
+There were 13 nodes on eight machines of two cores, with TLS and a zone for each machine. A ninth had the sources, the clients and the judges.
+Each run had a new seed and was made once, but for the repeat above.
+
+| Pass | Events | What happened under load |
+|---|---|---|
+| Faults | 2.2M | Power lost on single machines, and three times on all, once during backfill. Two-way, three-way and one-way partitions, pauses of 7 and 22 s, packet loss, full disks on two machines and then on all, two older disks, a wiped one, forks and withheld blocks. Over 200 imports and five ABIs. For 20 s, 6,000 questions a second and 240 clients with wide queries. |
+| Upgrade | 2.1M | From 0.2.0, by the changelog's steps. Three machines started the new version beside five of the old, and then all lost power four times, on disks held to 4 MiB/s. Later two voters came back on older disks. One record spans it, and 0.2.0 is held only to its own manual. |
+| Volume | 60M | Power lost on one machine and twice on all, from 6 s into the backfill. Then shuffled joins, groups and windows over all 27M transfers, while stores lost power, were killed, paused, cut off and filled. Each had to equal its calm result and the plain totals. `ledgerproof check` ran last. |
+
+| Build | Pass | Seed | Answers: the checker, the harness | Result |
+|---|---|---|---|---|
+| Before shuffles | Faults | 270601 | 15,119, 67,500 | The unnamed entry above |
+| The same | Upgrade | 270602 | 7,029, 7,697 | Kept; 208 answers were the same before and after |
+| With shuffles | Volume | 270604 | 9 wide, 2,853 | Kept, but see above |
+| With the log's fix | Faults | 270606 | 10,134, 71,386 | Kept |
+| The same | Volume | 270605 | 19 wide, 2,338 | Kept |
+| 0bba822 | Faults | 270611 | 9,962, 71,520 | One stale status, below |
+| 0bba822 | Upgrade | 270612 | 5,275, 7,352 | Kept; 174 answers were the same |
+| 0bba822 | Volume | 270613 | VOLUME |
+
+No answer about the chain was wrong, and no node panicked or ended by itself. With two older disks the query log lost 8 to 22 of the judged
+entries, all in periods that it named. The harness was not told of the faults, so these runs give no figure for lag.
+
+**A cut-off node's status named an old version.** In a minority, it gave version 15 of the funds after 20 had been acknowledged, beside
+`stalled` and a null W. I took that as intended and excused it. That was the wrong way round, since no registry is ever answered from the past: such
+a status now has null versions, and the checker accepts only that. It also takes a token that was revoked meanwhile, as a test by hand showed.
+That stays, since operators must see why a node is stalled, and the guarantees now say so.
+
+**Shuffles cost small queries.** At a million rows on these busy machines, the median join by hash went from 1.5 to 4.3 s when it was spread
+over the stores, and `DISTINCT ON` from 0.33 to 1.2 s. The two runs also differ in other commits and in the mix of questions.
+
+### Not covered
+
+Tokens' rules, Parquet, restores, changes of members, wrong clocks and funds with a million tokens were not tried on separate machines. The checker's
+SQL is 18 fixed queries. Under the flood, the checker's clients shared its user's name, so that run says nothing of fairness between users.
