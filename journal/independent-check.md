@@ -365,9 +365,9 @@ Each run had a new seed and was made once, but for the repeat above.
 | The same | Volume | 270605 | 19 wide, 2,338 | Kept |
 | 0bba822 | Faults | 270611 | 9,962, 71,520 | One stale status, below |
 | 0bba822 | Upgrade | 270612 | 5,275, 7,352 | Kept; 174 answers were the same |
-| 0bba822 | Volume | 270613 | VOLUME |
+| 0bba822 | Volume | 270613 | 16 wide, 2,370 | Kept, in its second run |
 
-No answer about the chain was wrong, and no node panicked or ended by itself. With two older disks the query log lost 8 to 22 of the judged
+No answer about the chain was wrong, and no node panicked or ended by itself. With two older disks the query log lost up to 21 of the judged
 entries, all in periods that it named. The harness was not told of the faults, so these runs give no figure for lag.
 
 **A cut-off node's status named an old version.** In a minority, it gave version 15 of the funds after 20 had been acknowledged, beside
