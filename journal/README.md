@@ -95,4 +95,5 @@ here compare designs as they stood then. An entry that a later decision reversed
 - [many-machines](many-machines.md): faults on separate machines, scaling, and the full chain
 - [full-chain](full-chain.md): 11 billion events on 400 cores, and the curve from 8 nodes to 100
 - [eleven-billion-with-indexes](eleven-billion-with-indexes.md): the full chain again, with the locator and a million contracts, and why the speed goal is missed
+- [eleven-billion-again](eleven-billion-again.md): the whole test of the full chain, what is still missed, and imports that overloaded it
 - [peers](peers.md): against cryo and Envio

@@ -9,7 +9,7 @@ the rest was DataFusion's and Arrow's generic code, repeated in each crate that 
 | None | 255 | |
 | DataFusion without its Parquet source and compression formats, and its planners built for size, which makes them share generic code | 212 | Yes |
 | No symbols | 161 | Yes |
-| One visitor for all walks of a statement, less what the round's other work added | About 158 | Yes |
+| One visitor for all walks of a statement, less what the round's other work added | 154 | Yes |
 | The linker folds identical functions | 148 | No. It needs a flag that only some linkers take |
 | Also for size: the functions, aggregates and expressions, casts, Parquet, consensus and the PostgreSQL port | 129 | No |
 | Also the operators, Arrow's kernels, the ledger and the node's own crate | 117 | No |
@@ -27,3 +27,5 @@ Backfill did not differ. So **half the size is missed**: it costs 40% more CPU o
 Building smaller crates for size gave 4% of the size and no time. Four code units for each crate in place of sixteen gave 6%, and took a tenth longer. I had
 expected the planners' setting to shorten the build most, but the longest path runs through DataFusion's operators and aggregates, and then `query` and the node's crate, which
 must all stay fast. The one visitor did more for that path: `pg` had taken nearly as long as `query`.
+
+In the end a clean release build of both programs took 383 s on 32 cores, against 403 s for 0.2.0. So neither the size nor the time was halved.

@@ -91,4 +91,24 @@ the next gains are the map of decodings (over 500 bytes for one entry) and half-
 
 `harness ageing --segment-blocks 64` was tried only in small: 1,000 segments of thin blocks, 11 processes of a test build, four rounds of
 4 s. The worst lag was 172 ms, the median node had 126 MiB and used 3 to 5% of a core under a tip of 25 blocks a second, and the query
-nodes answered 2.5 s after every node was killed. It has not been run for an hour, or with 70,000 segments.
+nodes answered 2.5 s after every node was killed.
+
+An hour of it on five nodes found nothing that grew by half. The worst lag was 116 ms, and the restart took 1.3 s.
+
+## On 400 machines
+
+Thin blocks, cut every 64, gave the 70,000 segments. They came by backfill and not through the tip, and the locator's runs were not of their real size.
+
+| | 385 processes on 24 machines, before the copy sets and the last speed work | 400 machines, nearly all of one core |
+|---|---|---|
+| Holdings after a power loss; all nodes ready | 9.0 s; 13.7 s | 3.7 s; 4.7 s |
+| A node's memory, with no questions | About 350 MiB | About 420 MiB, at most 550. Members had 670 to 840 |
+| Its CPU | 4 to 6% | 2 to 20%, mostly about 9 |
+| The status | 25 to 41 ms | 110 to 180 ms |
+| Lag | 0.03 to 0.06 s | The same |
+
+So the cheap cures were enough for the restart, and manifests were not built. The goal of 5% of a core is missed. The small segments make four times the real
+rate of commits, and the sample was taken two minutes after the backfill, so the real figure may be lower. The slower status is not explained.
+Just after the power loss, one of 40 wallets got `not_ready` after 5 s. With the 385 processes, 16 wide scans timed out at 10 s.
+
+Not measured at this size: the lag with a node failing, and the same questions at a tenth of the catalogue.

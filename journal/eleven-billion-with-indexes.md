@@ -22,7 +22,7 @@ most of that, and a quarter more bytes are hashed, encrypted, sent and synced th
 event, of which the kernel had 232, and the copies' threads 317. The run had 2.3M page faults, which led to the allocator.
 
 The gain did not hold on 32 cores and a new seed. In three alternating runs 5f9d8e7 had 0.89 times the median of 0.2.0, within its range, and took a third
-longer, outside it. [performance.md](../docs/performance.md#backfill-on-one-machine) has the runs. That host was noisy, and one disk took all three
+longer, outside it. It made 453, 444 and 491 thousand events per CPU-second, against 612, 452 and 510. That host was noisy, and one disk took all three
 copies, so bytes count for more there. We did not profile it. With one run at 1.17 and three at 0.89, no gain per CPU-second is shown.
 
 ## 32 workers: one keeper was too few
@@ -47,7 +47,8 @@ partners and cost 7 to 15% in the model. They were not measured apart.
 
 ## 100 workers
 
-Commit 5f9d8e7 and seed 270106. [performance.md](../docs/performance.md#the-full-chain) has the machines and the results. Times are from the
+Commit 5f9d8e7 and seed 270106. There were 100 workers of 4 cores, 32 more stores and 5 members. W covered history after 112 s, and all funds were right after 122 s, at 68.7 bytes an event.
+[The next run](eleven-billion-again.md) has this one's answers beside its own. Times are from the
 nodes' start. The harness's own clock began 10.4 s later, since it loads the oracle first, and so printed 101, 112 and 114 s.
 
 | Second | Billion events stored | Files short of a copy | |

@@ -52,3 +52,5 @@ moment as the question, so looking in the question's cache found nothing: its th
 
 The first version lowered the bar for waiting for every fund, in proportion to the blocks that lacked files. The model test that takes stores down went from
 about 2 minutes to over 4: nothing was coming, and each small question waited a second to find that out. Only a fund that is being made in strips waits so.
+
+On the full chain this was not enough: [eleven-billion-again](eleven-billion-again.md#imports-that-overloaded-it) has the runs that failed.
