@@ -20,6 +20,10 @@ So the default costs no time there and saves memory, and it stays. That machine 
 host's 1.25, because that comparison was fixed beforehand. Why the idle host takes longer is not measured. The nodes use 6 of its 32 cores, and write 28% more
 bytes than 0.2.0, so its disk is the next suspect.
 
+Against [the baseline](baseline.md), on the idle host with 40M events of the default profile and seed 270302, it made 858, 876 and 919 thousand events per
+CPU-second against 152, 194 and 186. That is 4.7 times, in a sixth of the memory. The baseline's harness needed `funds_csv` made optional to start.
+0.2.0 had measured 4.8 times the baseline on another profile and day, which shows how little such ratios can be chained.
+
 ## 32 workers
 
 Three billion events and a million contracts, on workers of 4 cores, with no faults.
