@@ -382,3 +382,9 @@ over the stores, and `DISTINCT ON` from 0.33 to 1.2 s. The two runs also differ 
 
 Tokens' rules, Parquet, restores, changes of members, wrong clocks and funds with a million tokens were not tried on separate machines. The checker's
 SQL is 18 fixed queries. Under the flood, the checker's clients shared its user's name, so that run says nothing of fairness between users.
+
+## After the last fix
+
+The code of 174af09, on 13 nodes and 8 machines with seed 270177, met ten faults in 270 s: three power losses, three pauses and four partitions, beside a flood.
+Both judges found every promise kept, in 6,758 and 71,155 judged replies. Of 1,820 polled statuses, the 70 without a quorum all had null versions.
+The first W came only after 45 s, where earlier runs with the same slow sources had it within 10 s. The backfill ended at the usual time, and the cause is not confirmed.
