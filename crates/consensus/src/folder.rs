@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// The layout of the folder and the encoding of everything in it, the ledger's state and requests included.
-const FORMAT_VERSION: &str = "3";
+const FORMAT_VERSION: &str = "4";
 
 /// Their snapshots and requests are read as they are (`ledger::stored`), so marking them anew is the whole migration.
-const EARLIER_VERSIONS: [&str; 2] = ["1", "2"];
+const EARLIER_VERSIONS: [&str; 3] = ["1", "2", "3"];
 
 /// The version is in the name of an empty file, where no flipped bit can turn it into another.
 const FORMAT_PREFIX: &str = "format-";

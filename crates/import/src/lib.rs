@@ -19,6 +19,7 @@ pub use books::{BooksFile, Lists, Unit, UnitCheck, books, books_from, token_name
 pub use cell::address;
 pub use funds::funds;
 pub use large::Input;
+pub use names::plain as plain_name;
 pub use tokens::tokens;
 
 /// What the user says of a file.

@@ -3,9 +3,9 @@
 use crate::index::IndexWork;
 use crate::locator::{LocatorChange, LocatorWork};
 use crate::{
-    Abi, Access, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileCopy, FileId, Funds, FundsVersion, Gap,
-    Health, Incarnation, Lease, NodeInfo, NodeName, Ownership, Revision, Segment, Task, Token, Tokens, TokensVersion,
-    User,
+    Abi, Access, AdminChange, Conflict, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileCopy, FileId,
+    Funds, FundsVersion, Gap, Health, Incarnation, Lease, NodeInfo, NodeName, Ownership, Revision, Segment, Subject,
+    Task, Token, Tokens, TokensVersion, User,
 };
 use corvid::{Address, B256, Chain, Checkpoint, Height, Span};
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,8 @@ pub enum Command {
         span: Span,
         file: Option<FileId>,
     },
+    /// How an admin's command is submitted: it is applied only if it passes [the fence](crate::AdminChange).
+    Admin(Box<AdminChange>),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.
@@ -112,8 +114,11 @@ pub struct Genesis {
     pub funds: Funds,
     pub tokens: Tokens,
     pub decoders: Decoders,
-    /// The highest W that an earlier cluster issued. Nothing is answered until W is there again.
+    /// The highest checkpoint through which an earlier cluster certified. Nothing is answered until W is there again.
     pub issued: Option<Checkpoint>,
+    /// The dispute that the earlier cluster knew of. W goes no further than `issued` then.
+    #[serde(default)]
+    pub conflict: Option<Conflict>,
 }
 
 /// A piece of an encoded [`Genesis`]. Pieces may come in any order, and more than once.
@@ -203,6 +208,9 @@ pub enum Refusal {
     /// Asking again will not help.
     #[error("{0}")]
     Invalid(String),
+    /// Check the change against the present state, if its sender still wants it.
+    #[error("another change to {0} came first, so this one was not made")]
+    Overtaken(Subject),
 }
 
 /// Returns [`Refusal::Invalid`] with the formatted message unless the condition holds.

@@ -78,8 +78,12 @@ impl IngestLog {
 
     /// The end of the blocks that answers may be certified for: W + 1, unless a conflict disputes some of them.
     pub fn certified_end(&self) -> Height {
-        let undisputed = self.conflict.map_or(Height::MAX, |conflict| conflict.lower.end() - CHECKPOINT_INTERVAL);
-        self.watermark_end().min(undisputed)
+        self.watermark_end().min(self.undisputed_end())
+    }
+
+    /// The end of the blocks that no conflict is known to touch.
+    pub fn undisputed_end(&self) -> Height {
+        self.conflict.map_or(Height::MAX, |conflict| conflict.lower.end() - CHECKPOINT_INTERVAL)
     }
 
     /// The end of the blocks that link unbroken from W, which provisional answers may use.
@@ -146,15 +150,12 @@ impl IngestLog {
         self.frontier = signed.map_or(self.frontier, Checkpoint::end);
     }
 
-    /// Moves W to the highest checkpoint that linked, settled and decoded segments reach.
-    pub(crate) fn advance_watermark(&mut self, decoder: DecoderVersion) {
-        if self.conflict.is_some() {
-            return;
-        }
+    /// Moves W to the highest checkpoint that linked, settled and decoded segments reach, and not past `limit`.
+    pub(crate) fn advance_watermark(&mut self, decoder: DecoderVersion, limit: Height) {
+        let end = self.frontier.min(limit);
         let (mut tree, mut events) = self.watermark.as_ref().map(|w| (w.tree.clone(), w.events)).unwrap_or_default();
         let mut reached = None;
-        let ready =
-            |segment: &&Arc<Segment>| segment.span().end <= self.frontier && segment.decodings.contains_key(&decoder);
+        let ready = |segment: &&Arc<Segment>| segment.span().end <= end && segment.decodings.contains_key(&decoder);
         for segment in self.chain_above_watermark().take_while(ready) {
             tree.append(&segment.summary.leaves);
             events += segment.summary.stored_events;

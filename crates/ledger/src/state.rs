@@ -1,10 +1,12 @@
 //! The whole replicated state, and the dispatch of commands to its parts.
 
 use crate::command::{GenesisPart, require};
+use crate::fence::Fence;
 use crate::index::Index;
 use crate::locator::Runs;
 use crate::query_log::QueryLog;
 use crate::segment::files_of;
+use crate::stored::{self, Rules};
 use crate::{
     Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog,
     Lease, Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Request, Revision, Task, Tokens,
@@ -52,6 +54,11 @@ pub struct State {
     pub index_edition: IndexEdition,
     /// No segment below this block has outcomes of a version before the active one.
     pub(crate) outcomes_collected_to: Height,
+    // The fields from here on are not in a snapshot of 0.3.0: see `stored::added_to_state`.
+    pub(crate) fence: Fence,
+    /// Those of the request that is being applied.
+    #[serde(skip)]
+    pub(crate) rules: Rules,
 }
 
 impl State {
@@ -63,8 +70,9 @@ impl State {
         if let Some(result) = self.results.get(&request.id) {
             return result.clone();
         }
+        let admitted = self.admit(request.command);
         let mut next = self.clone();
-        let result = next.execute(request.id, request.command);
+        let result = admitted.and_then(|command| next.execute(request.id, command));
         match &result {
             Ok(_) => {
                 next.advance();
@@ -84,9 +92,30 @@ impl State {
         result
     }
 
+    /// Takes an admin's command through the fence.
+    fn admit(&mut self, command: Command) -> Result<Command, Refusal> {
+        let Command::Admin(change) = command else { return Ok(command) };
+        self.fence.pass(&change, self.revision).map(|()| change.command)
+    }
+
     /// Whether a restored cluster has yet to reach the W that its predecessor issued.
     pub fn is_restoring(&self) -> bool {
         self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())
+    }
+
+    /// The end of the blocks that W may cover. A conflict freezes W, but lets a restored cluster get back to the
+    /// undisputed blocks that its predecessor certified.
+    fn watermark_limit(&self) -> Height {
+        if self.log.conflict.is_none() {
+            return Height::MAX;
+        }
+        let issued_end = self.issued.filter(|_| self.rules == Rules::Current).map_or(0, |issued| issued.end());
+        if issued_end <= self.log.undisputed_end() { issued_end } else { 0 }
+    }
+
+    /// Whether a conflict keeps W where it is.
+    pub fn is_frozen(&self) -> bool {
+        self.watermark_limit() <= self.log.watermark_end()
     }
 
     /// Whether `file` is a piece of the query log that has lost every copy. Nothing can make it again, so the log reports
@@ -95,16 +124,22 @@ impl State {
         file.copies.is_empty() && self.query_log.pieces.contains_key(&file.id)
     }
 
-    /// What a backup keeps.
+    /// What a backup keeps. If W is disputed, `issued` is the last checkpoint below the dispute that the ledger has, and
+    /// a page of records may have a later one.
     pub fn genesis(&self) -> Option<Genesis> {
-        let issued = self.log.watermark.as_ref().map(|watermark| watermark.checkpoint);
+        let watermark = self.log.watermark.as_ref().map(|watermark| watermark.checkpoint);
+        let (issued, undisputed_end) =
+            (if self.is_restoring() { self.issued } else { watermark }, self.log.undisputed_end());
+        let last_undisputed = || self.log.checkpoints.range(..undisputed_end).next_back().map(|(_, last)| *last);
         Some(Genesis {
             chain: self.chain?,
             access: self.access.clone(),
             funds: self.funds.clone(),
             tokens: self.tokens.clone(),
             decoders: self.decoders.clone(),
-            issued: if self.is_restoring() { self.issued } else { issued },
+            issued: issued
+                .and_then(|issued| if issued.end() <= undisputed_end { Some(issued) } else { last_undisputed() }),
+            conflict: self.log.conflict,
         })
     }
 
@@ -165,6 +200,7 @@ impl State {
             Command::PutUser(user) => self.access.set_user(user.name.clone(), Some(user))?,
             Command::RemoveUser(name) => self.access.set_user(name, None)?,
             Command::RotateSigningKey { secret, public } => self.access.rotate_key(secret, public),
+            Command::Admin(_) => return Err(Refusal::Invalid("an admin's change cannot hold another".into())),
         }
         Ok(Outcome::Done)
     }
@@ -173,7 +209,7 @@ impl State {
     fn advance(&mut self) {
         self.log.settle_tip();
         self.take_over_if_ready();
-        self.log.advance_watermark(self.decoders.active);
+        self.log.advance_watermark(self.decoders.active, self.watermark_limit());
         if self.decoders.active == self.decoders.newest() {
             self.decoders.newest_decoded_to = self.log.watermark_end();
         }
@@ -190,11 +226,12 @@ impl State {
             );
             return Ok(());
         }
-        let Genesis { chain, access, funds, tokens, mut decoders, issued } = genesis;
+        let Genesis { chain, access, funds, tokens, mut decoders, issued, conflict } = genesis;
         decoders.newest_decoded_to = 0;
         self.founding.clear();
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
         (self.cluster, self.decoders, self.issued) = (cluster, decoders, issued);
+        self.log.conflict = conflict;
         issued.map_or(Ok(()), |checkpoint| self.log.note_checkpoint(&chain, checkpoint))
     }
 
@@ -209,7 +246,8 @@ impl State {
         self.founding.insert((whole, nth), bytes);
         let parts: Option<Vec<&[u8]>> = (0..count).map(|nth| Some(&**self.founding.get(&(whole, nth))?)).collect();
         let Some(parts) = parts else { return Ok(()) };
-        let genesis = postcard::from_bytes(&parts.concat()).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let genesis =
+            stored::genesis(self.rules, &parts.concat()).map_err(|error| Refusal::Invalid(error.to_string()))?;
         self.found(cluster, genesis)
     }
 

@@ -49,7 +49,7 @@ impl Backfill {
     /// This round's faulty ranges, each with its reports by block. `cursor` moves on through those that do not fit.
     fn due(&self, view: &State, round: u64, cursor: &mut Height) -> Vec<(Span, Vec<Vec<Gap>>)> {
         let faulty = |from| view.log.pending.range(from..).map(|(_, it)| it).filter(|it| it.faulty).map(|it| it.span);
-        let Some(lowest) = faulty(0).next().filter(|_| view.log.conflict.is_none()) else { return Vec::new() };
+        let Some(lowest) = faulty(0).next().filter(|_| !view.is_frozen()) else { return Vec::new() };
         let workers: Vec<_> = view.workers().collect();
         let worker = |turn: u64| turn.checked_rem(workers.len() as u64).map(|index| workers[index as usize]);
         let has_problems = |node| view.nodes.get(node).is_some_and(|it| !it.health.problems.is_empty());

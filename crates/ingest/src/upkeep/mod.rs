@@ -93,7 +93,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
     let mut failed = BTreeMap::<Chore, Failure>::new();
     let mut last_busy = Instant::now();
     loop {
-        let view = ingest.view_where(|view| can_commit(view) && view.log.conflict.is_none()).await;
+        let view = ingest.view_where(|view| can_commit(view) && !view.is_frozen()).await;
         let is_backfilling = is_busy(&view);
         if is_backfilling {
             last_busy = Instant::now();

@@ -34,6 +34,7 @@ pub fn genesis(old: old::Genesis) -> Genesis {
         tokens: tokens(old.tokens),
         decoders: decoders(old.decoders),
         issued: old.issued,
+        conflict: None,
     }
 }
 

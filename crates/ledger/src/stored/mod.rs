@@ -1,8 +1,16 @@
 //! How states and requests are encoded, on disk and between nodes, and how those of earlier versions are read.
 //!
 //! Nothing is rewritten in place, so there is no migration for a crash to interrupt. Each request and snapshot says
-//! which format it has. A member replays old requests by the old rules, and converts its state at the first new one,
-//! which is the same place in the log for all.
+//! which format it has, and a member replays old requests by the old rules.
+//!
+//! 0.1.0 and 0.2.0 had other types. Their state is converted at the first later request, which is the same place in the
+//! log for all.
+//!
+//! The types of 0.3.0 have only been extended, so its bytes are read as the live ones:
+//! - An enum gets new variants at its end, and no released variant or inner struct gets a field.
+//! - [`State`] gets new fields at its end, which [`added_to_state`] lists. No request of 0.3.0 may change them, since
+//!   members replay its log from different snapshots.
+//! - Where a command's effect has changed, the code asks `State::rules`, and keeps the old effect for [`Rules::V0_3`].
 
 mod convert;
 mod released;
@@ -10,6 +18,7 @@ mod released;
 mod tests;
 
 use crate::{Genesis, IndexEdition, Outcome, Refusal, Request, Revision, State};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -17,8 +26,42 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 /// the first two bytes. The third is no command of theirs, so that they stop at it.
 const MARK: [u8; 3] = [0x80, 0x00, 0x7f];
 
-/// The layout of [`State`] and [`Request`], and the effect of each command. After a release, freeze before changing any.
-const FORMAT: u8 = 3;
+/// The layout of [`State`] and [`Request`], and the effect of each command. After a release, a change needs a new one.
+const FORMAT: u8 = 4;
+const FORMAT_OF_0_3: u8 = 3;
+
+/// Which release's effects a command has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Rules {
+    V0_3,
+    #[default]
+    Current,
+}
+
+impl Rules {
+    /// Decodes a value whose last fields 0.3.0 did not have, and gives those the values in `added`.
+    fn decode<T: DeserializeOwned>(self, bytes: &[u8], added: impl Serialize) -> postcard::Result<T> {
+        match self {
+            Self::V0_3 => postcard::from_bytes(&postcard::to_extend(&added, bytes.to_vec())?),
+            Self::Current => postcard::from_bytes(bytes),
+        }
+    }
+}
+
+/// The last fields of a [`State`], in their order, as they are after an upgrade from 0.3.0.
+fn added_to_state() -> impl Serialize {
+    let State { fence, .. } = State::default();
+    (fence,)
+}
+
+/// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.
+fn added_to_genesis() -> impl Serialize {
+    Genesis::default().conflict
+}
+
+pub(crate) fn genesis(rules: Rules, bytes: &[u8]) -> postcard::Result<Genesis> {
+    rules.decode(bytes, added_to_genesis())
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
@@ -34,15 +77,16 @@ impl Request {
     }
 }
 
-/// Whether an encoded request is of this version's format.
+/// Whether an encoded request applies to a state of this version's types.
 pub fn is_current(request: &[u8]) -> bool {
     matches!(current_part(request), Ok(Some(_)))
 }
 
-/// What follows the format's number, or `None` if `bytes` are from before there was one.
-fn current_part(bytes: &[u8]) -> Result<Option<&[u8]>, FormatError> {
+/// The format's rules and what follows its number, or `None` if `bytes` are from before there was one.
+fn current_part(bytes: &[u8]) -> Result<Option<(Rules, &[u8])>, FormatError> {
     match bytes.strip_prefix(&MARK) {
-        Some([FORMAT, rest @ ..]) => Ok(Some(rest)),
+        Some([FORMAT, rest @ ..]) => Ok(Some((Rules::Current, rest))),
+        Some([FORMAT_OF_0_3, rest @ ..]) => Ok(Some((Rules::V0_3, rest))),
         Some(&[other, ..]) => Err(FormatError::Unknown(other)),
         _ => Ok(None),
     }
@@ -84,8 +128,8 @@ impl Versioned {
     ///
     /// The caller must have checked the bytes' hash: the maps reserve memory for whatever length they are told.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        if let Some(bytes) = current_part(bytes)? {
-            return Ok(postcard::from_bytes::<State>(bytes)?.into());
+        if let Some((rules, bytes)) = current_part(bytes)? {
+            return Ok(rules.decode::<State>(bytes, added_to_state())?.into());
         }
         let (mut state, rest): (Box<released::State>, _) = postcard::take_from_bytes(bytes)?;
         if !rest.is_empty() {
@@ -94,7 +138,7 @@ impl Versioned {
         Ok(Self(Version::Released(state)))
     }
 
-    /// `None` until a request of the current format is applied. Converting sooner would end leases under which the rest
+    /// `None` until a request of 0.3.0 or later is applied. Converting sooner would end leases under which the rest
     /// of the old log still commits, and stores would collect those files.
     pub fn current(&self) -> Option<&State> {
         if let Version::Current(state) = &self.0 { Some(state) } else { None }
@@ -111,9 +155,12 @@ impl Versioned {
     pub fn apply(&mut self, request: &[u8]) -> Result<Result<Outcome, Refusal>, FormatError> {
         let outdated = || Refusal::Invalid("the request is an earlier version's".into());
         Ok(match (&mut self.0, current_part(request)?) {
-            (Version::Current(state), Some(bytes)) => {
-                let request = postcard::from_bytes(bytes)?;
-                guarded(|| state.apply(request))
+            (Version::Current(state), Some((rules, bytes))) => {
+                let request = rules.decode(bytes, added_to_genesis())?;
+                state.rules = rules;
+                let result = guarded(|| state.apply(request));
+                state.rules = Rules::Current;
+                result
             }
             (Version::Released(state), Some(_)) => {
                 *self = convert::state(std::mem::take(state)).into();

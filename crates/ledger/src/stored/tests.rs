@@ -143,6 +143,32 @@ fn an_old_request_after_the_conversion_is_refused() {
     assert_eq!((state.revision(), state.current().unwrap().chain), (Revision(2), None));
 }
 
+/// What 0.3.0 wrote for `value`, which has `added` bytes at its end that it did not know.
+fn as_of_0_3(value: &impl Serialize, added: impl Serialize) -> Vec<u8> {
+    let bytes = postcard::to_stdvec(&(MARK, FORMAT_OF_0_3, value)).unwrap();
+    bytes.strip_suffix(&*postcard::to_stdvec(&added).unwrap()).unwrap().into()
+}
+
+#[test]
+fn a_log_of_0_3_gives_one_state_wherever_the_snapshot_stands_and_however_it_was_founded() {
+    let genesis = replayed(Versioned::default(), &[old_log(), vec![new_request().encode()]].concat());
+    let genesis = genesis.current().unwrap().genesis().unwrap();
+    let whole = as_of_0_3(&Request { id: 1, command: Command::Found(genesis.clone().into()) }, added_to_genesis());
+    let bytes = as_of_0_3(&genesis, added_to_genesis())[MARK.len() + 1..].into();
+    let part = crate::command::GenesisPart { whole: B256::ZERO, nth: 0, count: 1, bytes };
+    let in_parts = as_of_0_3(&Request { id: 1, command: Command::FoundInParts(part) }, ());
+
+    for founding in [whole, in_parts] {
+        let log = [founding, as_of_0_3(&new_request(), ()), new_request().encode()];
+        let state = replayed(Versioned::default(), &log).current().unwrap().clone();
+        assert_eq!((&state.funds, state.issued), (&genesis.funds, genesis.issued));
+        for at in 1..log.len() {
+            let snapshot = as_of_0_3(replayed(Versioned::default(), &log[..at]).current().unwrap(), added_to_state());
+            assert_eq!(replayed(Versioned::decode(&snapshot).unwrap(), &log[at..]).current(), Some(&state));
+        }
+    }
+}
+
 #[test]
 fn an_old_gap_keeps_its_reason() {
     use crate::GapReason::*;

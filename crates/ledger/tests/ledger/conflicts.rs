@@ -1,7 +1,7 @@
 //! A chain that signs two histories.
 
 use crate::fixture::{Fixture, span};
-use ledger::Conflict;
+use ledger::{Conflict, Genesis};
 
 #[test]
 fn two_checkpoints_at_one_height_freeze_w_and_withdraw_the_disputed_blocks() {
@@ -36,6 +36,31 @@ fn a_range_that_brings_a_rival_checkpoint_stores_nothing() {
     ledger.commit(&holder, holder.whole_range(&ledger.branch.fork_at(100))).unwrap();
     assert!(ledger.state.log.conflict.is_some() && ledger.state.log.segments.is_empty());
     assert_eq!(ledger.pending(), [(span(0, 128), true)]);
+}
+
+#[test]
+fn a_restored_ledger_keeps_the_dispute_and_certifies_what_lies_below_it_on_either_branch() {
+    let mut ledger = Fixture::with_ranges(&[128, 192, 256]);
+    (0..3).for_each(|_| ledger.store_next());
+    let (stored, rival) = (ledger.branch.clone(), ledger.branch.fork_at(170));
+    ledger.settle(rival.checkpoint(192)).unwrap();
+    let backup = ledger.state.genesis().unwrap();
+
+    for branch in [stored, rival] {
+        let restored_from = |genesis| {
+            let mut restored = Fixture { branch: branch.clone(), ..Fixture::founded(genesis) };
+            restored.settle_with_cuts(&[320]);
+            assert!(restored.state.is_restoring() && !restored.state.is_frozen());
+            (0..2).for_each(|_| restored.store_next());
+            restored
+        };
+        let restored = restored_from(backup.clone());
+        assert!(!restored.state.is_restoring() && restored.state.is_frozen());
+        assert_eq!((restored.state.log.conflict, restored.watermark_end()), (ledger.state.log.conflict, 128));
+        let again = restored.state.genesis().unwrap();
+        assert_eq!((again.issued, again.conflict), (backup.issued, backup.conflict));
+        assert_eq!(restored_from(Genesis { conflict: None, ..backup.clone() }).watermark_end(), 320);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod backfill;
 mod conflicts;
 mod decoders;
+mod fence;
 mod files;
 mod fixture;
 mod index;

@@ -186,17 +186,17 @@ impl Administer {
         Ok(match self {
             A::Funds(Funds::List) => (Call::get("funds"), List("funds", "fund wallets")),
             A::Funds(Funds::Import { file, options }) => {
-                (upload("funds", file, options)?, Fields("funds_version funds wallets"))
+                (upload("funds", file, options)?.fenced(), Fields("funds_version funds wallets"))
             }
             A::Tokens(Tokens::Import { file, options }) => {
-                (upload("tokens", file, options)?, Fields("tokens_version tokens"))
+                (upload("tokens", file, options)?.fenced(), Fields("tokens_version tokens"))
             }
             A::Abi(Abi::List) => (Call::get("abis"), List("abis", "name decoder_version active contracts")),
             A::Abi(Abi::Add { file, name, contracts }) => {
                 let name = name.clone().or_else(|| Some(file.file_stem()?.to_string_lossy().into_owned()));
                 let contracts = (!contracts.is_empty()).then(|| contracts.join(","));
                 (
-                    Call::post("abis", read_upload(file)?).with("name", name).with("contracts", contracts),
+                    Call::post("abis", read_upload(file)?).with("name", name).with("contracts", contracts).fenced(),
                     Fields("decoder_version tables"),
                 )
             }
@@ -205,15 +205,20 @@ impl Administer {
                 // A null would lift an analyst's limit.
                 let rights =
                     funds.as_ref().map_or(json!({"role": role}), |funds| json!({"role": role, "funds": funds}));
-                (Call::new(Method::PUT, &["users", name]).body(rights.to_string()), Fields("name role funds token"))
+                (
+                    Call::new(Method::PUT, &["users", name]).body(rights.to_string()).fenced(),
+                    Fields("name role funds token"),
+                )
             }
-            A::Users(Users::Remove { name }) => (Call::new(Method::DELETE, &["users", name]), Nothing),
+            A::Users(Users::Remove { name }) => (Call::new(Method::DELETE, &["users", name]).fenced(), Nothing),
             A::Keys(Keys::List) => (Call::get("keys"), keys),
-            A::Keys(Keys::Rotate) => (Call::post("keys", ""), keys),
-            A::Nodes(Nodes::Drain { name }) => (Call::new(Method::PUT, &["nodes", name, "drain"]), Nothing),
-            A::Nodes(Nodes::Undrain { name }) => (Call::new(Method::DELETE, &["nodes", name, "drain"]), Nothing),
+            A::Keys(Keys::Rotate) => (Call::post("keys", "").fenced(), keys),
+            A::Nodes(Nodes::Drain { name }) => (Call::new(Method::PUT, &["nodes", name, "drain"]).fenced(), Nothing),
+            A::Nodes(Nodes::Undrain { name }) => {
+                (Call::new(Method::DELETE, &["nodes", name, "drain"]).fenced(), Nothing)
+            }
             A::Nodes(Nodes::Remove { name, force }) => {
-                (Call::new(Method::DELETE, &["nodes", name]).with("force", Some(force)), Nothing)
+                (Call::new(Method::DELETE, &["nodes", name]).with("force", Some(force)).fenced(), Nothing)
             }
             A::Log { user, since, until, limit } => {
                 let call = Call::get("log").with("user", user.as_ref()).with("limit", Some(limit));

@@ -1,11 +1,12 @@
 //! Calls whichever of several nodes can answer.
 
-use crate::http::{MAX_BODY_BYTES, SKIPPED_LINES};
+use crate::http::{LEDGER_REVISION, MAX_BODY_BYTES, SKIPPED_LINES};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use reqwest::{Certificate, Method, Response, StatusCode, Url};
+use reqwest::header::{HeaderValue, LOCATION, RETRY_AFTER};
+use reqwest::{Certificate, Method, Response, StatusCode, Url, redirect};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use std::path::Path;
@@ -35,13 +36,14 @@ pub struct Call {
     path: Vec<String>,
     query: Vec<(&'static str, String)>,
     body: Bytes,
+    is_change: bool,
 }
 
 impl Call {
     /// `path` is below `/v1`.
     pub fn new(method: Method, path: &[&str]) -> Self {
         let path = ["v1"].iter().chain(path).map(ToString::to_string).collect();
-        Self { method, path, query: Vec::new(), body: Bytes::new() }
+        Self { method, path, query: Vec::new(), body: Bytes::new(), is_change: false }
     }
 
     pub fn get(path: &str) -> Self {
@@ -54,6 +56,11 @@ impl Call {
 
     pub fn body(self, body: impl Into<Bytes>) -> Self {
         Self { body: body.into(), ..self }
+    }
+
+    /// Marks an admin's change. An attempt that is given up then cannot undo a later change, whenever it arrives.
+    pub fn fenced(self) -> Self {
+        Self { is_change: true, ..self }
     }
 
     pub fn with(mut self, name: &'static str, value: Option<impl ToString>) -> Self {
@@ -90,7 +97,14 @@ impl Client {
         };
         let urls: Vec<Url> = urls.iter().map(parse).collect::<Result<_>>()?;
         ensure!(ca.is_some() || urls.iter().all(|url| url.scheme() == "http"), "https needs --ca, or LEDGERPROOF_CA");
-        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(PROBE_TIMEOUT);
+        // Any other redirect turns a change into a GET, whose reply would pass for the change's.
+        let redirects = redirect::Policy::custom(|attempt| match attempt.status() {
+            StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT => {
+                redirect::Policy::default().redirect(attempt)
+            }
+            _ => attempt.stop(),
+        });
+        let mut http = reqwest::Client::builder().no_proxy().redirect(redirects).connect_timeout(PROBE_TIMEOUT);
         for certificate in Certificate::from_pem_bundle(&ca.map(crate::setup::read).transpose()?.unwrap_or_default())? {
             http = http.add_root_certificate(certificate);
         }
@@ -153,7 +167,18 @@ impl Client {
     }
 
     async fn attempt(&self, url: &Url, call: &Call) -> Result<Response, Failure> {
-        let request = self.http.request(call.method.clone(), below(url, &call.path)).query(&call.query);
+        if !call.is_change {
+            return self.request(url, call, None).await;
+        }
+        let me = self.request(url, &Call::get("me"), None).await?;
+        self.request(url, call, me.headers().get(LEDGER_REVISION)).await
+    }
+
+    async fn request(&self, url: &Url, call: &Call, revision: Option<&HeaderValue>) -> Result<Response, Failure> {
+        let mut request = self.http.request(call.method.clone(), below(url, &call.path)).query(&call.query);
+        if let Some(revision) = revision {
+            request = request.header(LEDGER_REVISION, revision);
+        }
         let response = tokio::select! {
             response = request.bearer_auth(&self.token).body(call.body.clone()).send() => response,
             error = self.watch(url) => Err(error),
@@ -170,10 +195,13 @@ impl Client {
             );
             return Ok(response);
         }
-        let retry_after = response
-            .headers()
-            .get(reqwest::header::RETRY_AFTER)
-            .and_then(|seconds| seconds.to_str().ok()?.parse().ok());
+        if let Some(place) = response.headers().get(LOCATION).filter(|_| status.is_redirection()) {
+            return Err(Failure::Passing(
+                anyhow!("{status}, to {place:?}: give the new address in --url"),
+                Duration::ZERO,
+            ));
+        }
+        let retry_after = response.headers().get(RETRY_AFTER).and_then(|seconds| seconds.to_str().ok()?.parse().ok());
         let body: Value = response.json().await.unwrap_or_default();
         let [code, message] = ["code", "message"].map(|field| body["error"][field].as_str());
         let error =

@@ -1,15 +1,17 @@
 //! Users, keys, nodes and checks.
 
-use super::App;
+use super::change::{Change, note};
 use super::error::{ApiError, Result};
 use super::request::{Admin, Caller, NoParams, Params, Upload, parse_json};
+use super::{App, LEDGER_REVISION};
 use crate::node::Node;
 use crate::setup::{new_token, wrapping::WrappingKey};
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use corvid::B256;
-use ledger::{Command, Ledger, LedgerError, NodeName, Outcome, Role, User};
+use ledger::{Command, Ledger, NodeName, Outcome, Role, Subject, User};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,21 +29,6 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(drain_node, undrain_node))
         .routes(routes!(remove_node))
         .routes(routes!(check))
-}
-
-/// Notes an admin's request in the query log, and then makes the change. A refusal gets a second entry.
-pub async fn change(node: &Node, admin: &Admin, request: String, command: Command) -> Result<Outcome> {
-    note(node, &admin.0.user, request.clone()).await?;
-    let result = node.ledger.submit(command).await;
-    if let Err(LedgerError::Refused(refusal)) = &result {
-        let refused = Err(format!("refused: {refusal}"));
-        node.query_log.request(&admin.0.user.name, request).record(refused).await.map_err(ApiError::unavailable)?;
-    }
-    Ok(result?)
-}
-
-pub async fn note(node: &Node, admin: &User, request: String) -> Result<()> {
-    node.query_log.request(&admin.name, request).record(Ok(None)).await.map_err(ApiError::unavailable)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -71,9 +58,13 @@ impl UserEntry {
 }
 
 /// Whose token this is.
-#[utoipa::path(get, path = "/v1/me", responses((status = OK, body = UserEntry), ApiError))]
-async fn me(caller: Caller) -> Json<UserEntry> {
-    Json(UserEntry::of(&caller.user))
+#[utoipa::path(get, path = "/v1/me", responses(
+    (status = OK, body = UserEntry, headers(("Ledger-Revision" = u64, description = "Sent with a change, it keeps that \
+        from undoing any made after this reply."))),
+    ApiError,
+))]
+async fn me(caller: Caller) -> impl IntoResponse {
+    ([(LEDGER_REVISION, caller.view.revision.0)], Json(UserEntry::of(&caller.user)))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -93,7 +84,7 @@ async fn put_user(
     State(node): App,
     Path(name): Path<String>,
     _: Params<NoParams>,
-    Upload(admin, body): Upload<Admin>,
+    Upload(change, body): Upload<Change>,
 ) -> Result<Json<UserEntry>> {
     let mut rights: Rights = parse_json(&body)?;
     if name.len() > MAX_NAME_BYTES || !name.chars().all(|c| c.is_alphanumeric() || "._-@".contains(c)) {
@@ -103,7 +94,7 @@ async fn put_user(
         return Err(ApiError::invalid("an admin cannot be limited to funds"));
     }
     if rights.role == Role::Analyst && parse_json::<serde_json::Value>(&body)?.get("funds").is_none() {
-        rights.funds = admin.0.view.access.users.get(&name).and_then(|earlier| earlier.funds.clone());
+        rights.funds = change.view.access.users.get(&name).and_then(|earlier| earlier.funds.clone());
     }
     let token = new_token();
     let user = User {
@@ -112,15 +103,16 @@ async fn put_user(
         funds: rights.funds.clone(),
         token_hash: User::hash_token(&token),
     };
-    change(&node, &admin, format!("set the user {name}: {}", serde_json::json!(rights)), Command::PutUser(user))
-        .await?;
+    let request = format!("set the user {name}: {}", serde_json::json!(rights));
+    change.make(&node, request, vec![Subject::User(name.clone())], Command::PutUser(user)).await?;
     Ok(Json(UserEntry { name, rights, token: Some(token) }))
 }
 
 /// Removes a user, whose token stops working at once.
 #[utoipa::path(delete, path = "/v1/users/{name}", responses((status = NO_CONTENT), ApiError))]
-async fn remove_user(State(node): App, admin: Admin, Path(name): Path<String>) -> Result<StatusCode> {
-    change(&node, &admin, format!("remove the user {name}"), Command::RemoveUser(name)).await.map(no_content)
+async fn remove_user(State(node): App, change: Change, Path(name): Path<String>) -> Result<StatusCode> {
+    let subjects = vec![Subject::User(name.clone())];
+    change.make(&node, format!("remove the user {name}"), subjects, Command::RemoveUser(name)).await.map(no_content)
 }
 
 fn no_content(_: Outcome) -> StatusCode {
@@ -152,25 +144,32 @@ async fn list_keys(caller: Caller) -> Json<Keys> {
 
 /// Makes a new signing key.
 #[utoipa::path(post, path = "/v1/keys", responses((status = OK, body = Keys), ApiError))]
-async fn rotate_key(State(node): App, admin: Admin) -> Result<Json<Keys>> {
+async fn rotate_key(State(node): App, change: Change) -> Result<Json<Keys>> {
     let (secret, public) =
         WrappingKey::load(&node.keys).map_err(ApiError::unavailable)?.wrap(&B256::new(rand::random()));
-    change(&node, &admin, "rotate the signing key".into(), Command::RotateSigningKey { secret, public }).await?;
+    let command = Command::RotateSigningKey { secret, public };
+    change.make(&node, "rotate the signing key".into(), vec![Subject::SigningKey], command).await?;
     Ok(Keys::of(&node.ledger.view()))
 }
 
 /// Starts moving a node's copies to the others. Status shows how many it still has.
 #[utoipa::path(put, path = "/v1/nodes/{name}/drain", responses((status = NO_CONTENT), ApiError))]
-async fn drain_node(State(node): App, admin: Admin, Path(name): Path<String>) -> Result<StatusCode> {
+async fn drain_node(State(node): App, change: Change, Path(name): Path<String>) -> Result<StatusCode> {
     let command = Command::SetDraining { node: name.as_str().into(), draining: true };
-    change(&node, &admin, format!("drain {name}"), command).await.map(no_content)
+    change
+        .make(&node, format!("drain {name}"), vec![Subject::Node(name.as_str().into())], command)
+        .await
+        .map(no_content)
 }
 
 /// Lets a drained node take copies again.
 #[utoipa::path(delete, path = "/v1/nodes/{name}/drain", responses((status = NO_CONTENT), ApiError))]
-async fn undrain_node(State(node): App, admin: Admin, Path(name): Path<String>) -> Result<StatusCode> {
+async fn undrain_node(State(node): App, change: Change, Path(name): Path<String>) -> Result<StatusCode> {
     let command = Command::SetDraining { node: name.as_str().into(), draining: false };
-    change(&node, &admin, format!("stop draining {name}"), command).await.map(no_content)
+    change
+        .make(&node, format!("stop draining {name}"), vec![Subject::Node(name.as_str().into())], command)
+        .await
+        .map(no_content)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -186,16 +185,17 @@ struct Removal {
 #[utoipa::path(delete, path = "/v1/nodes/{name}", params(Removal), responses((status = NO_CONTENT), ApiError))]
 async fn remove_node(
     State(node): App,
-    admin: Admin,
+    change: Change,
     Path(name): Path<String>,
     Params(Removal { force }): Params<Removal>,
 ) -> Result<StatusCode> {
-    let (name, nodes) = (NodeName::from(name.as_str()), &admin.0.view.nodes);
+    let (name, nodes) = (NodeName::from(name.as_str()), &change.view.nodes);
     let is_member = node.ledger.members().iter().any(|member| member.name == name);
     if nodes.get(&name).is_none() && !nodes.is_removed(&name) && !is_member {
         return Err(ApiError::not_found(format!("there is no node named {name}")));
     }
-    change(&node, &admin, format!("remove {name}"), Command::RemoveNode { node: name, force }).await?;
+    let subjects = vec![Subject::Node(name.clone()), Subject::Membership];
+    change.make(&node, format!("remove {name}"), subjects, Command::RemoveNode { node: name, force }).await?;
     // If the next removal came before a collection, the log would have to report both spools as lost.
     node.query_log.collect().await.ok();
     Ok(StatusCode::NO_CONTENT)

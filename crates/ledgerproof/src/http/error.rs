@@ -5,7 +5,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::http::{StatusCode, header::RETRY_AFTER};
 use axum::response::{IntoResponse, Response};
 use holdings::HoldingsError;
-use ledger::LedgerError;
+use ledger::{LedgerError, Refusal};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -24,7 +24,7 @@ pub type Result<T> = std::result::Result<T, ApiError>;
 pub struct ApiError {
     #[serde(skip)]
     status: StatusCode,
-    /// Whether nothing is wrong but the load.
+    /// Whether nothing is wrong but the load, or another request at the same time.
     #[serde(skip)]
     is_busy: bool,
     /// A stable name for programs to match on.
@@ -102,6 +102,7 @@ impl utoipa::IntoResponses for ApiError {
 impl From<LedgerError> for ApiError {
     fn from(error: LedgerError) -> Self {
         match error {
+            LedgerError::Refused(Refusal::Overtaken(_)) => Self { is_busy: true, ..Self::unavailable(error) },
             LedgerError::Refused(refusal) => Self::invalid(refusal),
             LedgerError::Unavailable(_) => Self::unavailable(error),
         }

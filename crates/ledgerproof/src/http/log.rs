@@ -1,7 +1,7 @@
 //! The query log, and the backup that holds it. Both are streamed.
 
 use super::App;
-use super::admin::note;
+use super::change::note;
 use super::error::{ApiError, Result};
 use super::request::{Admin, Caller, Params};
 use crate::node::Node;

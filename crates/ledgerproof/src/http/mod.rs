@@ -5,6 +5,7 @@ mod admitting;
 mod ahead;
 mod answers;
 mod books;
+mod change;
 mod connections;
 mod console;
 mod error;
@@ -44,6 +45,8 @@ use utoipa_axum::routes;
 pub const MAX_BODY_BYTES: usize = 128 << 20;
 /// The header of a reply that lists the title rows of the file that was sent.
 pub const SKIPPED_LINES: &str = "skipped-lines";
+/// The header in which `/v1/me` gives the ledger's revision. A change that repeats it cannot undo one made after that.
+pub const LEDGER_REVISION: &str = "ledger-revision";
 
 /// The same for the books of a reconciliation, which are not held in memory.
 pub const MAX_BOOKS_BYTES: usize = 1 << 30;

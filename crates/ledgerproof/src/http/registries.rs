@@ -1,16 +1,16 @@
 //! Funds, tokens and ABIs.
 
 use super::App;
-use super::admin::change;
 use super::answers::with_file;
+use super::change::Change;
 use super::error::{ApiError, Result};
 use super::files::{FileParams, with_titles};
-use super::request::{Admin, Caller, NoParams, Params, Upload};
+use super::request::{Caller, NoParams, Params, Upload};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use ledger::{Abi, Command, Outcome};
+use ledger::{Abi, Command, Outcome, Subject};
 use segment::Decoder;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -65,13 +65,14 @@ struct FundsImported {
 async fn import_funds(
     State(node): App,
     Params(params): Params<FileParams>,
-    Upload(admin, file): Upload<Admin>,
+    Upload(change, file): Upload<Change>,
 ) -> Result<Response> {
     let options = params.of_list()?;
-    let (import, titles) = block_in_place(|| import::funds(&file, &options, &admin.0.view.funds))?;
+    let (import, titles) = block_in_place(|| import::funds(&file, &options, &change.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
-    let outcome =
-        change(&node, &admin, with_file(params.noted_on("import funds"), &file), Command::ImportFunds(import)).await?;
+    let request = with_file(params.noted_on("import funds"), &file);
+    let subjects = import.keys().map(|fund| Subject::Fund(import::plain_name(fund))).collect();
+    let outcome = change.make(&node, request, subjects, Command::ImportFunds(import)).await?;
     let Outcome::Funds(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
     Ok(with_titles(&titles, Json(FundsImported { funds_version: version.0, funds, wallets })))
 }
@@ -91,14 +92,12 @@ struct TokensImported {
 async fn import_tokens(
     State(node): App,
     Params(params): Params<FileParams>,
-    Upload(admin, file): Upload<Admin>,
+    Upload(change, file): Upload<Change>,
 ) -> Result<Response> {
     let options = params.of_list()?;
-    let (import, titles) = block_in_place(|| import::tokens(&file, &options, &admin.0.view.tokens))?;
-    let tokens = import.len();
-    let outcome =
-        change(&node, &admin, with_file(params.noted_on("import tokens"), &file), Command::ImportTokens(import))
-            .await?;
+    let (import, titles) = block_in_place(|| import::tokens(&file, &options, &change.view.tokens))?;
+    let (tokens, request) = (import.len(), with_file(params.noted_on("import tokens"), &file));
+    let outcome = change.make(&node, request, vec![Subject::Tokens], Command::ImportTokens(import)).await?;
     let Outcome::Tokens(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
     Ok(with_titles(&titles, Json(TokensImported { tokens_version: version.0, tokens })))
 }
@@ -156,14 +155,14 @@ struct AbiAdded {
 async fn add_abi(
     State(node): App,
     Params(abi): Params<AbiOptions>,
-    Upload(admin, file): Upload<Admin>,
+    Upload(change, file): Upload<Change>,
 ) -> Result<Json<AbiAdded>> {
     let listed = abi.contracts.iter().flat_map(|list| list.split(','));
     let address = |text: &str| {
         import::address(text.trim()).map_err(|why| ApiError::invalid(format!("the contract {text:?} {why}")))
     };
     let contracts = listed.map(address).collect::<Result<_>>()?;
-    let (decoders, text) = (&admin.0.view.decoders, std::str::from_utf8(&file).map_err(ApiError::invalid)?);
+    let (decoders, text) = (&change.view.decoders, std::str::from_utf8(&file).map_err(ApiError::invalid)?);
     let admitted =
         block_in_place(|| Decoder::admit(decoders, &abi.name, text, &contracts)).map_err(ApiError::invalid)?;
     let binding = abi.contracts.map_or(String::new(), |list| format!(" for {list}"));
@@ -174,7 +173,7 @@ async fn add_abi(
     if abi.json.len() > MAX_ABI_BYTES {
         return Err(ApiError::too_large("the events and contracts of an ABI", MAX_ABI_BYTES));
     }
-    let outcome = change(&node, &admin, request, Command::AddAbi(abi)).await?;
+    let outcome = change.make(&node, request, vec![Subject::Abis], Command::AddAbi(abi)).await?;
     let Outcome::Decoder(version) = outcome else { unreachable!("{outcome:?} is no answer to an ABI") };
     Ok(Json(AbiAdded { decoder_version: version.0, tables }))
 }

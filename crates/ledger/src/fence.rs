@@ -1,0 +1,67 @@
+//! The fence of admins' changes.
+//!
+//! A change is checked against one state and committed to a later one, and it may arrive long after its sender has given
+//! up. So it names the revision that it was checked against, and is refused if another change has had its subject since.
+
+use crate::{Command, NodeName, Refusal, Revision};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// What a change is about. Changes with no subject in common do not depend on their order.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// By what all spellings of its name share.
+    Fund(String),
+    Tokens,
+    Abis,
+    User(String),
+    SigningKey,
+    Node(NodeName),
+    /// Which nodes the cluster has.
+    Membership,
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Fund(name) => write!(f, "the fund {name:?}"),
+            Self::Tokens => f.write_str("the list of tokens"),
+            Self::Abis => f.write_str("the ABIs"),
+            Self::User(name) => write!(f, "the user {name}"),
+            Self::SigningKey => f.write_str("the signing key"),
+            Self::Node(name) => write!(f, "the node {name}"),
+            Self::Membership => f.write_str("the list of nodes"),
+        }
+    }
+}
+
+/// An admin's command, with what it rests on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdminChange {
+    /// The change also rests on this user's token and role.
+    pub admin: String,
+    pub checked_at: Revision,
+    pub subjects: Vec<Subject>,
+    pub command: Command,
+}
+
+/// The revision of the last change of each subject.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fence(OrdMap<Subject, Revision>);
+
+impl Fence {
+    /// Lets `change` through at `now`, and shuts out all others on its subjects that were checked before.
+    ///
+    /// It does so whatever then becomes of the command. An admin who was told that a user does not exist, or that an
+    /// import changed nothing, relies on that as much as on any other reply.
+    pub fn pass(&mut self, change: &AdminChange, now: Revision) -> Result<(), Refusal> {
+        let sender = Subject::User(change.admin.clone());
+        let is_newer = |subject: &&Subject| self.0.get(*subject).is_some_and(|&last| last > change.checked_at);
+        if let Some(subject) = change.subjects.iter().chain([&sender]).find(is_newer) {
+            return Err(Refusal::Overtaken(subject.clone()));
+        }
+        self.0.extend(change.subjects.iter().map(|subject| (subject.clone(), now)));
+        Ok(())
+    }
+}

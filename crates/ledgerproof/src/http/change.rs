@@ -1,0 +1,56 @@
+//! The one way in which an admin changes the ledger: logged first, and fenced against later changes.
+
+use super::LEDGER_REVISION;
+use super::error::{ApiError, Result};
+use super::request::{Admin, Caller};
+use crate::node::Node;
+use axum::extract::FromRequestParts;
+use axum::http::{HeaderValue, request::Parts};
+use ledger::{AdminChange, Command, Ledger, LedgerError, Outcome, Revision, Subject, User, View};
+use std::sync::Arc;
+
+/// An admin who asks for a change, and the view to check it against.
+pub struct Change {
+    admin: User,
+    pub view: View,
+    /// That of `view`, or an earlier one that the client names, since its request may have been long on its way.
+    checked_at: Revision,
+}
+
+impl FromRequestParts<Arc<Node>> for Change {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self> {
+        let Admin(Caller { user: admin, view }) = Admin::from_request_parts(parts, node).await?;
+        let parse = |text: &HeaderValue| {
+            let revision = text.to_str().ok().and_then(|text| text.parse().ok()).map(Revision);
+            revision.filter(|revision| *revision <= view.revision).ok_or_else(|| {
+                ApiError::invalid(format!("the header {LEDGER_REVISION} must be as this cluster's /v1/me gave it"))
+            })
+        };
+        let checked_at = parts.headers.get(LEDGER_REVISION).map_or(Ok(view.revision), parse)?;
+        Ok(Self { admin, view, checked_at })
+    }
+}
+
+impl Change {
+    /// Notes `request` in the query log, and then applies `command`. A refusal gets a second entry.
+    ///
+    /// `subjects` are what the command changes, and whatever else of an admin's making its checks have read.
+    pub async fn make(self, node: &Node, request: String, subjects: Vec<Subject>, command: Command) -> Result<Outcome> {
+        let Self { admin, view, checked_at } = self;
+        drop(view);
+        note(node, &admin, request.clone()).await?;
+        let change = AdminChange { admin: admin.name.clone(), checked_at, subjects, command };
+        let result = node.ledger.submit(Command::Admin(change.into())).await;
+        if let Err(LedgerError::Refused(refusal)) = &result {
+            let refused = Err(format!("refused: {refusal}"));
+            node.query_log.request(&admin.name, request).record(refused).await.map_err(ApiError::unavailable)?;
+        }
+        Ok(result?)
+    }
+}
+
+pub async fn note(node: &Node, admin: &User, request: String) -> Result<()> {
+    node.query_log.request(&admin.name, request).record(Ok(None)).await.map_err(ApiError::unavailable)
+}
