@@ -37,17 +37,27 @@ class Admin(Visitor):
             self.call("holdings", {"fund": fund}, user)
 
     def import_fund(self) -> None:
-        self._import([self.random.randrange(FUNDS)])
+        """Also sends another file for the fund, as if that had been held up on its way until after the import."""
+        number, before = self.random.randrange(FUNDS), self.call("revision", {})
+        if self._import([number]) and before.answered:
+            self.call("late_import", {"body": self._file([number])} | before.reply)
 
     def import_many(self) -> None:
         self._import(list(range(MANY_FUNDS)))
 
-    def _import(self, numbers: list[int]) -> None:
-        funds = [f"audit-{self.tag}-{number}" for number in numbers]
-        body = "fund,wallet,from_block,to_block\n" + "".join(f"{f},{row}\n" for f in funds for row in self._holds())
-        if self.call("import", {"body": body}).answered:
+    def _fund(self, number: int) -> str:
+        return f"audit-{self.tag}-{number}"
+
+    def _file(self, numbers: list[int]) -> str:
+        rows = (f"{self._fund(number)},{row}\n" for number in numbers for row in self._holds())
+        return "fund,wallet,from_block,to_block\n" + "".join(rows)
+
+    def _import(self, numbers: list[int]) -> bool:
+        funds, is_made = list(map(self._fund, numbers)), self.call("import", {"body": self._file(numbers)}).answered
+        if is_made:
             self.shared.funds += [fund for fund in funds[: FUNDS + 1] if fund not in self.shared.funds] * 3
             self.drill(funds[0])
+        return is_made
 
     def _holds(self) -> list[str]:
         # A wallet that is never repeated makes each import a change, and so a version of its own.

@@ -29,6 +29,7 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_history.same_answer_again,
     judge_history.registries_survive,
     judge_history.repeats_are_harmless,
+    judge_history.late_changes,
     judge_history.signing_keys,
     judge_history.tokens,
     judge_history.fund_limits,

@@ -26,6 +26,8 @@ ROUTES = {
     "wallets": ("GET", "/v1/holdings/wallets"),
     "reconcile": ("POST", "/v1/reconcile"),
     "import": ("POST", "/v1/funds"),
+    "late_import": ("POST", "/v1/funds"),
+    "revision": ("GET", "/v1/me"),
     "add_abi": ("POST", "/v1/abis"),
     "add_abi_again": ("POST", "/v1/abis"),
     "rotate_key": ("POST", "/v1/keys"),
@@ -34,7 +36,7 @@ ROUTES = {
 }
 """Any other kind is a GET of /v1/KIND."""
 
-NOTES = ("body", "subject", "note")
+NOTES = ("body", "subject", "revision", "note")
 """The members of an ask that are not parameters. `note` is for the judge."""
 
 CSV_BOUND = re.compile(r"(.*) at block (\d+) (0x\w+) \(funds version (\d+); decoder version (\d+)\) \[.*\]")
@@ -50,6 +52,7 @@ class Response(NamedTuple):
     status: int
     body: bytes
     retry_after: str | None
+    revision: str | None
 
 
 def fetch(
@@ -59,6 +62,7 @@ def fetch(
     token: str = "",
     tls: ssl.SSLContext | None = None,
     timeout: float = TIMEOUT_S,
+    revision: str | None = None,
 ) -> Response:
     target = urlsplit(url)
     link = (
@@ -67,12 +71,14 @@ def fetch(
         else HTTPConnection(target.netloc, timeout=timeout)
     )
     headers = {"Authorization": f"Bearer {token}"} if token else {}
+    if revision:
+        headers["Ledger-Revision"] = revision
     if body is not None:
         headers["Content-Type"] = "application/json" if body[:1] in "[{" else "text/csv"
     with closing(link):
         link.request(method, url.split(target.netloc, 1)[1], body and body.encode(), headers)
         response = link.getresponse()
-        return Response(response.status, response.read(), response.getheader("Retry-After"))
+        return Response(response.status, response.read(), *map(response.getheader, ("Retry-After", "Ledger-Revision")))
 
 
 class Client:
@@ -113,7 +119,11 @@ class Client:
             body = json.dumps(parameters | ({"format": "csv"} if kind == "csv" else {}))
         elif parameters:
             url += "?" + urlencode({name: "true" if value is True else value for name, value in parameters.items()})
-        status, reply, retry_after = fetch(url, method, body, user.token, self._tls)
+        status, reply, retry_after, revision = fetch(
+            url, method, body, user.token, self._tls, revision=ask.get("revision")
+        )
+        if kind == "revision" and status == 200:
+            return status, {"revision": revision}, None
         try:
             return (
                 status,

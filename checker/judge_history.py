@@ -49,22 +49,10 @@ def same_answer_again(case: Case) -> Verdicts:
                 yield entry, differ(entry.reply, earlier.reply)
 
 
-def _is_cut_off(entry: Entry) -> bool:
-    """A status that says that its node has no quorum. It names no versions, and may accept a revoked token."""
-    reply = entry.reply
-    return (
-        entry.kind == "status"
-        and entry.answered
-        and bool(reply["stalled"])
-        and not (reply["leader"] or reply["watermark"])
-    )
-
-
 def registries_survive(case: Case) -> Verdicts:
     """An acknowledged import or ABI is on every node from then on, and no version is ever taken back."""
     for name in PINS:
         naming = [e for e in case.history.entries if e.answered and name in e.reply and "add_abi" not in e.kind]
-        naming = [entry for entry in naming if not (entry.reply[name] is None and _is_cut_off(entry))]
         floor = _highest_before((entry.done, entry.reply[name]) for entry in naming)
         for entry in naming:
             if not entry.ask.keys() & {name, "cursor"}:
@@ -80,6 +68,12 @@ def repeats_are_harmless(case: Case) -> Verdicts:
     """An ABI that is sent a second time makes no version."""
     for entry in case.history.answers("add_abi_again"):
         yield entry, differ(entry.reply["decoder_version"], entry.ask["note"]["version"])
+
+
+def late_changes(case: Case) -> Verdicts:
+    """An import that was prepared before another of the same fund was acknowledged is not made."""
+    for entry in case.history.of("late_import"):
+        yield entry, None if entry.undecided else f"got {entry.status} {entry.reply}"
 
 
 def signing_keys(case: Case) -> Verdicts:
@@ -102,7 +96,7 @@ def tokens(case: Case) -> Verdicts:
     """A new token works on every node, and a revoked one on none."""
     revocations = case.history.of("revoke")
     for entry in case.history.entries:
-        if entry.user and not entry.undecided and not _is_cut_off(entry):
+        if entry.user and not entry.undecided:
             tried = [change for change in revocations if change.ask["subject"] == entry.user]
             if any(change.answered and change.done < entry.sent for change in tried):
                 yield entry, None if entry.status == 401 else "a revoked token was accepted"

@@ -194,9 +194,12 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_a_lost_import_or_abi(self) -> None:
         self.caught(judge_history.registries_survive, "funds", lambda e: e.reply.update(funds_version=1))
-        cut_off = {"stalled": "no quorum", "leader": None, "watermark": None, "funds_version": 1}
-        self.caught(judge_history.registries_survive, "status", lambda e: e.reply.update(cut_off))
+        self.caught(judge_history.registries_survive, "status", lambda e: e.reply.update(funds_version=1))
         self.caught(judge_history.registries_survive, "abis", lambda e: e.reply.update(abis=[]))
+
+    def test_a_late_import_that_is_made(self) -> None:
+        late = self.honest.of("late_import")[-1]
+        self.caught_in(judge_history.late_changes, late, lambda e: setattr(e, "status", 200))
 
     def test_a_repeated_abi_that_makes_a_version(self) -> None:
         self.caught(judge_history.repeats_are_harmless, "add_abi_again", lambda e: add_one(e.reply, "decoder_version"))

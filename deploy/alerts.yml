@@ -15,6 +15,11 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "No node reaches a quorum of the ledger, so nothing is answered." }
+      - alert: NodeCutOff
+        expr: ledgerproof_has_quorum == 0 and on () max(ledgerproof_has_quorum) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "This node reaches no quorum of the ledger, though others do." }
       - alert: CertifiedBlocksLost
         expr: min(ledgerproof_lost_blocks) > 0
         for: 30s

@@ -65,6 +65,10 @@ impl Vitals {
         };
     }
 
+    pub fn problem(&self, key: &str) -> Option<String> {
+        self.current.lock().problems.get(key).cloned()
+    }
+
     pub fn set_source(&self, source: SourceState) {
         self.current.lock().source = source;
     }

@@ -135,9 +135,22 @@ impl Connection {
         bound.map_or(Ok(()), |bound| self.writer.notice("NOTICE", "00000", &describe(&bound)))
     }
 
+    /// This node's own view may be older than a revocation, so it will do only for a statement that confirms a view as it
+    /// starts, and for the end of a transaction, which gives nothing away and must work without a quorum.
+    async fn check_token(&mut self, portal: &mut Portal) -> Result<()> {
+        use Statement::{Copy, Declare, Empty, End, Query, RollBackTo};
+        let view = match portal.stage {
+            Stage::Bound(Query(_) | Copy(..) | Declare { .. } | End { .. } | RollBackTo(_) | Empty, _) => {
+                self.backend.server.ledger.view()
+            }
+            _ => self.backend.server.confirmed_view().await?,
+        };
+        self.backend.user(&view).map(drop)
+    }
+
     /// Returns the portal if it may have more rows.
     pub async fn execute(&mut self, name: &str, mut portal: Portal, max_rows: Option<usize>) -> Result<Option<Portal>> {
-        self.backend.user(&self.backend.server.ledger.view())?;
+        self.check_token(&mut portal).await?;
         portal.promised = portal.promised.or_else(|| portal.heard.lock().clone());
         let mut portal = self.start(portal).await?;
         match portal.stage {

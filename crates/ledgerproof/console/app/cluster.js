@@ -103,20 +103,14 @@ function describe(node, { leader, tip_owner: tipOwner, watermark }) {
 
 /** @type {(status: Status) => Child[]} */
 function summarise(status) {
-  const { under_replicated: short, stalled, watermark, next_decoder: decoder } = status;
+  const { under_replicated: short, stalled, next_decoder: decoder } = status;
   const copying = status.leases.filter((lease) => lease.task === "copy").length;
   const repair = copying ? `${plural(copying, "repair")} under way` : "waiting for repair";
   const listed = new Set(status.nodes.flatMap((node) => node.problems));
   const own = status.problems.filter((problem) => !listed.has(problem));
   return [
     own.length > 0 && notice("warning", `${status.node} reports`, ...own.map(sentence)),
-    stalled &&
-      notice(
-        "bad",
-        status.lost_blocks ? "Blocks below W are missing" : "W cannot advance",
-        sentence(stalled),
-        !watermark && `What follows is the last knowledge of ${status.node}.`,
-      ),
+    stalled && notice("bad", status.lost_blocks ? "Blocks below W are missing" : "W cannot advance", sentence(stalled)),
     decoder &&
       notice(
         "warning",

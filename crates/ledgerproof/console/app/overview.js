@@ -26,7 +26,7 @@ export function overviewPage(main, _params, page) {
       content,
       h("section", { class: "hero" }, ...headline(status), trouble(status, gaps[0])),
       keyFigures(status, progress.note(status)),
-      card(status.watermark ? "The chain" : "The chain, as this node last knew it", ...chainMap(map)),
+      card("The chain", ...chainMap(map)),
       card("Recent forks", ...forks(map.forks)),
     );
   });
@@ -37,7 +37,7 @@ function headline(status) {
   const { watermark, stalled, ranges_left: ranges, lag_blocks: lag } = status;
   const { lost_blocks: lost, first_lost_block: firstLost } = status;
   const [tone, state] = !watermark
-    ? ["bad", "Unconfirmed"]
+    ? ["busy", "Restoring"]
     : stalled
       ? ["bad", lost ? "Blocks missing" : "Stalled"]
       : ranges || watermark.block === null
@@ -53,8 +53,8 @@ function headline(status) {
   ];
   if (!watermark) {
     return say(
-      ["The watermark cannot be confirmed"],
-      "This node gives no answers until it can. Certificates already issued stay valid.",
+      ["The cluster is being restored"],
+      "It gives no answers until W is back where it was. Certificates already issued stay valid.",
     );
   }
   const { block, time, events, block_hash: hash, root, disputed_from: disputed } = watermark;

@@ -351,11 +351,13 @@ test("it shows a lost node, then the loss of the quorum, then of its own node", 
   await page.getByRole("row", { name: new RegExp(`^${others[0].name} .* Down`) }).waitFor();
   await user.photograph("cluster");
   others.slice(1).forEach(({ pid }) => process.kill(pid, "SIGKILL"));
+  await user.sees("What stands below is its last reply");
   await user.follow("Overview");
-  await user.sees("The watermark cannot be confirmed");
+  await user.sees(/cannot reach a quorum/);
   assert.equal(await page.getByText("Everything through block").count(), 0);
   await user.photograph("no-quorum");
   process.kill(own.pid, "SIGKILL");
-  await user.sees("What stands below is its last reply");
+  await page.getByText(/cannot reach a quorum/).waitFor({ state: "hidden" });
+  await page.getByRole("alert").waitFor();
   await user.photograph("unreachable");
 });

@@ -41,7 +41,7 @@ fn summary(status: &Status) -> Vec<String> {
             format!("Everything through block {block} is here: {} events, to {}.", HumanCount(*events), or_none(time))
         }
         Some(_) => "No block is certified yet.".into(),
-        None => "W cannot be confirmed now.".into(),
+        None => "The cluster is being restored, and has no W yet.".into(),
     }];
     lines.extend(status.stalled.iter().map(|reason| format!("STALLED      {reason}")));
     let lag = status.lag_blocks.map_or("unknown: the chain's tip cannot be confirmed".into(), |lag| {
@@ -58,10 +58,7 @@ fn summary(status: &Status) -> Vec<String> {
         format!("Gaps         {}", status.gaps),
         format!("Copies       {} files under-replicated", status.under_replicated),
         format!("Leader       {}, tip owner {}", or_none(&status.leader), or_none(&status.tip_owner)),
-        match status.funds_version.zip(status.decoder_version) {
-            Some((funds, decoder)) => format!("Versions     fund list {funds}, decoder {decoder}"),
-            None => "Versions     unknown".into(),
-        },
+        format!("Versions     fund list {}, decoder {}", status.funds_version, status.decoder_version),
     ]);
     let building = status.next_decoder.iter();
     lines.extend(building.map(|next| format!("Building     decoder {}, at block {}", next.version, next.decoded_to)));

@@ -154,7 +154,8 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         request::discard(body);
         return ApiError::from(busy).into_response();
     }
-    let is_question = matches!(node.admission.kind(&node.ledger.view(), &parts.uri), Kind::Question(_));
+    let kind = node.admission.kind(&node.ledger.view(), &parts.uri);
+    let (is_question, is_other) = (matches!(kind, Kind::Question(_)), matches!(kind, Kind::Other));
     let revoked = async {
         match user.filter(|_| is_question) {
             Some(user) => admission::revocation(&*node.ledger, &user).await,
@@ -168,9 +169,11 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         () = revoked => return ApiError::unauthorized("the token has been revoked").into_response(),
     };
     let Some(Admitted { user, in_use, open, .. }) = pass.0.lock().take() else { return response };
-    let bytes = response.body().size_hint().exact().map_or(STREAM_BYTES, |bytes| bytes as usize);
-    let unread = node.engine.memory(&user.name).hold(bytes);
-    let revocable = (is_question && response.status().is_success()).then_some((node, user));
+    let bytes = response.body().size_hint().exact();
+    let unread = node.engine.memory(&user.name).hold(bytes.map_or(STREAM_BYTES, |bytes| bytes as usize));
+    // The log and backups are streamed. An admin's other replies stand, since one may bring that admin's new token.
+    let is_revocable = is_question || (is_other && bytes.is_none());
+    let revocable = (is_revocable && response.status().is_success()).then_some((node, user));
     response.map(|body| Body::new(Reply { body, rest: Bytes::new(), revocable, in_use, _held: [open, unread] }))
 }
 

@@ -17,7 +17,6 @@ use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use ledger::Ledger;
 use query::Ask;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
@@ -60,10 +59,10 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
     router
 }
 
-/// The state of every block, in a bounded number of cells, and the latest forks. It is this node's last knowledge.
+/// The state of every block, in a bounded number of cells, and the latest forks.
 #[utoipa::path(get, path = "/v1/console/chain", responses((status = OK, body = map::ChainMap), ApiError))]
 async fn chain(State(node): App, headers: HeaderMap) -> Result<Json<map::ChainMap>> {
-    let Caller { view, .. } = Caller::identify(node.ledger.view(), &headers)?;
+    let Caller { view, .. } = super::status::observer(&node, &headers).await?;
     Ok(Json(block_in_place(|| map::ChainMap::of(&view))))
 }
 

@@ -2,13 +2,15 @@
 
 use super::App;
 use super::error::{ApiError, Result};
-use super::status::Status;
+use super::request::Caller;
+use super::status::{Status, observer};
 use crate::node::Node;
 use axum::Extension;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use ledger::Ledger;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -52,15 +54,37 @@ pub async fn observe(
     response
 }
 
-/// Metrics for Prometheus.
+/// Metrics for Prometheus. A node that cannot confirm the token gives only `stalled`, `has_quorum` and `ledger_conflict`.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String), ApiError))]
 async fn metrics(
     State(node): App,
     Extension(requests): Extension<Arc<Requests>>,
     headers: HeaderMap,
 ) -> Result<Response> {
-    let status = Status::read(&node, &headers).await?;
+    let status = match observer(&node, &headers).await {
+        Ok(caller) => Some(Status::read(&node, caller).await),
+        Err(error) if error.code == "unavailable" && Caller::identify(node.ledger.view(), &headers).is_ok() => None,
+        Err(error) => return Err(error),
+    };
     let mut registry = Registry::with_prefix("ledgerproof");
+    let is_stalled = status.as_ref().is_none_or(|status| status.stalled.is_some());
+    for (name, help, holds) in [
+        ("stalled", "1 if W cannot advance, or blocks below it are lost", is_stalled),
+        ("has_quorum", "1 if this node reaches a quorum of the ledger", status.is_some()),
+        ("ledger_conflict", "1 if nodes disagree on what was committed", node.ledger.conflict().is_some()),
+    ] {
+        registry.register(name, help, ConstGauge::new(u64::from(holds)));
+    }
+    if let Some(status) = status {
+        register_status(&mut registry, &status);
+        registry.register("http_request_seconds", "Time to a reply's first byte", requests.0.clone());
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::unavailable)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
+}
+
+fn register_status(registry: &mut Registry, status: &Status) {
     let count = |n: usize| n as u64;
     let watermark = status.watermark.as_ref();
     let watermark_time = watermark.and_then(|it| it.time.as_ref()?.parse::<jiff::Timestamp>().ok());
@@ -71,10 +95,7 @@ async fn metrics(
         ("watermark_time_seconds", "The Unix time of block W", watermark_time),
         ("settled_tip_block", "The newest checkpoint seen", watermark.and_then(|watermark| watermark.settled_tip)),
         ("lag_blocks", "Blocks from W to the settled tip. Absent while unknown", status.lag_blocks),
-        ("stalled", "1 if W cannot advance, or blocks below it are lost", Some(status.stalled.is_some().into())),
         ("conflict", "1 if two signed checkpoints conflict", Some(status.conflict.is_some().into())),
-        ("ledger_conflict", "1 if nodes disagree on what was committed", Some(status.ledger_conflict.is_some().into())),
-        ("has_quorum", "1 if this node reaches a quorum of the ledger", Some(status.leader.is_some().into())),
         ("is_leader", "1 on the ledger's leader", Some((status.leader.as_ref() == Some(&status.node)).into())),
         ("gaps", "Open gaps", Some(status.gaps)),
         ("lost_blocks", "Blocks through W that cannot be read", Some(status.lost_blocks)),
@@ -95,8 +116,4 @@ async fn metrics(
         "Commits refused because their lease had ended",
         ConstCounter::new(status.fenced_commits),
     );
-    registry.register("http_request_seconds", "Time to a reply's first byte", requests.0.clone());
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::unavailable)?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
 }

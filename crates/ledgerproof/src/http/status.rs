@@ -19,6 +19,9 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// How long status waits for a quorum before it reports that there is none.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
+const NO_QUORUM: &str = "this node cannot reach a quorum of the ledger";
+const MEMBER_PROBLEM: &str = "ledger";
+
 const DEFAULT_GAP_ROWS: usize = 10_000;
 const MAX_GAP_ROWS: usize = 100_000;
 
@@ -53,7 +56,7 @@ pub struct Status {
     pub tip_owner: Option<String>,
     /// Why W cannot advance, or why blocks below it cannot be read.
     pub stalled: Option<String>,
-    /// Null if no quorum confirms it. The other fields are then this node's last knowledge.
+    /// Null while the cluster is being restored.
     pub watermark: Option<Watermark>,
     /// Blocks from W to the settled tip. Null if no endpoint confirms that tip, since the chain may be far past it.
     pub lag_blocks: Option<u64>,
@@ -76,17 +79,13 @@ pub struct Status {
     pub index_backlog: u64,
     /// Commits that were refused because their lease had ended.
     pub fenced_commits: u64,
-    /// Null, like the next two, while this node cannot confirm the ledger.
-    pub funds_version: Option<u64>,
-    pub decoder_version: Option<u64>,
+    pub funds_version: u64,
+    pub decoder_version: u64,
     /// Present while a newer decoder version is being built.
     pub next_decoder: Option<NextDecoder>,
     /// Two validly signed checkpoints that cannot both be true.
     #[schema(value_type = Option<Object>)]
     pub conflict: Option<ledger::Conflict>,
-    /// Two nodes that disagree on what the ledger has committed. Nothing is answered until an admin resolves that.
-    #[schema(value_type = Option<Object>)]
-    pub ledger_conflict: Option<consensus::Conflict>,
     /// What nodes complain of, without repeats.
     pub problems: Vec<String>,
     pub nodes: Vec<NodeStatus>,
@@ -155,18 +154,21 @@ impl Watermark {
     }
 }
 
+/// Whoever asks how the node is. A node that cannot confirm the token says why, sooner than to a question.
+pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
+    request::bearer(headers)?;
+    if let Ok(Ok(view)) = tokio::time::timeout(CONFIRM_TIMEOUT, node.ledger.confirmed_view()).await {
+        return Caller::identify(view, headers);
+    }
+    Err(ApiError::unavailable(match (node.ledger.conflict(), node.ledger.vitals().problem(MEMBER_PROBLEM)) {
+        (Some(conflict), _) => conflict.to_string(),
+        (None, Some(problem)) => format!("{NO_QUORUM}: {problem}"),
+        (None, None) => NO_QUORUM.into(),
+    }))
+}
+
 impl Status {
-    /// Works without a quorum too, since that is when it is most wanted.
-    pub async fn read(node: &Node, headers: &HeaderMap) -> Result<Self> {
-        request::bearer(headers)?;
-        let confirmed = tokio::time::timeout(CONFIRM_TIMEOUT, node.ledger.confirmed_view()).await;
-        let confirmed = confirmed.ok().and_then(std::result::Result::ok);
-        let is_confirmed = confirmed.is_some();
-        let (view, ledger_conflict) = (confirmed.unwrap_or_else(|| node.ledger.view()), node.ledger.conflict());
-        if let Some(conflict) = ledger_conflict.filter(|_| view.chain.is_none()) {
-            return Err(ApiError::unavailable(conflict));
-        }
-        let Caller { view, .. } = Caller::identify(view, headers)?;
+    pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Self {
         let index_backlog = node.holdings.backlog().await + locator::backlog(&view);
         let Survey { nodes, under_replicated, losses } = tokio::task::block_in_place(|| survey(node, &view));
         let (log, decoders) = (&view.log, &view.decoders);
@@ -175,17 +177,13 @@ impl Status {
         let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
         let problems: BTreeSet<_> = nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems).collect();
         let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
-        Ok(Self {
+        Self {
             node: node.ledger.vitals().node().to_string(),
-            leader: node.ledger.leader().filter(|_| is_confirmed).map(|name| name.to_string()),
+            leader: node.ledger.leader().map(|name| name.to_string()),
             tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
-            stalled: match ledger_conflict {
-                Some(conflict) => Some(conflict.to_string()),
-                None if is_confirmed => stall(&view, certified_losses),
-                None => Some("this node cannot reach a quorum of the ledger".into()),
-            },
-            watermark: Watermark::of(&view).ok().filter(|_| is_confirmed),
-            lag_blocks: lag(&view).filter(|_| is_confirmed),
+            stalled: stall(&view, certified_losses),
+            watermark: Watermark::of(&view).ok(),
+            lag_blocks: lag(&view),
             provisional_tip: log.linked_end().checked_sub(1),
             under_replicated,
             gaps: reported_gaps.sum::<u64>() + losses.len() as u64,
@@ -197,16 +195,15 @@ impl Status {
             ranges_left: log.pending.len() + leased_ranges,
             index_backlog,
             fenced_commits: view.leases.fenced_commits,
-            funds_version: is_confirmed.then_some(view.funds.version.0),
-            decoder_version: is_confirmed.then_some(decoders.active.0),
-            next_decoder: (is_confirmed && decoders.active != decoders.newest())
+            funds_version: view.funds.version.0,
+            decoder_version: decoders.active.0,
+            next_decoder: (decoders.active != decoders.newest())
                 .then(|| NextDecoder { version: decoders.newest().0, decoded_to: decoders.newest_decoded_to }),
             conflict: log.conflict,
-            ledger_conflict: ledger_conflict.cloned(),
             problems: problems.into_iter().collect(),
             nodes,
             leases: view.leases.iter().map(LeaseStatus::of).collect(),
-        })
+        }
     }
 }
 
@@ -316,7 +313,7 @@ async fn watermark(caller: Caller, _: Params<NoParams>) -> Result<Json<Watermark
 /// Progress, nodes and leases, and why W is stalled if it is.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status), ApiError))]
 async fn status(State(node): App, headers: HeaderMap) -> Result<Json<Status>> {
-    Status::read(&node, &headers).await.map(Json)
+    Ok(Json(Status::read(&node, observer(&node, &headers).await?).await))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -101,12 +101,39 @@ async fn a_node_without_a_quorum_says_so_and_does_not_answer_from_the_past() -> 
     assert_eq!(client.get("/v1/watermark", &[]).await?.status, 503);
     assert_eq!(client.post("/v1/sql", &json!({"sql": "SELECT count(*) FROM events"})).await?.status, 503);
     assert_eq!(client.get("/readyz", &[]).await?.status, 503);
-    let status = client.get("/v1/status", &[]).await?.ok()?;
-    assert!(
-        ["watermark", "funds_version", "decoder_version"].iter().all(|&name| status.get(name) == Some(&json!(null)))
-    );
+    // Its token may have been revoked meanwhile, and one that it does not know may have been made.
+    let newer = client.with_token("a token that this node has not heard of");
+    for (client, path) in
+        [(client, "/v1/status"), (client, "/v1/console/chain"), (&newer, "/v1/status"), (&newer, "/metrics")]
+    {
+        let reply = client.get(path, &[]).await?;
+        assert!(
+            reply.status == 503 && reply.body.to_string().contains("cannot reach a quorum"),
+            "{path}: {}",
+            reply.body
+        );
+    }
+    let metrics = String::from_utf8(client.get_unread("/metrics", &[]).await?.bytes)?;
+    let gauges: Vec<_> = metrics.lines().filter_map(|line| line.strip_prefix("ledgerproof_")).collect();
+    assert_eq!(gauges, ["stalled 1", "has_quorum 0", "ledger_conflict 0"]);
     world.cluster.start()?;
     until("the node to answer again", || async { require(client.watermark().await? == Some(W), "W differs") }).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_gives_no_rows_while_its_token_cannot_be_confirmed() -> Result<()> {
+    let world = World::new(STILL_CHAIN, &["workers=1"; 5]).await?;
+    world.cluster.start()?;
+    world.cluster.certified(W).await?;
+    let (session, connection) =
+        tokio_postgres::connect(&world.cluster.manifest.nodes[0].pg, tokio_postgres::NoTls).await?;
+    tokio::spawn(connection);
+    session.simple_query("DECLARE rows CURSOR WITH HOLD FOR SELECT * FROM funds; FETCH 1 FROM rows").await?;
+    // Two nodes are left, which is enough for the query log. The other three could have revoked the token.
+    world.cluster.nodes[2..].iter().for_each(|node| node.process.kill());
+    let refusal = session.simple_query("FETCH 1 FROM rows").await.expect_err("it should be refused");
+    assert!(refusal.as_db_error().is_some_and(|error| error.message().contains("ledger")), "{refusal:?}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

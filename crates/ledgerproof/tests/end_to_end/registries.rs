@@ -1,5 +1,7 @@
 //! Versions of the funds, the tokens and the ABIs, through the command line of a running cluster.
 
+mod changes;
+
 use crate::operations::{assert_refused, cli, text};
 use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
 use anyhow::{Context, Result, ensure};

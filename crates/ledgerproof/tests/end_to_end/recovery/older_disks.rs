@@ -96,9 +96,9 @@ async fn if_it_starts_later_every_node_refuses_until_the_operator_keeps_its_ledg
             require(reply.status == 503 && reply.body.to_string().contains("resolve-conflict"), reply.body.to_string())
         };
         cluster.watching(until("a refusal that says what to do", refusal)).await?;
-        let status = until("the status", || async { client.get("/v1/status", &[]).await?.ok() }).await?;
-        assert!(status["stalled"].as_str().is_some_and(|reason| reason.contains("n3")), "{status}");
-        assert!(status["watermark"].is_null() && status["ledger_conflict"].is_object(), "{status}");
+        let status = client.get("/v1/status", &[]).await?;
+        let reason = status.body["error"]["message"].as_str().unwrap_or_default();
+        assert!(status.status == 503 && reason.contains("n3") && reason.contains("resolve-conflict"), "{reason}");
         let metrics = client.get("/metrics", &[]).await?.ok()?;
         assert!(metrics.as_str().is_some_and(|metrics| metrics.contains("ledgerproof_ledger_conflict 1")));
     }

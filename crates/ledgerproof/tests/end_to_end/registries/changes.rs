@@ -1,0 +1,149 @@
+//! Admins' changes that arrive late, at once, or not at all.
+
+use crate::operations::{cli, text};
+use crate::world::{SMALL_CHAIN, World};
+use anyhow::{Context, Result};
+use axum::http::{StatusCode, header::LOCATION};
+use futures::future::try_join_all;
+use harness::client::Client;
+use serde_json::{Value, json};
+use std::process::Output;
+use std::sync::{Arc, Mutex};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+fn wallet(nth: usize) -> String {
+    format!("0x{nth:040x}")
+}
+
+async fn command_at(url: &str, token: &str, arguments: &[&str]) -> Result<Output> {
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_ledgerproof"));
+    Ok(command.args(arguments).args(["--url", url, "--token", token]).output().await?)
+}
+
+/// Runs a command through a relay, and returns the last change that it sent.
+async fn overheard(world: &World, node: &str, arguments: &[&str]) -> Result<Vec<u8>> {
+    let (listener, sent) = (TcpListener::bind("127.0.0.1:0").await?, Arc::new(Mutex::new(Vec::new())));
+    let (url, node, heard) = (format!("http://{}", listener.local_addr()?), node.to_owned(), sent.clone());
+    let relay = tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (node, heard) = (node.clone(), heard.clone());
+            tokio::spawn(async move {
+                let (mut from_client, mut to_client) = client.into_split();
+                let (mut from_node, mut to_node) = TcpStream::connect(node).await?.into_split();
+                tokio::spawn(async move { tokio::io::copy(&mut from_node, &mut to_client).await });
+                let mut part = [0; 4096];
+                while let read @ 1.. = from_client.read(&mut part).await? {
+                    if part.starts_with(b"POST") || part.starts_with(b"PUT") {
+                        *heard.lock().unwrap() = part[..read].into();
+                    } else if !part.starts_with(b"GET") {
+                        heard.lock().unwrap().extend(&part[..read]);
+                    }
+                    to_node.write_all(&part[..read]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    let output = command_at(&url, &world.cluster.manifest.token, arguments).await?;
+    assert!(output.status.success(), "{output:?}");
+    relay.abort();
+    Ok(std::mem::take(&mut sent.lock().unwrap()))
+}
+
+/// Returns the first line of the reply.
+async fn deliver(node: &str, request: &[u8]) -> Result<String> {
+    let mut connection = TcpStream::connect(node).await?;
+    connection.write_all(request).await?;
+    BufReader::new(connection).lines().next_line().await?.context("a reply")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_attempt_of_a_command_that_arrives_after_a_later_change_undoes_nothing() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, node) = (&world.cluster.manifest, world.client().url().trim_start_matches("http://"));
+    let file = |nth| world.turn.site.write(&format!("{nth}.csv"), &format!("fund,wallet\nOak,{}\n", wallet(nth)));
+
+    let import = overheard(&world, node, &["funds", "import", text(&file(1)?)]).await?;
+    let addition = overheard(&world, node, &["users", "add", "kim", "--role=admin"]).await?;
+    cli(admin, &["funds", "import", text(&file(2)?)]).await?;
+    cli(admin, &["users", "remove", "kim"]).await?;
+    for late in [import, addition] {
+        assert_eq!(deliver(node, &late).await?, "HTTP/1.1 503 Service Unavailable");
+    }
+    assert_eq!(
+        cli(admin, &["sql", "select wallet from funds where fund = 'Oak'"]).await?["rows"],
+        json!([[wallet(2)]])
+    );
+    assert!(!cli(admin, &["users", "list"]).await?.to_string().contains("kim"));
+    Ok(())
+}
+
+/// How many of the files, which are sent to different nodes at once, are taken.
+async fn taken(clients: &[Client], path: &str, name: Option<&str>, files: &[String]) -> Result<usize> {
+    let query: Vec<_> = name.map(|name| ("name", name.to_owned())).into_iter().collect();
+    let uploads = files.iter().zip(clients.iter().cycle());
+    let replies = try_join_all(uploads.map(|(file, client)| client.upload(path, &query, file.clone().into()))).await?;
+    Ok(replies.iter().filter(|reply| reply.status == 200).count())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_at_once_have_the_effect_of_one_order() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, clients) = (&world.cluster.manifest, &world.cluster.clients);
+    let fund = |name: String| format!("fund,wallet\n{name},{}\n", wallet(1));
+    let different: Vec<_> = (0..12).map(|nth| fund(format!("Ash {nth}"))).collect();
+    assert_eq!(taken(clients, "/v1/funds", None, &different).await?, different.len());
+
+    for nth in 0..6 {
+        let spellings = [fund(format!("Oak {nth}")), fund(format!("OAK {nth}"))];
+        assert_eq!(taken(clients, "/v1/funds", None, &spellings).await?, 1);
+
+        let abi = |fields: [&str; 2]| {
+            let inputs = fields.map(|name| json!({"type": "uint256", "name": name, "indexed": false}));
+            json!([{"type": "event", "name": format!("Trade{nth}"), "inputs": inputs}]).to_string()
+        };
+        let clashing = [abi(["sold", "bought"]), abi(["bought", "sold"])];
+        assert_eq!(taken(clients, "/v1/abis", Some(&format!("trade{nth}")), &clashing).await?, 1);
+
+        let ruled = format!("token,symbol,decimals,rule\n{},W{nth},18,wrapped\n", wallet(nth + 1));
+        let plain = format!("token,symbol,decimals\n{},W{nth},18\n", wallet(nth + 1));
+        if taken(clients, "/v1/tokens", None, &[ruled.clone(), plain]).await? == 2 {
+            let before = cli(admin, &["sql", "select 1"]).await?;
+            let again = clients[0].upload("/v1/tokens", &[], ruled.into()).await?.ok()?;
+            assert_eq!(again["tokens_version"], before["tokens_version"], "the rule was dropped");
+        }
+
+        let name = format!("analyst-{nth}");
+        let rights = [json!({"role": "analyst", "funds": ["Ash 0"]}), json!({"role": "analyst"})];
+        let path = format!("/v1/users/{name}");
+        let replies =
+            try_join_all(rights.iter().zip(clients).map(|(rights, client)| client.put(&path, rights))).await?;
+        let users: Vec<Value> = serde_json::from_value(cli(admin, &["users", "list"]).await?["users"].take())?;
+        let is_limited = users.iter().any(|user| user["name"] == name && user["funds"] == json!(["Ash 0"]));
+        assert_eq!(is_limited, replies[0].status == 200);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_redirect_that_would_turn_a_change_into_a_listing_is_an_error() -> Result<()> {
+    for (status, is_followed) in [(StatusCode::MOVED_PERMANENTLY, false), (StatusCode::PERMANENT_REDIRECT, true)] {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let url = format!("http://{}", listener.local_addr()?);
+        // A token follows a redirect only on one host and port, so this server plays the node too.
+        let redirect = move |uri: axum::http::Uri| async move { (status, [(LOCATION, format!("/new{uri}"))]) };
+        let keys = |count: usize| async move { axum::Json(json!({"cluster_keys": vec!["0x01"; count]})) };
+        let moved = axum::Router::new()
+            .route("/v1/keys", axum::routing::get(move || keys(1)).post(move || keys(2)))
+            .fallback(async || "ok");
+        let server = tokio::spawn(
+            axum::serve(listener, axum::Router::new().nest("/new", moved).fallback(redirect)).into_future(),
+        );
+        let output = command_at(&url, "token", &["keys", "rotate", "--format=json"]).await?;
+        server.abort();
+        assert_eq!(output.status.success(), is_followed, "{output:?}");
+        assert_eq!(String::from_utf8(output.stdout)?.matches("0x01").count(), if is_followed { 2 } else { 0 });
+    }
+    Ok(())
+}
