@@ -44,8 +44,7 @@ impl Holdings {
         let ((holdings, next), mut warnings) = futures::try_join!(rows, self.wallets_warnings(as_of, &fund))?;
         let tokens = holdings.iter().map(|row| &row.holding).unique_by(|holding| holding.token);
         tokens.for_each(|holding| warnings.count_token(holding.label.marks));
-        let next =
-            next.map(|(wallet, token)| Cursor { from_wallet: Some(wallet), from_token: Some(token), ..cursor.clone() });
+        let next = next.map(|(wallet, token)| cursor.at(wallet, token));
         Ok(WalletsPage { holdings, next: next.map(|cursor| cursor.to_string()), warnings })
     }
 
@@ -61,9 +60,9 @@ impl Holdings {
         let (holdings, next) = match only {
             Some(token) => (self.holding(as_of, &subject, token).await?.holdings, None),
             None => {
-                let cursor = Cursor { from_token: Some(from), ..Cursor::first_of_holdings(as_of, subject) };
+                let cursor = Cursor::first_of_holdings(as_of, subject).at(Address::ZERO, from);
                 let BalancesPage { holdings, next, .. } = self.holdings_page(as_of, &cursor, limit).await?;
-                (holdings, next.map(|next| next.parse::<Cursor>()).transpose()?.and_then(|next| next.from_token))
+                (holdings, next.map(|next| next.parse::<Cursor>()).transpose()?.map(|next| next.from_token))
             }
         };
         let rows = holdings.into_iter().map(|holding| WalletHolding { wallet, holding });

@@ -7,7 +7,7 @@ use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// The most rows in a page.
 pub const MAX_PAGE_ROWS: usize = 10_000;
@@ -28,23 +28,44 @@ pub struct Cursor {
     pub funds: FundsVersion,
     pub tokens: TokensVersion,
     pub decoder: DecoderVersion,
+    /// Of the three versions' digests, since a restored cluster gives their numbers out again.
+    content: [u8; 8],
     pub token: Option<Address>,
+    /// The block that the first page started in.
+    pub period_start: Height,
     /// The block that the page starts in.
     pub from_block: Height,
     /// The rows of that block that earlier pages gave.
     pub(crate) skip: u64,
-    /// The token that a page of balances or of a statement starts at. Lists in chain order have none.
-    pub(crate) from_token: Option<Address>,
-    /// The wallet that a page of balances by wallet starts at. Other lists have none.
-    pub(crate) from_wallet: Option<Address>,
-    pub(crate) is_of_statement: bool,
+    /// The token that a page of balances or of a statement starts at.
+    pub(crate) from_token: Address,
+    /// The wallet that a page of balances by wallet starts at.
+    from_wallet: Address,
+    /// `None` at the start of a list in chain order, which is the same for both.
+    list: Option<List>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum List {
+    Holdings,
+    ByWallet,
+    Statement,
+    Movements,
+    Unexplained,
+}
+
+/// `None` if the view lacks one of the versions.
+fn content(AsOf { view, funds, tokens, decoder, .. }: &AsOf) -> Option<[u8; 8]> {
+    let is_known = *funds <= view.funds.version && *tokens <= view.tokens.version && *decoder <= view.decoders.newest();
+    let digests =
+        is_known.then(|| [view.funds.digest(*funds), view.tokens.digest(*tokens), view.decoders.digest(*decoder)])?;
+    blake3::hash(&digests.concat()).as_bytes().first_chunk().copied()
 }
 
 impl Cursor {
     /// The start of the rows from `from_block` through the bound, of one token or all.
     pub fn first(as_of: &AsOf, subject: Option<Subject>, from_block: Height, token: Option<Address>) -> Self {
         let AsOf { block, block_hash, funds, tokens, decoder, .. } = *as_of;
-        let (skip, from_token, from_wallet, is_of_statement) = Default::default();
         Self {
             subject,
             block,
@@ -52,28 +73,34 @@ impl Cursor {
             funds,
             tokens,
             decoder,
+            content: content(as_of).unwrap_or_default(),
             token,
+            period_start: from_block,
             from_block,
-            skip,
-            from_token,
-            from_wallet,
-            is_of_statement,
+            skip: 0,
+            from_token: Address::ZERO,
+            from_wallet: Address::ZERO,
+            list: None,
         }
     }
 
     /// The start of a subject's balances.
     pub fn first_of_holdings(as_of: &AsOf, subject: Subject) -> Self {
-        Self { from_token: Some(Address::ZERO), ..Self::first(as_of, Some(subject), 0, None) }
+        Self::first(as_of, Some(subject), 0, None).of(List::Holdings)
     }
 
     /// The start of a fund's balances by wallet, of one token or all.
     pub fn first_by_wallet(as_of: &AsOf, fund: String, token: Option<Address>) -> Self {
-        Self { token, from_wallet: Some(Address::ZERO), ..Self::first_of_holdings(as_of, Subject::Fund(fund)) }
+        Self::first(as_of, Some(Subject::Fund(fund)), 0, token).of(List::ByWallet)
     }
 
     /// The start of a subject's statement.
     pub fn first_of_statement(as_of: &AsOf, subject: Subject, from_block: Height) -> Self {
-        Self { from_block, is_of_statement: true, ..Self::first_of_holdings(as_of, subject) }
+        Self::first(as_of, Some(subject), from_block, None).of(List::Statement)
+    }
+
+    fn of(self, list: List) -> Self {
+        Self { list: Some(list), ..self }
     }
 
     /// Whose wallets it lists, and from which wallet and token on.
@@ -82,34 +109,29 @@ impl Cursor {
         as_of: &AsOf,
         limit: usize,
     ) -> Result<(&String, (Address, Address)), HoldingsError> {
-        self.check(as_of, limit)?;
-        match (&self.subject, self.from_wallet.zip(self.from_token)) {
-            (Some(Subject::Fund(fund)), Some(from)) => Ok((fund, from)),
-            _ => Err(of_another_list()),
-        }
+        self.check(List::ByWallet, as_of, limit)?;
+        let Some(Subject::Fund(fund)) = &self.subject else { return Err(not_a_cursor()) };
+        Ok((fund, (self.from_wallet, self.from_token)))
     }
 
     /// Whose statement it lists, and from which token on.
     pub(crate) fn place_in_statement(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Address), HoldingsError> {
-        self.check(as_of, limit)?;
-        self.subject.as_ref().zip(self.from_token).filter(|_| self.is_of_statement).ok_or_else(of_another_list)
+        self.check(List::Statement, as_of, limit)?;
+        Ok((self.subject.as_ref().ok_or_else(not_a_cursor)?, self.from_token))
     }
 
     /// Whose balances it lists, and from which token on.
     pub(crate) fn place_in_holdings(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Address), HoldingsError> {
-        self.check(as_of, limit)?;
-        let is_of_holdings = self.from_wallet.is_none() && !self.is_of_statement;
-        self.subject.as_ref().zip(self.from_token).filter(|_| is_of_holdings).ok_or_else(of_another_list)
+        self.check(List::Holdings, as_of, limit)?;
+        Ok((self.subject.as_ref().ok_or_else(not_a_cursor)?, self.from_token))
     }
 
-    /// How many rows from `from_block` on make a page of `limit`: those given before, its own, and one that shows
-    /// whether there is another page.
-    pub(crate) fn rows_wanted(&self, as_of: &AsOf, limit: usize) -> Result<usize, HoldingsError> {
-        self.check(as_of, limit)?;
-        if self.from_token.is_some() {
-            return Err(of_another_list());
-        }
-        Ok((self.skip as usize).saturating_add(limit + 1))
+    /// Itself as a place in `list`, and how many rows from `from_block` on make a page of `limit`: those given before,
+    /// its own, and one that shows whether there is another page.
+    pub(crate) fn rows_wanted(&self, list: List, as_of: &AsOf, limit: usize) -> Result<(Self, usize), HoldingsError> {
+        let cursor = self.clone().of(self.list.unwrap_or(list));
+        cursor.check(list, as_of, limit)?;
+        Ok((cursor, (self.skip as usize).saturating_add(limit + 1)))
     }
 
     /// The page and its `next`, from the first `wanted` rows or more, or from all rows before block `end`.
@@ -131,16 +153,23 @@ impl Cursor {
 
     /// The `next` of a page of rows by token, whose first row beyond is this token's.
     pub(crate) fn going_on_at(&self, token: Option<Address>) -> Option<String> {
-        token.map(|token| Self { from_token: Some(token), ..self.clone() }.to_string())
+        token.map(|token| self.at(self.from_wallet, token).to_string())
     }
 
-    /// Refuses a bound other than the one that the earlier pages had.
-    fn check(&self, as_of: &AsOf, limit: usize) -> Result<(), HoldingsError> {
+    pub(crate) fn at(&self, from_wallet: Address, from_token: Address) -> Self {
+        Self { from_wallet, from_token, ..self.clone() }
+    }
+
+    /// Refuses a list or a bound other than the one that the earlier pages had.
+    fn check(&self, list: List, as_of: &AsOf, limit: usize) -> Result<(), HoldingsError> {
         if !(1..=MAX_PAGE_ROWS).contains(&limit) {
             return Err(HoldingsError::Invalid(format!("a page has from 1 to {MAX_PAGE_ROWS} rows")));
         }
-        if (self.block, self.block_hash, self.funds, self.tokens, self.decoder)
-            != (as_of.block, as_of.block_hash, as_of.funds, as_of.tokens, as_of.decoder)
+        if self.list != Some(list) {
+            return Err(HoldingsError::Invalid("the cursor belongs to another kind of list".into()));
+        }
+        if (self.block, self.block_hash, self.funds, self.tokens, self.decoder, Some(self.content))
+            != (as_of.block, as_of.block_hash, as_of.funds, as_of.tokens, as_of.decoder, content(as_of))
         {
             let complaint = format!(
                 "the cursor is for block {} with hash {}, which a fork has replaced, or for other versions: \
@@ -155,10 +184,6 @@ impl Cursor {
 
 pub(crate) fn not_a_cursor() -> HoldingsError {
     HoldingsError::Invalid("that is not a cursor: pass a page's `next` unchanged".into())
-}
-
-fn of_another_list() -> HoldingsError {
-    HoldingsError::Invalid("the cursor belongs to another kind of list".into())
 }
 
 impl fmt::Display for Cursor {
@@ -198,9 +223,11 @@ mod tests {
             token: Some(Address::repeat_byte(4)),
             from_block: 500,
             skip: 6,
-            from_token: None,
-            from_wallet: None,
-            is_of_statement: false,
+            content: [5; 8],
+            period_start: 400,
+            from_token: Address::ZERO,
+            from_wallet: Address::ZERO,
+            list: Some(List::Movements),
         }
     }
 

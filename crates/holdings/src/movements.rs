@@ -1,6 +1,6 @@
 //! Pages of movements. The index gives the balances and says where to look, and the stored events give the rows.
 
-use crate::cursor::MAX_PAGE_SEGMENTS;
+use crate::cursor::{List, MAX_PAGE_SEGMENTS};
 use crate::legs::Legs;
 use crate::parts::Asked;
 use crate::pick::Picking;
@@ -88,7 +88,7 @@ impl Holdings {
         cursor: &Cursor,
         limit: usize,
     ) -> Result<Movements, HoldingsError> {
-        let wanted = cursor.rows_wanted(as_of, limit)?;
+        let (ref cursor, wanted) = cursor.rows_wanted(List::Movements, as_of, limit)?;
         let subject =
             cursor.subject.as_ref().ok_or_else(|| HoldingsError::Invalid("name a fund or a wallet".into()))?;
         let (asked, tokens) = futures::try_join!(self.asked(as_of, subject), self.tokens(as_of))?;

@@ -1,6 +1,6 @@
 //! Pages of the events behind the mark `unexplained`.
 
-use crate::cursor::{MAX_PAGE_ROWS, MAX_PAGE_SEGMENTS, not_a_cursor};
+use crate::cursor::{List, MAX_PAGE_ROWS, MAX_PAGE_SEGMENTS, not_a_cursor};
 use crate::legs::Legs;
 use crate::parts::Asked;
 use crate::tokens::Tokens;
@@ -28,7 +28,8 @@ impl Holdings {
         cursor: &Cursor,
         limit: usize,
     ) -> Result<UnexplainedEvents, HoldingsError> {
-        let (wanted, tokens) = (cursor.rows_wanted(as_of, limit)?, self.tokens(as_of).await?);
+        let (ref cursor, wanted) = cursor.rows_wanted(List::Unexplained, as_of, limit)?;
+        let tokens = self.tokens(as_of).await?;
         self.check_skip(as_of, cursor).await?;
         let (definition, (places, end)) = match (&cursor.subject, cursor.token) {
             (Some(subject), _) => {

@@ -201,6 +201,24 @@ async fn bad_questions_are_refused() {
 }
 
 #[tokio::test]
+async fn a_cursor_is_refused_by_another_list_and_where_its_version_has_other_content() {
+    let world = oak().await;
+    let (node, as_of) = (&world.nodes[0], at(&world, 45));
+    let first = Cursor::first(&as_of, Some(fund("oak")), 0, None);
+    let page = ready(async || node.movements(&as_of, &first, 1).await).await;
+    let next: Cursor = page.next.unwrap().parse().unwrap();
+    assert!(node.movements(&as_of, &next, 1).await.is_ok());
+    assert!(node.unexplained(&as_of, &next, 1).await.unwrap_err().to_string().contains("another kind of list"));
+
+    // As after a restore from an earlier backup, and another import.
+    let mut restored = ledger::State::clone(&as_of.view);
+    restored.funds = Default::default();
+    restored.funds.import([("oak".into(), vec![owns(STRANGER, 0, None)])].into());
+    let restored = holdings::AsOf { view: restored.into(), ..as_of };
+    assert!(node.movements(&restored, &next, 1).await.unwrap_err().to_string().contains("other versions"));
+}
+
+#[tokio::test]
 async fn lost_events_fail_an_answer_that_needs_them_and_never_shorten_it() {
     let world = oak().await;
     world.lose(world.view().log.segments[&0].events);
