@@ -1,31 +1,41 @@
 //! What each endpoint takes the unsettled blocks to be, which of them to follow, and what that orphans.
 
 use crate::reports::Named;
-use corvid::{B256, Header, Height, Span};
+use corvid::{B256, Header, Height, Millis, Span};
 use ledger::IngestLog;
 
 /// Blocks by which another branch must lead before the stored one is left. Replicas hear of a block at different
 /// moments, and two that stand on different branches would otherwise take the lead in turn.
 const LOYALTY: u64 = 3;
 
-/// Hashes of blocks that link to one another, from a settled block up.
+/// The last time that every SQL function can take: nanoseconds since 1970 fit 64 bits until 2262.
+const LATEST_TIME: Millis = i64::MAX as u64 / 1_000_000;
+
+/// Hashes of blocks that link to one another and whose times rise, from a settled block up.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Branch {
     start: Height,
     /// The first is the parent of block `start`.
     hashes: Vec<B256>,
+    /// That of its last block, if that is known.
+    last_time: Option<Millis>,
 }
 
 impl Branch {
     /// No blocks yet, on the ledger's frontier.
     pub fn on_frontier(log: &IngestLog) -> Self {
-        Self { start: log.frontier, hashes: log.hash_before(log.frontier).into_iter().collect() }
+        let last_time =
+            log.frontier.checked_sub(1).and_then(|last| log.segment_at(last)).map(|it| it.summary.last_time);
+        Self { start: log.frontier, hashes: log.hash_before(log.frontier).into_iter().collect(), last_time }
     }
 
     /// Its part above the frontier, if it stands on that.
     pub fn above_frontier(&self, log: &IngestLog) -> Option<Self> {
-        (self.hash_before(log.frontier)? == log.hash_before(log.frontier)?)
-            .then(|| Self { start: log.frontier, hashes: self.hashes[(log.frontier - self.start) as usize..].to_vec() })
+        (self.hash_before(log.frontier)? == log.hash_before(log.frontier)?).then(|| Self {
+            start: log.frontier,
+            hashes: self.hashes[(log.frontier - self.start) as usize..].to_vec(),
+            ..*self
+        })
     }
 
     pub fn span(&self) -> Span {
@@ -40,10 +50,12 @@ impl Branch {
         self.hashes.get(end.checked_sub(self.start)? as usize).copied()
     }
 
-    /// Takes a header that is on the branch or extends it.
+    /// Takes a header that is on the branch or extends it. Nothing signs it, and scans are pruned by its time.
     pub fn accept(&mut self, header: &Header) -> bool {
-        if header.height == self.span().end && self.hashes.last() == Some(&header.parent) {
+        let is_timely = self.last_time < Some(header.time) && header.time <= LATEST_TIME;
+        if header.height == self.span().end && self.hashes.last() == Some(&header.parent) && is_timely {
             self.hashes.push(header.hash());
+            self.last_time = Some(header.time);
         }
         header.height.checked_add(1).and_then(|end| self.hash_before(end)) == Some(header.hash())
     }
@@ -77,4 +89,19 @@ pub(super) fn choose<'a>(log: &IngestLog, branches: impl Iterator<Item = &'a Bra
         let is_stored = branch.rollback_from(log).is_none();
         (reached, branch.span().end + if is_stored { LOYALTY } else { 0 }, is_stored, branch.span().end)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_header_whose_time_does_not_rise_or_is_no_date_extends_no_branch() {
+        let first = Header { time: 5000, ..Header::default() };
+        for (time, is_taken) in [(0, false), (5000, false), (5001, true), (1 << 62, false), (u64::MAX, false)] {
+            let mut branch = Branch::on_frontier(&IngestLog::default());
+            assert!(branch.accept(&first));
+            assert_eq!(branch.accept(&Header { height: 1, parent: first.hash(), time, ..first }), is_taken, "{time}");
+        }
+    }
 }

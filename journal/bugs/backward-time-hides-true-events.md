@@ -1,0 +1,16 @@
+# An unsigned header's time was never checked
+
+**Found by** an independent test of invented tip blocks, run by a model: `backward-time-hides-true-events` and
+`huge-time-breaks-provisional-sql`.
+
+**How it showed.** Beside an honest endpoint, another added empty blocks dated 1970 to the true head. A provisional count of the events
+since some time was 0 in place of about 1,600. One block dated 2^62 ms made provisional SQL fail with an overflow.
+
+**Cause.** The chain's format says that times rise, and scans are pruned by a binary search on them. Below a checkpoint the chain's key
+vouches for that. Above it nobody does, and the tip's owner checked only heights and parents.
+
+**Fix.** A header extends a branch only if its time is later than its parent's, and before the year 2262, where nanoseconds stop fitting
+64 bits. An endpoint that serves another is treated as one whose headers do not link. The node's own clock plays no part, since it may be
+wrong by any amount.
+
+**Test.** `a_header_whose_time_does_not_rise_or_is_no_date_extends_no_branch`.
