@@ -4,6 +4,7 @@
 //! a random number. So the same code runs on a node and in a deterministic simulation.
 
 mod backfill;
+mod backup;
 mod cpu;
 mod fetch;
 mod pack;
@@ -14,6 +15,7 @@ mod turns;
 mod upkeep;
 mod watcher;
 
+pub use backup::genesis;
 pub use cpu::{Class, Cpu, Threads};
 pub use reqwest::Url;
 pub use source::{Endpoint, HttpEndpoint, SourceError, is_loopback};

@@ -69,7 +69,7 @@ async fn backup(State(node): App, Admin(Caller { user, view }): Admin) -> Result
     note(&node, &user, "take a backup".into()).await?;
     let reading = node.query_log.read(Filter::default(), None).await.map_err(ApiError::unavailable)?;
     let view = node.ledger.view();
-    let mut genesis = view.genesis().expect("the caller was found in a founded ledger");
+    let mut genesis = ingest::genesis(&view, &*node.store).await.expect("the caller was found in a founded ledger");
     genesis.access.signing_key = SigningSecret::Plain(node.signing_secret(&view).map_err(ApiError::unavailable)?);
     let head = block_in_place(|| serde_json::to_vec(&Backup::new(genesis))).expect("a backup is plain data");
     Ok(send(json::write(head, json::QUERY_LOG, reading)))
