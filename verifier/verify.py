@@ -15,9 +15,14 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from blake3 import blake3
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+try:
+    from blake3 import blake3
+    from cryptography.exceptions import InvalidSignature
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+except ImportError as missing:
+    # Left to itself, Python would exit with the 1 that stands for a rejection.
+    print(f"error: {missing}: install the packages blake3 and cryptography", file=sys.stderr)
+    sys.exit(2)
 
 FORMAT = "ledgerproof-evidence-v1"
 MAX_FILE_BYTES = 256 << 20
@@ -298,6 +303,8 @@ def check_report(report: Json, block: int) -> None:
         require("books_hash" not in answer or only_zeros, "books that are named by their digest list an amount")
     else:
         require(len(funds) == 1, "there is not exactly one fund")
+        holds = [(hold["from_block"], hold["to_block"]) for hold in funds[0]["wallets"]]
+        require(funds[0]["name"] is not None or holds == [(0, None)], "it is not of one wallet at every block")
     if kind == "statement":
         require(answer["from_block"] <= block, "the statement starts after its bound")
         adds_up = all(total(row, "opening in joined") == total(row, "out left closing") for row in lines)
@@ -339,28 +346,52 @@ def check_one_log(documents: list[Json]) -> None:
             reached.add(head(document["since"]))
 
 
+def claims(document: Json) -> str:
+    """What an accepted file proves, and what is only the cluster's word."""
+    proved, attested = ["who signed it"], ["that all the log's blocks are the chain's, stored whole and undisputed"]
+    if "bound" in document:
+        proved.append(f"that block {document['bound']['block']} is settled and in the log, and any cut-off")
+    if "since" in document:
+        proved.append("that the log extends the earlier one")
+    if "event" in document:
+        proved.append("that the event is in its block")
+    if "report" in document:
+        attested.append("the whole report: its rows, wallets, tokens' rules, books, versions and counts")
+    return f"  It proves {'; '.join(proved)}.\n  It only attests {'; '.join(attested)}."
+
+
+def key(argument: str) -> bytes:
+    if not re.fullmatch("(0[xX])?[0-9a-fA-F]{64}", argument):
+        raise argparse.ArgumentTypeError(f"{argument!r} is not a key, which has 64 hexadecimal digits")
+    return bytes.fromhex(argument[-64:])
+
+
 def keys(argument: str) -> list[bytes]:
-    return [bytes.fromhex(key.removeprefix("0x")) for key in argument.split(",")]
+    return [key(part) for part in argument.split(",")]
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("files", nargs="+", type=Path)
-    parser.add_argument("--chain-key", required=True, type=lambda key: bytes.fromhex(key.removeprefix("0x")))
+    parser.add_argument("--chain-key", required=True, type=key, action="append")
     parser.add_argument("--cluster-key", required=True, type=keys, action="extend")
     parser.add_argument("--one-log", action="store_true")
-    arguments = parser.parse_args()
+    arguments = parser.parse_intermixed_args()
+    if len(arguments.chain_key) > 1:
+        parser.error("a chain has one key")
+    # The first file that is not accepted decides the status.
     documents, status = [], 0
     for path in arguments.files:
         try:
             with path.open("rb") as file:
-                documents.append(verify(file.read(MAX_FILE_BYTES + 1), arguments.chain_key, arguments.cluster_key))
-            print(f"ACCEPTED: {path}")
-        except OSError as error:
-            parser.error(str(error))
+                documents.append(verify(file.read(MAX_FILE_BYTES + 1), arguments.chain_key[0], arguments.cluster_key))
+            print(f"ACCEPTED: {path}\n{claims(documents[-1])}")
+        except (OSError, MemoryError, UnicodeEncodeError) as error:
+            print(f"error: cannot check {path}: {error}", file=sys.stderr)
+            status = status or 2
         except Rejected as reason:
             print(f"REJECTED: {path}: {reason}")
-            status = 1
+            status = status or 1
     if arguments.one_log and status == 0:
         try:
             check_one_log(documents)

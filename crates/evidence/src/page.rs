@@ -1,8 +1,8 @@
 //! A verified file as a page fit to print. The template engine escapes all text.
 
+use crate::verdict::rule_in_words;
 use crate::{Amount, Answer, BreakKind, Claim, Event, Fund, Report, Signed, Verdict};
 use corvid::Address;
-use ledger::TokenRule;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 /// The page's inline style. Whatever shows the page under a security policy must allow it.
@@ -147,15 +147,6 @@ fn token(
 
 fn amounts<const N: usize>(amounts: [&Amount; N]) -> Markup {
     html! { @for amount in amounts { td.number { (amount) } } }
-}
-
-fn rule_in_words(rule: TokenRule) -> &'static str {
-    match rule {
-        TokenRule::Standard => "standard",
-        TokenRule::Wrapped => "wrapped: deposits and withdrawals count too",
-        TokenRule::NonFungible => "not fungible: each item counts as 1",
-        TokenRule::IndexedAmount => "fungible, with its amount in a topic",
-    }
 }
 
 fn words(kind: BreakKind) -> &'static str {

@@ -264,6 +264,13 @@ impl Report {
             require!(is_in_order, "the funds or the books are unnamed, repeated or out of order");
         } else {
             require!(self.funds.len() == 1, "holdings and statements are of exactly one fund");
+            // Its title names only the address, and a replay counts only the blocks of the hold.
+            let Fund { name, wallets } = &self.funds[0];
+            let is_lone_wallet = matches!(wallets[..], [Wallet { from_block: 0, to_block: None, .. }]);
+            require!(
+                name.is_some() || is_lone_wallet,
+                "a report with no fund's name is not of one wallet at every block"
+            );
         }
         Ok(())
     }

@@ -2,7 +2,11 @@
 
 use crate::{Answer, Bound, Claim, Replayed, Report, Signed, Unexplained};
 use corvid::{B256, Millis};
+use ledger::TokenRule;
 use serde::Serialize;
+
+/// Tokens whose rules a verdict spells out. The page and the file have them all.
+const NAMED_RULES: usize = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Verdict {
@@ -43,9 +47,7 @@ impl Signed {
         }
         let title = match self.claim() {
             Claim::Certificate(bound, report) => {
-                let ruled = if report.rules().is_empty() { "" } else { ", nor any event that the listed rules count" };
-                let complete =
-                    format!("The rows are right, and leave out no ERC-20 transfer of the listed wallets{ruled}");
+                let complete = claim_of_rows(report);
                 match replayed {
                     Some(Replayed { blocks, events }) => proved.push(format!(
                         "{complete}: they were recomputed from all {events} events of {blocks} blocks, each \
@@ -74,21 +76,41 @@ impl Signed {
             }
             Claim::Link(since) => format!("Link from the log of {} blocks to that of {}", since.size, log.size),
         };
-        attested.push("The log's other blocks are the chain's, and the cluster has stored all their events.".into());
+        attested.push(format!(
+            "All the log's blocks are those of chain {}, and the cluster has stored all their events.",
+            self.document.chain_id
+        ));
+        attested.push(
+            "The cluster knew of no second history of these blocks. No file can show that the chain key will not sign one."
+                .into(),
+        );
         Verdict { title, proved, attested }
     }
 }
 
+/// What a replay proves.
+fn claim_of_rows(report: &Report) -> String {
+    let figures = match &report.answer {
+        Answer::Reconciliation { matched, .. } => format!("breaks and the count of {matched} balances that agree"),
+        Answer::Holdings { .. } | Answer::Statement { .. } => "rows' tokens and amounts".into(),
+    };
+    let ruled = if report.rules().is_empty() { "" } else { ", nor any event that the listed rules count" };
+    format!(
+        "For the listed wallets and under the rules below, the {figures} are right, and leave out no ERC-20 transfer{ruled}"
+    )
+}
+
+/// Everything else that a report says, or says by leaving it out. A replay takes the wallets and the rules as given.
 fn beyond_replay(report: &Report) -> Vec<String> {
     let Report { funds_version, decoder_version, undecoded, .. } = report;
-    let mut attested = Vec::new();
-    if report.funds.iter().any(|fund| fund.name.is_some()) {
-        attested.push(format!(
-            "The listed wallets are those in version {funds_version} of the fund list{}. No chain shows \
-             who owns a wallet.",
-            content(report.funds_digest)
-        ));
-    }
+    let list = format!("version {funds_version} of the fund list{}", content(report.funds_digest));
+    let mut attested = vec![match report.funds.iter().any(|fund| fund.name.is_some()) {
+        true => format!(
+            "The listed wallets, and the blocks over which a fund owns each, are those in {list}. No chain shows who owns \
+             a wallet."
+        ),
+        false => format!("The question named {list}, which has no bearing on one wallet's rows."),
+    }];
     if let Answer::Reconciliation { books_sha256, books_hash, not_in_books, .. } = &report.answer {
         let books = books_hash.map_or("listed books".into(), |hash| format!("books with the digest {hash}"));
         attested.push(format!(
@@ -113,15 +135,36 @@ fn beyond_replay(report: &Report) -> Vec<String> {
              emitted any: {tokens}."
         ));
     }
-    if let Some(version) = report.tokens_version {
-        attested.push(format!(
-            "Tokens that have a rule in version {version} of the token list{}: {}. No chain shows which rule is right.",
-            content(report.tokens_digest),
-            report.rules().len()
-        ));
-    }
-    attested.push("Token symbols and decimals are from the cluster's list, and enter no sum.".into());
+    attested.push(rules(report));
+    attested.push(
+        "The tokens' real balances follow these events. One that moves balances with no event is reported by its events.".into(),
+    );
+    attested.push("The rows' symbols, decimals and marks are the cluster's, and enter no sum.".into());
     attested
+}
+
+fn rules(report: &Report) -> String {
+    let version = report.tokens_version.map_or(String::new(), |version| format!("version {version} of "));
+    let named = report.rules().iter().take(NAMED_RULES);
+    let mut named: String = named.map(|it| format!(" {:#x} is {}.", it.token, rule_in_words(it.rule))).collect();
+    if report.rules().len() > NAMED_RULES {
+        named += " The file and its page list the rest.";
+    }
+    format!(
+        "Tokens that have a rule in {version}the token list{}: {}.{named} Every other token counts by its ERC-20 transfers. \
+         No chain shows which rule is right.",
+        content(report.tokens_digest),
+        report.rules().len()
+    )
+}
+
+pub(crate) fn rule_in_words(rule: TokenRule) -> &'static str {
+    match rule {
+        TokenRule::Standard => "standard",
+        TokenRule::Wrapped => "wrapped: deposits and withdrawals count too",
+        TokenRule::NonFungible => "not fungible: each item counts as 1",
+        TokenRule::IndexedAmount => "fungible, with its amount in a topic",
+    }
 }
 
 fn content(digest: Option<B256>) -> String {
@@ -131,10 +174,9 @@ fn content(digest: Option<B256>) -> String {
 /// The title, up to its bound.
 fn subject(report: &Report) -> String {
     let owner = match &report.funds[..] {
-        [fund] => match (&fund.name, &fund.wallets[..]) {
-            (Some(name), _) => format!("{name:?}"),
-            (None, [only]) => format!("wallet {:#x}", only.wallet),
-            (None, wallets) => format!("{} wallets", wallets.len()),
+        [fund] => match &fund.name {
+            Some(name) => format!("{name:?}"),
+            None => format!("wallet {:#x}", fund.wallets[0].wallet),
         },
         funds => format!("{} funds", funds.len()),
     };

@@ -1,3 +1,4 @@
+mod claims;
 mod files;
 mod forgeries;
 mod log;

@@ -6,13 +6,20 @@ use crate::world::{BLOCKS, SECRET, WORLD, file};
 use corvid::{B256, B512, Chain, Checkpoint, Header, body};
 use ed25519_dalek::SigningKey;
 use evidence::{Bound, Document, Draft, Event, Keys, check_one_log, verify};
+use std::path::Path;
 use std::process::{Command, Output};
+
+fn verifier(dir: &Path) -> Command {
+    let interpreter = std::env::var("VERIFIER_PYTHON").expect("VERIFIER_PYTHON names an interpreter");
+    let mut command = Command::new(interpreter);
+    command.current_dir(dir).arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../verifier/verify.py"));
+    command
+}
 
 fn python(files: &[&[u8]], keys: &Keys, options: &[&str]) -> Output {
     let dir = tempfile::tempdir().unwrap();
-    let interpreter = std::env::var("VERIFIER_PYTHON").expect("VERIFIER_PYTHON names an interpreter");
-    let mut command = Command::new(interpreter);
-    command.current_dir(&dir).arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../verifier/verify.py")).args(options);
+    let mut command = verifier(dir.path());
+    command.args(options);
     for (nth, file) in files.iter().enumerate() {
         std::fs::write(dir.path().join(nth.to_string()), file).unwrap();
         command.arg(nth.to_string());
@@ -33,11 +40,13 @@ fn both_verifiers_accept_and_reject_the_same_files() {
         cases.extend(changes.into_iter().chain(reformatted(&file)).chain([("unchanged".into(), file)]));
     }
     cases.extend(WORLD.cut_offs().into_iter().map(|(file, _)| ("a cut-off".into(), file)));
+    cases.extend(WORLD.lone_wallets().into_iter().map(|(file, _)| ("a lone wallet".into(), file)));
     for size in 1..=24 {
         cases.extend((1..=size).map(|old| (format!("link from {old} to {size}"), file(WORLD.link(old, size)))));
     }
     let output = python(&cases.iter().map(|(_, file)| &file[..]).collect::<Vec<_>>(), &WORLD.keys(), &[]);
-    let lines: Vec<_> = std::str::from_utf8(&output.stdout).unwrap().lines().collect();
+    let lines: Vec<_> =
+        std::str::from_utf8(&output.stdout).unwrap().lines().filter(|it| !it.starts_with(' ')).collect();
     assert_eq!(lines.len(), cases.len());
     for ((what, file), line) in cases.iter().zip(&lines) {
         let ours = verify(file, &WORLD.keys()).map(drop);
@@ -107,4 +116,29 @@ fn neither_verifier_takes_a_key_of_small_order() {
     let mut link = WORLD.link(64, 128).sign(&SECRET).unwrap();
     (link.cluster_key, link.signature) = (B256::right_padding_from(&[1]), B512::right_padding_from(&[1]));
     assert_eq!(verdicts(&serde_json::to_vec(&link).unwrap()), [false; 2]);
+}
+
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn the_python_verifier_says_what_is_only_attested_and_exits_as_the_other_does() {
+    let (dir, keys) = (tempfile::tempdir().unwrap(), WORLD.keys());
+    std::fs::write(dir.path().join("sound"), &WORLD.files()[0]).unwrap();
+    std::fs::write(dir.path().join("wrong"), "{}").unwrap();
+    let (chain, cluster) = (keys.chain.to_string(), keys.cluster[0].to_string());
+    let run = |line: &str| verifier(dir.path()).args(line.split(' ')).output().unwrap();
+    let both = format!("--chain-key {chain} --cluster-key {cluster}");
+    for (line, status) in [
+        (format!("sound {}", &both[..both.len() - 2]), 2),
+        (format!("sound --chain-key {chain}00 --cluster-key {cluster}"), 2),
+        (format!("sound {both},"), 2),
+        (format!("sound {both} --chain-key {cluster}"), 2),
+        (format!("sound --chain-key {} --cluster-key {}", chain.to_uppercase(), &cluster[2..]), 0),
+        (format!("sound {both} sound"), 0),
+        (format!("wrong absent {both}"), 1),
+        (format!("absent wrong {both}"), 2),
+    ] {
+        assert_eq!(run(&line).status.code(), Some(status), "{line}");
+    }
+    let printed = String::from_utf8(run(&format!("sound {both}")).stdout).unwrap();
+    assert!(printed.split_once("only attests").is_some_and(|(_, attested)| attested.contains("rows")), "{printed}");
 }

@@ -184,6 +184,19 @@ impl World {
         Draft { report: Some(report(answer)), ..self.at(BOUND, BLOCKS) }
     }
 
+    /// Holdings of a wallet that is named by its address alone, and whether each file has the one form that means so.
+    pub fn lone_wallets(&self) -> Vec<(Vec<u8>, bool)> {
+        let hold = |from_block, to_block| Wallet { wallet: wallet(1), from_block, to_block };
+        let whole = hold(0, None);
+        [vec![whole], vec![hold(BOUND + 1, None)], vec![hold(0, Some(1))], vec![], vec![whole, whole]]
+            .map(|wallets| {
+                let is_sound = wallets == [whole];
+                let report = Some(Report { funds: vec![Fund { name: None, wallets }], ..report(holdings()) });
+                (file(Draft { report, ..self.at(BOUND, BLOCKS) }), is_sound)
+            })
+            .into()
+    }
+
     pub fn event(&self, block: Height, size: u64) -> Draft {
         let found = self.chain.blocks(Span::single(block)).next().unwrap();
         let event = Event::find(found.body.into(), found.header.tx_count - 1, 0);

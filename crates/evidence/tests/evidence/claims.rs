@@ -1,0 +1,84 @@
+//! Each signed field is proved, or is shown to the reader as only attested.
+
+use crate::log::{Log, headers};
+use crate::world::{LEAD, SECRET, WORLD, file, holdings, reconciliation};
+use corvid::{Chain, Checkpoint, Header};
+use ed25519_dalek::SigningKey;
+use evidence::{Bound, Document, Draft, Replayed, Report, verify};
+
+/// What is left as the cluster's word once a replay has agreed.
+fn attested(draft: Draft) -> String {
+    verify(&file(draft), &WORLD.keys()).unwrap().verdict(Some(&Replayed::default())).attested.join("\n")
+}
+
+fn changed(change: impl FnOnce(&mut Report)) -> Draft {
+    let mut draft = WORLD.certificate(holdings());
+    change(draft.report.as_mut().unwrap());
+    draft
+}
+
+#[test]
+fn a_wallet_that_is_named_by_its_address_counts_at_every_block() {
+    for (nth, (file, is_sound)) in WORLD.lone_wallets().into_iter().enumerate() {
+        match verify(&file, &WORLD.keys()) {
+            Ok(_) => assert!(is_sound, "{nth}"),
+            Err(reason) => assert!(!is_sound && reason.0.contains("one wallet"), "{nth}: {reason}"),
+        }
+    }
+}
+
+#[test]
+fn the_rules_are_called_attested_whatever_the_file_leaves_out() {
+    let unversioned = attested(changed(|report| (report.tokens_version, report.tokens_digest) = (None, None)));
+    assert!(unversioned.contains(&format!("{LEAD:#x} is wrapped")), "{unversioned}");
+    let unruled = attested(changed(|report| (report.tokens_version, report.token_rules) = (None, None)));
+    assert!([unversioned, unruled].iter().all(|lines| lines.contains("No chain shows which rule is right")));
+    assert!(attested(changed(|report| report.unexplained = None)).contains("with no event"));
+}
+
+/// A replay reads none of these.
+#[test]
+fn a_field_that_nothing_proves_is_shown_as_attested() {
+    let changes: [fn(&mut Report); 11] = [
+        |report| report.funds_version += 1,
+        |report| report.decoder_version += 1,
+        |report| report.tokens_version = Some(77),
+        |report| report.funds_digest = None,
+        |report| report.tokens_digest = None,
+        |report| report.decoder_digest = None,
+        |report| report.undecoded.wallet_events += 1,
+        |report| report.undecoded.tokens += 1,
+        |report| report.unexplained.as_mut().unwrap().wallet_events += 1,
+        |report| report.unexplained.as_mut().unwrap().tokens += 1,
+        |report| report.unexplained.as_mut().unwrap().harmless_version += 1,
+    ];
+    let lone_wallet = Document::parse(&WORLD.lone_wallets()[0].0).unwrap().report.unwrap();
+    let unversioned = Report { tokens_version: None, ..lone_wallet.clone() };
+    for report in [changed(|_| {}).report.unwrap(), lone_wallet, unversioned] {
+        let before = attested(changed(|it| *it = report.clone()));
+        for (nth, change) in changes.iter().enumerate() {
+            let mut other = report.clone();
+            change(&mut other);
+            assert_ne!(attested(changed(|it| *it = other)), before, "change {nth}");
+        }
+    }
+    let lines = attested(WORLD.certificate(reconciliation()));
+    assert!(["the blocks over which", "marks", "second history"].iter().all(|words| lines.contains(words)), "{lines}");
+    assert!(attested(WORLD.link(64, 128)).contains(&format!("chain {}", WORLD.chain.chain().id)));
+}
+
+/// The file is the same whether or not the chain's key goes on to sign the other history.
+#[test]
+#[should_panic(expected = "both histories verify")]
+fn known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies() {
+    let key = SigningKey::from_bytes(&SECRET.0);
+    let chain = Chain { id: 0, key: key.verifying_key().to_bytes().into() };
+    let verifies = |body: &[u8]| {
+        let mut headers: Vec<Header> = headers().take(64).collect();
+        headers[63].content_hash = Header::hash_content(body);
+        let (log, inclusion, _) = Log::new(headers.clone(), &[64]).prove(63, 64);
+        let bound = Some(Bound::new(&headers[63..], Checkpoint::sign(&key, 0, 63, headers[63].hash()), inclusion));
+        Draft { chain, log, bound, ..WORLD.certificate(holdings()) }.issue(&SECRET).is_ok()
+    };
+    assert!(!(verifies(b"one") && verifies(b"another")), "both histories verify");
+}
