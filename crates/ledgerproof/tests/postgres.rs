@@ -624,6 +624,7 @@ async fn psql_works_and_needs_tls_off_loopback() -> Result<()> {
         (r"\dn", "public|"),
         (r"\db+", "pg_default|"),
         (r"\dT", "(0 rows)"),
+        (r"\copy (SELECT 'a;=2', 'b,=3') TO STDOUT CSV DELIMITER '|'", "\"a;'=2\"|\"b,'=3\"\n"),
         (r"\copy (SELECT 1 AS n, '=2,3' AS formula) TO STDOUT CSV HEADER", "n,formula\n1,\"'=2,3\"\n"),
         ("SET at = 500; SELECT max(block) FROM blocks", "NOTICE:  certified through block 500 "),
     ];

@@ -193,23 +193,19 @@ impl Delimited {
             }
             match (cells.is_valid(row), is_free_text, self.is_csv) {
                 (false, ..) => out.extend_from_slice(self.null.as_bytes()),
-                (true, false, true) if cells.value(row) == self.null.as_bytes() => self.write_quoted(&self.null, out),
+                (true, false, true) if cells.value(row) == self.null.as_bytes() => {
+                    out.extend_from_slice(format!("\"{}\"", self.null).as_bytes());
+                }
                 (true, false, _) => out.extend_from_slice(cells.value(row)),
                 (true, true, true) => {
-                    self.write_quoted(&query::defused(&String::from_utf8_lossy(cells.value(row))), out)
+                    let (text, is_reserved) =
+                        (String::from_utf8_lossy(cells.value(row)), |it: &str| it == self.null || it == "\\.");
+                    out.extend_from_slice(query::csv_cell(&text, self.delimiter.into(), is_reserved).as_bytes());
                 }
                 (true, true, false) => self.write_escaped(cells.value(row), out),
             }
         }
         out.put_u8(b'\n');
-    }
-
-    fn write_quoted(&self, cell: &str, out: &mut BytesMut) {
-        if cell == self.null || cell == "\\." || cell.contains([char::from(self.delimiter), '"', '\n', '\r']) {
-            out.extend_from_slice(format!("\"{}\"", cell.replace('"', "\"\"")).as_bytes());
-        } else {
-            out.extend_from_slice(cell.as_bytes());
-        }
     }
 
     fn write_escaped(&self, cell: &[u8], out: &mut BytesMut) {

@@ -33,7 +33,7 @@ pub use exact::interval::{intervals, postgres_interval};
 pub use exact::{ADDRESS, HASH, NUMERIC, time::postgres_time, zone::Zone};
 pub use gaps::{GapCursor, GapPage, GapRow, gaps};
 pub use plan::{lists, names::normalized, parsing::parse, syntax::Param, walk};
-pub use render::{Answer, Csv, defused, text, type_name};
+pub use render::{Answer, Csv, csv_cell, text, type_name};
 pub use session::{Description, Session, Sql};
 pub use snapshot::Snapshot;
 pub use tables::index::{Cells, HoldingsSource, List, Listed, Owner, is_index_function};

@@ -4,15 +4,18 @@ use crate::Stamp;
 use bytes::Bytes;
 use std::borrow::Cow;
 
+/// Where a spreadsheet may start a new cell or row, whatever the file's own delimiter is.
+const SEPARATORS: [char; 5] = [',', ';', '\t', '\n', '\r'];
+
 /// The bound is the heading of a last, empty column: any reader takes that, and it is there with no rows too.
 pub struct Csv {
-    out: csv::Writer<Vec<u8>>,
+    out: String,
     has_bound: bool,
 }
 
 impl Csv {
     pub fn new(columns: impl IntoIterator<Item = impl AsRef<str>>, bound: Option<Stamp>) -> Self {
-        let mut csv = Self { out: csv::Writer::from_writer(Vec::new()), has_bound: bound.is_some() };
+        let mut csv = Self { out: String::new(), has_bound: bound.is_some() };
         csv.write(columns, bound.map(heading).as_deref());
         csv
     }
@@ -24,13 +27,20 @@ impl Csv {
 
     /// What was written since the last call.
     pub fn take(&mut self) -> Bytes {
-        let written = std::mem::replace(&mut self.out, csv::Writer::from_writer(Vec::new()));
-        written.into_inner().expect("a vector takes any write").into()
+        std::mem::take(&mut self.out).into()
     }
 
     fn write(&mut self, cells: impl IntoIterator<Item = impl AsRef<str>>, last: Option<&str>) {
-        let written = cells.into_iter().try_for_each(|cell| self.out.write_field(&*defused(cell.as_ref())));
-        written.and_then(|()| self.out.write_record(last)).expect("a vector takes any write");
+        let start = self.out.len();
+        for cell in cells {
+            self.out.extend([&csv_cell(cell.as_ref(), ',', |_| false), ","]);
+        }
+        match last {
+            Some(last) => self.out += last,
+            None => self.out.truncate(start.max(self.out.len().saturating_sub(1))),
+        }
+        // Readers skip an empty line.
+        self.out += if self.out.len() == start { "\"\"\n" } else { "\n" };
     }
 }
 
@@ -46,12 +56,34 @@ fn heading(bound: Stamp) -> String {
     )
 }
 
-/// Puts an apostrophe before text that a spreadsheet would run as a formula. A negative number is left alone.
-pub fn defused(cell: &str) -> Cow<'_, str> {
+/// Any text as a cell of a CSV file. It is quoted if it must be, or if it `is_reserved` for another meaning.
+pub fn csv_cell(text: &str, delimiter: char, is_reserved: impl Fn(&str) -> bool) -> Cow<'_, str> {
+    let is_special = |c: char| SEPARATORS.contains(&c) || c == delimiter || c == '"';
+    let is_plain = !text.contains(is_special);
+    let cell = if is_plain && !is_formula(text) { text.into() } else { Cow::from(defused(text, delimiter)) };
+    if is_plain && !is_reserved(&cell) { cell } else { format!("\"{}\"", cell.replace('"', "\"\"")).into() }
+}
+
+/// Puts an apostrophe wherever a spreadsheet could start a formula. One that does not split at `delimiter` misses the quotes
+/// around a cell, and then starts a cell after each of its own separators.
+fn defused(text: &str, delimiter: char) -> String {
+    let is_separator = |c: char| SEPARATORS.contains(&c) && (c != delimiter || c != ',');
+    let mut out = String::with_capacity(text.len() + 1);
+    for (nth, piece) in text.split_inclusive(is_separator).enumerate() {
+        // A number in a list, such as the -2 of [1,-2], is still a number.
+        let bare = piece.trim_start_matches(|c: char| c == '"' || c.is_whitespace());
+        let bare = bare.trim_end_matches(|c| is_separator(c) || matches!(c, '"' | ']' | '}'));
+        let would_run = if nth == 0 { text.starts_with(['\t', '\r']) || is_formula(text) } else { is_formula(bare) };
+        out.extend([if would_run { "'" } else { "" }, piece]);
+    }
+    out
+}
+
+/// A negative number is not one.
+fn is_formula(text: &str) -> bool {
     let is_number = || {
-        cell.strip_prefix('-')
-            .is_some_and(|digits| digits.bytes().all(|c| b"0123456789.e-".contains(&c)) && cell.parse::<f64>().is_ok())
+        text.strip_prefix('-')
+            .is_some_and(|digits| digits.bytes().all(|c| b"0123456789.e-".contains(&c)) && text.parse::<f64>().is_ok())
     };
-    let is_formula = cell.starts_with(['\t', '\r']) || cell.trim_start().starts_with(['=', '+', '-', '@']);
-    if is_formula && !is_number() { format!("'{cell}").into() } else { cell.into() }
+    text.trim_start().starts_with(['=', '+', '-', '@']) && !is_number()
 }

@@ -4,7 +4,7 @@ mod csv;
 mod export;
 mod json;
 
-pub use csv::{Csv, defused};
+pub use csv::{Csv, csv_cell};
 
 use crate::exact::{convert::convert, is_ours, time::texts, zone::Zone};
 use crate::{QueryError, Stamp};

@@ -49,3 +49,23 @@ async fn an_export_that_fails_midway_ends_with_the_error() {
     assert_eq!(whole(answer().await.csv()).await.unwrap_err().code(), "invalid");
     assert_eq!(whole(answer().await.parquet()).await.unwrap_err().code(), "invalid");
 }
+
+/// A spreadsheet may split at semicolons or tabs, and one that does not split at commas sees no quoted cell either.
+#[test]
+fn no_piece_of_a_csv_line_starts_a_formula_wherever_it_is_split() {
+    let written = |cell: &str| {
+        let mut csv = query::Csv::new(["1", cell], None);
+        String::from_utf8(csv.take().into()).unwrap()
+    };
+    for separator in [";", "\t", "\n", "\r", "; ", ";\""] {
+        for formula in ["=6*7", "+A1", "-A1", "@SUM(A1)"] {
+            let line = written(&format!("oak{separator}{formula};"));
+            let mut pieces = line.split([';', '\t', '\n', '\r']).map(|piece| piece.trim_start_matches([' ', '"']));
+            assert!(line.starts_with("1,\"oak") && !pieces.any(|piece| piece.starts_with(formula)), "{line:?}");
+        }
+    }
+    for cell in ["a;b", "a;-5;-1.5", "[1,-2]", "a,=b", "x=1;y=2"] {
+        assert_eq!(written(cell), format!("1,\"{cell}\"\n"));
+    }
+    assert_eq!(query::Csv::new([""], None).take(), "\"\"\n");
+}
