@@ -1,5 +1,6 @@
 //! The Corvid chain's formats and their verification. `docs/internals/chain-format.md` specifies the bytes.
 
+pub mod address;
 mod block;
 pub mod body;
 mod checkpoint;

@@ -1,13 +1,15 @@
 //! Reads single values. Each complaint completes a sentence that starts with the column and the value.
 
-use crate::number::{Mark, Notation, Number};
+use crate::names::QUOTATION_MARKS;
+use crate::number::{Mark, Notation, Number, is_digits};
 use corvid::{Address, Height};
 use std::str::FromStr;
 
 /// The longest name of a fund or symbol, in bytes. Names are kept in every node's memory.
 const MAX_NAME_BYTES: usize = 200;
 
-const NOT_AN_ADDRESS: &str = "is not an address, which is 0x and 40 hexadecimal digits";
+/// What a workbook's cell reads as if its formula was never worked out.
+pub const NO_RESULT: &str = "=(a formula with no saved result)";
 
 pub type Parsed<T> = Result<T, &'static str>;
 
@@ -76,7 +78,30 @@ pub fn name(text: &str) -> Parsed<&str> {
         "" => Err("is empty"),
         _ if text.len() > MAX_NAME_BYTES => Err("is longer than 200 bytes"),
         _ if text.contains(char::is_control) => Err("holds a line break or another control character"),
+        _ if is_stand_in(text) => Err("is no name, but a ditto mark or what a formula left: write the name out"),
         _ => Ok(text),
+    }
+}
+
+/// Ditto marks, or a spreadsheet's error in any language: `#N/A`, `#REF!`, `#NV`, `#####` or `Err:502`.
+fn is_stand_in(text: &str) -> bool {
+    let is_error = |code: &str| {
+        let is_capitals = !code.contains(|c: char| c.is_lowercase() || c.is_whitespace());
+        let is_word = !code.starts_with(|c: char| c.is_ascii_digit());
+        (is_capitals && is_word && (code.ends_with(['!', '?', '#']) || code.contains('/')))
+            || matches!(code, "NV" | "GETTING_DATA")
+    };
+    text == NO_RESULT
+        || text.chars().all(|c| QUOTATION_MARKS.contains(&c) || matches!(c, '\'' | '\u{3003}' | ' '))
+        || text.strip_prefix('#').is_some_and(is_error)
+        || text.strip_prefix("Err:").is_some_and(is_digits)
+}
+
+/// Refuses a name that a stray quotation mark would make into another. One that is registered so needs no such check.
+pub fn check_new_name(text: &str) -> Parsed<()> {
+    match text.matches('"').count() % 2 == 1 && (text.starts_with('"') || text.ends_with('"')) {
+        true => Err("has a quotation mark that is not closed: close it or remove it"),
+        false => Ok(()),
     }
 }
 
@@ -93,16 +118,7 @@ pub fn is_address(text: &str) -> bool {
 
 /// In one letter case, or in the mixed case that is its EIP-55 checksum.
 pub fn address(text: &str) -> Parsed<Address> {
-    let digits = hex_digits(text).filter(|digits| digits.len() == 40).ok_or(NOT_AN_ADDRESS)?;
-    let address: Address = digits.parse().map_err(|_| NOT_AN_ADDRESS)?;
-    let has = |is_case: fn(&u8) -> bool| digits.as_bytes().iter().fold(false, |has, byte| has | is_case(byte));
-    if has(u8::is_ascii_uppercase)
-        && has(u8::is_ascii_lowercase)
-        && address.to_checksum_buffer(None).as_str()[2..] != *digits
-    {
-        return Err("fails its EIP-55 checksum, so a character is mistyped: copy the address again from its source");
-    }
-    Ok(address)
+    corvid::address::parse(hex_digits(text).filter(|digits| digits.len() == 40).ok_or(corvid::address::MALFORMED)?)
 }
 
 /// Takes off what people add to keep a spreadsheet from treating a value as a number: `'1` or `="1"`.

@@ -29,7 +29,9 @@ pub fn funds(
     let mut name_of = |written: &str| {
         let is_registered = registry.since(written, registry.version).is_some();
         let fund = if is_registered { written.to_owned() } else { as_typed(written) };
-        cell::name(&fund).map_err(|cause| format!("fund {cause}"))?;
+        let checked =
+            cell::name(&fund).and_then(|name| if is_registered { Ok(()) } else { cell::check_new_name(name) });
+        checked.map_err(|cause| format!("fund {} {cause}", cell::quoted(written)))?;
         if let Some((other, ())) = registered.find(&fund).into_iter().find(|(other, ())| *other != fund) {
             return Err(format!("fund {fund:?} is registered as {other:?}: use that spelling, or a different name"));
         }
@@ -39,7 +41,7 @@ pub fn funds(
         }
     };
     let mut by_written = HashMap::<String, (String, Vec<Ownership>)>::default();
-    let titles = read_rows(bytes, options, &COLUMNS, |_, [fund, wallet, from, to]| {
+    let header = read_rows(bytes, options, &COLUMNS, |_, [fund, wallet, from, to]| {
         if !by_written.contains_key(fund.text) {
             by_written.insert(fund.text.to_owned(), (name_of(fund.parse(cell::name)?)?, Vec::new()));
         }
@@ -57,5 +59,5 @@ pub fn funds(
     for (fund, wallets) in BTreeMap::from_iter(by_written).into_values() {
         funds.entry(fund).or_default().extend(wallets);
     }
-    Ok((funds, titles))
+    Ok((funds, header.title_lines()))
 }

@@ -3,6 +3,7 @@
 use crate::cell::{self, quoted};
 use crate::table::{Row, Rows};
 use crate::{ImportError, Options, TitleLines};
+use foldhash::HashSet;
 
 /// Rows that may stand above the header: titles, notes and blanks.
 const MAX_TITLE_ROWS: usize = 50;
@@ -50,7 +51,15 @@ pub struct Header<const N: usize> {
     pub unknown: Vec<usize>,
     /// The number of places up to the last that has a heading.
     pub width: usize,
-    pub titles: TitleLines,
+    /// The same up to the last required column.
+    pub least_width: usize,
+    /// The rows above it that are not blank.
+    pub titles: Vec<Row>,
+}
+
+/// The refusal of a row of data that was taken for a title.
+pub fn above_header(row: &Row) -> ImportError {
+    ImportError::at(row.line, "this row stands above the header, and would be lost")
 }
 
 impl<const N: usize> Header<N> {
@@ -59,17 +68,16 @@ impl<const N: usize> Header<N> {
         let mut titles = Vec::new();
         let mut row = Row::default();
         while titles.len() <= MAX_TITLE_ROWS && rows.next(&mut row)? {
-            let is_ignored =
-                |place: &usize| options.ignore_columns.iter().any(|name| same_words(name, &label(&row, *place)));
+            let ignored: HashSet<usize> =
+                options.ignore_columns.iter().flat_map(|name| named(name, &row, columns)).collect();
             let width = (0..row.cells.len()).rfind(|&place| !row.text(place).is_empty()).map_or(0, |last| last + 1);
-            let mut unknown: Vec<usize> = (0..width).filter(|place| !is_ignored(place)).collect();
+            let mut unknown: Vec<usize> = (0..width).filter(|place| !ignored.contains(place)).collect();
             let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));
             if columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required) {
-                let filled =
-                    titles.iter().filter(|title: &&Row| title.cells.iter().any(|cell| !cell.trim().is_empty()));
-                let header =
-                    Self { row, places, unknown, width, titles: TitleLines(filled.map(|title| title.line).collect()) };
-                return header.check(columns, &titles).map(|()| Some(header));
+                titles.retain(|title: &Row| !title.is_blank());
+                let least_width = required(columns, places).max().map_or(0, |last| last + 1);
+                let header = Self { row, places, unknown, width, least_width, titles };
+                return header.check(columns).map(|()| Some(header));
             }
             titles.push(std::mem::take(&mut row));
         }
@@ -81,30 +89,41 @@ impl<const N: usize> Header<N> {
         ImportError::at(1, format!("no header row names the columns {}", names.join(", ")))
     }
 
-    fn check(&self, columns: &[Column; N], titles: &[Row]) -> Result<(), ImportError> {
+    pub fn title_lines(&self) -> TitleLines {
+        TitleLines(self.titles.iter().map(|title| title.line).collect())
+    }
+
+    /// What `row` has in each column.
+    pub fn texts<'a>(&self, row: &'a Row) -> [&'a str; N] {
+        self.places.map(|place| place.map_or("", |place| row.text(place)))
+    }
+
+    fn check(&self, columns: &[Column; N]) -> Result<(), ImportError> {
         for (column, place) in columns.iter().zip(self.places) {
             if let (Some(first), Some(second)) = (place, position(column, &self.row, &self.unknown)) {
-                let [first, second] = [first, self.unknown[second]].map(|place| quoted(self.row.text(place)));
-                let cause = format!("two columns are named {}, {first} and {second}: {IGNORE_ONE}", column.name);
+                let places = [first, self.unknown[second]];
+                let [first, second] = places.map(|place| quoted(self.row.text(place)));
+                let [a, b] = places.map(numbered);
+                let cause = format!(
+                    "two columns are named {}, {first} and {second}: remove one, or give it as a column to ignore \
+                     (--ignore-columns {a:?} or {b:?})",
+                    column.name
+                );
                 return Err(ImportError::at(self.row.line, cause));
             }
         }
         // Sorting a sheet can move its header down among the rows.
-        let required =
-            || columns.iter().zip(self.places).filter(|(column, _)| column.is_required).flat_map(|(_, at)| at);
+        let required = || required(columns, self.places);
         let is_data = |row: &&Row| {
             required().all(|place| !row.text(place).is_empty())
                 && required().any(|place| cell::is_address(row.text(place)))
         };
-        match titles.iter().find(is_data) {
-            Some(row) => Err(ImportError::at(row.line, "this row stands above the header, and would be lost")),
-            None => Ok(()),
-        }
+        self.titles.iter().find(is_data).map_or(Ok(()), |row| Err(above_header(row)))
     }
 
     /// The refusal of unknown columns that hold values.
     pub fn refuse(&self, places: &[usize], columns: &[Column; N]) -> ImportError {
-        let labels: Vec<String> = places.iter().map(|&place| label(&self.row, place).replace(',', " ")).collect();
+        let labels: Vec<String> = places.iter().map(|&place| label(&self.row, place)).collect();
         let known: Vec<&str> = columns.iter().map(|column| column.name).collect();
         let cause = format!(
             "unknown columns could change what the file means: {}. Rename each to one of {}. Or, if they are only \
@@ -117,7 +136,24 @@ impl<const N: usize> Header<N> {
     }
 }
 
-const IGNORE_ONE: &str = "remove one, or give it as a column to ignore (--ignore-columns)";
+/// The places of the required columns.
+fn required<const N: usize>(columns: &[Column; N], places: [Option<usize>; N]) -> impl Iterator<Item = usize> {
+    columns.iter().zip(places).filter(|(column, _)| column.is_required).flat_map(|(_, place)| place)
+}
+
+/// The places that a user means by `name`. Of like headings that could be read, that is only the one that is spelt just so,
+/// or a column that matters would be dropped along with the notes.
+fn named(name: &str, header: &Row, columns: &[Column]) -> Vec<usize> {
+    let fits = |&place: &usize| same_words(name, &label(header, place)) || same_words(name, &numbered(place));
+    let mut places: Vec<usize> = (0..header.cells.len()).filter(fits).collect();
+    if places.len() > 1 && columns.iter().flat_map(|column| column.headings).any(|heading| same_words(heading, name)) {
+        places.retain(|&place| label(header, place) == name.trim());
+        if places.len() > 1 {
+            places.clear();
+        }
+    }
+    places
+}
 
 /// Which of `free` has the column's best heading.
 fn position(column: &Column, row: &Row, free: &[usize]) -> Option<usize> {
@@ -127,7 +163,12 @@ fn position(column: &Column, row: &Row, free: &[usize]) -> Option<usize> {
 /// What a user calls a column: its heading, or its number if the heading has no letter or digit.
 fn label(header: &Row, place: usize) -> String {
     match header.text(place) {
-        heading if heading.contains(char::is_alphanumeric) => heading.to_owned(),
-        _ => format!("column {}", place + 1),
+        // Commas stand between the names of columns to ignore.
+        heading if heading.contains(char::is_alphanumeric) => heading.replace(',', " "),
+        _ => numbered(place),
     }
+}
+
+fn numbered(place: usize) -> String {
+    format!("column {}", place + 1)
 }

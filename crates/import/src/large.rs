@@ -1,9 +1,9 @@
 //! Reads a CSV file from disk a stretch of whole rows at a time, so that it need not fit in memory, on several threads.
 
 use crate::cell::Cell;
-use crate::header::Column;
+use crate::header::{Column, Header};
 use crate::table::{self, read_rows};
-use crate::text::{Dialect, Text};
+use crate::text::{Dialect, Text, lines_in};
 use crate::{ImportError, Options};
 use parking_lot::Mutex;
 use std::os::unix::fs::FileExt;
@@ -39,7 +39,7 @@ impl Input<'_> {
         options: &Options,
         columns: &[Column; N],
         mut readers: Vec<impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String> + Send>,
-    ) -> Result<crate::TitleLines, ImportError> {
+    ) -> Result<Header<N>, ImportError> {
         let (file, len) = match self {
             Input::Memory(bytes) => return read_rows(bytes, options, columns, &mut readers[0]),
             Input::Disk(file, len) => (file, len),
@@ -71,7 +71,7 @@ impl Input<'_> {
         let rest = in_parallel(readers.iter_mut().map(|each| || read(each, usize::MAX)));
         match rest.iter().filter_map(|result| result.as_ref().err()).min_by_key(|error| error.line) {
             Some(error) => Err(error.clone()),
-            None => rest.into_iter().flatten().fold(first, table::Seen::and).check(&header, columns),
+            None => rest.into_iter().flatten().fold(first, table::Seen::and).check(header, columns),
         }
     }
 }
@@ -115,7 +115,7 @@ impl Stretches<'_> {
             return Err(ImportError::at(line, "this row does not end: a quotation mark may not be closed"));
         }
         self.offset += bytes.len() as u64;
-        self.line += self.dialect.lines_in(&bytes);
+        self.line += lines_in(&bytes);
         Ok((bytes, line))
     }
 }

@@ -10,12 +10,13 @@ mod header;
 mod large;
 mod names;
 mod number;
+mod quotes;
 mod table;
 mod text;
 mod tokens;
 mod workbook;
 
-pub use books::{BooksFile, Lists, Unit, UnitCheck, books, books_from, token_named};
+pub use books::{AsOfHeading, BooksFile, Lists, Unit, UnitCheck, books, books_from, token_named};
 pub use cell::address;
 pub use funds::funds;
 pub use large::Input;
@@ -34,7 +35,7 @@ pub struct Options {
     pub sheet: Option<String>,
 }
 
-/// The lines above a file's header that hold anything. They are not read, though one may say `Amounts in thousands`.
+/// The lines above a file's header that hold anything. They are not read.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TitleLines(pub Vec<u64>);
 

@@ -3,6 +3,8 @@
 use foldhash::HashMap;
 use unicode_normalization::UnicodeNormalization;
 
+pub const QUOTATION_MARKS: [char; 4] = ['"', '\u{201c}', '\u{201d}', '\u{201e}'];
+
 /// Names, and what each stands for, to be found under any spelling.
 pub struct Names<'a, T>(HashMap<String, Vec<(&'a str, T)>>);
 
@@ -23,11 +25,11 @@ impl<'a, T> Names<'a, T> {
     }
 }
 
-/// What all spellings of a name share, whatever their case, their spacing and the way that accents are encoded.
+/// What all spellings of a name share, whatever their case, their spacing, their quotation marks and the way that accents are encoded.
 pub fn plain(name: &str) -> String {
     let is_unseen =
         |c: &char| c.is_whitespace() || matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}');
-    name.nfkc().filter(|c| !is_unseen(c)).collect::<String>().to_lowercase()
+    name.nfkc().filter(|c| !is_unseen(c) && !QUOTATION_MARKS.contains(c)).collect::<String>().to_lowercase()
 }
 
 /// The name as someone who sees it would type it: with no no-break space, and nothing invisible around it.

@@ -1,11 +1,11 @@
 //! The rows of a CSV file.
 
 use crate::header::{Column, Header};
-use crate::number::Number;
 use crate::table::{Row, Rows};
-use crate::{ImportError, Options, cell};
+use crate::{ImportError, Options, quotes};
 use csv::ReaderBuilder;
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -40,36 +40,42 @@ impl<'a> Text<'a> {
     }
 }
 
-/// How a file separates its values and ends its lines.
+/// How a file separates its values.
 #[derive(Clone, Copy)]
 pub struct Dialect {
     delimiter: u8,
-    ending: u8,
 }
 
 impl Dialect {
     /// The rows of a part of the file that starts with a row, on `line`.
     pub fn records(self, bytes: &[u8], line: u64) -> Result<Records<'_>, ImportError> {
-        let damaged = |error: std::str::Utf8Error| line + self.lines_in(&bytes[..error.valid_up_to()]);
+        let damaged = |error: std::str::Utf8Error| line + lines_in(&bytes[..error.valid_up_to()]);
         let text = str::from_utf8(bytes).map_err(|error| ImportError::at(damaged(error), NOT_UTF8))?;
-        Ok(Records::new(text, self.delimiter, Lines { text: bytes, ending: self.ending, offset: 0, line }))
-    }
-
-    pub fn lines_in(self, bytes: &[u8]) -> u64 {
-        memchr::memchr_iter(self.ending, bytes).count() as u64
+        Ok(Records::new(text, self.delimiter, Lines { text: bytes, offset: 0, line }))
     }
 
     /// How many of `bytes`, which start with a row, are in rows that end there.
     pub fn whole_rows(self, bytes: &[u8]) -> usize {
         if memchr::memchr(b'"', bytes).is_none() {
-            return memchr::memrchr2(b'\n', b'\r', bytes).map_or(0, |last| last + 1);
+            return cut(bytes, memchr::memrchr2(b'\n', b'\r', bytes).map_or(0, |last| last + 1));
         }
         let (mut reader, mut row, mut start) = (reader(bytes, self.delimiter), csv::ByteRecord::new(), 0);
         while reader.read_byte_record(&mut row).expect("bytes in memory are read without error") {
             start = row.position().map_or(0, csv::Position::byte);
         }
-        start as usize
+        cut(bytes, start as usize)
     }
+}
+
+/// Where to cut after a row that ends at `end`, so that a CR is not parted from its LF and counted as a line of its own.
+fn cut(bytes: &[u8], end: usize) -> usize {
+    bytes[..end].iter().rposition(|&byte| byte != b'\r').map_or(0, |last| last + 1)
+}
+
+/// Counts line endings, of which one file may have all three kinds.
+pub fn lines_in(bytes: &[u8]) -> u64 {
+    let is_last = |&at: &usize| bytes[at] == b'\n' || bytes.get(at + 1) != Some(&b'\n');
+    memchr::memchr2_iter(b'\n', b'\r', bytes).filter(is_last).count() as u64
 }
 
 fn reader(bytes: &[u8], delimiter: u8) -> csv::Reader<&[u8]> {
@@ -92,9 +98,8 @@ impl<'a> Records<'a> {
 
     /// How the text is written, how many of its bytes are unread, and the line that they start on.
     pub fn rest(mut self) -> (Dialect, usize, u64) {
-        let (dialect, read) =
-            (Dialect { delimiter: self.delimiter, ending: self.lines.ending }, self.reader.position());
-        (dialect, self.text.len() - read.byte() as usize, self.lines.at(read.byte() as usize))
+        let read = cut(self.text.as_bytes(), self.reader.position().byte() as usize);
+        (Dialect { delimiter: self.delimiter }, self.text.len() - read, self.lines.at(read))
     }
 }
 
@@ -108,11 +113,20 @@ impl Rows for Records<'_> {
         let end = self.reader.position().byte() as usize;
         self.written = self.text[start..end].trim_start_matches(['\r', '\n']);
         row.line = self.lines.at(end - self.written.len());
-        if self.written.contains('"') && row.cells.iter().any(|value| holds_a_row(value, self.delimiter.into())) {
-            let cause = "a quotation mark is not closed, so later rows would be lost: close it or remove it";
-            return Err(ImportError::at(row.line, cause));
+        if self.written.contains('"') {
+            quotes::check_closed(&row.cells, self.delimiter.into())
+                .map_err(|cause| ImportError::at(row.line, cause))?;
+            quotes::unquote_after_spaces(&mut row.cells);
+            quotes::keep_last_mark(self.written, &mut row.cells, self.delimiter.into());
         }
         Ok(true)
+    }
+
+    fn check_whole(&self, row: &Row, widths: RangeInclusive<usize>) -> Result<(), String> {
+        match self.written.contains('"') {
+            true => Ok(quotes::check_meant(self.written, &row.cells, self.delimiter.into(), widths)?),
+            false => Ok(()),
+        }
     }
 
     fn joins_by_comma(&self, first: &str, second: &str) -> bool {
@@ -120,31 +134,20 @@ impl Rows for Records<'_> {
     }
 }
 
-/// Whether a quoted value runs on into a line like a row: cells with an address, or three or more with a number.
-fn holds_a_row(value: &str, delimiter: char) -> bool {
-    let is_row = |line: &str| {
-        let cells = || line.split(delimiter).map(str::trim);
-        (line.contains(delimiter) && cells().any(cell::is_address))
-            || (cells().count() >= 3 && cells().any(|cell| Number::parse(cell).is_ok()))
-    };
-    value.split(['\n', '\r']).skip(1).any(is_row)
-}
-
 /// Turns rising byte offsets into line numbers, whichever way lines end.
 struct Lines<'a> {
     text: &'a [u8],
-    ending: u8,
     offset: usize,
     line: u64,
 }
 
 impl<'a> Lines<'a> {
     fn of(text: &'a str) -> Self {
-        Self { text: text.as_bytes(), ending: if text.contains('\n') { b'\n' } else { b'\r' }, offset: 0, line: 1 }
+        Self { text: text.as_bytes(), offset: 0, line: 1 }
     }
 
     fn at(&mut self, offset: usize) -> u64 {
-        self.line += memchr::memchr_iter(self.ending, &self.text[self.offset..offset]).count() as u64;
+        self.line += lines_in(&self.text[self.offset..offset]);
         self.offset = offset;
         self.line
     }

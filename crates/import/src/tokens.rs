@@ -31,17 +31,21 @@ pub fn tokens(
     list: &Tokens,
 ) -> Result<(Vec<(Address, Token)>, TitleLines), ImportError> {
     let mut tokens = BTreeMap::new();
-    let titles = read_rows(bytes, options, &COLUMNS, |_, [token, symbol, decimals, rule]| {
+    let header = read_rows(bytes, options, &COLUMNS, |_, [token, symbol, decimals, rule]| {
         let address = token.parse(cell::address)?;
-        let listed = list.get(&address, list.version).map(|token| token.rule).unwrap_or_default();
-        let symbol = as_typed(symbol.parse(cell::name)?);
+        let listed = list.get(&address, list.version);
+        if listed.is_none_or(|listed| listed.symbol != symbol.text) {
+            symbol.parse(cell::check_new_name)?;
+        }
+        let (symbol, listed) =
+            (as_typed(symbol.parse(cell::name)?), listed.map(|token| token.rule).unwrap_or_default());
         let token = Token { symbol, decimals: decimals.decimals()?, rule: rule_of(rule, listed)? };
         match tokens.insert(address, token.clone()) {
             Some(other) if other != token => Err(format!("an earlier line describes {address:#x} differently")),
             _ => Ok(()),
         }
     })?;
-    Ok((tokens.into_iter().collect(), titles))
+    Ok((tokens.into_iter().collect(), header.title_lines()))
 }
 
 fn rule_of(cell: Cell, listed: TokenRule) -> Result<TokenRule, String> {

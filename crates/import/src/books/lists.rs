@@ -86,10 +86,14 @@ impl<'a> TokenNames<'a> {
     /// The token of a row, whose `symbol` and `decimals`, if it has them, must not contradict the list.
     pub fn identify(&mut self, token: Cell, symbol: Cell, decimals: Cell) -> Result<Address, String> {
         let address = self.find(token.text).map_err(|cause| token.complaint(&cause))?;
-        if !symbol.text.is_empty()
-            && let Some(other) = self.find(symbol.text).ok().filter(|&other| other != address)
-        {
-            return Err(symbol.complaint(&format!("stands for {other:#x}, but the row's token is {address:#x}")));
+        if !symbol.text.is_empty() && self.find(symbol.text) != Ok(address) {
+            let meant = match cell::is_address(symbol.text) {
+                true => vec![symbol.parse(cell::address)?],
+                false => self.symbols().find(symbol.text).into_iter().map(|&(_, token)| token).collect(),
+            };
+            if let Some(other) = meant.first().filter(|_| !meant.contains(&address)) {
+                return Err(symbol.complaint(&format!("stands for {other:#x}, but the row's token is {address:#x}")));
+            }
         }
         if !decimals.text.is_empty() {
             let written = decimals.decimals()?;

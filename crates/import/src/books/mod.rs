@@ -5,6 +5,7 @@
 
 mod amounts;
 mod lists;
+mod titles;
 mod totals;
 mod unit;
 
@@ -12,13 +13,13 @@ pub use lists::{Lists, token_named};
 pub use unit::{Unit, UnitCheck};
 
 use crate::cell::{self, Cell, quoted};
-use crate::header::Column;
+use crate::header::{Column, same_words};
 use crate::large::{Input, in_parallel};
 use crate::number::TOO_LONG;
 use crate::{ImportError, Options};
 use amounts::Amounts;
 use corvid::Address;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use holdings::{Amount, Books};
 use lists::{FundNames, TokenNames};
 use parking_lot::Mutex;
@@ -44,9 +45,30 @@ pub struct BooksFile {
     pub books: Books,
     /// What the column `as_of` says, in every row.
     pub as_of: Option<String>,
+    pub as_of_heading: AsOfHeading,
+    /// The first line of each fund that is not in the lists.
+    pub unlisted_funds: BTreeMap<String, u64>,
     /// The unit that the amounts were taken to be in, if the user did not state it.
     pub assumed_unit: Option<Unit>,
     pub titles: crate::TitleLines,
+}
+
+/// What the heading of `as_of` says of a bare number in it, which may be a block, or a date that has lost its format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AsOfHeading {
+    Block,
+    Date,
+    Neither,
+}
+
+impl AsOfHeading {
+    fn of(heading: &str) -> Self {
+        match heading {
+            _ if same_words(heading, "as of block") => Self::Block,
+            _ if same_words(heading, "as of date") => Self::Date,
+            _ => Self::Neither,
+        }
+    }
 }
 
 /// A file that can be read any number of times.
@@ -81,7 +103,8 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let file = File { input, options };
     let shared = Shared { amounts: Amounts::new(file, unit), wallets: Mutex::default(), as_of: OnceLock::new() };
     let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, lists)).collect();
-    let titles = input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
+    let header = input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
+    titles::check(&header, lists)?;
     let (mut totals, mut funds) = (Vec::new(), BTreeMap::<String, Vec<Vec<Balance>>>::new());
     for reader in readers {
         totals.extend(reader.totals);
@@ -93,6 +116,10 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     if funds.is_empty() {
         return Err(ImportError::of_file("there are no rows but totals"));
     }
+    let listed: HashSet<&str> = lists.funds.iter().copied().collect();
+    let unlisted_funds = (funds.iter().filter(|(fund, _)| !listed.contains(fund.as_str())))
+        .filter_map(|(fund, parts)| Some((fund.clone(), parts.iter().flatten().map(|row| row.line.into()).min()?)))
+        .collect();
     let funds = Mutex::new(funds.into_iter());
     let sum = |(fund, parts): (String, Vec<Vec<_>>)| {
         let rows = parts.into_iter().reduce(|mut all, part| (all.extend(part), all).1).unwrap_or_default();
@@ -103,7 +130,9 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     sums.sort_by_key(|sum| sum.as_ref().err().map(|error| error.line));
     let books = Books { funds: sums.into_iter().collect::<Result<_, _>>()? };
     let assumed_unit = shared.amounts.assumed_unit();
-    Ok(BooksFile { books, as_of: shared.as_of.into_inner().filter(|as_of| !as_of.is_empty()), assumed_unit, titles })
+    let [.., as_of_heading] = header.texts(&header.row).map(AsOfHeading::of);
+    let as_of = shared.as_of.into_inner().filter(|as_of| !as_of.is_empty());
+    Ok(BooksFile { books, as_of, as_of_heading, unlisted_funds, assumed_unit, titles: header.title_lines() })
 }
 
 /// What all readers of a file must agree on.

@@ -31,7 +31,7 @@ fn rows(is_quoted: bool) -> Vec<String> {
 
 #[test]
 fn rows_are_the_same_however_lines_end_and_wherever_stretches_do() {
-    for (is_quoted, ending) in [(false, "\n"), (true, "\r\n"), (false, "\r")] {
+    for (is_quoted, ending) in [(false, "\n"), (true, "\r\n"), (false, "\r"), (true, "\r")] {
         let mut rows = rows(is_quoted);
         rows.push(format!("Total;;{};;;", ROWS * (ROWS - 1) / 2));
         let file = read_both_ways(rows.join(ending).as_bytes()).unwrap();

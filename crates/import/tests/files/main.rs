@@ -2,6 +2,7 @@
 
 mod books;
 mod large;
+mod slips;
 mod tables;
 mod workbooks;
 

@@ -218,7 +218,7 @@ fn a_token_loses_its_rule_only_when_the_file_says_so() {
 
 #[test]
 fn title_rows_are_listed_and_blank_ones_are_not() {
-    let titled = format!("As of block 60\n,,\n\n,Amounts in thousands\nfund,token,amount\nA,{WALLET},1\n");
+    let titled = format!("As of block 60\n,,\n\n,Unaudited\nfund,token,amount\nA,{WALLET},1\n");
     assert_eq!(books(titled).unwrap().titles.listed().as_deref(), Some("1, 4"));
     assert_eq!(books(format!("\nfund,token,amount\nA,{WALLET},1\n")).unwrap().titles.listed(), None);
 }

@@ -176,3 +176,51 @@ fn a_small_workbook_that_would_fill_the_memory_is_refused() {
         assert_refused(with(&edits), None, "too many styles");
     }
 }
+
+/// The workbook with `new` in place of `old` in all its parts.
+fn edited(sheets: &[String], old: &str, new: &str) -> Vec<u8> {
+    zipped(&parts(sheets).into_iter().map(|(name, xml)| (name, xml.replace(old, new))).collect::<Vec<_>>())
+}
+
+#[test]
+fn a_formula_without_a_result_names_no_fund_or_token() {
+    let rows = |fund: &str| sheet(&format!("fund|wallet\nOak|{WALLET}\n{fund}|{WALLET}"));
+    assert_refused(funds(workbook(&[rows("<c><f>A2</f><v></v></c>")])), 3, "no saved result");
+    assert_refused(funds(workbook(&[rows(r#"<c t="e"><f>NA()</f><v>#N/A</v></c>"#)])), 3, "is no name");
+    let tokens = of(&format!("token|symbol|decimals\n{WALLET}|<c><f>A9</f></c>|#2"));
+    assert_refused(import::tokens(&tokens, &Options::default(), &crate::token_list()), 2, "no saved result");
+    // Some writers save 0 for each formula, and ask the spreadsheet to work them all out.
+    let zero = [sheet("fund|token|amount\nYew|CASH|<c><f>2*3</f><v>0</v></c>")];
+    assert_refused(books(edited(&zero, "</sheets>", r#"</sheets><calcPr fullCalcOnLoad="1"/>"#)), 2, "no saved result");
+    assert_eq!(amounts(books(workbook(&zero))), ["0"]);
+}
+
+#[test]
+fn a_shared_string_needs_a_number() {
+    let read = |index: &str| books(of(&format!("fund|token|amount\n<c t=\"s\"><v>{index}</v></c>|CASH|#6")));
+    for index in ["x", "-1", "1.0", "1e3", "&#120;", "<![CDATA[x]]>", "18446744073709551616"] {
+        assert_refused(read(index), 2, "shared string");
+    }
+    assert_eq!(amounts(read(" 0 ")), ["6"]);
+}
+
+#[test]
+fn a_hidden_row_of_the_table_is_refused() {
+    let hiding = |sheets: &[String], line: u8| {
+        books(edited(sheets, &format!(r#"<row r="{line}">"#), &format!(r#"<row r="{line}" hidden="1">"#)))
+    };
+    let sheets = [sheet("a\nb\nc\nd\ne\nf"), sheet("Title\nfund|token|amount\nYew|CASH|#6\n\nYew|GOLD|#7")];
+    assert_refused(hiding(&sheets, 5), 5, "hidden");
+    for line in [1, 2, 4, 6] {
+        assert_eq!(amounts(hiding(&sheets, line)), ["6", "7"]);
+    }
+}
+
+/// Each would be searched for the header.
+#[test]
+fn sheets_that_share_a_part_are_refused() {
+    let sheets = [sheet("fund|token|amount\nYew|CASH|#6"), sheet("Cover"), sheet("Notes")];
+    for (old, new) in [("worksheets/sheet3", "/xl/worksheets/SHEET2"), (r#"r:id="r3""#, r#"r:id="r2""#), ("S3", "S2")] {
+        assert_refused(books(edited(&sheets, old, new)), None, "two sheets");
+    }
+}

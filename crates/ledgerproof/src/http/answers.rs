@@ -5,7 +5,7 @@ use super::ahead::Ahead;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::export::Export;
-use super::files::{FileParams, WithFileParams, dated, with_titles};
+use super::files::{FileParams, WithFileParams, dated_in_unit, with_titles};
 use super::parts;
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Upload, parse_json};
@@ -158,7 +158,7 @@ async fn sql(
         {
             Some(file) => {
                 titles = file.titles.clone();
-                (dated(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?))
+                (dated_in_unit(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?))
             }
             None => (ask, None),
         };

@@ -43,6 +43,7 @@ struct Order {
     fund: Option<String>,
     /// Any address, in place of a fund.
     #[param(value_type = Option<String>)]
+    #[serde(default, deserialize_with = "corvid::address::optional")]
     wallet: Option<Address>,
     /// By default, holdings. Not with books.
     #[param(inline)]

@@ -3,11 +3,15 @@
 use super::error::{ApiError, Result};
 use super::request::Caller;
 use crate::node::Node;
+use crate::sql_holdings::as_of;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{Uri, request::Parts};
 use axum::response::{IntoResponse, Response};
-use holdings::HoldingsError;
-use import::{BooksFile, ImportError, Input, Lists, TitleLines, Unit};
+use corvid::Height;
+use holdings::{Books, HoldingsError, Reconciliation};
+use import::{AsOfHeading, BooksFile, ImportError, Input, Lists, TitleLines, Unit, UnitCheck};
+use jiff::civil::Date;
+use ledger::IngestLog;
 use query::{Ask, At, Bound};
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::task::block_in_place;
@@ -78,8 +82,8 @@ impl FileParams {
         std::iter::once(request.to_owned()).chain(said).collect()
     }
 
-    /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one. Each fund
-    /// that remains is registered, and the caller may see it.
+    /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one. Each fund in the
+    /// file is registered, and the caller may see it.
     pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: impl HasBooks) -> Result<BooksFile> {
         let view = &caller.view;
         let version = ask.funds_version.unwrap_or(view.funds.version);
@@ -88,21 +92,29 @@ impl FileParams {
         let tokens_version = ask.tokens_version.unwrap_or(view.tokens.version);
         let lists = Lists { funds: &funds, tokens: &view.tokens, tokens_version };
         let mut file = block_in_place(|| file.read(self, lists))?;
+        let check = |name: &str| {
+            caller.check_fund(name)?;
+            let unknown = || HoldingsError::UnknownFund { name: name.into(), version };
+            Ok::<_, ApiError>(view.funds.since(name, version).map(drop).ok_or_else(unknown)?)
+        };
+        fund.map(check).transpose()?;
+        // A misspelt fund's rows would be lost, and a total under a label such as `Total` would be counted twice. To let
+        // only a hidden fund's rows pass would tell the caller which funds there are.
+        if let Some((name, line)) = file.unlisted_funds.iter().min_by_key(|&(_, line)| line) {
+            check(name).map_err(|mut error| {
+                error.message.insert_str(0, &format!("line {line}: "));
+                error
+            })?;
+        }
         if let Some(fund) = fund {
-            let balances = file.books.funds.remove(fund);
-            if balances.is_none() && funds.contains(&fund) {
+            let Some(balances) = file.books.funds.remove(fund) else {
                 let some: Vec<_> = file.books.funds.keys().take(FUNDS_IN_A_HINT).collect();
                 return Err(ApiError::invalid(format!(
                     "the books have no row of the fund {fund:?}, but of others such as {some:?}. \
                      If it holds nothing, give it a row with the amount 0"
                 )));
-            }
-            file.books.funds = [(fund.to_owned(), balances.unwrap_or_default())].into();
-        }
-        // A misspelt fund would match nothing, and a total under a label such as `Total` would be counted twice.
-        file.books.funds.keys().try_for_each(|fund| caller.check_fund(fund))?;
-        if let Some(name) = file.books.funds.keys().find(|name| view.funds.since(name, version).is_none()) {
-            return Err(HoldingsError::UnknownFund { name: name.clone(), version }.into());
+            };
+            file.books.funds = [(fund.to_owned(), balances)].into();
         }
         Ok(file)
     }
@@ -117,11 +129,18 @@ pub fn with_titles(titles: &TitleLines, reply: impl IntoResponse) -> Response {
 pub async fn dated(node: &Node, caller: &Caller, ask: Ask, file: &BooksFile) -> Result<Ask> {
     let Some(as_of) = &file.as_of else { return Ok(ask) };
     let refuse = |cause: String| {
-        let advice = "or give the bound yourself (--at) and have the column ignored (--ignore-columns as_of)";
+        let advice = "or give the bound yourself (--at) and have the column ignored (--ignore-columns)";
         ApiError::invalid(format!("the books' as_of is {as_of:?}, {cause}, {advice}"))
     };
     let unread = |_| refuse("which is no block, and no date or time with its zone: write it as in 2026-12-31Z".into());
     let of_books = Ask { at: Some(as_of.parse::<At>().map_err(unread)?), ..ask };
+    if let (None, Some(At::Block(number))) = (ask.at, of_books.at)
+        && may_be_a_date(number, file.as_of_heading, &caller.view.log)
+    {
+        let cause = "which may be a date that has lost its format: write a date as in 2026-12-31Z, or head a block's \
+                     column \"As Of Block\"";
+        return Err(refuse(cause.into()));
+    }
     if ask.at.is_none() || ask.at == of_books.at {
         return Ok(of_books);
     }
@@ -132,4 +151,45 @@ pub async fn dated(node: &Node, caller: &Caller, ask: Ask, file: &BooksFile) -> 
             Err(refuse(format!("which is block {booked}, but block {asked} was asked for: leave that out")))
         }
     }
+}
+
+/// Under a heading that does not tell, whether `number` is a day of the chain's life or of the year after W, written as
+/// 20261231 or counted as spreadsheets do.
+fn may_be_a_date(number: Height, heading: AsOfHeading, log: &IngestLog) -> bool {
+    /// What a spreadsheet calls 1970-01-01.
+    const EPOCH_DAY: u64 = 25_569;
+    const DAY_MS: u64 = 86_400_000;
+    if heading != AsOfHeading::Neither {
+        return heading == AsOfHeading::Date;
+    }
+    let Some((first, last)) = log.segment_at(0).zip(log.watermark.as_ref()) else { return false };
+    let days = (first.summary.first_time / DAY_MS).saturating_sub(1)..=last.time / DAY_MS + 366;
+    let date = number.to_string().parse::<Date>().ok();
+    let of_digits =
+        date.and_then(|date| u64::try_from(date.duration_since(Date::constant(1970, 1, 1)).as_hours() / 24).ok());
+    [number.checked_sub(EPOCH_DAY), of_digits].into_iter().flatten().any(|day| days.contains(&day))
+}
+
+/// Compares books with the chain, unless that shows that they are not in the unit that was assumed.
+pub async fn compare(
+    node: &Node,
+    caller: &Caller,
+    ask: Ask,
+    books: Books,
+    assumed: Option<Unit>,
+) -> Result<(Bound, Reconciliation)> {
+    let bound = Bound::resolve(caller.view.clone(), &*node.store, ask).await?;
+    let unit = assumed.map(|unit| block_in_place(|| UnitCheck::new(unit, &books)));
+    let result = node.holdings.reconcile(&as_of(&bound), books).await?;
+    unit.map_or(Ok(()), |unit| block_in_place(|| unit.judge(&result.breaks)))?;
+    Ok((bound, result))
+}
+
+/// The bound of a SQL query with books, whose unit is checked as a reconciliation would check it.
+pub async fn dated_in_unit(node: &Node, caller: &Caller, ask: Ask, file: &BooksFile) -> Result<Ask> {
+    let ask = dated(node, caller, ask, file).await?;
+    if file.assumed_unit.is_some() {
+        compare(node, caller, ask, file.books.clone(), file.assumed_unit).await?;
+    }
+    Ok(ask)
 }

@@ -1,17 +1,16 @@
 //! What a question names: whose balances, and at which bound. The caller's right to a fund is checked here.
 
 use super::error::{ApiError, Result};
-use super::files::{FileParams, HasBooks, dated};
+use super::files::{FileParams, HasBooks, compare, dated};
 use super::request::Caller;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use corvid::{Address, Height};
 use holdings::{Cursor, Reconciliation, Subject};
-use import::{BooksFile, UnitCheck};
+use import::BooksFile;
 use ledger::{Pin, TokensVersion};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
-use tokio::task::block_in_place;
 use utoipa::IntoParams;
 
 /// The parameters of all questions but SQL. An unknown one is refused, since a misspelt bound would change the answer.
@@ -23,6 +22,7 @@ pub struct Question {
     pub fund: Option<String>,
     /// Any address, in place of a fund.
     #[param(value_type = Option<String>)]
+    #[serde(default, deserialize_with = "corvid::address::optional")]
     pub wallet: Option<Address>,
     /// The bound: a block, or a date or time with its zone. By default, W.
     pub at: Option<String>,
@@ -99,10 +99,7 @@ impl Question {
     /// Compares books with the chain. The result names no fund that the caller may not see.
     pub async fn reconcile(&self, node: &Node, caller: &Caller, file: BooksFile) -> Result<(Bound, Reconciliation)> {
         let ask = dated(node, caller, self.ask(self.at.as_deref().map(str::parse).transpose()?), &file).await?;
-        let bound = Bound::resolve(caller.view.clone(), &*node.store, ask).await?;
-        let unit = file.assumed_unit.map(|unit| block_in_place(|| UnitCheck::new(unit, &file.books)));
-        let mut result = node.holdings.reconcile(&as_of(&bound), file.books).await?;
-        unit.map_or(Ok(()), |unit| block_in_place(|| unit.judge(&result.breaks)))?;
+        let (bound, mut result) = compare(node, caller, ask, file.books, file.assumed_unit).await?;
         result.not_in_books.retain(|fund| self.fund.is_none() && caller.user.may_see(fund));
         Ok((bound, result))
     }

@@ -57,13 +57,19 @@ async fn on_every_path(world: &World, books: &[u8], options: &[&str]) -> Result<
 #[tokio::test(flavor = "multi_thread")]
 async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
     let world = oak().await?;
-    let dated = |as_of: &str| format!("fund,token,amount,as_of\nOak I,CASH,2500000000,{as_of}").into_bytes();
+    let headed =
+        |heading: &str, as_of: &str| format!("fund,token,amount,{heading}\nOak I,CASH,2500000000,{as_of}").into_bytes();
+    let dated = |as_of: &str| headed("as_of", as_of);
+    let day = "select time::date - date '1899-12-30', replace(time::date::text, '-', '') from blocks where block = 200";
+    let (serial, digits): (u64, String) = serde_json::from_value(world.client().rows(day).await?[0].take())?;
     let of_cash = |amount: &str| format!("fund,token,amount\nOak I,{CASH},{amount}").into_bytes();
     let noted = "\u{feff}Fund Name\tSymbol\tBalance\tNote\nOak\u{a0}I\tCASH\t2.500,00\tx\nTotal\t\t2.500";
     let noted: Vec<u8> = noted.encode_utf16().flat_map(u16::to_le_bytes).collect();
     for (books, options) in [
         (&dated("200"), &[][..]),
         (&dated("200"), &["--at", "200"]),
+        (&headed("As Of Date", "200"), &["--at", "200"]),
+        (&headed("As Of Block", "200"), &[]),
         (&dated("last year"), &["--at", "200", "--ignore-columns", "as_of"]),
         (&of_cash("2500"), &["--at", "200", "--unit", "tokens"]),
         (&noted, &["--at", "200", "--unit", "tokens", "--ignore-columns", "note"]),
@@ -76,6 +82,11 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
         (&dated("200"), &["--at", "300"][..], "but block 300 was asked for"),
         (&dated("2026-12-31"), &[], "with its zone"),
         (&dated("99999999"), &[], "[past_watermark]"),
+        (&headed("As Of Date", "200"), &[], "may be a date"),
+        (&dated(&serial.to_string()), &[], "may be a date"),
+        (&dated(&digits), &[], "may be a date"),
+        (&headed("As Of Block", &digits), &[], "[past_watermark]"),
+        (&of_cash("2500"), &[], "if they are whole tokens"),
         (&of_cash("2500.00"), &[], "--unit tokens"),
         (&of_cash("2500000000\nTotal,CASH,2500000000"), &[], "no fund named \"Total\""),
         (&of_cash("2500000000\nOak 1,CASH,5"), &[], "no fund named \"Oak 1\""),
@@ -83,14 +94,13 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
     ] {
         on_every_path(&world, books, options).await?.into_iter().for_each(|answer| assert_refused(answer, cause));
     }
-    let [reconciled, certified, _] = on_every_path(&world, &of_cash("2500"), &[]).await?;
-    [reconciled, certified].into_iter().for_each(|answer| assert_refused(answer, "if they are whole tokens"));
 
     let (admin, other) = (&world.cluster.manifest, &world.chain.funds()?.names()[0]);
     let (books, out) = (world.turn.site.dir.join("books"), world.turn.site.dir.join("certificate.json"));
+    std::fs::write(&books, of_cash("2500"))?;
     assert_refused(cli(admin, &["reconcile", text(&books), "--unit", "base"]).await, "Breaks: 1.");
     assert_refused(cli(admin, &["reconcile", text(&books), "--fund", other]).await, "no row of the fund");
-    let titled = format!("Amounts in thousands\n\nAs of block 60\nfund,token,amount\nOak I,{CASH},2500000000");
+    let titled = format!("Quarter end\n\nAs of block 60\nfund,token,amount\nOak I,{CASH},2500000000");
     let (titled, list) = (world.turn.site.write("titled.csv", &titled)?, format!("a\n\nb\nfund,wallet\nElm,{WALLET}"));
     let list = world.turn.site.write("titled-list.csv", &list)?;
     for command in [
@@ -221,5 +231,45 @@ async fn books_that_are_larger_than_any_other_request_are_reconciled() -> Result
     assert!(std::fs::metadata(&file)?.len() > 128 << 20);
     let reply = cli(&world.cluster.manifest, &["reconcile", text(&file), "--ignore-columns", "note"]).await?;
     assert_eq!((&reply["matched"], &reply["breaks"]), (&json!(70_001), &json!([])));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_misspelt_fund_or_a_mistyped_address_is_refused_in_any_question() -> Result<()> {
+    let world = oak().await?;
+    let (admin, other) = (&world.cluster.manifest, &world.chain.funds()?.names()[0]);
+    let reconcile = async |second: &str| {
+        let books = format!("fund,token,amount\nOak I,CASH,2500000000\n{second},CASH,5");
+        cli(admin, &["reconcile", text(&world.turn.site.write("books.csv", &books)?), "--fund", "Oak I"]).await
+    };
+    assert_eq!(reconcile(other).await?["matched"], 1);
+    let misspelt = reconcile("Oak 1").await;
+
+    let ask = async |wallet: &str| {
+        let mut refusals = Vec::new();
+        for path in ["holdings", "statement", "movements", "unexplained", "certificate"] {
+            let reply = world.client().get(&format!("/v1/{path}?wallet={wallet}"), &[]).await;
+            refusals.push(reply.and_then(|reply| reply.ok()).err());
+        }
+        for query in [
+            format!("select count(*) from transfers where sender = '{wallet}'"),
+            format!("select count(*) from events where contract in ('{CASH}', '{wallet}')"),
+            format!("select '{wallet}'::address"),
+            format!("select * from wallet_balances('{wallet}')"),
+            format!("select * from movements('{wallet}')"),
+        ] {
+            refusals.push(cli(admin, &["sql", &query]).await.err());
+        }
+        refusals.push(cli(admin, &["holdings", "--wallet", wallet]).await.err());
+        refusals.into_iter().map(|error| error.map(|error| format!("{error:#}"))).collect::<Vec<_>>()
+    };
+    let checksummed = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
+    for wallet in [checksummed.into(), checksummed.to_lowercase(), checksummed.to_uppercase()] {
+        let refusals = ask(&wallet).await;
+        assert!(refusals.iter().all(Option::is_none), "{wallet}: {refusals:?}");
+    }
+    let refusals = ask(&checksummed.replace("53F3", "58F3")).await;
+    assert!(refusals.iter().all(|it| it.as_ref().is_some_and(|it| it.contains("EIP-55"))), "{refusals:?}");
+    assert_refused(misspelt, "line 3: ");
     Ok(())
 }

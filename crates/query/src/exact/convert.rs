@@ -139,14 +139,18 @@ fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
 fn to_bytes(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
     let from = array.data_type();
     let source = strict_cast(array, &DataType::Binary)?;
-    let value = |bytes: &[u8]| {
-        let bytes = if from.is_string() { parse_hex(bytes)? } else { bytes.to_vec() };
+    let value = |written: &[u8]| {
+        let bytes = if from.is_string() { parse_hex(written)? } else { written.to_vec() };
         match (from, to) {
             (&super::ADDRESS, &super::HASH) => Ok([&[0; 12], &bytes[..]].concat()),
             (&super::HASH, &super::ADDRESS) if bytes.starts_with(&[0; 12]) => Ok(bytes[12..].to_vec()),
             (_, &DataType::FixedSizeBinary(wanted)) if bytes.len() != wanted as usize => {
                 let kind = if *to == super::ADDRESS { "an address" } else { "a hash" };
                 invalid!("'{:.100}' is not {kind}: that has {} hex digits", hex::encode_prefixed(bytes), 2 * wanted)
+            }
+            (_, &super::ADDRESS) if from.is_string() => {
+                let text = String::from_utf8_lossy(written);
+                corvid::address::parse(&text[2..]).map_or_else(|cause| invalid!("'{text}' {cause}"), |_| Ok(bytes))
             }
             _ => Ok::<_, QueryError>(bytes),
         }

@@ -240,11 +240,9 @@ impl IndexFunction {
         let mut args = args.iter().map(text).collect::<Result<Vec<_>, QueryError>>()?.into_iter();
         let takes_wallet = !matches!(function, Function::Holdings | Function::FundBalances);
         call.owners = match args.next().flatten() {
-            Some(text)
-                if takes_wallet
-                    && text.starts_with("0x")
-                    && let Ok(wallet) = text.parse() =>
-            {
+            Some(text) if takes_wallet && text.len() == 42 && text.parse::<Address>().is_ok() => {
+                let wallet =
+                    corvid::address::parse(&text).map_err(|cause| QueryError::Invalid(format!("'{text}' {cause}")))?;
                 vec![Owner::Wallet(wallet)]
             }
             Some(fund) if user.may_see(&fund) => vec![Owner::Fund(fund)],

@@ -1,14 +1,17 @@
 //! The rows of an .xlsx workbook, read one cell at a time.
 
-use crate::cell::quoted;
+mod survey;
+
+use crate::cell::{NO_RESULT, quoted};
 use crate::header::{Column, Header};
 use crate::table::{Row, Rows};
 use crate::{ImportError, Options};
 use calamine::{DataRef, Reader, SheetType, Xlsx, XlsxCellFormulaMetadataRecord, XlsxCellReader};
-use quick_xml::events::Event;
 use std::borrow::Cow;
 use std::fmt::Display;
-use std::io::{self, BufReader, Cursor, Read};
+use std::io::Cursor;
+use std::ops::RangeInclusive;
+use survey::Survey;
 
 /// The most that a workbook may unpack to, and that its cells may hold.
 const MAX_UNPACKED_BYTES: u64 = 512 << 20;
@@ -16,7 +19,10 @@ const MAX_UNPACKED_BYTES: u64 = 512 << 20;
 /// Each sheet is searched for the header.
 const MAX_SHEETS: usize = 256;
 
-pub struct Workbook<'a>(Xlsx<Cursor<&'a [u8]>>);
+pub struct Workbook<'a> {
+    xlsx: Xlsx<Cursor<&'a [u8]>>,
+    survey: Survey,
+}
 
 fn damaged(error: impl Display) -> ImportError {
     ImportError::of_file(format!("this cannot be read as an .xlsx workbook ({error}): save it as .xlsx or as CSV"))
@@ -26,56 +32,10 @@ fn too_large() -> ImportError {
     ImportError::of_file(format!("a workbook may unpack to {} MiB at most: save it as CSV", MAX_UNPACKED_BYTES >> 20))
 }
 
-/// The styles, sheets and names, which calamine keeps in memory. It copies a font's name and a number's format into each
-/// style, and a path into each sheet, so a file of a few KiB could otherwise take all the memory.
-#[derive(Default)]
-struct Definitions {
-    count: u64,
-    /// The longest element that has such a text.
-    copied_bytes: u64,
-}
-
-impl Definitions {
-    /// About what one takes beside two such texts.
-    const BYTES: u64 = 512;
-
-    /// Reads a part for as long as it is XML. calamine gets no further.
-    fn add(&mut self, part: impl Read) -> Result<(), ImportError> {
-        let (mut xml, mut buffer) = (quick_xml::Reader::from_reader(BufReader::new(part)), Vec::new());
-        (xml.config_mut().check_end_names, xml.config_mut().expand_empty_elements) = (false, true);
-        loop {
-            buffer.clear();
-            let element = match xml.read_event_into(&mut buffer) {
-                Ok(Event::Start(element)) => element,
-                Err(quick_xml::Error::Io(error)) => return Err(damaged(error)),
-                Ok(Event::Eof) | Err(_) => return Ok(()),
-                Ok(_) => continue,
-            };
-            let name = element.local_name();
-            if matches!(name.as_ref(), "name" | "numFmt" | "Relationship") {
-                self.copied_bytes = self.copied_bytes.max(element.len() as u64);
-            }
-            self.count +=
-                u64::from(matches!(name.as_ref(), "xf" | "font" | "fill" | "border" | "sheet" | "definedName"));
-            if self.count * (Self::BYTES + 2 * self.copied_bytes) > MAX_UNPACKED_BYTES {
-                return Err(ImportError::of_file("the workbook has too many styles, sheets or names: save it as CSV"));
-            }
-        }
-    }
-}
-
 impl<'a> Workbook<'a> {
     pub fn open(bytes: &'a [u8]) -> Result<Self, ImportError> {
-        // Unpacking each part also checks its CRC, and does not rely on the size that it declares.
-        let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(damaged)?;
-        let (mut left, mut definitions) = (MAX_UNPACKED_BYTES, Definitions::default());
-        for nth in 0..archive.len() {
-            let mut part = archive.by_index(nth).map_err(damaged)?.take(left + 1);
-            definitions.add(&mut part)?;
-            io::copy(&mut part, &mut io::sink()).map_err(damaged)?;
-            left = part.limit().checked_sub(1).ok_or_else(too_large)?;
-        }
-        Xlsx::new(Cursor::new(bytes)).map(Self).map_err(damaged)
+        let survey = Survey::of(bytes)?;
+        Ok(Self { xlsx: Xlsx::new(Cursor::new(bytes)).map_err(damaged)?, survey })
     }
 
     /// The rows below the header, in the sheet that is named or else the only one with a header.
@@ -85,7 +45,7 @@ impl<'a> Workbook<'a> {
         options: &Options,
     ) -> Result<(Sheet<'_, 'a>, Header<N>), ImportError> {
         let name = self.choose(columns, options)?;
-        let merged = self.0.merge_cells_by_sheet_name(&name).map_err(damaged)?;
+        let merged = self.xlsx.merge_cells_by_sheet_name(&name).map_err(damaged)?;
         let mut sheet = self.sheet(&name)?;
         let header = Header::find(&mut sheet, columns, options)?.ok_or_else(|| Header::missing(columns))?;
         // Only the first of the merged cells has the value, so the others would read as empty.
@@ -103,7 +63,7 @@ impl<'a> Workbook<'a> {
     }
 
     fn choose<const N: usize>(&mut self, columns: &[Column; N], options: &Options) -> Result<String, ImportError> {
-        let worksheets = self.0.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
+        let worksheets = self.xlsx.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
         let names: Vec<String> = worksheets.map(|sheet| sheet.name.clone()).collect();
         let list = |names: &[String]| names.iter().map(|name| quoted(name)).collect::<Vec<_>>().join(", ");
         if let Some(name) = &options.sheet {
@@ -112,6 +72,9 @@ impl<'a> Workbook<'a> {
         }
         if names.len() > MAX_SHEETS {
             return Err(ImportError::of_file(format!("there are over {MAX_SHEETS} sheets: name one (--sheet)")));
+        }
+        if names.iter().enumerate().any(|(nth, name)| names[..nth].contains(name)) {
+            return Err(damaged("two sheets have one name"));
         }
         let mut tables = Vec::new();
         for name in names {
@@ -127,9 +90,11 @@ impl<'a> Workbook<'a> {
     }
 
     fn sheet(&mut self, name: &str) -> Result<Sheet<'_, 'a>, ImportError> {
-        let mut cells = self.0.worksheet_cells_reader(name).map_err(damaged)?;
+        let nth = self.xlsx.sheets_metadata().iter().position(|sheet| sheet.name == name);
+        let hidden = nth.map_or(&[][..], |nth| self.survey.hidden_lines(nth));
+        let mut cells = self.xlsx.worksheet_cells_reader(name).map_err(damaged)?;
         let next = cells.next_cell_with_formula_metadata().map_err(damaged)?;
-        Ok(Sheet { cells, next, bytes: 0 })
+        Ok(Sheet { cells, next, bytes: 0, hidden, is_uncalculated: self.survey.is_uncalculated })
     }
 }
 
@@ -138,6 +103,9 @@ pub struct Sheet<'a, 'file> {
     next: Option<XlsxCellFormulaMetadataRecord<'a>>,
     /// What the rows so far would take as CSV. A small file can repeat a long text, or leave wide gaps.
     bytes: u64,
+    /// The lines of hidden rows, in order.
+    hidden: &'a [u32],
+    is_uncalculated: bool,
 }
 
 impl Rows for Sheet<'_, '_> {
@@ -147,7 +115,7 @@ impl Rows for Sheet<'_, '_> {
         row.cells.clear();
         row.numeric.clear();
         while let Some(cell) = self.next.take_if(|cell| cell.pos.0 == line) {
-            let (place, text) = (cell.pos.1 as usize, text_of(&cell));
+            let (place, text) = (cell.pos.1 as usize, text_of(&cell, self.is_uncalculated));
             if !text.is_empty() {
                 let gap = place.checked_sub(row.cells.len()).ok_or_else(|| damaged("its cells are out of order"))?;
                 self.bytes += (gap + text.len()) as u64;
@@ -161,11 +129,21 @@ impl Rows for Sheet<'_, '_> {
         }
         Ok(true)
     }
+
+    fn check_whole(&self, row: &Row, _: RangeInclusive<usize>) -> Result<(), String> {
+        match self.hidden.binary_search_by_key(&row.line, |&line| line.into()) {
+            Ok(_) => {
+                Err("this row is hidden or filtered out, so it may not be meant to count: show it or delete it".into())
+            }
+            Err(_) => Ok(()),
+        }
+    }
 }
 
-fn text_of<'a>(cell: &'a XlsxCellFormulaMetadataRecord<'_>) -> Cow<'a, str> {
+fn text_of<'a>(cell: &'a XlsxCellFormulaMetadataRecord<'_>, is_uncalculated: bool) -> Cow<'a, str> {
     match &cell.value {
-        DataRef::Empty if cell.formula.is_some() => "=(a formula with no saved result)".into(),
+        DataRef::Empty if cell.formula.is_some() => NO_RESULT.into(),
+        DataRef::Float(0.0) if cell.formula.is_some() && is_uncalculated => NO_RESULT.into(),
         DataRef::Empty => "".into(),
         DataRef::SharedString(text) => (*text).into(),
         DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.into(),
