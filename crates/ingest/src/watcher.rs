@@ -3,7 +3,7 @@
 //! It runs on the ledger's nodes and needs no lease, so W moves even while the tip has no owner.
 
 use crate::{Class, Ingest};
-use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span};
+use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
 use futures::future::join_all;
 use ledger::{Command, IngestLog, State};
@@ -33,19 +33,20 @@ fn unsettled(view: &State, newest: Checkpoint) -> Option<Span> {
     is_news.then(|| Span::new(view.log.frontier, known.unwrap_or(&newest).end()))
 }
 
-/// The heights in the last short step at which a settled segment ends a window, and the ledger has no checkpoint.
-fn passed_over(log: &IngestLog) -> Vec<Height> {
-    let ends = (log.frontier.saturating_sub(SHORT_STEP)..log.frontier).step_by(CHECKPOINT_INTERVAL as usize);
-    let lacks_checkpoint = |height: &Height| {
-        log.segment_at(*height).is_some_and(|it| it.span().last() == *height) && !log.checkpoints.contains_key(height)
-    };
-    ends.filter_map(|end| end.checked_sub(1)).filter(lacks_checkpoint).collect()
+/// The heights from `start` on at which a settled segment ends a window, and the ledger has no checkpoint.
+fn passed_over(log: &IngestLog, start: Height) -> Vec<Height> {
+    let ends = log.segments_in(Span::new(start.min(log.frontier), log.frontier)).map(|segment| segment.span().end);
+    ends.filter(|&end| ends_on_checkpoint(end) && !log.checkpoints.contains_key(&(end - 1)))
+        .map(|end| end - 1)
+        .collect()
 }
 
 impl Watcher {
     async fn watch(&self, endpoint: usize) {
         let mut notices = self.ingest.source.notices(endpoint);
         let mut checked = None;
+        // No checkpoint below this has been passed over.
+        let mut signed_end = 0;
         while let Some(notice) = notices.next().await {
             let Some(newest) = notice.and_then(|notice| notice.signed) else {
                 self.ingest.source.note_tip(endpoint, None);
@@ -58,7 +59,14 @@ impl Watcher {
             }
             self.ingest.source.note_tip(endpoint, Some(newest));
             if log.conflict.is_none() {
-                self.report_late(endpoint).await;
+                // Those of the last short step are asked for at each notice, and older ones at each new checkpoint.
+                let is_new = checked.is_none_or(|(known, _)| known != newest);
+                let start = if is_new { signed_end } else { log.frontier.saturating_sub(SHORT_STEP) };
+                let missing = passed_over(&log, start);
+                if is_new {
+                    signed_end = missing.first().copied().unwrap_or(log.frontier);
+                }
+                self.report_late(endpoint, missing).await;
             }
             if checked == Some((newest, log.conflict)) {
                 continue;
@@ -91,9 +99,8 @@ impl Watcher {
         ingest.ledger.submit(Command::Settle { checkpoints, cuts }).await.ok().map(drop)
     }
 
-    /// Asks for the checkpoints without which the tip's blocks have lately settled, under a later one.
-    async fn report_late(&self, endpoint: usize) {
-        let heights = passed_over(&self.ingest.ledger.view().log);
+    /// Asks for the checkpoints without which the tip's blocks have settled, under a later one.
+    async fn report_late(&self, endpoint: usize, heights: Vec<Height>) {
         for height in heights {
             if let Some(late) = self.served(endpoint, height).await {
                 // If this is lost, the next notice finds the checkpoint wanting again.

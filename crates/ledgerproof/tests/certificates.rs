@@ -230,7 +230,13 @@ async fn only_certified_blocks_and_permitted_funds_are_signed_and_every_request_
     assert_eq!(ann.get("/v1/certificate?fund=fund-0002&provisional=true", &[]).await?.error_code(), "invalid");
     let books = format!("fund,token,amount\nfund-0001,0x{0},1\nfund-0002,0x{0},1\n", "ab".repeat(20)).into_bytes();
     assert_eq!(ann.upload("/v1/certificate", &[], books.clone()).await?.error_code(), "forbidden");
-    let own = ann.upload("/v1/certificate?fund=fund-0002", &[], books).await?.ok()?.to_string();
+    // Another fund's row and a misspelt one get the same refusal, so it tells her nothing of what is registered.
+    let of_own_fund = async |books: String| ann.upload("/v1/certificate?fund=fund-0002", &[], books.into()).await;
+    let books = String::from_utf8(books)?;
+    for other in ["fund-0001", "fund-002"] {
+        assert_eq!(of_own_fund(books.replace("fund-0001", other)).await?.error_code(), "forbidden");
+    }
+    let own = of_own_fund(format!("fund,token,amount\nfund-0002,0x{},1", "ab".repeat(20))).await?.ok()?.to_string();
     assert!(own.contains("fund-0002") && !own.contains("fund-0001") && !own.contains("fund-0003"));
     until("the query log", || async {
         let log = world.run(0, "log --user ann --format json")?;
@@ -261,5 +267,25 @@ async fn clusters_with_different_range_borders_sign_the_same_root() -> Result<()
         assert_ne!(first[own].take(), second[own].take());
     }
     assert_eq!(first, second);
+    Ok(())
+}
+
+/// The checkpoint stays wrong for longer than the cluster asks for it at every new block.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_checkpoint_that_comes_late_changes_no_certificate() -> Result<()> {
+    let world = World::start().await?;
+    let missed = world.chain.rpc().settled().await? + 128;
+    world.chain.control("bad_signature", &json!({"block": missed})).await?;
+    world.cluster.certified(missed + 9 * 64).await?;
+    let path = format!("/v1/certificate?fund=fund-0002&at={}&log_size={}", missed - 5, missed + 65);
+    let early = world.client().get(&path, &[]).await?;
+    world.chain.control("release", &json!({})).await?;
+    let late = until("the checkpoint", || async {
+        let file = world.client().get(&path, &[]).await?.ok()?;
+        ensure!(file["bound"]["checkpoint"]["height"] == missed, "it links to {}", file["bound"]["checkpoint"]);
+        Ok(file)
+    });
+    let late = late.await?;
+    assert!(early.error_code() == "unavailable" || early.ok()? == late);
     Ok(())
 }

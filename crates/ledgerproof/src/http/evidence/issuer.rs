@@ -121,7 +121,7 @@ async fn pages(store: &dyn Store, view: &State, blocks: impl Iterator<Item = Hei
 }
 
 /// The bound at `block` without its place in the log: the headers through the first checkpoint, or through the first
-/// that is not before `cut_off_ms`.
+/// that is not before `cut_off_ms`. One that has yet to be served is waited for, since the next would give other proofs.
 async fn path(store: &dyn Store, view: &State, block: Height, cut_off_ms: Option<Millis>) -> Result<evidence::Bound> {
     let (mut headers, mut start) = (Vec::new(), block);
     while start < view.log.certified_end() {
@@ -129,10 +129,15 @@ async fn path(store: &dyn Store, view: &State, block: Height, cut_off_ms: Option
         let records = records(store, view, span).await?;
         headers.extend(records.iter().map(|record| record.header));
         let stored = records.last().and_then(|record| record.checkpoint);
-        if let Some(checkpoint) = view.log.checkpoints.get(&span.last()).copied().or(stored)
-            && headers.last().map(|header| header.time) >= cut_off_ms
-        {
-            return Ok(evidence::Bound { cut_off_ms, ..evidence::Bound::new(&headers, checkpoint, Vec::new()) });
+        if headers.last().map(|header| header.time) >= cut_off_ms {
+            if let Some(checkpoint) = view.log.checkpoints.get(&span.last()).copied().or(stored) {
+                return Ok(evidence::Bound { cut_off_ms, ..evidence::Bound::new(&headers, checkpoint, Vec::new()) });
+            }
+            // One that is missing inside a segment can no longer be kept, so the next stands for it for good.
+            if view.log.segment_at(span.last()).is_some_and(|segment| segment.span().end == span.end) {
+                let cause = format!("the proof needs checkpoint {}, which no endpoint has served yet", span.last());
+                return Err(ApiError::unavailable(cause));
+            }
         }
         start = span.end;
     }
