@@ -3,7 +3,7 @@
 use crate::exact::{collecting::Collecting, distinct::CountDistinct, picking::Picking, spread::Spread, sum::Summing};
 use crate::memory::{Pool, spilling};
 use crate::plan::functions::{ExactPlanner, deferred};
-use crate::plan::{keys::ForgetKeys, rules, scopes::BareNames, stars::SharedFirst};
+use crate::plan::{keys::ForgetKeys, rules, using::SharedColumns};
 use crate::scatter::{self, Cluster, RunTask};
 use crate::stop::CheckStopped;
 use crate::tables::{holders::Holders, series::SeriesFunction};
@@ -254,15 +254,17 @@ fn exact_state(plain: SessionState) -> SessionState {
         aggregates.retain(|theirs| theirs.name() != function.name());
         aggregates.push(Arc::new(function));
     }
-    let planners =
-        [vec![Arc::new(BareNames) as Arc<dyn ExprPlanner>, Arc::new(ExactPlanner)], Defaults::default_expr_planners()]
-            .concat();
+    let planners = [
+        vec![Arc::new(SharedColumns) as Arc<dyn ExprPlanner>, Arc::new(ExactPlanner)],
+        Defaults::default_expr_planners(),
+    ]
+    .concat();
     SessionStateBuilder::new_from_existing(plain)
         .with_scalar_functions(scalars)
         .with_aggregate_functions(aggregates)
         .with_expr_planners(planners)
         .with_type_planner(Arc::new(ExactPlanner))
-        .with_relation_planners(vec![Arc::new(ForgetKeys), Arc::new(SharedFirst)])
+        .with_relation_planners(vec![Arc::new(ForgetKeys)])
         .with_optimizer_rules(rules::logical().into_iter().flat_map(|rule| [Arc::new(CheckStopped), rule]).collect())
         .with_physical_optimizer_rules(
             rules::physical().into_iter().flat_map(|rule| [Arc::new(CheckStopped), rule]).collect(),

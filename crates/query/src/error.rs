@@ -1,5 +1,6 @@
 //! Why a question got no answer.
 
+use crate::plan::names::without_numbers;
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
 use serde::{Deserialize, Serialize};
@@ -119,8 +120,9 @@ impl From<QueryError> for DataFusionError {
 impl From<DataFusionError> for QueryError {
     fn from(error: DataFusionError) -> Self {
         let mut causes = std::iter::successors(Some(&error as &(dyn Error + 'static)), |&cause| cause.source());
-        let named =
-            |message: String| TYPE_NAMES.iter().fold(message, |message, (arrow, sql)| message.replace(arrow, sql));
+        let named = |message: String| {
+            TYPE_NAMES.iter().fold(without_numbers(&message), |message, (arrow, sql)| message.replace(arrow, sql))
+        };
         let root = error.find_root();
         let mistake = match (causes.find_map(|cause| cause.downcast_ref::<Self>()), root) {
             (Some(Self::Invalid(message)), _) => return Self::Invalid(named(message.clone())),

@@ -2,7 +2,7 @@
 
 use crate::engine::{QueryClass, Share};
 use crate::plan::{
-    exactness, finish::finished, limits, names, narrowing::narrow, parameters, size, syntax, ties, zones,
+    binder, exactness, finish::finished, limits, names, narrowing::narrow, parameters, size, syntax, ties, using, zones,
 };
 use crate::scatter::Scattering;
 use crate::supervision::{Running, Supervisor};
@@ -261,6 +261,7 @@ impl Session {
         mut statement: Statement,
         params: Option<&[Param]>,
     ) -> Result<(LogicalPlan, Held), QueryError> {
+        binder::bind(&mut statement, &self.state).await?;
         syntax::prepare(&mut statement, params)?;
         let plan = self.state.statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
         size::check_plan(&plan)?;
@@ -270,7 +271,7 @@ impl Session {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        Ok((plan, memory))
+        Ok((using::with_keys(plan)?, memory))
     }
 
     fn coerce(&self, plan: LogicalPlan) -> Result<LogicalPlan, QueryError> {
@@ -310,7 +311,7 @@ impl Session {
 
 /// A row for each line of the plan.
 fn explanation(plan: &dyn ExecutionPlan) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
-    let text = displayable(plan).indent(false).to_string();
+    let text = names::without_numbers(&displayable(plan).indent(false).to_string());
     let lines: Vec<&str> = text.lines().collect();
     let columns = [vec!["physical_plan"; lines.len()], lines].map(|column| Arc::new(StringArray::from(column)) as _);
     let rows = RecordBatch::try_new(LogicalPlan::explain_schema(), columns.into())?;

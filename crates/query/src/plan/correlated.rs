@@ -7,7 +7,7 @@ use super::lookups;
 use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
 use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DataFusionError, JoinType, Result};
+use datafusion::common::{Column, DataFusionError, JoinType, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     Distinct, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, ident, when,
@@ -16,7 +16,7 @@ use datafusion::optimizer::decorrelate_lateral_join::DecorrelateLateralJoin;
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::scalar_subquery_to_join::ScalarSubqueryToJoin;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 /// What stands between the top of a subquery and one of its steps.
 #[derive(Clone, Copy)]
@@ -64,17 +64,10 @@ fn is_correlated(plan: &LogicalPlan) -> bool {
 }
 
 fn check_step(plan: &LogicalPlan, above: Above) -> Result<()> {
-    let outer = plan.all_out_ref_exprs();
-    let is_shadowed = |outer: &Expr| match outer {
-        Expr::OuterReferenceColumn(_, column) => plan.schema().columns().contains(column),
-        _ => false,
-    };
-    let passed = match plan {
-        _ if outer.is_empty() => return Ok(()),
-        _ if outer.iter().any(is_shadowed) => Err("the outer table's name"),
-        _ => pass(plan, above)?,
-    };
-    match passed {
+    if !is_correlated(plan) {
+        return Ok(());
+    }
+    match pass(plan, above)? {
         Ok(above) => plan.inputs().into_iter().try_for_each(|input| check_step(input, above)),
         Err(step) => invalid!("a correlated subquery cannot have {step} over its correlated rows: write a join"),
     }
@@ -169,6 +162,48 @@ fn check_simplified(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(plan)
 }
 
+/// The columns that the conditions on the outer row need from `plan`. They end up under one alias, so their names must
+/// differ. The binder sees to that, but for those of a CTE that is named twice and those that stand for a subquery.
+fn lifted_columns(plan: &LogicalPlan) -> Result<HashSet<Column>> {
+    let mut columns = HashSet::new();
+    for input in plan.inputs().into_iter().filter(|input| !matches!(input, LogicalPlan::Subquery(_))) {
+        columns.extend(lifted_columns(input)?);
+    }
+    match plan {
+        LogicalPlan::Filter(filter) => {
+            let conditions = split_conjunction(&filter.predicate).into_iter().filter(|it| it.contains_outer());
+            columns.extend(conditions.flat_map(Expr::column_refs).cloned());
+        }
+        LogicalPlan::SubqueryAlias(named) => {
+            columns = columns.into_iter().map(|column| column.with_relation(named.alias.clone())).collect();
+        }
+        _ => {}
+    }
+    if columns.iter().map(Column::name).collect::<HashSet<_>>().len() < columns.len() {
+        return invalid!("{UNSUPPORTED_SUBQUERY}");
+    }
+    Ok(columns)
+}
+
+fn as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let check_lifted = |step: &LogicalPlan| {
+        if let LogicalPlan::Subquery(subquery) = step {
+            lifted_columns(&subquery.subquery)?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.transform_up_with_subqueries(|step| {
+        check_lifted(&step).and_then(|_| DecorrelatePredicateSubquery::new().rewrite(step, config))
+    })?
+    .transform_data(|plan| {
+        plan.transform_down_with_subqueries(|step| ScalarSubqueryToJoin::new().rewrite(step, config))
+    })?
+    .transform_data(|plan| {
+        plan.apply_with_subqueries(check_lifted)?;
+        plan.transform_down_with_subqueries(|step| DecorrelateLateralJoin::new().rewrite(step, config))
+    })
+}
+
 /// DataFusion's rules that turn subqueries into joins. One that they cannot turn is left, or loses a column.
 #[derive(Debug)]
 pub(crate) struct Decorrelate;
@@ -179,24 +214,24 @@ impl OptimizerRule for Decorrelate {
     }
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let mut plan = Transformed::no(check_simplified(plan)?);
-        let rules: [&dyn OptimizerRule; 3] =
-            [&DecorrelatePredicateSubquery::new(), &ScalarSubqueryToJoin::new(), &DecorrelateLateralJoin::new()];
-        for rule in rules {
-            let rewritten =
-                plan.transform_data(|plan| plan.transform_down_with_subqueries(|step| rule.rewrite(step, config)));
-            plan = match rewritten {
-                Err(error) if matches!(error.find_root(), DataFusionError::SchemaError(..)) => {
-                    return invalid!("{UNSUPPORTED_SUBQUERY}");
-                }
-                other => other?,
-            };
-        }
-        // A later pass would try again after the conditions have moved inside, where a table may have the outer one's name.
+        let plan = match as_joins(check_simplified(plan)?, config) {
+            Err(error) if matches!(error.find_root(), DataFusionError::SchemaError(..)) => {
+                return invalid!("{UNSUPPORTED_SUBQUERY}");
+            }
+            other => other?,
+        };
+        // A later pass would try again, after the conditions have moved to steps that were not checked.
         plan.data.apply_with_subqueries(|step| match step {
             LogicalPlan::Filter(_) if step.contains_outer_reference() => invalid!("{UNSUPPORTED_SUBQUERY}"),
+            LogicalPlan::Join(join) if names_farther_row(join) => invalid!("{UNSUPPORTED_SUBQUERY}"),
             _ => Ok(TreeNodeRecursion::Continue),
         })?;
         Ok(plan)
     }
+}
+
+/// Whether `join` was made of a subquery that names a row two queries out. An inner join may still be moved there.
+fn names_farther_row(join: &Join) -> bool {
+    let is_known = |column: &Column| [&join.left, &join.right].iter().any(|side| side.schema().has_column(column));
+    join.join_type != JoinType::Inner && !join.filter.iter().flat_map(Expr::column_refs).all(is_known)
 }

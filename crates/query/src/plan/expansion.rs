@@ -24,6 +24,10 @@ fn too_large() -> QueryError {
     ))
 }
 
+pub(super) fn check_terms(terms: usize) -> Result<(), QueryError> {
+    (terms <= MAX_TERMS).then_some(()).ok_or_else(too_large)
+}
+
 pub(super) fn check_statement(statement: &mut Statement) -> Result<(), QueryError> {
     // For each open node, the terms of each of its parts so far.
     let mut open: Vec<Vec<usize>> = Vec::new();

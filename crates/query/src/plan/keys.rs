@@ -3,9 +3,8 @@
 //! It takes a key to stay unique through outer joins, grouping sets, casts and `unnest`, and then drops a `DISTINCT`, a
 //! grouping column or the ties of a window. No table here declares a key, so little is lost by forgetting them all.
 
-use crate::error::invalid;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, DataFusionError, FunctionalDependencies, Result};
+use datafusion::common::{DFSchema, FunctionalDependencies, Result};
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -31,21 +30,14 @@ impl RelationPlanner for ForgetKeys {
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
         let planned = |plan| {
-            let plan = forget(super::names::revealed(plan)?)?.data;
+            let plan = forget(plan)?.data;
             Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
         };
         match relation {
             TableFactor::NestedJoin { table_with_joins: inner, alias: None }
                 if inner.joins.is_empty() && !matches!(inner.relation, TableFactor::NestedJoin { .. }) =>
             {
-                // Planning a table by its name alone can fail in no other way.
-                let is_name = matches!(&inner.relation, TableFactor::Table { args: None, alias, .. } if alias.iter().all(|it| it.columns.is_empty()));
-                match context.plan(inner.relation) {
-                    Err(ref error) if is_name && let DataFusionError::Plan(message) = error.find_root() => {
-                        invalid!(UnknownTable: "{message}")
-                    }
-                    plan => planned(plan?),
-                }
+                planned(context.plan(inner.relation)?)
             }
             TableFactor::Derived { lateral: true, subquery, alias, sample } => {
                 planned(context.plan(TableFactor::Derived { lateral: false, subquery, alias, sample })?)

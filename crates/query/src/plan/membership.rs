@@ -3,10 +3,11 @@
 //! DataFusion gets that right only for an uncorrelated `NOT IN` that a filter requires outright, and only while its
 //! operand is not a constant. Elsewhere it tests for a match alone, and would return rows that it must not.
 
+use super::names::hidden;
 use crate::error::invalid;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, ExprSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::{count, max, min};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::{
@@ -82,7 +83,12 @@ fn can_be_copied(operand: &Expr, subquery: &Subquery) -> Result<bool> {
     Ok(walk != TreeNodeRecursion::Stop && !has_value(operand)?)
 }
 
-fn membership(test: InSubquery, place: Place, schema: &DFSchema) -> Result<Expr> {
+fn membership(mut test: InSubquery, place: Place, schema: &DFSchema) -> Result<Expr> {
+    // DataFusion would find a column that has no table twice, as it looks for those that the test needs.
+    if let Some(item @ Expr::Column(Column { relation: None, .. })) = test.subquery.subquery.head_output_expr()? {
+        let rows = LogicalPlanBuilder::from(test.subquery.subquery);
+        test.subquery.subquery = rows.project([item.alias(hidden("item", 0).value)])?.build()?.into();
+    }
     let is_right = !test.negated && place != Place::Other;
     let columns = test.subquery.subquery.schema();
     if is_right || columns.fields().len() != 1 {
@@ -90,9 +96,13 @@ fn membership(test: InSubquery, place: Place, schema: &DFSchema) -> Result<Expr>
     }
     let is_found = Expr::InSubquery(InSubquery { negated: false, ..test.clone() });
     if !(test.expr.nullable(schema)? || columns.field(0).is_nullable()) {
-        // A plain NOT IN would count a NULL in the correlated columns as one in the operand.
-        let is_plain = !test.negated || test.subquery.outer_ref_columns.is_empty();
-        return Ok(if is_plain { Expr::InSubquery(test) } else { is_found.is_not_true() });
+        // A plain NOT IN, which the simplifier also makes of an IN under NOT, would count a NULL in the correlated
+        // columns as one in the operand.
+        return Ok(match (test.subquery.outer_ref_columns.is_empty(), test.negated) {
+            (true, _) => Expr::InSubquery(test),
+            (false, true) => is_found.is_not_true(),
+            (false, false) => is_found.is_true(),
+        });
     }
     three_valued(is_found, test.negated, *test.expr, &test.subquery)
 }

@@ -1,12 +1,14 @@
 //! From SQL text to a logical plan that is read-only, exact and within its bound.
 //!
-//! `parsing` reads a statement, `syntax` prepares it, `functions` lets DataFusion's planner accept our types,
+//! `parsing` reads a statement, `binder` resolves its names, `syntax` prepares the rest of it, and `functions` lets
+//! DataFusion's planner accept our types.
 //! `exactness` gives every operation on them its exact form with the types that `coercion` chooses, and `limits`
 //! refuses constants past the watermark. `size`, `expansion` and `budget` bound a statement. `ties` makes its rows the
 //! same in every run, `rules` lists the optimisations, `narrowing` finds filters for the scans of a wide query, and
 //! `finish` comes last. Most other modules each mend, or refuse, one kind of thing that DataFusion would answer
 //! differently from PostgreSQL.
 
+pub(crate) mod binder;
 mod budget;
 pub(crate) mod coercion;
 mod conditions;
@@ -19,7 +21,6 @@ pub(crate) mod finish;
 mod floats;
 mod formats;
 pub(crate) mod functions;
-mod groupings;
 mod guards;
 mod intervals;
 pub(crate) mod keys;
@@ -39,15 +40,13 @@ mod postponing;
 mod refusals;
 mod repeats;
 pub(crate) mod rules;
-pub(crate) mod scopes;
 pub(crate) mod size;
-mod sorting;
-pub(crate) mod stars;
 pub(crate) mod syntax;
 mod texts;
 pub(crate) mod ties;
 pub(crate) mod times;
-mod using;
+mod twins;
+pub(crate) mod using;
 pub mod walk;
 pub(crate) mod widths;
 mod windows;

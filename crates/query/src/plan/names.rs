@@ -1,32 +1,44 @@
-//! Column names as PostgreSQL gives them. DataFusion's are its own notation, and it refuses two that are alike.
+//! The names that a client sees, and those in a plan, which a number makes unique.
 
-use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, Result};
-use datafusion::logical_expr::{self as planned, LogicalPlan, LogicalPlanBuilder};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{self as planned, LogicalPlan};
 use datafusion::logical_expr::{expr_rewriter::NamePreserver, utils::merge_schema};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
     ObjectName, Query, SelectItem, SetExpr, TableAlias, TableAliasColumnDef, TableFactor,
 };
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
-use std::collections::{HashMap, HashSet};
-use std::sync::LazyLock;
+use std::{fmt::Display, sync::LazyLock};
 
 /// Stands between the name that a client sees and the number that makes it unique within the plan.
 const SEPARATOR: char = '\u{1f}';
-
-/// The unnamed columns that the rest of a query may refer to. Other names could hide a column of the input.
-const BARE_NAMES: [&str; 5] = ["count", "sum", "avg", "min", "max"];
 
 /// The name that a client sees.
 pub(crate) fn shown(name: &str) -> &str {
     name.split(SEPARATOR).next().unwrap_or(name)
 }
 
-/// An alias that a client sees as `name`, and that hides no column.
+/// A message or a plan, with each name as a client sees it.
+pub(crate) fn without_numbers(text: &str) -> String {
+    let mut parts = text.split(SEPARATOR);
+    let after_number = |part| str::trim_start_matches(part, |letter: char| letter.is_ascii_digit() || letter == '_');
+    parts.next().into_iter().chain(parts.map(after_number)).collect()
+}
+
+/// A name that a client sees as `name`. The number has digits, and from the binder an underscore.
+pub(super) fn numbered(name: &str, number: impl Display) -> Ident {
+    Ident::with_quote('"', format!("{name}{SEPARATOR}{number}"))
+}
+
+/// The name of something that is added to a bound statement, and that hides no column.
 pub(super) fn hidden(name: &str, nth: usize) -> Ident {
-    Ident::with_quote('"', format!("{name}{SEPARATOR}{nth}"))
+    numbered(name, nth)
+}
+
+pub(super) fn table_alias(name: Ident, columns: impl IntoIterator<Item = Ident>) -> TableAlias {
+    let columns = columns.into_iter().map(|name| TableAliasColumnDef { name, data_type: None }).collect();
+    TableAlias { explicit: true, name, columns, at: None }
 }
 
 /// It is given the columns that the expression may name.
@@ -53,66 +65,11 @@ pub(super) fn rewrite_step(step: LogicalPlan, rewrite: &mut Rewrite) -> Result<T
     })
 }
 
-/// A subquery or CTE, with each result under the name that a client would see. A name that several have means none.
-pub(super) fn revealed(relation: LogicalPlan) -> Result<LogicalPlan> {
-    let schema = relation.schema().clone();
-    // DataFusion calls the second `k` of a subquery `k:1`.
-    let seen = |field: &FieldRef| match field.name().rsplit_once(':') {
-        Some((first, nth)) if nth.parse::<u16>().is_ok() && schema.has_column_with_unqualified_name(first) => {
-            shown(first).to_owned()
-        }
-        _ => shown(field.name()).to_owned(),
-    };
-    let mut counts = HashMap::<_, usize>::new();
-    schema.fields().iter().for_each(|field| *counts.entry(seen(field)).or_default() += 1);
-    let name = |(nth, name): (usize, String)| if counts[&name] == 1 { name } else { hidden(&name, nth).value };
-    let names: Vec<_> = schema.fields().iter().map(seen).enumerate().map(name).collect();
-    if schema.fields().iter().map(|field| field.name()).eq(&names) {
-        return Ok(relation);
-    }
-    let renamed = |rows: LogicalPlan| {
-        let rename = |(column, name): (Column, &String)| match planned::Expr::from(column.clone()) {
-            result if column.name != *name => result.alias_qualified(column.relation, name),
-            result => result,
-        };
-        let results: Vec<_> = rows.schema().columns().into_iter().zip(&names).map(rename).collect();
-        LogicalPlanBuilder::from(rows).project(results)
-    };
-    match &relation {
-        LogicalPlan::SubqueryAlias(named) => renamed(LogicalPlan::clone(&named.input))?.alias(named.alias.clone())?,
-        _ => renamed(relation)?,
-    }
-    .build()
-}
-
-/// Reads a table function's name in any letter case. One that gives single values names its column as itself.
-pub(super) fn name_function(relation: &mut TableFactor) {
-    let (function, alias) = match relation {
-        TableFactor::Table { name, alias, args: Some(_), .. } | TableFactor::Function { name, alias, .. } => {
-            let path: Vec<_> = name.0.iter().filter_map(|part| part.as_ident().map(normalized)).collect();
-            let [function] = path.strip_prefix(&["pg_catalog".into()]).unwrap_or(&path) else { return };
-            *name = vec![Ident::new(function)].into();
-            (function.clone(), alias)
-        }
-        TableFactor::UNNEST { alias, .. } => ("unnest".into(), alias),
-        _ => return,
-    };
-    if !["generate_series", "unnest"].contains(&&*function) {
-        return;
-    }
-    let alias =
-        alias.get_or_insert(TableAlias { explicit: true, name: Ident::new(function), columns: vec![], at: None });
-    if alias.columns.is_empty() {
-        alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
-    }
-}
-
 /// Puts a table function in a subquery, under a name with this number. DataFusion's plans leave out its arguments, so it
 /// would run only one of two subqueries that differ in nothing else.
 pub(super) fn number_function(relation: &mut TableFactor, nth: usize) {
-    let (TableFactor::Table { name, alias, .. } | TableFactor::Function { name, alias, .. }) = relation else { return };
-    let named = |name| TableAlias { explicit: true, name, columns: Vec::new(), at: None };
-    let alias = alias.replace(named(hidden("rows", nth))).or_else(|| Some(named(Ident::new(name.to_string()))));
+    let (TableFactor::Table { alias, .. } | TableFactor::Function { alias, .. }) = relation else { return };
+    let alias = alias.replace(table_alias(hidden("rows", nth), []));
     *relation = TableFactor::Derived { lateral: false, subquery: all_of(Some(relation.clone())), alias, sample: None };
 }
 
@@ -154,30 +111,8 @@ pub(super) fn name_of(expr: &Expr) -> Option<String> {
     }
 }
 
-/// Gives an alias to each computed or repeated column that has none.
-pub(crate) fn name_columns(items: &mut [SelectItem]) {
-    let is_star = |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
-    let stars: Vec<String> =
-        items.iter().filter(|item| is_star(item)).map(|star| star.to_string().to_lowercase()).collect();
-    let is_in_star = |column: &str| stars.iter().any(|star| column.starts_with(star.trim_end_matches('*')));
-    let given_name = |item: &SelectItem| match item {
-        SelectItem::ExprWithAlias { alias, .. } => Some(normalized(alias)),
-        SelectItem::UnnamedExpr(column @ (Expr::Identifier(_) | Expr::CompoundIdentifier(_))) => name_of(column),
-        _ => None,
-    };
-    let (mut names, mut columns): (HashSet<_>, _) = (items.iter().filter_map(given_name).collect(), HashSet::new());
-    for (nth, item) in items.iter_mut().enumerate() {
-        let SelectItem::UnnamedExpr(expr) = item else { continue };
-        let is_column = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-        let written = expr.to_string().to_lowercase();
-        if is_column && !is_in_star(&written) && columns.insert(written) {
-            continue;
-        }
-        let name = name_of(expr).unwrap_or_else(|| "?column?".into());
-        let is_bare = matches!(expr, Expr::Function(_)) && BARE_NAMES.contains(&&*name) && names.insert(name.clone());
-        let alias = if is_bare { Ident::with_quote('"', name) } else { hidden(&name, nth) };
-        *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
-    }
+pub(super) fn without_brackets(expr: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = expr { without_brackets(inner) } else { expr }
 }
 
 pub(crate) fn call(name: &str, args: Vec<Expr>) -> Expr {

@@ -70,13 +70,21 @@ pub(super) fn check_statement(statement: &mut Statement) -> Result<(), QueryErro
     super::expansion::check_statement(statement)
 }
 
+/// For the columns of a join, and for results once `*` is written out.
+pub(super) fn check_columns(count: usize) -> Result<(), QueryError> {
+    (count <= MAX_COLUMNS).then_some(()).ok_or_else(plan_too_large)
+}
+
+fn plan_too_large() -> QueryError {
+    QueryError::Limit(format!("a plan may have {MAX_PLAN_NODES} steps, of {MAX_COLUMNS} columns"))
+}
+
 pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<(), QueryError> {
     let mut nodes = 0;
     plan.apply_with_subqueries(|step| {
         nodes += 1;
         if nodes > MAX_PLAN_NODES || step.schema().fields().len() > MAX_COLUMNS {
-            let limit = format!("a plan may have {MAX_PLAN_NODES} steps, of {MAX_COLUMNS} columns");
-            return Err(QueryError::Limit(limit).into());
+            return Err(plan_too_large().into());
         }
         Ok(TreeNodeRecursion::Continue)
     })?;

@@ -1,14 +1,12 @@
 //! The rewrites that must come before DataFusion reads a statement.
 
+use super::twins::{self, Twins};
 use super::walk::{Node, Step, Step::*, Tree};
-use super::{
-    conditions, ctes, functions, groupings, keys, lists, lookups, names, refusals, scopes, sorting, stars, using,
-};
-use crate::supported::{Form, find};
+use super::{conditions, ctes, functions, keys, lists, lookups, names, refusals};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Fetch, Interval, LimitClause,
-    Query, SetExpr, Statement, TableFactor, TimezoneInfo, TypedString, UnaryOperator, Value,
+    BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Interval, LimitClause, Query,
+    SetExpr, Statement, TableFactor, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
 use std::collections::HashMap;
 
@@ -24,89 +22,45 @@ pub enum Param {
     List(Vec<Param>),
 }
 
-/// For a statement that is supported: fills in `params` if they are given, and keeps every literal exact.
+/// For a bound statement: fills in `params` if they are given, and keeps every literal exact.
 pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
     lists::spell_out(statement, params.unwrap_or_default())?;
-    let mut preparer = Preparer { params, enclosing: 0, numbers: HashMap::new() };
+    let mut preparer = Preparer { params, numbers: HashMap::new(), totals: Twins::default() };
     statement.try_walk(|step| preparer.visit(step))
 }
 
 struct Preparer<'a> {
     params: Option<&'a [Param]>,
-    /// The open expressions and lateral subqueries. A query within one can name an outer row.
-    enclosing: usize,
-    /// For each part that DataFusion would take for another, a number by its text.
+    /// A number for each call of a table function, by its text.
     numbers: HashMap<String, usize>,
+    totals: Twins,
 }
 
 impl Preparer<'_> {
     fn visit(&mut self, step: Step) -> Result<(), QueryError> {
-        match &step {
-            Enter(Node::Expr(_) | Node::Relation(TableFactor::Derived { lateral: true, .. })) => self.enclosing += 1,
-            Leave(Node::Expr(_) | Node::Relation(TableFactor::Derived { lateral: true, .. })) => self.enclosing -= 1,
-            _ => {}
-        }
         match step {
-            Enter(Node::Query(query)) => {
-                sorting::unwrap_keys(query)?;
-                ctes::prepare(query)?;
-                using::resolve(&mut query.body, query.order_by.as_mut())?;
-                sorting::uncover_columns(query);
-            }
+            Enter(Node::Query(query)) => ctes::prepare(query)?,
             Leave(Node::Query(query)) => {
-                plain_limit(query);
-                sorting::name_keys(query)?;
+                twins::number_keys(&mut query.body, query.order_by.as_mut());
+                cast_counts(query);
                 widen_values(&mut query.body);
             }
-            Enter(Node::Select(select)) => {
-                names::name_columns(&mut select.projection);
-                select.selection.iter_mut().for_each(lookups::rows_as_exists);
-                sorting::name_distinct_keys(select)?;
-            }
-            Leave(Node::Select(select)) => {
-                if self.enclosing > 0 {
-                    scopes::mark(select);
-                }
-                stars::mark(select);
-                groupings::spell_out(select)?;
-            }
-            Enter(Node::Relation(relation)) => {
-                names::name_function(relation);
-                using::check_nested(relation)?;
-            }
+            Enter(Node::Select(select)) => select.selection.iter_mut().for_each(lookups::rows_as_exists),
             Leave(Node::Relation(relation)) => {
                 if let TableFactor::Table { args: Some(_), .. } | TableFactor::Function { .. } = relation {
-                    let nth = self.number_of(relation.to_string());
+                    let next = self.numbers.len();
+                    let nth = *self.numbers.entry(relation.to_string()).or_insert(next);
                     names::number_function(relation, nth);
                 }
                 keys::mark(relation);
             }
             Leave(Node::Expr(expr)) => {
-                self.number_tests(expr);
+                self.totals.number_total(expr);
                 *expr = self.rewrite(std::mem::replace(expr, Expr::value(Value::Null)))?;
             }
             _ => {}
         }
         Ok(())
-    }
-
-    fn number_of(&mut self, written: String) -> usize {
-        let next = self.numbers.len();
-        *self.numbers.entry(written).or_insert(next)
-    }
-
-    /// DataFusion finds an aggregate by a name that leaves out its subqueries, so two that differ in one would clash.
-    fn number_tests(&mut self, total: &mut Expr) {
-        let is_total = |name: String| find(&[Form::Aggregate, Form::Window], &name).is_some();
-        if !matches!(total, Expr::Function(_)) || !names::name_of(total).is_some_and(is_total) {
-            return;
-        }
-        total.each_expr(|test| {
-            if let Expr::InSubquery { .. } | Expr::Exists { .. } = test {
-                let nth = self.number_of(test.to_string()).to_string();
-                *test = names::call(functions::NUMBERED, vec![test.clone(), number(nth)]);
-            }
-        });
     }
 
     fn rewrite(&self, expr: Expr) -> Result<Expr, QueryError> {
@@ -225,15 +179,8 @@ fn fitting(data_type: &DataType) -> Option<Vec<(&'static str, i128)>> {
     Some(vec![("round", places), ("fit", i128::from(digits) - places)])
 }
 
-/// DataFusion has no `FETCH FIRST`, and takes no quoted count.
-fn plain_limit(query: &mut Query) {
-    if let Some(Fetch { quantity, .. }) = &query.fetch {
-        let none = LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
-        if let LimitClause::LimitOffset { limit: limit @ None, .. } = query.limit_clause.get_or_insert(none) {
-            *limit = Some(quantity.clone().unwrap_or_else(|| number("1".into())));
-            query.fetch = None;
-        }
-    }
+/// DataFusion takes no quoted count.
+fn cast_counts(query: &mut Query) {
     if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
         let counts = limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value));
         counts.filter(|count| is_quoted(count)).for_each(|count| *count = cast(count.clone(), DataType::BigInt(None)));

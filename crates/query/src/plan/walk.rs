@@ -1,7 +1,7 @@
 //! The one walk over a statement's syntax tree. The parser's own is compiled anew for each visitor, at over a megabyte each.
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, Select, SelectItem, Statement, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    Expr, OrderBy, Query, Select, SelectItem, Statement, TableFactor, VisitMut, VisitorMut, WindowSpec,
 };
 use std::{convert::Infallible, ops::ControlFlow};
 
@@ -72,7 +72,7 @@ macro_rules! trees {
         })+
     };
 }
-trees!(Statement, Query, Select, Expr, Vec<SelectItem>, Vec<TableWithJoins>);
+trees!(Statement, Query, Select, Expr, Vec<SelectItem>, OrderBy, WindowSpec);
 
 struct Walker<'a, 'b>(&'a mut Visit<'b>);
 

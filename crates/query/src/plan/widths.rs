@@ -3,7 +3,7 @@
 //! The `sum` of `integer` is a `bigint`, and that of `bigint` a `numeric`. Arithmetic on `integer` fails past 32 bits.
 
 use super::lineage::{self, Scope, Source, is_scan_of};
-use super::{functions::Deferred, numerics};
+use super::{functions::Deferred, numerics, repeats};
 use crate::error::invalid;
 use crate::exact::{WHOLE, arithmetic::Operation, function::Exact, is_whole, sum::Summing};
 use crate::tables::series::Series;
@@ -12,7 +12,7 @@ use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Join, JoinConstraint, LogicalPlan, LogicalPlanBuilder, Operator, WindowFunctionDefinition,
+    Expr, ExprSchemable, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, WindowFunctionDefinition,
     utils::merge_schema,
 };
 use std::sync::Arc;
@@ -81,7 +81,10 @@ fn is_shared(source: &Source) -> bool {
 /// PostgreSQL gives the shared column of `USING` a type that holds both sides, and here it is one of the two.
 /// So a side that differs is marked as in doubt.
 pub(super) fn check_shared(join: &mut Join) -> Result<()> {
-    for (left, right) in join.on.clone().iter().filter(|_| join.join_constraint == JoinConstraint::Using) {
+    if repeats::is_set_operation(join) {
+        return Ok(());
+    }
+    for (left, right) in &join.on.clone() {
         let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
         let [one, other] = types.each_ref().map(crate::type_name);
         if one != other && types.iter().all(|it| it.is_numeric() || it.is_temporal() || *it == crate::NUMERIC) {
@@ -89,9 +92,10 @@ pub(super) fn check_shared(join: &mut Join) -> Result<()> {
         }
         let (side, key) = match (is_int4(left, &[&join.left]), is_int4(right, &[&join.right])) {
             _ if one == "numeric"
+                && join.join_type == JoinType::Inner
                 && numerics::places(left, &[&join.left]) != numerics::places(right, &[&join.right]) =>
             {
-                (&mut join.right, right)
+                (&mut join.left, left)
             }
             _ if !types.iter().all(DataType::is_integer) => continue,
             (true, false) => (&mut join.left, left),
@@ -99,7 +103,9 @@ pub(super) fn check_shared(join: &mut Join) -> Result<()> {
             _ => continue,
         };
         let marked = |column: Column| match Expr::from(column.clone()) {
-            own if own == *key => Exact::Shared.call(vec![own]).alias_qualified(column.relation, column.name),
+            own if key.column_refs().contains(&column) => {
+                Exact::Shared.call(vec![own]).alias_qualified(column.relation, column.name)
+            }
             other => other,
         };
         if side.all_out_ref_exprs().is_empty() {

@@ -98,8 +98,9 @@ async fn no_name_or_type_is_guessed() {
     let cases = [
         ("select k / 2 from (select 1.0 k) a join (select 1 k) b using (k)".into(), "!cast one side, or write ON"),
         (format!("select block * 2000000000 from blocks join {five} using (block)"), "10000000000"),
+        (format!("select s / 2 from (select sum(block) s from blocks join {five} using (block)) t"), "2.5"),
         (
-            format!("select s / 2 from (select sum(block) s from blocks join {five} using (block)) t"),
+            format!("select s / 2 from (select sum(block) s from {five} join blocks using (block)) t"),
             "!sum(...)::numeric",
         ),
         (steps("1", "x + 1.5::float8"), "!cast those to double precision"),

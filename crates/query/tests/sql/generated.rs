@@ -1,4 +1,5 @@
-//! Random queries from `grammar.txt`, run locally and scattered. Each gets PostgreSQL's answer, or is refused.
+//! Random queries from `grammar.txt` and `names.txt`, run locally and scattered. Each gets PostgreSQL's answer, or is
+//! refused with a reason.
 //!
 //! `LEDGERPROOF_TEST_SEEDS=1000..9000` tries other queries. See `postgres` for the server.
 
@@ -12,6 +13,8 @@ const SEEDS: &str = "0..600";
 const QUERIES_AT_ONCE: usize = 4;
 /// Ends a query whose rows have one right order.
 const ORDERED: &str = "/* ordered */";
+/// An error with these words is no refusal: the query was planned wrongly.
+const FAULTS: [&str; 4] = ["Internal error", "Schema error", "Arrow error", "Assertion failed"];
 
 /// Each rule's lines, and how many of the first may be used at any depth.
 struct Grammar(HashMap<&'static str, (Vec<&'static str>, usize)>);
@@ -19,7 +22,8 @@ struct Grammar(HashMap<&'static str, (Vec<&'static str>, usize)>);
 impl Grammar {
     fn read() -> Self {
         let (mut rules, mut name) = (HashMap::<_, (Vec<_>, _)>::new(), "");
-        for line in include_str!("grammar.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        let lines = [include_str!("grammar.txt"), include_str!("names.txt")].into_iter().flat_map(str::lines);
+        for line in lines.filter(|line| !line.is_empty() && !line.starts_with('#')) {
             match (line.strip_prefix("    "), rules.get_mut(name)) {
                 (Some("--"), Some((lines, shallow))) => *shallow = lines.len(),
                 (Some(line), Some((lines, _))) => lines.push(line),
@@ -57,13 +61,23 @@ impl Grammar {
 #[tokio::test]
 #[ignore = "needs a PostgreSQL server"]
 async fn random_queries_get_the_answers_that_postgres_gives() {
+    compare("<query>").await
+}
+
+#[tokio::test]
+#[ignore = "needs a PostgreSQL server"]
+async fn random_queries_whose_names_clash_get_the_answers_that_postgres_gives() {
+    compare("<named_query>").await
+}
+
+async fn compare(rule: &str) {
     let clusters = [Cluster::new().await, Cluster::wide().await];
     let (grammar, samples) = (Grammar::read(), samples(&clusters[0]).await);
     let seeds = std::env::var("LEDGERPROOF_TEST_SEEDS").unwrap_or(SEEDS.into());
     let (first, end) = seeds.split_once("..").unwrap();
     let question = |seed: u64| {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (sql, block) = (grammar.expand("<query>", "x", 1 + seed as u32 % 3, rng), rng.random_range(0..W / 2));
+        let (sql, block) = (grammar.expand(rule, "x", 1 + seed as u32 % 3, rng), rng.random_range(0..W / 2));
         let sql = filled(&sql, samples.choose(rng).unwrap(), block, rng.random_range(block..W));
         format!("/* {seed} */ {sql}")
     };
@@ -73,8 +87,14 @@ async fn random_queries_get_the_answers_that_postgres_gives() {
     let run = async |(cluster, sql, mut theirs): (_, &String, Vec<String>)| {
         // These are the rows up to W, with no check of limits past it.
         let ask = query::Ask { provisional: true, ..at(W) };
-        let mut ours =
-            our_answer(cluster, sql, ask).await.inspect_err(|error| println!("refused: {error:?}\n  {sql}")).ok()?;
+        let mut ours = match our_answer(cluster, sql, ask).await {
+            Ok(rows) => rows,
+            Err(error) if FAULTS.iter().any(|words| error.to_string().contains(words)) => vec![error.to_string()],
+            Err(error) => {
+                println!("refused: {error:?}\n  {sql}");
+                return None;
+            }
+        };
         if !sql.ends_with(ORDERED) {
             ours.sort();
             theirs.sort();

@@ -259,7 +259,7 @@ async fn statistics_of_exact_numbers_are_exact() {
 
 #[tokio::test]
 async fn grouping_sets_take_positions_and_brackets() {
-    let long = format!("select '{}' from m group by rollup(1, 1)", "x".repeat(10_000));
+    let long = format!("select '{}' from m group by rollup(1, 1)", "x".repeat(40_000));
     let cases = over_edges(&[
         ("select 5, count(*) from m group by rollup(1) order by 1 nulls first", "null 3"),
         (

@@ -36,8 +36,8 @@ async fn joins_by_name_compare_the_right_columns() {
         ("select count(*), count(w) from @a left join lateral (select k, w from @b where w < a.v) l using (k)", "6 2"),
         ("select count(*) from @a natural join lateral (select k, w from @b where w < a.v) l", "2"),
         ("select count(*) from @a natural join (select k::bigint from @c) c", "1"),
-        ("select count(*) from @b full join @a using (k) natural join @c", "!write USING"),
-        ("select * from (@a join @b using (k)) j", "!cannot have an alias"),
+        ("select count(*) from @b full join @a using (k) natural join @c", "2"),
+        ("select * from (@a join @b using (k)) j order by 1, 2", "2 20 7"),
         ("select count(*) from @a join @b", "!needs ON or USING"),
         ("select count(*) from (select k::int from @a full join @b using (k)) t natural join @c", "2"),
         ("select count(*) from (select distinct on (k) w as k from @a full join @b using (k)) t", "4"),
@@ -54,13 +54,13 @@ async fn keys_mean_the_results_and_columns_that_postgres_takes_them_for() {
         ("select count(*) from (select distinct on (time) time::date from blocks where block < 9) t", "1"),
         ("select distinct on (k) k, v from @a order by k, v::bigint desc, v offset 1", "2 null"),
         ("select distinct on (token) amount from transfers order by token, amount, amount desc", "0"),
-        ("select distinct on (2) *, 1 from @a", "!no * before it"),
+        ("select distinct on (2) *, 1 from @a order by 2", "4 5 1"),
         ("select case when k > 1 then -k else k end from @a order by k", "-4"),
         ("select (select max(-k) as v from @c where c.k = a.k) from @a order by v", "-1"),
         ("select k::text, c.u from @a, (select 1 u) c where k > 1 order by k", "2 1"),
-        ("select w::text, a.* from @a, (values (9), (10)) b(w) order by w", "!name the result differently"),
-        ("select -k as k from @a order by +k", "!plus sign"),
-        ("select v as k from @a order by k + 0", "!name the result differently"),
+        ("select w::text, a.* from @a, (values (9), (10)) b(w) order by w, k", "10 1 10"),
+        ("select -k as k from @a order by +k", "-1"),
+        ("select v as k from @a order by k + 0", "10"),
         ("select -k as k from @a order by a.k", "-1"),
         ("select k, -sum(v) as v from @a group by k order by abs(sum(v))", "4 -5"),
         ("select k from (select -k as k from @a order by a.k desc nulls last limit 1) t", "-4"),
@@ -144,11 +144,119 @@ async fn exists_and_in_can_be_results_and_in_can_take_a_row() {
 #[tokio::test]
 async fn a_name_that_two_tables_of_a_subquery_have_is_not_taken_from_the_outer_row() {
     expect(&[
-        ("select count(*) from @c where exists (select 1 from @a natural join @b where k = 3)", "!k is ambiguous"),
+        ("select count(*) from @c where exists (select 1 from @a natural join @b where k = 3)", "0"),
         ("select count(*) from @c where exists (select 1 from @a, @b where k = 3)", "!k is ambiguous"),
         ("select count(*) from @c, lateral (select w from @a, @b where k = 3) l", "!k is ambiguous"),
         ("select count(*) from @c where exists (select 1 from @a, @b where a.k = c.k and u > w)", "1"),
         ("select count(*) from @c where exists (select 1 from @a join @b using (k) where k = 3)", "0"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn columns_of_one_name_in_a_correlated_subquery_stay_apart() {
+    expect(&[
+        ("select count(*) from @c where exists (select 1 from @a, @b where a.k < c.k and b.k > c.k)", "1"),
+        ("select sum((select count(*) from @a, @b where a.k = c.k and b.k = c.k + 1)) from @c", "2"),
+        ("select count(*) from @c where k in (select a.k from @a, @b where b.k = c.k + 1 and v > 5)", "1"),
+        ("select count(*) from @c, lateral (select a.k from @a, @b where b.k = c.k + 1) l", "15"),
+        ("select count(*) from @c where exists (select 1 from @a join @b using (k) where k = c.k + 1)", "2"),
+        (
+            "select count(*) from @a full join @b using (k) where exists (select 1 from (values (3)) t(j) where j = k)",
+            "1",
+        ),
+        ("select sum((select count(*) from (values (2), (4)) t(j) where j = k)) from @a join @b using (k)", "5"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn in_among_the_results_tests_the_outer_row() {
+    expect(&[
+        ("with t as (select * from @a) select count(*) filter (where k in (select k * 2 from t where k = j)) from t, (select 1 j) o", "2"),
+        ("with t as (select * from @a) select k in (select v / 5 from t where k = j) from t, (select 1 j) o where v = 20", "true"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_lateral_join_compares_the_outer_table_with_an_inner_one_of_its_name() {
+    expect(&[
+        ("with t as (select * from @a) select count(*) from t cross join (select 2 j) o join lateral (select k from t where k >= j) l on l.k > t.k", "5"),
+        ("with t as (select * from @a) select count(*) from t cross join (select 2 j) o join lateral (select k from t where k >= j) l using (k)", "5"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_negated_in_keeps_the_rows_whose_subquery_is_empty() {
+    expect(&[
+        ("select count(*) from @c where not (7 in (select 7 from @a where a.k = c.k))", "3"),
+        ("select count(*) from @c where (7 = any (select 7 from @a where a.k = c.k)) = false", "3"),
+        ("select count(*) from @c where not (coalesce(u, 0) in (select coalesce(v, 0) * 10 from @a where a.k = c.k))", "3"),
+        ("select count(*) from @c where case when 7 in (select w from @b where b.k = c.k - 1) then false else true end", "3"),
+        ("select count(*) from @a where k not in (select k from @c where k > 0 union all select null)", "0"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_star_lists_each_shared_column_once_and_first() {
+    expect(&[
+        ("select * from @c cross join (select 0 o) o left join @a using (k) where u = 300", "3 300 0 null"),
+        ("select * from @b join (select 0 o) o on true left join @a using (k) order by w nulls first", "4 null 0 5"),
+        ("select * from @a left join @c on a.k = c.k where v in (select v from @a join @c using (k))", "1 10 1 100"),
+        ("select * from (select 1 x, 2 y, 3 z) l natural join (select 2 y, 1 x) r", "1 2 3"),
+        ("select * from @a natural full join @b natural full join @c order by 1 desc nulls last", "5 null null null"),
+        ("select * from @c right join (@a full join @b using (k)) using (k) where k = 3", "3 300 null 8"),
+        ("select j.* from (@a join @b using (k)) j(n) where n = 4", "4 5 null"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_key_means_the_result_of_a_tables_star() {
+    expect(&[
+        ("select b.* from @a left join @b using (k) order by k, w", "2 7"),
+        ("select count(*) from (select distinct on (k) c.* from @a left join @c using (k)) t", "2"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn clauses_after_brackets_and_later_ctes_are_read_as_in_postgres() {
+    expect(&[
+        ("with recursive n as (select count(*) from blocks), blocks as (select * from @a) select * from n", "5"),
+        ("(select k from @a limit 1) order by v", "4"),
+        ("(select k from @a limit 1) order by k desc nulls last", "4"),
+        ("select count(*) from ((select k from @a order by k limit 3) offset 2) t", "3"),
+        ("with t as (select 1 n) select * from (with t as (select n + 1 n from t) select n from t) u, t", "2 1"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn totals_that_differ_only_in_brackets_casts_or_subqueries_are_different() {
+    expect(&[
+        ("select count(*) filter (where (k = 1 or k = 2) and v = 20), count(*) filter (where k = 1 or k = 2 and v = 20) from @a", "1 2"),
+        ("select max(v), max(v::text) from @a", "30 5"),
+        ("select v::text, v::int::boolean, count(*) from @a group by 1, v::int::boolean order by 1", "10 true 1"),
+        ("select sum((select max(k) from @c)), sum((select max(k) from @c where u > 0)) from @a", "25 15"),
+        ("select rank() over (order by v), rank() over (order by v::text) from @a order by v", "1 4"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_subquery_whose_conditions_cannot_be_kept_apart_is_refused() {
+    let twice = "with t as (select * from @a where k > c.k) select 1 from t, t s where s.v < t.v";
+    let tests =
+        "(k = c.k or exists (select from @b where w = v)) and (v = u or exists (select from @b where b.k = a.k))";
+    let farther = "exists (select from @b where b.k = a.k and w > u)";
+    expect(&[
+        (&format!("select count(*) from @c where exists ({twice})"), "!not supported here"),
+        (&format!("select count(*) from @c where exists (select from @a where {tests})"), "!not supported here"),
+        (&format!("select count(*) from @c where exists (select from @a where {farther})"), "!not supported here"),
     ])
     .await;
 }

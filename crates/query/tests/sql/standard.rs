@@ -36,7 +36,7 @@ async fn sets_conditions_and_joins_follow_the_standard() {
         ("select coalesce(rank() over (), 0) / 2".into(), "0"),
         (
             "select 1 from blocks t where exists (select * from (select * from blocks where block = t.block + 1) t)".into(),
-            "!outer table's name",
+            "1",
         ),
         (
             "select count(*) from (select distinct j from (select j, a from (select * from (values (1, 1), (2, 1), \
@@ -294,7 +294,7 @@ async fn mixed_types_and_shadowed_names_follow_postgres() {
         ("select floor(log(1000::float8))".into(), "3.0"),
         ("select count(g.*) from funds left join gaps g on false".into(), "!whole row"),
         (format!("select k, sum(n) as n from {v} group by k order by sum(n) desc"), "2 30"),
-        (format!("select k as n from {v} order by -n"), "!name the result differently"),
+        (format!("select k as n from {v} order by -n"), "2"),
         (format!("select max(n) as n from {v} group by k order by min(n)"), "-5"),
         ("select max(n) as n from (values (1, 9), (1, 11), (2, 10)) v(k, n) group by k order by min(n)".into(), "11"),
         ("select 95 >= all(array['9', '100'])".into(), "!not supported for"),

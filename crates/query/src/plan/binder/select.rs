@@ -1,0 +1,113 @@
+//! One `SELECT`, and its results.
+
+use super::scope::{self, Column, Scope};
+use super::{Binder, Output, Outputs, Result, column_path, path_of};
+use crate::error::invalid;
+use crate::plan::names::{name_of, normalized, shown};
+use crate::plan::size::check_columns;
+use datafusion::sql::sqlparser::ast::{
+    Distinct, Expr, GroupByExpr, NamedWindowDefinition, NamedWindowExpr, OrderByExpr, Select, SelectItem,
+    SelectItemQualifiedWildcardKind::ObjectName,
+};
+
+/// A bound result.
+pub(super) struct Item {
+    pub output: Output,
+    pub value: Expr,
+    /// Otherwise it is a column that keeps its own name.
+    has_alias: bool,
+}
+
+impl Item {
+    /// A result of a set operation or of `VALUES`, as its `ORDER BY` sees it.
+    pub fn of_set(output: Output) -> Self {
+        Self { value: Expr::Identifier(output.own.clone()), output, has_alias: false }
+    }
+
+    /// How a key names it.
+    pub fn reference(&self) -> Expr {
+        if self.has_alias { Expr::Identifier(self.output.own.clone()) } else { self.value.clone() }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn select(&mut self, select: &mut Select, order: &mut [OrderByExpr]) -> Result<Outputs> {
+        let mut scope = Scope::default();
+        for from in &mut select.from {
+            let joined = self.joins(from, &mut scope)?;
+            scope.add(joined)?;
+        }
+        let results = self.within(&mut scope, |binder| binder.clauses(select, order))?;
+        let columns = results.iter().map(|item| item.output.clone()).collect();
+        let written = |item: Item| match item.has_alias {
+            true => SelectItem::ExprWithAlias { expr: item.value, alias: item.output.own },
+            false => SelectItem::UnnamedExpr(item.value),
+        };
+        select.projection = results.into_iter().map(written).collect();
+        Ok(Outputs { columns, are_unique: true })
+    }
+
+    fn clauses(&mut self, select: &mut Select, order: &mut [OrderByExpr]) -> Result<Vec<Item>> {
+        let mut results = Vec::new();
+        for item in std::mem::take(&mut select.projection) {
+            if select.from.is_empty() && matches!(item, SelectItem::Wildcard(_)) {
+                return invalid!(Statement: "SELECT * needs a FROM");
+            }
+            self.add_results(item, &mut results)?;
+            check_columns(results.len())?;
+        }
+        select.selection.iter_mut().try_for_each(|condition| self.exprs(condition, &[]))?;
+        for NamedWindowDefinition(_, window) in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = window {
+                self.exprs(window, &[])?;
+            }
+        }
+        if let GroupByExpr::Expressions(groupings, _) = &mut select.group_by {
+            self.groupings(groupings, &results)?;
+        }
+        select.having.iter_mut().try_for_each(|condition| self.exprs(condition, &results))?;
+        if let Some(Distinct::On(keys)) = &mut select.distinct {
+            keys.iter_mut().try_for_each(|key| self.sort_key(key, &results))?;
+        }
+        order.iter_mut().try_for_each(|key| self.sort_key(&mut key.expr, &results))?;
+        Ok(results)
+    }
+
+    fn add_results(&mut self, item: SelectItem, results: &mut Vec<Item>) -> Result<()> {
+        let (name, mut value) = match item {
+            SelectItem::UnnamedExpr(value) => (name_of(&value).unwrap_or_else(|| "?column?".into()), value),
+            SelectItem::ExprWithAlias { expr, alias } => (normalized(&alias), expr),
+            star => {
+                let (columns, is_innermost) = match &star {
+                    SelectItem::QualifiedWildcard(ObjectName(table), _) => {
+                        scope::relation(&self.scopes, &path_of(table))?
+                    }
+                    _ => (self.scopes.last().map_or(&[][..], |scope| &scope.columns), true),
+                };
+                let mut columns = Vec::from(columns).into_iter();
+                return columns.try_for_each(|column| self.add_column(column, is_innermost, results));
+            }
+        };
+        if let Some(path) = column_path(&value)
+            && let Some((column, is_innermost)) = scope::find(&self.scopes, &path)?
+        {
+            return self.add_column(Column { name, ..column }, is_innermost, results);
+        }
+        self.exprs(&mut value, &[])?;
+        results.push(Item { output: Output { own: self.own_name(&name), name }, value, has_alias: true });
+        Ok(())
+    }
+
+    fn add_column(&mut self, column: Column, is_innermost: bool, results: &mut Vec<Item>) -> Result<()> {
+        let kept = match &column.sources[..] {
+            [[_, own]] if is_innermost && shown(&own.value) == column.name => {
+                Some(own.clone()).filter(|own| results.iter().all(|item| item.output.own != *own))
+            }
+            _ => None,
+        };
+        let (value, has_alias) = (self.value_of(&column)?, kept.is_none());
+        let own = kept.unwrap_or_else(|| self.own_name(&column.name));
+        results.push(Item { output: Output { name: column.name, own }, value, has_alias });
+        Ok(())
+    }
+}
