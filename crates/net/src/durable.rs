@@ -34,7 +34,10 @@ impl Write for Partial {
 
 impl Partial {
     /// It removes what a crash left of an earlier write to `path`. So of two such writes at once, one may fail.
+    ///
+    /// If `path` is a symbolic link, the file that it leads to is written.
     pub fn create(path: &Path) -> io::Result<Self> {
+        let path = &plain_file(path)?;
         let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
         for entry in fs::read_dir(parent(path))? {
             let entry = entry?;
@@ -63,6 +66,16 @@ impl Partial {
         file.as_file().sync_data().map_err(failed_sync)?;
         file.persist(&self.target)?;
         sync_dir(parent(&self.target))
+    }
+}
+
+/// Follows symbolic links. A rename would replace the link itself, and likewise a device or a pipe.
+fn plain_file(path: &Path) -> io::Result<PathBuf> {
+    match fs::metadata(path) {
+        Ok(file) if !file.is_file() => Err(io::Error::new(io::ErrorKind::InvalidInput, "it is not a plain file")),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ if path.is_symlink() => plain_file(&parent(path).join(fs::read_link(path)?)),
+        _ => Ok(path.to_owned()),
     }
 }
 
@@ -113,5 +126,18 @@ mod tests {
         let mut names: Vec<_> = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().file_name()).collect();
         names.sort();
         assert_eq!(names, [others[0], others[1], "snapshot"]);
+    }
+
+    #[test]
+    fn a_write_goes_through_a_link_and_replaces_only_a_plain_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let [link, target, socket] = ["link", "target", "socket"].map(|name| dir.path().join(name));
+        std::os::unix::fs::symlink("target", &link).unwrap();
+        for text in ["first", "second"] {
+            write(&link, text.as_bytes()).unwrap();
+            assert!(link.is_symlink() && fs::read_to_string(&target).unwrap() == text);
+        }
+        std::os::unix::net::UnixListener::bind(&socket).unwrap();
+        assert_eq!(write(&socket, b"").unwrap_err().kind(), io::ErrorKind::InvalidInput);
     }
 }
