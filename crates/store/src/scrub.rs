@@ -43,10 +43,9 @@ pub struct CheckReport {
 }
 
 impl CheckReport {
-    /// Whether every file has a copy or is beyond repair, and every copy was read and found whole.
+    /// Whether every file has a copy, and every copy was read and found whole.
     pub fn is_clean(&self) -> bool {
-        self.lost.len() == self.beyond_repair
-            && self.nodes.iter().all(|node| node.damaged.is_empty() && node.error.is_none())
+        self.lost.is_empty() && self.nodes.iter().all(|node| node.damaged.is_empty() && node.error.is_none())
     }
 }
 

@@ -187,6 +187,8 @@ async fn a_log_that_lost_every_copy_says_so_and_leaves_no_file_short() -> Result
     assert!(log["losses"][0]["error"].is_string(), "{log}");
     let is_whole = || async { require(cluster.status().await?.under_replicated == 0, "some files are short") };
     until("every file to have its copies", is_whole).await?;
+    let report = until("a check", || async { world.client().post("/v1/check", &json!({})).await?.ok() }).await?;
+    assert!(report["clean"] == false && report["copies"]["beyond_repair"] != 0, "{report}");
     let backup = world.turn.site.dir.join("backup.json");
     assert_refused(cli(admin, &["backup", "--out", text(&backup)]).await, "lost every copy");
     assert!(std::fs::read_to_string(backup)?.contains("lost every copy"));
