@@ -27,6 +27,13 @@ pub struct NodeInfo {
     pub roles: Roles,
 }
 
+impl NodeInfo {
+    /// The address at which a call reaches this node, or fails.
+    pub fn callee(&self) -> String {
+        format!("{}@{}", self.name, self.address)
+    }
+}
+
 /// What the leader last concluded from a node's heartbeats.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {

@@ -123,7 +123,7 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     let client_credentials = Credentials::load(config.client_keys.as_ref().unwrap_or(&config.keys))?;
     let tls = config.uses_tls().then(|| client_credentials.server_config()).transpose()?;
 
-    let mut routes = Routes::default();
+    let mut routes = Routes::of(&config.name);
     let ledger = within(control, || start_ledger(&config, Peers::new(&credentials)?, &mut routes))?;
     let node = Arc::new(start(&config, workers, ledger, Peers::new(&credentials)?, &mut routes)?);
     within(control, || routes.serve(peer_listener, &credentials))?;

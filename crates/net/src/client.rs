@@ -1,4 +1,8 @@
 //! Calling other nodes.
+//!
+//! An `address` is `name@host:port`, and the node that it leads to refuses the call unless it has that name. A host's
+//! name may resolve to the wrong machine, and all certificates are alike. A bare `host:port` reaches whoever is there,
+//! and is only for calls whose reply says who gave it, or that any node may answer.
 
 use crate::credentials::PEER_NAME;
 use crate::pool::Pool;
@@ -22,7 +26,7 @@ type Connection = TlsStream<Socket>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
-    /// No connection could be made, or it broke. The call may have been handled.
+    /// No connection could be made to that node, or it broke. The call may have been handled.
     #[error("{address} is unreachable: {cause}")]
     Unreachable { address: String, cause: String },
     /// The call may have been handled, or may be yet.
@@ -65,7 +69,7 @@ impl Peers {
         Ok(Self { connector: TlsConnector::from(Arc::new(config)), idle: Pool::new() })
     }
 
-    /// Calls a route made with [`crate::Routes::handle`]. `address` is `host:port`.
+    /// Calls a route made with [`crate::Routes::handle`].
     pub async fn call<C: Call>(&self, address: &str, call: &C, timeout: Duration) -> Result<C::Reply, CallError> {
         self.upload(address, call, &[], &Pulse::default(), timeout).await
     }
@@ -79,7 +83,7 @@ impl Peers {
         pulse: &Pulse,
         timeout: Duration,
     ) -> Result<C::Reply, CallError> {
-        let request = request(call, body)?;
+        let request = request(address, call, body)?;
         let (connection, frame) = self.within(address, timeout, self.begin(address, &request, body, pulse)).await?;
         match frame {
             (Kind::Reply, reply) => {
@@ -99,7 +103,7 @@ impl Peers {
         call: &C,
         patience: Duration,
     ) -> BoxStream<'static, Result<C::Reply, CallError>> {
-        let start = (self.clone(), address.to_owned(), request(call, &[]), None::<Connection>);
+        let start = (self.clone(), address.to_owned(), request(address, call, &[]), None::<Connection>);
         let items = stream::try_unfold(start, move |(peers, address, request, connection)| async move {
             let first = request.as_ref().map_err(CallError::clone)?;
             let next = async {
@@ -162,7 +166,7 @@ impl Peers {
 }
 
 async fn connect(connector: &TlsConnector, address: &str) -> io::Result<Connection> {
-    let stream = tokio::time::timeout(CONNECT_TIMEOUT, wire::dial(address)).await??;
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, wire::dial(split(address).1)).await??;
     let name = ServerName::try_from(PEER_NAME).expect("the name is well formed");
     connector.connect_with(name, stream.into(), |tls| tls.set_buffer_limit(Some(BATCH_BYTES))).await
 }
@@ -178,6 +182,10 @@ async fn exchange(
         loop {
             match wire::receive(&mut reader).await? {
                 (Kind::Pulse, _) => *pulse.0.lock() = Instant::now(),
+                (Kind::Misdirected, other) => {
+                    let other: String = decode(&other).map_err(io::Error::other)?;
+                    return Err(io::Error::other(format!("that address leads to {other}")));
+                }
                 frame => return Ok(frame),
             }
         }
@@ -192,9 +200,14 @@ async fn exchange(
     tokio::try_join!(listen, send).map(|(frame, ())| frame)
 }
 
-fn request<C: Call>(call: &C, body: &[Bytes]) -> Result<Frame, CallError> {
+/// The node's name, if it is given, and its `host:port`.
+fn split(address: &str) -> (Option<&str>, &str) {
+    address.split_once('@').map_or((None, address), |(name, place)| (Some(name), place))
+}
+
+fn request<C: Call>(address: &str, call: &C, body: &[Bytes]) -> Result<Frame, CallError> {
     let upload_bytes: u64 = body.iter().map(|part| part.len() as u64).sum();
-    Frame::new(Kind::Call, &(C::NAME, upload_bytes, call)).map_err(CallError::Invalid)
+    Frame::new(Kind::Call, &(C::NAME, split(address).0, upload_bytes, call)).map_err(CallError::Invalid)
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, CallError> {

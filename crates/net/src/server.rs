@@ -31,6 +31,8 @@ type Handler = Box<dyn Fn(&[u8], Upload) -> postcard::Result<Replies> + Send + S
 /// What a node answers. Each `handle` panics if the call's name is taken.
 #[derive(Default)]
 pub struct Routes {
+    /// Without a name, it answers for any node.
+    node: Option<String>,
     routes: HashMap<&'static str, Route>,
     /// Where the routes that are being added will run, if not on the current runtime.
     runtimes: Option<Vec<Handle>>,
@@ -54,6 +56,11 @@ impl Route {
 }
 
 impl Routes {
+    /// They refuse the calls that name another node.
+    pub fn of(node: &str) -> Self {
+        Self { node: Some(node.into()), ..Self::default() }
+    }
+
     /// The routes that `add` adds are answered on `threads`.
     pub fn on(&mut self, threads: &Threads, add: impl FnOnce(&mut Self)) {
         self.runtimes = Some(threads.handles());
@@ -95,7 +102,7 @@ impl Routes {
         config.send_tls13_tickets = 0;
         wire::prepare(&listener).map_err(CredentialsError::Listener)?;
         let tasks = Server(Arc::new(Mutex::new(Some(JoinSet::new()))));
-        let serving = Arc::new(Serving { routes: self.routes, tasks: Server(tasks.0.clone()) });
+        let serving = Arc::new(Serving { node: self.node, routes: self.routes, tasks: Server(tasks.0.clone()) });
         tasks.spawn(&Handle::current(), serving.accept(listener, TlsAcceptor::from(Arc::new(config))).boxed());
         Ok(tasks)
     }
@@ -109,6 +116,7 @@ impl Routes {
 }
 
 struct Serving {
+    node: Option<String>,
     routes: HashMap<&'static str, Route>,
     tasks: Server,
 }
@@ -150,24 +158,26 @@ impl Serving {
         })
     }
 
+    fn route(&self, name: &str, callee: Option<&str>) -> Result<&Route, Frame> {
+        match callee.zip(self.node.as_deref()) {
+            Some((callee, own)) if callee != own => Err(Frame::misdirected(own)),
+            _ => self.routes.get(name).ok_or_else(|| Frame::refusal(format!("this node does not answer {name}"))),
+        }
+    }
+
     async fn answer(&self, connection: &mut TlsStream<Socket>, request: Vec<u8>) -> io::Result<()> {
-        let (name, upload_bytes, call) = parse(&request)?;
+        let (name, callee, upload_bytes, call) = parse(&request)?;
         let (feed, upload) = upload(upload_bytes);
-        let route = self.routes.get(name);
-        let replies = match route {
-            Some(Route { handler, .. }) => {
-                handler(call, upload).map_err(|error| format!("cannot decode the call {name}: {error}"))
-            }
-            None => {
-                drop(upload);
-                Err(format!("this node does not answer {name}"))
-            }
-        };
-        let replies = replies.unwrap_or_else(|reason| stream::iter([Frame::refusal(reason)]).boxed());
+        let route = self.route(name, callee);
+        let pulses = route.as_ref().is_ok_and(|route| route.pulses);
+        let replies = route.and_then(|Route { handler, .. }| {
+            handler(call, upload).map_err(|error| Frame::refusal(format!("cannot decode the call {name}: {error}")))
+        });
+        let replies = replies.unwrap_or_else(|refusal| stream::iter([refusal]).boxed());
         drop(request);
 
         let (mut reader, mut writer) = tokio::io::split(&mut *connection);
-        let mut replying = std::pin::pin!(reply(replies, &mut writer, route.is_some_and(|route| route.pulses)).fuse());
+        let mut replying = std::pin::pin!(reply(replies, &mut writer, pulses).fuse());
         let mut last = None;
         {
             let mut receiving = std::pin::pin!(feed.run(&mut reader));
@@ -200,10 +210,11 @@ async fn next_request(connection: &mut TlsStream<Socket>) -> io::Result<Vec<u8>>
     }
 }
 
-/// A request's name, the length of its upload, and the call.
-fn parse(request: &[u8]) -> io::Result<(&str, u64, &[u8])> {
-    let ((name, upload_bytes), call) = postcard::take_from_bytes(request).or(Err(io::ErrorKind::InvalidData))?;
-    Ok((name, upload_bytes, call))
+/// A request's name, the node that it is for, the length of its upload, and the call.
+fn parse(request: &[u8]) -> io::Result<(&str, Option<&str>, u64, &[u8])> {
+    let ((name, callee, upload_bytes), call) =
+        postcard::take_from_bytes(request).or(Err(io::ErrorKind::InvalidData))?;
+    Ok((name, callee, upload_bytes, call))
 }
 
 /// Sends all frames but the last, which must wait until the whole upload has been read.

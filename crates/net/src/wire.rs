@@ -20,7 +20,7 @@ pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(40);
 
 /// The TLS application protocol. Its version covers every call, so nodes that would misread each other never connect.
-pub(crate) const CALLS: &[u8] = b"ledgerproof/2";
+pub(crate) const CALLS: &[u8] = b"ledgerproof/3";
 
 /// Linux doubles it. Left to itself it lets each upload have 4 MiB in flight, which overflows the queues on the way.
 const SEND_BUFFER_BYTES: usize = 400_000;
@@ -68,13 +68,15 @@ pub(crate) fn move_to(socket: &mut TcpStream, runtime: &Handle) -> io::Result<()
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
-    /// The call's name, the length of its upload, and the call.
+    /// The call's name, the node that it is for, the length of its upload, and the call.
     Call,
     Pulse,
     Item,
     /// It is empty at the end of a stream.
     Reply,
     Refusal,
+    /// The call is for another node. It has the name of the one that got it.
+    Misdirected,
 }
 
 /// A frame that is ready to be sent.
@@ -101,8 +103,12 @@ impl Frame {
         Self::new(Kind::Refusal, &reason).expect("a short text can be encoded")
     }
 
+    pub fn misdirected(own: &str) -> Self {
+        Self::new(Kind::Misdirected, &own).expect("a name can be encoded")
+    }
+
     pub fn is_last(&self) -> bool {
-        self.0[0] == Kind::Reply as u8 || self.0[0] == Kind::Refusal as u8
+        [Kind::Reply, Kind::Refusal, Kind::Misdirected].iter().any(|&kind| kind as u8 == self.0[0])
     }
 
     pub async fn send(&self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
@@ -115,7 +121,8 @@ pub(crate) async fn receive(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(
     let mut header = [0; HEADER_BYTES];
     from.read_exact(&mut header).await?;
     let [kind, length @ ..] = header;
-    let kind = [Kind::Call, Kind::Pulse, Kind::Item, Kind::Reply, Kind::Refusal].into_iter().find(|k| *k as u8 == kind);
+    let kinds = [Kind::Call, Kind::Pulse, Kind::Item, Kind::Reply, Kind::Refusal, Kind::Misdirected];
+    let kind = kinds.into_iter().find(|k| *k as u8 == kind);
     match (kind, u32::from_le_bytes(length) as usize) {
         (Some(kind), length @ ..=MAX_MESSAGE_BYTES) => {
             let mut payload = Vec::new();

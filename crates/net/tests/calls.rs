@@ -48,6 +48,20 @@ async fn an_unknown_call_is_refused_and_the_next_is_answered() {
 }
 
 #[tokio::test]
+async fn no_kind_of_call_is_handled_by_another_node_than_it_names() {
+    let mut routes = Routes::of("n1");
+    routes.handle(|Double(n)| async move { n * 2 });
+    routes.handle_stream(|Other| stream::iter([7]));
+    let (peers, address) = testing::pair(routes).await;
+    let (wrong, body) = (format!("n2@{address}"), [Bytes::from(vec![0; 3 << 20])]);
+    let refused = Err(CallError::Unreachable { address: wrong.clone(), cause: "that address leads to n1".into() });
+    assert_eq!(peers.call(&format!("n1@{address}"), &Double(1), PATIENCE).await, Ok(2));
+    assert_eq!(peers.call(&wrong, &Double(1), PATIENCE).await, refused);
+    assert_eq!(peers.upload(&wrong, &Double(1), &body, &Pulse::default(), PATIENCE).await, refused);
+    assert_eq!(peers.stream(&wrong, &Other, PATIENCE).next().await, Some(refused));
+}
+
+#[tokio::test]
 async fn each_side_needs_a_certificate_from_an_authority_that_the_other_trusts() {
     let (ours, theirs) = (testing::credentials(), testing::credentials());
     let both = ours.authorities.clone() + &theirs.authorities;

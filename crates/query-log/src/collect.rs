@@ -87,12 +87,12 @@ impl QueryLog {
         // All at once, so that the round is one moment for all of them.
         let lists = nodes.into_iter().map(|node| {
             let list = List { collected: before.by_node.get(&node.name).and_then(|spool| spool.position.clone()) };
-            async move { (self.call(&node.address, &list).await, list.collected, node) }
+            async move { (self.call(&node.callee(), &list).await, list.collected, node) }
         });
         let mut writer = Writer::new(self);
         for (files, collected, node) in join_all(Vec::from_iter(lists)).await {
             let finding = match files {
-                Ok(files) => self.take(&node.address, collected, files, &mut writer).await?,
+                Ok(files) => self.take(&node.callee(), collected, files, &mut writer).await?,
                 Err(_) => Finding::Silent,
             };
             findings.push((node.name, finding));

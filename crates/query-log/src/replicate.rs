@@ -99,7 +99,7 @@ fn neighbours(view: &State, own: &NodeName) -> Vec<String> {
     let ring = spools.range((Excluded(own), Unbounded)).chain(spools.range(..own));
     let address = |(name, spool): (&NodeName, &Spool)| {
         let node = view.nodes.get(name).filter(|node| spool.position.is_some() && takes_entries(node))?;
-        Some(node.info.address.clone())
+        Some(node.info.callee())
     };
     ring.filter_map(address).take(NEIGHBOURS).collect()
 }

@@ -63,7 +63,7 @@ impl Cluster {
     }
 
     async fn start(&mut self, nth: usize) -> Result<()> {
-        let ((listener, address), mut routes) = (net::testing::listener().await, Routes::default());
+        let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of(&format!("n{nth}")));
         let (ledger, peers) =
             (self.ledger.join(info(&format!("n{nth}"), address, Roles::ALL)), Peers::new(&self.credentials)?);
         let log = QueryLog::open(self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
@@ -220,6 +220,19 @@ async fn a_lost_disk_is_a_loss_if_another_node_may_have_restarted_on_a_recent_im
     fs::remove_dir_all(cluster.spool(1))?;
     cluster.start(1).await?;
     assert_eq!(cluster.summary().await?, of(&[], &["n1"]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_reaches_itself_at_another_address_is_no_second_copy() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    for nth in 1..5 {
+        cluster.stop(nth).await;
+    }
+    let own = cluster.ledger.view().nodes.get(&"n0".into()).expect("it has joined").info.address.clone();
+    cluster.ledger.join(info("n1", own, Roles::ALL));
+    let refusal = cluster.ask(0, "refused").await.expect_err("it is on one disk").to_string();
+    assert!(refusal.contains("that address leads to n0"), "{refusal}");
     Ok(())
 }
 

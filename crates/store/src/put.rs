@@ -165,7 +165,7 @@ impl Local {
                 && let Some(store) = self.next_store(set, &nodes, &attempts, parcel)
             {
                 let (nth, pulse) = (attempts.len(), (store.info.name != *self.name()).then(Arc::default));
-                let write = self.write_to(store.info.address.clone(), pulse.clone(), parcel, sums);
+                let write = self.write_to(store.info.callee(), pulse.clone(), parcel, sums);
                 running.push(write.map(move |outcome| (nth, outcome)));
                 attempts.push(Attempt { store: store.clone(), since: Instant::now(), pulse, outcome: None });
             }

@@ -68,7 +68,7 @@ impl Local {
                 let (node, is_here) = (view.nodes.get(&replica.node)?, replica.node == *self.name());
                 let rank = (!node.health.up && !is_here, is_former, self.is_suspect(&replica.node), !is_here);
                 let copy = Stored::named(replica.name, file);
-                Some((rank, Source { node: replica.node.clone(), address: node.info.address.clone(), copy }))
+                Some((rank, Source { node: replica.node.clone(), address: node.info.callee(), copy }))
             })
             .collect();
         sources.sort_by_key(|(rank, _)| *rank);

@@ -71,7 +71,7 @@ impl Remote {
             return otherwise.await;
         };
         let pulse = Arc::<Pulse>::default();
-        let (address, limit) = (node.info.address.clone(), CALL_TIMEOUTS[patience as usize]);
+        let (address, limit) = (node.info.callee(), CALL_TIMEOUTS[patience as usize]);
         let mut there = Box::pin(ask(self.peers.clone(), address, call(), pulse.clone(), limit)).fuse();
         let judged = (&mut there).map(|reply| {
             let cause = match reply {

@@ -95,7 +95,7 @@ async fn check_node(peers: &Peers, store: &Node) -> NodeCheck {
     if !store.health.up {
         return NodeCheck { error: Some("it is down".into()), ..report };
     }
-    let mut copies = peers.stream(&store.info.address, &Check, CHECK_PATIENCE);
+    let mut copies = peers.stream(&store.info.callee(), &Check, CHECK_PATIENCE);
     while let Some(checked) = copies.next().await {
         match checked.map_err(|error| error.to_string()).flatten() {
             Ok((copy, is_whole)) => {

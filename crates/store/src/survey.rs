@@ -104,7 +104,7 @@ impl Local {
         let ask = |store: &Node| {
             let (peers, info) = (self.peers.clone(), store.info.clone());
             tokio::spawn(async move {
-                let load = peers.call(&info.address, &AskLoad, ASK_TIMEOUT).await.ok()?.ok()?;
+                let load = peers.call(&info.callee(), &AskLoad, ASK_TIMEOUT).await.ok()?.ok()?;
                 Some((info.name, load))
             })
         };

@@ -77,7 +77,7 @@ pub async fn audit(ledger: &dyn Ledger, peers: &Peers) -> Result<AuditReport, Le
     let view = ledger.confirmed_view().await?;
     for (_, segment) in view.log.segments.range(..view.log.frontier) {
         let node = auditor(&view, segment).and_then(|node| view.nodes.get(node));
-        shares.entry(node.map(|node| node.info.address.clone())).or_default().push(segment.span());
+        shares.entry(node.map(|node| node.info.callee())).or_default().push(segment.span());
     }
     drop(view);
     let reports = join_all(shares.into_iter().map(|(address, spans)| audit_on(peers, address, spans))).await;

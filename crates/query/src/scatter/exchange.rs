@@ -90,7 +90,7 @@ impl Exchange {
             }
         }
         let location = |(node, outputs): (&NodeName, _)| {
-            let address = job.source.view.nodes.get(node).map(|node| node.info.address.clone()).unwrap_or_default();
+            let address = job.source.view.nodes.get(node).map(|node| node.info.callee()).unwrap_or_default();
             Location { node: node.clone(), address, outputs }
         };
         Ok(nodes.into_iter().map(location).collect())

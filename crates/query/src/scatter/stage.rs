@@ -175,7 +175,7 @@ impl Stage {
             CallError::Invalid(problem) => Progress::Failed(QueryError::Unavailable(problem)),
             _ => Progress::Lost(node.clone()),
         };
-        let replies = cluster.node.peers.stream(&listed.info.address, &call, self.patience);
+        let replies = cluster.node.peers.stream(&listed.info.callee(), &call, self.patience);
         replies.map(move |reply| reply.unwrap_or_else(&setback)).boxed()
     }
 }

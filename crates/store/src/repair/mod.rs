@@ -117,7 +117,7 @@ async fn add_copies(
         let (start, end) = book(&mut next_start.lock(), time);
         sleep_until(start).await;
         let parcel = pack(node, disk, grant, &files).await;
-        match node.send_while_heard(&store.info.address, &parcel).await {
+        match node.send_while_heard(&store.info.callee(), &parcel).await {
             Ok(incarnation) => added.lock().extend((parcel.copies.iter()).map(|copy| {
                 ((copy.file, target.clone()), FileCopy { node: target.clone(), incarnation, name: copy.name })
             })),
@@ -177,7 +177,7 @@ async fn safe_drops(node: &Local, nodes: &Nodes, steps: &[&Step]) -> Vec<(FileId
         }
     }
     let doubts = relied_on.into_iter().map(|(holder, copies)| async move {
-        let (address, confirm) = (&nodes.get(holder).expect("it is up").info.address, Confirm(copies));
+        let (address, confirm) = (&nodes.get(holder).expect("it is up").info.callee(), Confirm(copies));
         let reply = node.peers.call(address, &confirm, CONFIRM_TIMEOUT).await;
         if reply == Ok(Ok(())) { Vec::new() } else { confirm.0 }
     });
