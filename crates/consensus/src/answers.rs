@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// How long silent voters are awaited once enough others have answered: 5 s, and time for a process to start.
+/// How long further voters are awaited once enough have answered: 5 s, and time for a process to start.
 const GRACE: Duration = Duration::from_secs(7);
 
 /// The same for a member that is up and still reading its disk, which may hang.
@@ -25,6 +25,17 @@ pub struct MemberState {
     pub membership: Membership,
     /// Whether its log has reached its floor since it started, and so holds whatever it has acknowledged.
     pub is_caught_up: bool,
+    /// Whether it started on a copy of its files, and has not caught up since.
+    pub is_copy: bool,
+}
+
+/// What a member learns without asking.
+#[derive(Default)]
+pub struct Hearsay {
+    /// Those that have announced themselves. An older disk may not know of them.
+    pub callers: BTreeMap<NodeName, MemberState>,
+    /// The last entry that any node knows to be committed.
+    pub committed: Option<LogId>,
 }
 
 /// What came of asking one address.
@@ -40,14 +51,22 @@ pub struct Answers {
     answers: BTreeMap<NodeName, MemberState>,
     /// The outcome of the latest call to each address that is up: who answered, or nobody if it is reading its disk.
     reached: BTreeMap<String, Option<NodeName>>,
+    hearsay: Hearsay,
     enough_since: Option<Instant>,
 }
 
 impl Answers {
     pub fn new(own: MemberState) -> Self {
-        let mut answers = Self { own, answers: BTreeMap::new(), reached: BTreeMap::new(), enough_since: None };
-        answers.enough_since = answers.floor().map(|_| Instant::now());
+        let (answers, reached, hearsay, enough_since) = Default::default();
+        let mut answers = Self { own, answers, reached, hearsay, enough_since };
+        answers.time_grace();
         answers
+    }
+
+    pub fn overhear(&mut self, Hearsay { callers, committed }: Hearsay) {
+        self.hearsay.callers.extend(callers);
+        self.hearsay.committed = committed.max(self.hearsay.committed);
+        self.time_grace();
     }
 
     pub fn note(&mut self, address: &str, reply: Reply) {
@@ -59,12 +78,35 @@ impl Answers {
             Reply::Opening => drop(self.reached.insert(address.into(), None)),
             _ => drop(self.reached.remove(address)),
         }
+        self.time_grace();
+    }
+
+    fn time_grace(&mut self) {
         self.enough_since = self.floor().map(|_| self.enough_since.unwrap_or_else(Instant::now));
+    }
+
+    /// What each other node has said. A call stands in for an answer, but is none: it may be older than this start.
+    fn others(&self) -> impl Iterator<Item = &MemberState> {
+        let is_unanswered =
+            |caller: &&MemberState| caller.name != self.own.name && !self.answers.contains_key(&caller.name);
+        self.answers.values().chain(self.hearsay.callers.values().filter(is_unanswered))
+    }
+
+    fn longest(&self) -> &MemberState {
+        self.others().fold(&self.own, |best, next| if next.last > best.last { next } else { best })
     }
 
     /// The members according to the best log, since this member's own idea of them may be as old as its disk.
     pub fn membership(&self) -> &Membership {
-        &self.answers.values().fold(&self.own, |best, next| if next.last > best.last { next } else { best }).membership
+        &self.longest().membership
+    }
+
+    /// The ID under which this node is one of two voters, if it is not this member's.
+    pub fn own_seat_of_two(&self) -> Option<MemberId> {
+        let membership = self.membership();
+        let pairs = membership.get_joint_config().iter().filter(|voters| voters.len() == 2);
+        let is_own = |id: &MemberId| membership.get_node(id).is_some_and(|info| info.name == self.own.name);
+        pairs.flatten().copied().find(is_own).filter(|id| *id != self.own.id)
     }
 
     pub fn highest_ballot(&self) -> Ballot {
@@ -74,16 +116,30 @@ impl Answers {
     /// Whether enough have answered, and no more are worth waiting for.
     pub fn is_complete(&self) -> bool {
         let grace = if self.reached.values().any(Option::is_none) { OPENING_GRACE } else { GRACE };
-        self.enough_since
-            .is_some_and(|since| self.is_vouched_for() || self.silent_voters().is_empty() || since.elapsed() > grace)
+        let Some(since) = self.enough_since else { return false };
+        let is_founding = self.longest().last.is_some_and(|last| last.index == 0);
+        let has_waited = since.elapsed() > grace || (is_founding && self.awaited().is_empty());
+        self.is_vouched_for() || (has_waited && (self.awaited().is_empty() || !self.is_in_doubt()))
     }
 
     /// Whether every quorum has a member that still answers, with a disk that is known not to be old.
     pub fn is_vouched_for(&self) -> bool {
-        let vouching = || self.answers.values().filter(|answer| answer.is_caught_up && self.still_answers(answer));
-        let vouches = |id: &&MemberId| vouching().any(|answer| answer.id == **id);
+        self.meets_every_quorum(|member| member.is_caught_up)
+    }
+
+    /// Whether there is a sign that entries were committed which no member at hand has. A sole voter has nobody to
+    /// contradict its disk, so that counts as one.
+    fn is_in_doubt(&self) -> bool {
+        !self.meets_every_quorum(|member| !member.is_copy)
+            || self.hearsay.committed > self.longest().last
+            || self.membership().voter_ids().count() == 1
+    }
+
+    fn meets_every_quorum(&self, counts: impl Fn(&MemberState) -> bool) -> bool {
+        let at_hand = || self.answers.values().filter(|answer| self.still_answers(&answer.name)).chain([&self.own]);
+        let is_met = |id: &&MemberId| at_hand().any(|member| member.id == **id && counts(member));
         let configs = self.membership().get_joint_config();
-        configs.iter().all(|voters| voters.iter().filter(vouches).count() >= voters.len().div_ceil(2))
+        configs.iter().all(|voters| voters.iter().filter(is_met).count() >= voters.len().div_ceil(2))
     }
 
     /// The floor, once enough members have answered.
@@ -101,17 +157,17 @@ impl Answers {
         let votes_in = |membership: &Membership, id| membership.voter_ids().any(|voter| voter == id);
         let is_voter =
             |answer: &&MemberState| votes_in(self.membership(), answer.id) && votes_in(&answer.membership, answer.id);
-        let voters = self.answers.values().filter(is_voter);
+        let voters = self.others().filter(is_voter);
         voters
             .filter_map(|voter| {
-                let last = if self.still_answers(voter) { voter.last } else { voter.committed.last() };
+                let last = if self.still_answers(&voter.name) { voter.last } else { voter.committed.last() };
                 Some((last?, &voter.name))
             })
             .max()
     }
 
-    fn still_answers(&self, member: &MemberState) -> bool {
-        self.reached.values().flatten().any(|name| *name == member.name)
+    fn still_answers(&self, member: &NodeName) -> bool {
+        self.reached.values().flatten().any(|name| name == member)
     }
 
     /// With one bad disk, any large enough set of answers gives a safe floor. This takes the set with the shortest logs.
@@ -134,10 +190,14 @@ impl Answers {
         }
     }
 
-    pub fn silent_voters(&self) -> Vec<String> {
-        let nodes = self.membership().voter_ids().filter_map(|id| self.membership().get_node(&id));
-        let is_silent = |name: &&NodeName| **name != self.own.name && !self.answers.contains_key(name);
-        nodes.map(|info| &info.name).filter(is_silent).map(NodeName::to_string).collect()
+    /// The voters that do not answer and, if in doubt, the other members too: they may have become voters since.
+    pub fn awaited(&self) -> Vec<String> {
+        let (membership, is_in_doubt) = (self.membership(), self.is_in_doubt());
+        let matters = |id: MemberId| is_in_doubt || membership.voter_ids().any(|voter| voter == id);
+        let names: BTreeSet<_> =
+            membership.nodes().filter(|(id, _)| matters(**id)).map(|(_, info)| &info.name).collect();
+        let is_silent = |name: &&NodeName| **name != self.own.name && !self.still_answers(name);
+        names.into_iter().filter(is_silent).map(NodeName::to_string).collect()
     }
 }
 
@@ -159,7 +219,7 @@ mod tests {
         let nodes: BTreeMap<_, _> = (0..5).map(|id| (id, info(id))).collect();
         let membership = Membership::new(vec![(0..5).collect()], nodes).unwrap();
         let (name, vote, committed) = (info(id).name, Vote::new(1, 0), History::from_iter([at(5)]));
-        MemberState { id, name, vote, last: Some(at(last)), committed, membership, is_caught_up: false }
+        MemberState { id, name, vote, last: Some(at(last)), committed, membership, is_caught_up: false, is_copy: false }
     }
 
     fn hear(answers: &mut Answers, answer: MemberState) {
@@ -211,9 +271,21 @@ mod tests {
     async fn the_floor_is_the_best_log_that_answers_and_never_below_what_was_committed() {
         let mut answers = four_of_five();
         hear(&mut answers, MemberState { committed: History::from_iter([at(15)]), ..voter(4, 20) });
-        assert!(answers.is_complete());
         assert_eq!(answers.floor(), Some(Some(at(20))));
         answers.note("4", Reply::Silence);
         assert_eq!(answers.floor(), Some(Some(at(15))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sole_voter_waits_for_every_member_that_may_have_become_one() {
+        let nodes: BTreeMap<_, _> = voter(0, 10).membership.nodes().map(|(id, info)| (*id, info.clone())).collect();
+        let membership = Membership::new(vec![[0].into()], nodes).unwrap();
+        let mut answers = Answers::new(MemberState { membership, ..voter(0, 10) });
+        (1..4).for_each(|id| hear(&mut answers, voter(id, 9)));
+        advance(60 * SECOND).await;
+        assert!(!answers.is_complete());
+        assert_eq!(answers.awaited(), ["4"]);
+        hear(&mut answers, voter(4, 9));
+        assert!(answers.is_complete());
     }
 }

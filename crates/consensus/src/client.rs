@@ -119,7 +119,12 @@ impl Consensus {
     pub(crate) async fn ask(&self, address: &str, ask: &Ask) -> Option<Answer> {
         let local = &self.local;
         local.alarm.check().ok()?;
-        let question = Question { ask: ask.clone(), from: local.node.name.clone(), committed: *local.witnessed.lock() };
+        let question = Question {
+            ask: ask.clone(),
+            from: local.node.name.clone(),
+            committed: *local.witnessed.lock(),
+            remembered: local.remembered,
+        };
         let reply = if address == local.node.address {
             local.answer(question).await
         } else {
@@ -212,6 +217,8 @@ mod tests {
             phase: Phase::Closed.into(),
             alarm: Default::default(),
             witnessed: Default::default(),
+            remembered: None,
+            has_joined: Default::default(),
             incoming: Default::default(),
             node: node.clone(),
             founders: Vec::new(),

@@ -4,7 +4,7 @@
 //! rule. Clients may have been told of both logs, so neither is overwritten. A node that finds a conflict, or is told
 //! of one, stops for good and gives it as its reply to every other node. A member also notes it in its folder.
 
-use crate::folder::{Folder, StartError, holds_ledger};
+use crate::folder::{Folder, StartError, holds_ledger, trust_copy};
 use crate::local::{LocalMember, LocalNode};
 use crate::types::{Entry, LogId, MemberInfo, Membership, Vote};
 use crate::{log::Log, machine::Machine, recovery, replica::Replica, restart};
@@ -15,6 +15,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{io, sync::Arc};
 use tokio::sync::SetOnce;
+
+/// Each choice of an operator begins an era, which is the top ten bits of a term. Starts skip terms far more slowly.
+const TERMS_PER_ERA: u64 = 1 << 54;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 #[error(
@@ -59,6 +62,11 @@ impl LocalMember {
         self.log.first_contradiction(committed).map_or(Ok(()), |id| Err(self.conflict_with(other.clone(), id)))
     }
 
+    /// Whether an operator has chosen this member's log since `id` was written, and so given up every other.
+    pub fn has_overruled(&self, id: &LogId) -> bool {
+        id.leader_id.term / TERMS_PER_ERA < self.log.header().vote.leader_id.term / TERMS_PER_ERA
+    }
+
     pub fn conflict_with(&self, other: NodeName, at: LogId) -> Conflict {
         self.alarm.raise(Conflict { nodes: [self.log.header().name, other], index: at.index })
     }
@@ -91,7 +99,7 @@ impl StoppedMember {
         let (folder, replica) = (Folder::open(dir)?, Arc::new(Replica::new(false)));
         let opened = recovery::open(&folder, &node.name, &[], &replica).await;
         let (log, machine) = opened.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
-        let member = LocalMember::new(log, &machine, Alarm::default());
+        let member = LocalMember::new(log, &machine, Alarm::default(), folder.is_copy());
         let info = MemberInfo { name: node.name.clone(), address: node.address.clone() };
         Ok(Self { dir: dir.into(), folder, info, member, machine, replica })
     }
@@ -118,13 +126,15 @@ impl StoppedMember {
         let others = own.membership.nodes().map(|(id, info)| (*id, info.clone()));
         let nodes: BTreeMap<_, _> = others.chain([(own.id, self.info)]).collect();
         let membership = Membership::new(vec![[own.id].into()], nodes).expect("the voter is listed");
-        let vote = Vote::new(restart::unused_term(own.vote.leader_id.term), own.id);
+        let next_era = (own.vote.leader_id.term + 1).next_multiple_of(TERMS_PER_ERA);
+        let vote = Vote::new(restart::unused_term(next_era), own.id);
         let log_id = LogId::new(vote.leader_id, own.last.map_or(0, |last| last.index + 1));
         let keep = async {
             log.amend(|header| header.vote = vote).await?;
             log.blocking_append([Entry { log_id, payload: EntryPayload::Membership(membership) }]).await?;
             self.folder.unmark_conflict()
         };
+        trust_copy(&self.dir)?;
         keep.await.map_err(|cause| StartError::Io { dir: self.dir, cause })
     }
 

@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use std::{io, ops::Range, path::Path};
 use tokio::sync::SetOnce;
 
+pub const LOG_FILE: &str = "log.redb";
+
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
 
@@ -67,7 +69,7 @@ impl Disk {
         net::durable::create_dir(dir)?;
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let file = LogFile::open(&dir.join("log.redb"))?;
+        let file = LogFile::open(&dir.join(LOG_FILE))?;
         let database = builder.create_with_backend(file).map_err(|error| to_io(error.into()))?;
         net::durable::sync_dir(dir)?;
         commit(&database, &[]).map_err(to_io)?;

@@ -1,6 +1,6 @@
 //! A member's folder: its format, the marks that `init` and operators leave in it, and checksums for what it holds.
 
-use crate::conflict::Conflict;
+use crate::{conflict::Conflict, origin};
 use net::durable;
 use serde::{Serialize, de::DeserializeOwned};
 use std::path::{Path, PathBuf};
@@ -29,6 +29,12 @@ pub enum StartError {
     Empty { dir: PathBuf },
     #[error("the member in {} has not stopped at a conflict. If the others have, start it so that it hears of that", dir.display())]
     NoConflict { dir: PathBuf },
+    #[error(
+        "the ledger in {} is a copy, and may lack acknowledged changes: start the members that it waits for. If they are \
+        gone for good, --accept-loss gives up whatever only they had",
+        dir.display()
+    )]
+    Copy { dir: PathBuf },
     #[error("no ledger node is configured")]
     NoFounders,
 }
@@ -46,10 +52,22 @@ pub fn holds_ledger(dir: &Path) -> bool {
 /// The operator's word that `dir` is not an older copy. It holds for one start, present or next, if that
 /// finds too few members to confirm the disk.
 pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
+    if origin::is_copy(&dir.join(DATA)) == Some(true) {
+        return Err(StartError::Copy { dir: dir.into() });
+    }
+    trust_copy(dir)
+}
+
+/// The same for a folder that may be a copy. Whatever only the absent members have is given up.
+pub fn trust_copy(dir: &Path) -> Result<(), StartError> {
     if !holds_ledger(dir) {
         return Err(StartError::Empty { dir: dir.into() });
     }
-    Folder::open(dir)?.mark(TRUSTED)
+    let folder = Folder::open(dir)?;
+    if folder.is_copy() {
+        origin::adopt(&folder.data()).map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
+    }
+    folder.mark(TRUSTED)
 }
 
 #[derive(Clone)]
@@ -88,8 +106,13 @@ impl Folder {
         self.unmark(FOUNDER)
     }
 
+    pub fn is_copy(&self) -> bool {
+        origin::is_copy(&self.data()) == Some(true)
+    }
+
+    /// The operator's word does not pass to a copy that was taken while it stood.
     pub fn is_trusted(&self) -> bool {
-        self.0.join(TRUSTED).exists()
+        self.0.join(TRUSTED).exists() && !self.is_copy()
     }
 
     pub fn unmark_trusted(&self) -> io::Result<()> {

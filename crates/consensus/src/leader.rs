@@ -51,6 +51,8 @@ pub struct Question {
     pub ask: Ask,
     pub from: NodeName,
     pub committed: Option<LogId>,
+    /// The same from before the sender's start.
+    pub remembered: Option<LogId>,
 }
 
 impl net::Call for Question {
@@ -68,11 +70,16 @@ pub struct LeaderState {
 }
 
 impl LocalNode {
-    pub async fn answer(&self, Question { ask, from, committed }: Question) -> <Question as net::Call>::Reply {
+    pub async fn answer(
+        &self,
+        Question { ask, from, committed, remembered }: Question,
+    ) -> <Question as net::Call>::Reply {
         self.alarm.check()?;
         let elsewhere = || Answer::Elsewhere(self.leader.newest());
         let Some(member) = self.member() else { return Ok((elsewhere(), None)) };
+        let committed = committed.max(remembered.filter(|id| !member.has_overruled(id)));
         member.compare(&from, committed.as_slice())?;
+        member.hear_of(committed);
         let answer = match ask {
             Ask::Position => member.position().map(|position| Answer::Position(position.into())),
             ask => self.answer_as_leader(&member, ask).await,

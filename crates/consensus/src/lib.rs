@@ -3,7 +3,8 @@
 //! A node with the ledger role runs a Raft member (`member`), which must first read its disk (`recovery`) and pass the
 //! restart rule (`restart`). Any other node applies a member's feed of committed requests (`feed`, `mirror`, `saved`).
 //! Either way the state lands in `replica`, and the node reaches the leader through `client` and `reads`. The leader's side
-//! is in `leader` and `membership`. Nodes that find their `history` of commits in `conflict` stop the cluster.
+//! is in `leader` and `membership`. Nodes that find their `history` of commits in `conflict` stop the cluster,
+//! and every node is a `witness` of the last one.
 
 mod answers;
 mod client;
@@ -22,6 +23,7 @@ mod machine;
 mod member;
 mod membership;
 mod mirror;
+mod origin;
 mod reads;
 mod recovery;
 mod relays;
@@ -30,20 +32,24 @@ mod restart;
 mod saved;
 mod transport;
 mod types;
+mod witness;
 
 pub use client::MAX_COMMAND_BYTES;
 pub use conflict::{Conflict, StoppedMember};
-pub use folder::{StartError, holds_ledger, mark_founder, trust_disk};
+pub use folder::{StartError, holds_ledger, mark_founder, trust_copy, trust_disk};
 
-use ledger::{NodeInfo, NodeName, Vitals};
+use ledger::{NodeInfo, NodeName, Revision, Vitals};
 use local::{LocalNode, Phase};
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::{path::PathBuf, sync::Arc};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     pub dir: PathBuf,
+    /// The file in which the node notes the last commit that it has heard of. It belongs on the store's disk.
+    pub witness: PathBuf,
     pub node: NodeInfo,
     /// The cluster's first members, by name and address: the same on each of them. On a node that is added later, any
     /// of the present members will do.
@@ -69,7 +75,7 @@ pub struct Consensus {
 
 /// Starts this node's part in the background, on the current runtime.
 pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Result<Arc<Consensus>, StartError> {
-    let Config { dir, node, founders } = config;
+    let Config { dir, witness, node, founders } = config;
     if founders.is_empty() {
         return Err(StartError::NoFounders);
     }
@@ -80,6 +86,8 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         phase: Phase::Closed.into(),
         alarm: Default::default(),
         witnessed: Default::default(),
+        remembered: witness::read(&witness),
+        has_joined: (!node.roles.ledger).into(),
         incoming: Default::default(),
         node,
         founders,
@@ -100,6 +108,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     tokio::spawn(consensus.clone().find_leader());
     tokio::spawn(consensus.clone().send_heartbeats());
     tokio::spawn(consensus.clone().stay_registered());
+    tokio::spawn(witness::keep_saving(consensus.local.clone(), witness));
     tokio::spawn(mirror::run(consensus.clone(), dir));
     Ok(consensus)
 }
@@ -115,15 +124,37 @@ impl Consensus {
         self.local.alarm.get()
     }
 
+    /// Whether its member has caught up and taken its place since the node started, or it has no ledger role.
+    pub fn has_joined(&self) -> bool {
+        self.local.has_joined.load(Ordering::Relaxed)
+    }
+
+    /// Waits until `name` is no member, by a change that is committed. `removed` is a revision that has its removal.
+    pub async fn until_left(&self, name: &NodeName, removed: Revision) {
+        let has_left = async |address: String| loop {
+            if let Some(leader::Answer::Position(position)) = self.ask(&address, &leader::Ask::Position).await
+                && position.applied.revision >= removed
+                && position.applied.membership.nodes().all(|(_, info)| info.name != *name)
+            {
+                return;
+            }
+            tokio::time::sleep(ledger::HEARTBEAT_INTERVAL / 2).await;
+        };
+        let members = self.member_addresses().into_iter().chain([self.local.node.address.clone()]);
+        futures::future::select_all(members.map(|address| Box::pin(has_left(address)))).await;
+    }
+
     /// The members according to this node's own log. Empty on a node without the ledger role.
     pub fn members(&self) -> Vec<Member> {
         let Some(member) = self.local.member() else { return Vec::new() };
         let membership = member.state().membership;
         let voters: BTreeSet<_> = membership.voter_ids().collect();
-        let member = |(id, info): (_, &types::MemberInfo)| Member {
+        // A node with a new disk is listed twice for a while, and has no use of its earlier member's vote.
+        let votes = |name| membership.nodes().all(|(id, info)| info.name != name || voters.contains(id));
+        let member = |(_, info): (_, &types::MemberInfo)| Member {
             name: info.name.clone(),
             address: info.address.clone(),
-            voter: voters.contains(id),
+            voter: votes(info.name.clone()),
         };
         let mut members: Vec<Member> = membership.nodes().map(member).collect();
         members.sort_by(|a, b| a.name.cmp(&b.name));

@@ -1,12 +1,13 @@
 //! What the parts of this crate share: one [`LocalNode`] for the node, and a [`LocalMember`] for each start of its member.
 
+use crate::answers::Hearsay;
 use crate::conflict::Alarm;
 use crate::machine::{Machine, SnapshotFile};
 use crate::types::{LogId, MemberId, Raft};
 use crate::{finder::Finder, incoming::Incoming, leader::LeaderState, log::Log, reads::AppliedState, replica::Replica};
 use ledger::{NodeInfo, NodeName, Vitals};
 use parking_lot::Mutex;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -24,6 +25,9 @@ pub struct LocalNode {
     pub alarm: Alarm,
     /// The last entry that any member has told this node is committed.
     pub witnessed: Mutex<Option<LogId>>,
+    /// The same from before this start: see `witness`.
+    pub remembered: Option<LogId>,
+    pub has_joined: AtomicBool,
     pub incoming: Incoming,
 }
 
@@ -40,6 +44,10 @@ pub struct LocalMember {
     pub log: Log,
     pub snapshot: Arc<SnapshotFile>,
     pub applied: Arc<Mutex<AppliedState>>,
+    /// Whether it started on a copy of its files: see `origin`.
+    pub is_copy: bool,
+    /// What has come in since its start last looked.
+    pub hearsay: Mutex<Hearsay>,
     /// Set once enough members have answered.
     pub raft: OnceLock<Raft>,
     pub floor: Mutex<Option<LogId>>,
@@ -50,12 +58,14 @@ pub struct LocalMember {
 }
 
 impl LocalMember {
-    pub fn new(log: Log, machine: &Machine, alarm: Alarm) -> Self {
+    pub fn new(log: Log, machine: &Machine, alarm: Alarm, is_copy: bool) -> Self {
         Self {
             id: log.header().id,
             log,
             snapshot: machine.snapshot.clone(),
             applied: machine.shown.clone(),
+            is_copy,
+            hearsay: Mutex::default(),
             raft: OnceLock::new(),
             floor: Mutex::default(),
             learning: Default::default(),
@@ -68,6 +78,11 @@ impl LocalMember {
     /// Whether its log has reached its floor since it started, and so holds whatever it has acknowledged.
     pub fn is_caught_up(&self) -> bool {
         self.raft.get().is_some_and(|raft| raft.runtime_config().is_elect_enabled())
+    }
+
+    pub fn hear_of(&self, committed: Option<LogId>) {
+        let mut hearsay = self.hearsay.lock();
+        hearsay.committed = committed.max(hearsay.committed);
     }
 
     pub fn note_contact(&self) {

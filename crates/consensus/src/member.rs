@@ -6,9 +6,10 @@ use crate::local::{LocalMember, LocalNode, Phase};
 use crate::machine::Machine;
 use crate::restart::{Announce, unused_term};
 use crate::types::{Raft, Vote};
-use crate::{membership, recovery, transport};
+use crate::{membership, origin, recovery, transport};
 use openraft::SnapshotPolicy;
 use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering;
 use std::{sync::Arc, time::Duration};
 use tokio::{task::spawn_blocking, time::Instant};
 
@@ -113,6 +114,7 @@ impl LocalNode {
         let (member, machine) = self.open(folder).await?;
         *self.phase.lock() = Phase::Open(member.clone());
         let mut answers = Answers::new(member.state());
+        member.hear_of(self.remembered.max(*self.witnessed.lock()));
         let joining = |answers: &Answers| {
             answers.membership().get_node(&member.id).is_none().then(|| "its ledger member is joining".to_owned())
         };
@@ -134,11 +136,17 @@ impl LocalNode {
         tracing::info!(id = member.id, confirmed = answers.floor().is_some(), "this node's ledger member is running");
 
         let stand_when_fit = async {
-            self.catch_up(&member, &mut answers).await;
+            self.catch_up(&member, &mut answers).await?;
             raft.runtime_config().elect(true);
+            if member.is_copy {
+                // Raft shows entries before they are synced.
+                member.log.amend(|_| {}).await?;
+                adopt(folder).await;
+            }
             self.vitals.set_problem(PROBLEM_KEY, joining);
             if raft.wait(None).metrics(membership::has_joined, "joining").await.is_ok() {
                 self.vitals.set_problem(PROBLEM_KEY, None);
+                self.has_joined.store(true, Ordering::Relaxed);
             }
             std::future::pending().await
         };
@@ -157,8 +165,12 @@ impl LocalNode {
     }
 
     /// Waits until the log has reached the floor, and lowers that if the member with the best log has gone.
-    async fn catch_up(&self, member: &Arc<LocalMember>, answers: &mut Answers) {
+    ///
+    /// An empty member joins under a new ID, which takes a quorum, and one of two voters is none. So there it starts over
+    /// under the old ID, as the oldest disk that this ever had. The other voter has everything that was committed.
+    async fn catch_up(&self, member: &Arc<LocalMember>, answers: &mut Answers) -> io::Result<()> {
         let quiet_until = Instant::now() + QUIET_WAIT;
+        let seat = |answers: &Answers| answers.own_seat_of_two().filter(|_| member.log.last().is_none());
         let is_above_floor = |answers: &Answers| {
             let (best, mut floor) = (answers.best_log(), member.floor.lock());
             // That member may have been the reason not to wait for the others, who may have its entries too.
@@ -169,17 +181,20 @@ impl LocalNode {
                 let problem = format!("its ledger member is waiting for entries that {holder} has");
                 self.vitals.set_problem(PROBLEM_KEY, Some(problem));
             }
-            member.log.last() >= *floor
+            member.log.last() >= *floor || seat(answers).is_some()
         };
         member.announce_until(self, answers, is_above_floor).await;
+        let Some(id) = seat(answers) else { return Ok(()) };
+        member.log.amend(|header| header.id = id).await?;
+        Err(io::Error::new(ErrorKind::Interrupted, "it starts again in the place of this node's earlier member"))
     }
 
     async fn await_answers(&self, folder: &Folder, member: &Arc<LocalMember>, answers: &mut Answers) -> io::Result<()> {
         let quiet_until = Instant::now() + QUIET_WAIT;
         let mut next_warning = quiet_until;
         let is_enough = |answers: &Answers| {
-            if Instant::now() > next_warning {
-                let silent = answers.silent_voters().join(", ");
+            let silent = answers.awaited().join(", ");
+            if Instant::now() > next_warning && !silent.is_empty() {
                 tracing::warn!(silent, "the ledger waits for more members to confirm that this disk is not an old one");
                 self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member is waiting for {silent}")));
                 next_warning += QUIET_WAIT * 5;
@@ -202,7 +217,21 @@ impl LocalNode {
         };
         log.amend(|header| header.starts.insert(rand::random())).await?;
         folder.unmark_founder()?;
-        Ok((Arc::new(LocalMember::new(log, &machine, self.alarm.clone())), machine))
+        let is_copy = origin::is_copy(&folder.data());
+        if is_copy.is_none() {
+            adopt(folder).await;
+        } else if is_copy == Some(true) {
+            tracing::warn!("this node's ledger files are a copy, and may lack what it has acknowledged");
+        }
+        Ok((Arc::new(LocalMember::new(log, &machine, self.alarm.clone(), is_copy == Some(true))), machine))
+    }
+}
+
+/// If this fails, the next start tries again.
+async fn adopt(folder: &Folder) {
+    let dir = folder.data();
+    if let Ok(Err(error)) = spawn_blocking(move || origin::adopt(&dir)).await {
+        tracing::warn!(%error, "cannot note that the ledger's files are the originals");
     }
 }
 

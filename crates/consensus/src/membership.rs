@@ -67,7 +67,9 @@ pub fn next_change(
     let wanted: BTreeSet<MemberId> =
         voters.iter().copied().chain(ready).filter(|id| !vacated.contains(id)).take(MAX_VOTERS).collect();
     // A change to voters that could not commit it would stop the ledger, so a removed voter stays until it is spared.
-    if wanted != *voters && is_majority(&wanted, is_live) {
+    // Nor is the ledger left on one disk while another member could come to share it.
+    let is_too_few = wanted.len() == 1 && membership.nodes().count() - vacated.len() > 1;
+    if wanted != *voters && is_majority(&wanted, is_live) && !is_too_few {
         return Some(ChangeMembers::ReplaceAllVoters(wanted));
     }
     let leaving = &vacated - voters;

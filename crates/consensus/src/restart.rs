@@ -13,9 +13,11 @@
 //! That is enough for one bad disk. But the answers may come from older disks too, unless they are from members that
 //! have caught up since their own starts. Failing those:
 //!
-//! 5. It gives the silent voters a few seconds more, and its floor is the best log of all that still answer.
+//! 5. It waits a few seconds more, for silent voters and for any that joined after its disk was copied and announce
+//!    themselves. Its floor is the best log of all that still answer.
 //! 6. It skips a random number of terms, so that it does not lead again under a ballot that everyone has forgotten.
 //!    Entries that were lost in spite of 5 can then be told from their replacements by ID alone: see `conflict`.
+//! 7. If there is a sign that a whole quorum may have forgotten something, it waits for every member, however long.
 //!
 //! `tests/model` checks the rule, and that each part is needed. `transport::tests` checks each part of this code.
 
@@ -104,11 +106,13 @@ impl LocalMember {
             committed,
             membership,
             is_caught_up,
+            is_copy: self.is_copy && !is_caught_up,
         }
     }
 
     pub async fn answer(self: &Arc<Self>, announce: Announce) -> Result<Announce, Declined> {
-        self.take_in(announce).await?;
+        let caller = self.take_in(announce).await?;
+        self.hearsay.lock().callers.insert(caller.name.clone(), caller);
         Ok(self.announcement())
     }
 
@@ -183,7 +187,11 @@ impl LocalMember {
             tokio::time::sleep(pause).await;
             (self.exchange(&local.peers, &address).await, address)
         };
-        while !is_done(answers) {
+        loop {
+            answers.overhear(std::mem::take(&mut self.hearsay.lock()));
+            if is_done(answers) {
+                return;
+            }
             let members = answers.membership().nodes().map(|(_, info)| &info.address);
             let unasked = members
                 .chain(&local.founder_addresses())

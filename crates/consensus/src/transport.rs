@@ -173,10 +173,11 @@ fn route<M: Message>(local: Arc<LocalNode>, routes: &mut net::Routes) {
         let addressee = local.addressee();
         async move {
             let to = addressee?;
-            let raft = to.raft.get().filter(|_| to.id == envelope.to).ok_or(Declined::Absent)?;
             let is_aware =
                 || (to.log.header().starts.digest() == envelope.starts).then_some(()).ok_or(Declined::Unaware);
             is_aware()?;
+            // Only now, so that a sender whom a starting member's disk does not know has announced itself.
+            let raft = to.raft.get().filter(|_| to.id == envelope.to).ok_or(Declined::Absent)?;
             let reply = envelope.message.deliver(&to, raft, body).await?;
             // An announcement answered meanwhile may not have shown this message's effect, so it must not count.
             is_aware().map(|()| reply)

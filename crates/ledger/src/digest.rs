@@ -6,7 +6,7 @@ use sha2::{Digest, Sha256};
 use std::{fmt, str::FromStr};
 
 /// Answers and certificates carry these, so what is passed here never changes its encoding.
-pub(crate) fn digest(content: &impl Serialize) -> B256 {
+pub fn digest(content: &impl Serialize) -> B256 {
     B256::new(Sha256::digest(postcard::to_stdvec(content).expect("the ledger's types always encode")).into())
 }
 

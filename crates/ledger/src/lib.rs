@@ -39,7 +39,7 @@ pub use access::{Access, Role, SigningSecret, User, public_key};
 pub use client::{Grant, Ledger, LedgerError, View};
 pub use command::{Command, Genesis, Outcome, Refusal, Request, Work};
 pub use decoders::{Abi, Decoders};
-pub use digest::{DigestPrefix, Pin};
+pub use digest::{DigestPrefix, Pin, digest};
 pub use fence::{AdminChange, Subject};
 pub use files::{COPIES, File, FileCopy, Files};
 pub use forks::{Fork, Forks};

@@ -148,7 +148,9 @@ fn within<T>(runtime: &Handle, start: impl FnOnce() -> T) -> T {
 
 fn start_ledger(config: &Config, peers: Peers, routes: &mut Routes) -> Result<Arc<Consensus>> {
     let founders = config.ledger.iter().map(|(name, address)| (name.as_str().into(), address.clone())).collect();
-    Ok(consensus::start(consensus::Config { dir: config.ledger_dir(), node: config.info(), founders }, peers, routes)?)
+    let witness = config.store_dir().join(format!("witness-{}", config.cluster));
+    let config = consensus::Config { dir: config.ledger_dir(), witness, node: config.info(), founders };
+    Ok(consensus::start(config, peers, routes)?)
 }
 
 fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, routes: &mut Routes) -> Result<Node> {

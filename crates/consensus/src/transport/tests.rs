@@ -64,7 +64,8 @@ impl Scene {
         let node = NodeInfo { name, address, zone: None, roles: Roles::ALL };
         crate::mark_founder(dir.path()).unwrap();
         let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
-        let config = Config { dir: dir.path().into(), node, founders: founders.clone() };
+        let config =
+            Config { dir: dir.path().into(), witness: dir.path().join("witness"), node, founders: founders.clone() };
         let consensus = crate::start(config, peers, &mut routes).unwrap();
         routes.serve(listeners.remove(0), &credentials).unwrap();
         let member = eventually(|| consensus.local.member()).await;

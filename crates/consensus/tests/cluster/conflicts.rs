@@ -4,10 +4,10 @@ use crate::replication::outrun_the_log;
 use crate::rig::{Cluster, eventually};
 use consensus::{StartError, StoppedMember};
 use ledger::{Command, Ledger, LedgerError, View};
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 /// Of five members, only 0, 1 and 2 acknowledge a mark. Then all are stopped, and 0 and 1 get disks from before it.
-fn mark_left_on_member_2_alone() -> (Cluster, u64) {
+pub fn mark_left_on_member_2_alone(restore: fn(&mut Cluster, usize, &Path)) -> (Cluster, u64) {
     let mut cluster = Cluster::running(5);
     (0..2).for_each(|n| cluster.kill(n));
     let older = [0, 1].map(|n| cluster.back_up(n));
@@ -18,15 +18,15 @@ fn mark_left_on_member_2_alone() -> (Cluster, u64) {
     // The next entry carries the commit index to the disk.
     cluster.write(2);
     (0..3).for_each(|n| cluster.kill(n));
-    (0..2).for_each(|n| cluster.put_back(n, &older[n]));
+    (0..2).for_each(|n| restore(&mut cluster, n, &older[n]));
     (cluster, mark)
 }
 
-fn has(view: &View, mark: u64) -> bool {
+pub fn has(view: &View, mark: u64) -> bool {
     view.funds.get(&mark.to_string(), view.funds.version).is_some()
 }
 
-fn await_all_stopped(cluster: &Cluster) {
+pub fn await_all_stopped(cluster: &Cluster) {
     for node in cluster.up().into_iter().map(|n| cluster.node(n)) {
         let reason = eventually("the conflict to be known", || node.ledger.conflict()).to_string();
         assert_eq!(node.block_on(node.ledger.confirmed_view()).err(), Some(LedgerError::Unavailable(reason)));
@@ -53,7 +53,7 @@ fn resolve(cluster: &mut Cluster, kept: usize) {
 
 #[test]
 fn two_older_disks_lose_nothing_if_the_member_with_the_entries_comes_seconds_later() {
-    let (mut cluster, mark) = mark_left_on_member_2_alone();
+    let (mut cluster, mark) = mark_left_on_member_2_alone(Cluster::roll_back_disk);
     [0, 1, 3, 4].into_iter().for_each(|n| cluster.start(n));
     std::thread::sleep(Duration::from_secs(4));
     cluster.start(2);
@@ -62,7 +62,7 @@ fn two_older_disks_lose_nothing_if_the_member_with_the_entries_comes_seconds_lat
 
 #[test]
 fn a_member_that_brings_lost_entries_too_late_stops_every_node_until_its_log_is_kept() {
-    let (mut cluster, lost) = mark_left_on_member_2_alone();
+    let (mut cluster, lost) = mark_left_on_member_2_alone(Cluster::roll_back_disk);
     let mirror = cluster.add(false);
     [0, 1, 3, 4, mirror].into_iter().for_each(|n| cluster.start(n));
     let later = cluster.write(mirror);
@@ -87,7 +87,7 @@ fn a_member_that_brings_lost_entries_too_late_stops_every_node_until_its_log_is_
 
 #[test]
 fn a_conflict_is_found_after_the_entries_were_purged_and_the_majority_s_log_can_be_kept() {
-    let (mut cluster, lost) = mark_left_on_member_2_alone();
+    let (mut cluster, lost) = mark_left_on_member_2_alone(Cluster::roll_back_disk);
     [0, 1, 3, 4].into_iter().for_each(|n| cluster.start(n));
     let later = cluster.write(0);
     outrun_the_log(&cluster);

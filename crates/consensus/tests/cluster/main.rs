@@ -3,6 +3,7 @@
 mod conflicts;
 mod membership;
 mod mirrors;
+mod older_disks;
 mod replication;
 mod restarts;
 mod rig;

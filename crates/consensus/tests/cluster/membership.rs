@@ -2,11 +2,12 @@
 
 use crate::rig::{Cluster, eventually};
 use ledger::{Command, Ledger, LedgerError};
+use std::time::Duration;
 
 fn remove(cluster: &Cluster, through: usize, n: usize) {
     let node = cluster.node(through);
     eventually("the removal", || {
-        let outcome = node.block_on(node.ledger.submit(Command::RemoveNode { node: cluster.name(n), force: false }));
+        let outcome = node.block_on(node.ledger.submit(Command::RemoveNode { node: cluster.name(n), force: true }));
         // After an attempt that timed out and still landed, the next one is refused.
         let is_removed = cluster.read(through).nodes.is_removed(&cluster.name(n));
         assert!(is_removed || matches!(outcome, Err(LedgerError::Unavailable(_))), "{outcome:?}");
@@ -58,7 +59,14 @@ fn a_removed_voter_stays_while_the_others_could_not_do_without_it() {
     remove(&cluster, 0, 1);
     let marks: Vec<u64> = (0..200).map(|_| cluster.write(0)).collect();
     cluster.await_voters(0, &[0, 1, 2]);
+    let has_left = |cluster: &Cluster| {
+        let (node, name) = (cluster.node(0), cluster.name(1));
+        let leaving = node.ledger.until_left(&name, node.ledger.view().revision);
+        node.block_on(async { tokio::time::timeout(Duration::from_secs(1), leaving).await.is_ok() })
+    };
+    assert!(!has_left(&cluster));
     cluster.start(2);
+    eventually("it has left", || has_left(&cluster).then_some(()));
     cluster.await_voters(0, &[0, 2]);
     cluster.assert_holds(2, &marks);
 }
@@ -72,4 +80,42 @@ fn a_member_may_move_to_another_address() {
     cluster.await_own_vote(2);
     cluster.kill(0);
     cluster.assert_holds(2, &[cluster.write(1)]);
+}
+
+#[test]
+fn either_of_two_voters_may_come_back_with_an_empty_or_older_disk() {
+    let mut cluster = Cluster::running(3);
+    cluster.kill(2);
+    remove(&cluster, 0, 2);
+    cluster.await_voters(0, &[0, 1]);
+    cluster.kill(1);
+    let older = cluster.back_up(1);
+    cluster.start(1);
+    let mut marks = Vec::new();
+    for (n, disk) in [(1, Some(older)), (0, None), (1, None)] {
+        marks.push(cluster.write(n));
+        match disk {
+            Some(older) => cluster.roll_back_disk(n, &older),
+            None => cluster.wipe(n),
+        }
+        cluster.start(n);
+        cluster.await_voters(n, &[0, 1]);
+        cluster.assert_holds(n, &marks);
+    }
+}
+
+#[test]
+fn a_removed_voter_stays_until_a_new_member_can_share_the_ledger_with_the_last_one() {
+    let mut cluster = Cluster::running(2);
+    let new = cluster.add(true);
+    cluster.start(new);
+    cluster.deafen(new);
+    cluster.await_registered();
+    eventually("a learner", || (cluster.node(0).ledger.members().len() == 3).then_some(()));
+    remove(&cluster, 0, 1);
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(cluster.node(0).ledger.members().iter().filter(|member| member.voter).count(), 2);
+    cluster.kill(new);
+    cluster.start(new);
+    cluster.await_voters(0, &[0, new]);
 }

@@ -33,7 +33,7 @@ fn a_majority_that_includes_an_older_disk_waits_for_one_more_and_loses_nothing()
 fn trusting_an_older_disk_does_lose_what_it_forgot() {
     let (mut cluster, mark) = mark_forgotten_by_member_2();
     (2..5).for_each(|n| cluster.start(n));
-    (2..5).for_each(|n| consensus::trust_disk(&cluster.dir(n)).unwrap());
+    (2..5).for_each(|n| consensus::trust_copy(&cluster.dir(n)).unwrap());
     let view = cluster.read(3);
     assert!(view.funds.get(&mark.to_string(), view.funds.version).is_none());
 }

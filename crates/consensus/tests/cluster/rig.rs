@@ -97,6 +97,22 @@ impl Cluster {
         self.root.path().join(self.name(n).as_str())
     }
 
+    fn witness(&self, n: usize) -> PathBuf {
+        self.dir(n).join("witness")
+    }
+
+    /// Waits until node `n` has noted on its disk what has been committed so far.
+    pub fn await_noted(&self, n: usize) {
+        // One note may be under way already.
+        for _ in 0..2 {
+            let earlier = std::fs::read(self.witness(n)).unwrap_or_default();
+            self.write(n);
+            eventually("a note", || {
+                std::fs::read(self.witness(n)).ok().filter(|note| !note.is_empty() && *note != earlier)
+            });
+        }
+    }
+
     pub fn move_to_new_port(&mut self, n: usize) {
         let node = &mut self.nodes[n];
         node.reservation = socket("127.0.0.1:0");
@@ -105,12 +121,13 @@ impl Cluster {
 
     pub fn start(&mut self, n: usize) {
         let node = self.nodes[n].info.clone();
+        std::fs::create_dir_all(self.dir(n)).unwrap();
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name(node.name.as_str()).enable_all().build();
         let runtime = runtime.unwrap();
         let _entered = runtime.enter();
         let listener = socket(&node.address).listen(1024).unwrap();
-        let config = Config { dir: self.dir(n), node, founders: self.founders.clone() };
+        let config = Config { dir: self.dir(n), witness: self.witness(n), node, founders: self.founders.clone() };
         let mut routes = net::Routes::default();
         let ledger = consensus::start(config, net::Peers::new(&self.credentials).unwrap(), &mut routes).unwrap();
         let server = Some(routes.serve(listener, &self.credentials).unwrap());
@@ -154,6 +171,12 @@ impl Cluster {
         copy_dir(copy, &self.dir(n));
     }
 
+    /// The same as an image of the whole disk would do it, leaving no sign that the files are copies.
+    pub fn roll_back_disk(&mut self, n: usize, copy: &Path) {
+        self.put_back(n, copy);
+        std::fs::remove_file(self.dir(n).join("raft/origin")).unwrap();
+    }
+
     /// From now on the node can call others and cannot be called.
     pub fn deafen(&mut self, n: usize) {
         let running = self.nodes[n].running.as_mut().unwrap();
@@ -193,7 +216,8 @@ impl Cluster {
     }
 
     fn has_joined(&self, n: usize) -> bool {
-        self.node(n).ledger.vitals().heartbeat(Revision(0)).problems.is_empty()
+        let ledger = &self.node(n).ledger;
+        ledger.has_joined() && ledger.vitals().heartbeat(Revision(0)).problems.is_empty()
     }
 
     /// Waits until the members of node `n` are exactly these voters, and it has taken its own place.

@@ -76,6 +76,7 @@ const FIVE: Protocol = Protocol { members: 5, proposals: 0, ..THREE_WITH_LEASES 
 const FIVE_WITH_TWO_RESTARTS: Protocol = Protocol { ballots: 1, restarts: 2, bad_disks: 0, ..FIVE };
 const FOUR_WITH_TWO_BAD_DISKS: Protocol =
     Protocol { members: 4, bad_disks: 2, answers: Answers::InTime, ..FIVE_WITH_TWO_RESTARTS };
+const FOUR_WITH_TWO_COPIES: Protocol = Protocol { answers: Answers::KnownCopies, ..FOUR_WITH_TWO_BAD_DISKS };
 const THREE_COMPARING: Protocol = Protocol { compares: true, proposals: 1, ..THREE_WITH_LEASES };
 const THREE_TRUSTED: Protocol = Protocol { answers: Answers::Waived, ..THREE_COMPARING };
 const THREE_READING: Protocol = Protocol { reads: true, proposals: 1, ..THREE_WITH_LEASES };
@@ -124,6 +125,13 @@ fn bad_disks_lose_nothing_if_a_member_with_the_entries_answers_in_time() {
 }
 
 #[test]
+fn disks_that_are_known_to_be_copies_lose_nothing_however_late_a_member_is() {
+    holds(FOUR_WITH_TWO_COPIES);
+    holds(Protocol { bad_disks: 3, answers: Answers::KnownCopies, ..THREE_ALL_RESTARTING });
+    breaks(FOUR_WITH_TWO_COPIES, Part::WaitIfInDoubt, LEADER_COMPLETENESS);
+}
+
+#[test]
 fn one_bad_disk_and_uncommitted_tails_raise_no_alarm() {
     holds(THREE_COMPARING);
 }
@@ -147,6 +155,7 @@ fn larger_bounds() {
 fn larger_bounds_with_several_bad_disks() {
     holds(Protocol { members: 5, ..FOUR_WITH_TWO_BAD_DISKS });
     holds(Protocol { ballots: 2, ..FOUR_WITH_TWO_BAD_DISKS });
+    holds(Protocol { members: 5, ..FOUR_WITH_TWO_COPIES });
     holds(Protocol { ballots: 3, ..THREE_COMPARING });
     holds(Protocol { compares: true, ..FIVE });
     holds(Protocol { ballots: 3, ..THREE_TRUSTED });

@@ -25,6 +25,7 @@ pub enum Part {
     Fencing,
     CatchUpBeforeReads,
     WholeLogInReads,
+    WaitIfInDoubt,
 }
 
 /// Which answers a starting member gets.
@@ -34,6 +35,9 @@ pub enum Answers {
     Late,
     /// Every member answers within the grace, and no bad disk takes the last copy of an acknowledged entry.
     InTime,
+    /// Any member may miss the grace, but an older disk is known to be a copy. No bad disk takes the last copy of an
+    /// acknowledged entry.
+    KnownCopies,
     /// An operator vouches for every disk, so one answer will do.
     Waived,
 }
@@ -92,6 +96,8 @@ struct Member {
     /// Its own restart, until its log has reached its floor.
     start: Option<u8>,
     floor: LogId,
+    /// It knows that its disk is a copy, until its log has reached its floor.
+    is_copy: bool,
     /// By ballot: its vote, or later the length of its log, as that ballot's owner has counted it.
     counted: [u8; MAX_BALLOTS],
     /// By restart: what it last answered with.
@@ -105,6 +111,7 @@ struct Answer {
     last: LogId,
     vote: u8,
     is_caught_up: bool,
+    is_copy: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -252,7 +259,7 @@ impl Protocol {
             steps.extend((it.role == Role::Asking).then_some(Step::Proceed(member)));
             let is_held = |n: usize| n != member && world.members[n].log.starts_with(&world.acknowledged);
             let may_lose_disk =
-                world.bad_disks < self.bad_disks && (self.answers != Answers::InTime || (0..self.members).any(is_held));
+                world.bad_disks < self.bad_disks && (!self.takes_the_best_log() || (0..self.members).any(is_held));
             if world.restarts < self.restarts {
                 let older = (0..=it.log.len()).map(Some).filter(|_| may_lose_disk);
                 steps.extend(older.chain([None]).map(|kept| Step::Restart { member, kept }));
@@ -288,6 +295,7 @@ impl Protocol {
                 if kept.is_some() && world.members[member].has_ballot() && !self.has(Part::SkipTerms) {
                     world.used_ballots &= !(1 << world.members[member].vote);
                 }
+                world.members[member].is_copy |= kept.is_some() && self.answers == Answers::KnownCopies;
                 restart(&mut world, member, kept);
             }
             Step::Empty(member) => {
@@ -321,6 +329,11 @@ impl Protocol {
 
     fn has(&self, part: Part) -> bool {
         self.without != Some(part)
+    }
+
+    /// With one bad disk the lowest floor is checked, which covers the higher ones. Several need the real one.
+    fn takes_the_best_log(&self) -> bool {
+        matches!(self.answers, Answers::InTime | Answers::KnownCopies)
     }
 
     /// Every member answers after every step, and the reader keeps the worst answer of each.
@@ -412,8 +425,9 @@ impl Protocol {
         let start = asker.start? as usize;
         (world.has_stopped, world.missed_a_conflict) = self.compare(asker.committed(), answerer.committed());
         self.learn(answerer, asker.starts);
-        let is_caught_up = self.answers == Answers::InTime && answerer.start.is_none();
-        answerer.answers[start] = Some(Answer { last: answerer.last(), vote: answerer.vote, is_caught_up });
+        let is_caught_up = self.takes_the_best_log() && answerer.start.is_none();
+        answerer.answers[start] =
+            Some(Answer { last: answerer.last(), vote: answerer.vote, is_caught_up, is_copy: answerer.is_copy });
         self.learn(asker, answerer.starts);
         if let Some((floor, _)) = self.conclusion(world, member)
             && (self.is_complete(world, member) || !self.has(Part::GraceBeforeLowering))
@@ -425,13 +439,17 @@ impl Protocol {
 
     /// Whether a starting member has nobody left to wait for.
     fn is_complete(&self, world: &World, member: usize) -> bool {
-        if self.answers != Answers::InTime || !self.has(Part::Grace) {
+        if !self.takes_the_best_log() || !self.has(Part::Grace) {
             return true;
         }
         let answer = |other: &Member| other.answers[world.members[member].start? as usize];
         let vouching = world.members.iter().filter_map(answer).filter(|answer| answer.is_caught_up).count();
         let heard = world.members.iter().filter(|other| other.role == Role::Emptied || answer(other).is_some()).count();
-        vouching >= self.members.div_ceil(2) || heard == self.members - 1
+        let originals = world.members.iter().filter_map(answer).filter(|answer| !answer.is_copy).count()
+            + usize::from(!world.members[member].is_copy);
+        let is_in_doubt = originals < self.members.div_ceil(2) && self.has(Part::WaitIfInDoubt);
+        let may_go_without = self.answers == Answers::KnownCopies && !is_in_doubt;
+        vouching >= self.members.div_ceil(2) || heard == self.members - 1 || may_go_without
     }
 
     /// The floor and the highest vote, if enough have answered.
@@ -445,7 +463,7 @@ impl Protocol {
             world.members.iter().filter(|other| other.role == Role::Emptied && other.answers[start].is_none());
         let none_is_silent = answers.len() + emptied.count().min(1) == self.members - 1;
         let least = answers.get(needed - 1).or(answers.last().filter(|_| none_is_silent))?;
-        let floor = if self.answers == Answers::InTime && self.has(Part::BestLog) { answers.last()? } else { least };
+        let floor = if self.takes_the_best_log() && self.has(Part::BestLog) { answers.last()? } else { least };
         Some((floor.last, answers.iter().map(|answer| answer.vote).max()?))
     }
 }
@@ -472,7 +490,7 @@ fn tidy(world: &mut World) {
     let (mut live_ballots, mut live_starts) = ([false; MAX_BALLOTS], [false; MAX_STARTS]);
     for member in &mut world.members {
         if member.runs() && member.last() >= member.floor {
-            (member.start, member.floor) = (None, (0, 0));
+            (member.start, member.floor, member.is_copy) = (None, (0, 0), false);
         }
         live_ballots[member.vote as usize] |= member.has_ballot();
         member.start.into_iter().for_each(|start| live_starts[start as usize] = true);

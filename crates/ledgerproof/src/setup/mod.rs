@@ -63,6 +63,9 @@ pub enum Setup {
         /// The waiting member's configuration
         #[arg(long)]
         config: PathBuf,
+        /// Even if its ledger folder is a copy. Whatever only the absent members have is given up
+        #[arg(long)]
+        accept_loss: bool,
     },
     /// Chooses the ledger to go on from, when members disagree on what was committed
     ///
@@ -91,8 +94,9 @@ impl Setup {
             Setup::RotateCredentials { dir } => {
                 credentials::rotate(&Directory::new(&dir)?).map(|next| println!("{next}"))
             }
-            Setup::TrustDisk { config } => {
-                consensus::trust_disk(&Config::load(&config)?.ledger_dir())?;
+            Setup::TrustDisk { config, accept_loss } => {
+                let trust = if accept_loss { consensus::trust_copy } else { consensus::trust_disk };
+                trust(&Config::load(&config)?.ledger_dir())?;
                 println!("If the member is waiting, it now goes on. If not, this holds for its next start.");
                 Ok(())
             }

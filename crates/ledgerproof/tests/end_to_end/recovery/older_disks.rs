@@ -45,6 +45,8 @@ impl Forgotten {
         cli(admin, &["users", "remove", "auditor"]).await?;
         let fund = world.turn.site.write("late.csv", &format!("fund,wallet\nlate,0x{}\n", "12".repeat(20)))?;
         assert_eq!(cli(admin, &["funds", "import", text(&fund)]).await?["funds_version"], 2);
+        let tokens = format!("token,symbol,decimals,rule\n0x{},WCOR,18,wrapped\n", "34".repeat(20));
+        cli(admin, &["tokens", "import", text(&world.turn.site.write("tokens.csv", &tokens)?)]).await?;
         let watermark = cluster.certified(world.chain.rpc().settled().await? + 1).await?;
         cluster.kill()?;
         for node in restored {
@@ -75,20 +77,31 @@ impl Forgotten {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nothing_is_lost_if_the_intact_member_starts_last_by_seconds() -> Result<()> {
+async fn nothing_is_lost_however_late_the_intact_member_starts() -> Result<()> {
     let forgotten = Forgotten::new().await?;
     forgotten.start_all_but_n3()?;
-    tokio::time::sleep(Duration::from_secs(4)).await;
+    // Longer than a start waits when no folder is a copy.
+    tokio::time::sleep(Duration::from_secs(10)).await;
     forgotten.world.cluster.start()?;
     forgotten.assert_remembered().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn if_it_starts_later_every_node_refuses_until_the_operator_keeps_its_ledger() -> Result<()> {
+async fn if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledger() -> Result<()> {
     let forgotten = Forgotten::new().await?;
     let (world, cluster) = (&forgotten.world, &forgotten.world.cluster);
     forgotten.start_all_but_n3()?;
+    let trust = async |node: &Node, force: &[&str]| {
+        cli(&cluster.manifest, &[&["trust-disk", "--config", text(&node.dir.with_extension("toml"))], force].concat())
+            .await
+    };
+    assert_refused(trust(&cluster.nodes[0], &[]).await, "is a copy");
+    for node in cluster.nodes.iter().filter(|node| node.name != "n3") {
+        trust(node, &["--accept-loss"]).await?;
+    }
     cluster.certified(forgotten.watermark).await?;
+    let other_wallet = world.turn.site.write("late.csv", &format!("fund,wallet\nlate,0x{}\n", "56".repeat(20)))?;
+    until("the import", || async { cli(&cluster.manifest, &["funds", "import", text(&other_wallet)]).await }).await?;
     cluster.start()?;
     for client in &cluster.clients {
         let refusal = || async {
@@ -99,7 +112,8 @@ async fn if_it_starts_later_every_node_refuses_until_the_operator_keeps_its_ledg
         let status = client.get("/v1/status", &[]).await?;
         let reason = status.body["error"]["message"].as_str().unwrap_or_default();
         assert!(status.status == 503 && reason.contains("n3") && reason.contains("resolve-conflict"), "{reason}");
-        let metrics = client.get("/metrics", &[]).await?.ok()?;
+        // A member that hears of the conflict as it starts knows no token until it has read its log.
+        let metrics = until("the metrics", || async { client.get("/metrics", &[]).await?.ok() }).await?;
         assert!(metrics.as_str().is_some_and(|metrics| metrics.contains("ledgerproof_ledger_conflict 1")));
     }
     let (n1, n3) = (cluster.node("n1")?, cluster.node("n3")?);
@@ -107,8 +121,10 @@ async fn if_it_starts_later_every_node_refuses_until_the_operator_keeps_its_ledg
 
     cluster.kill()?;
     let (older, intact) = (forgotten.resolve(n1, &[])?, forgotten.resolve(n3, &[])?);
-    assert!(older.contains("user \"auditor\"") && !older.contains("fund \"late\""), "{older}");
-    assert!(!intact.contains("user \"auditor\"") && intact.contains("fund \"late\""), "{intact}");
+    assert!(older.contains("user \"auditor\"") && !older.contains("WCOR"), "{older}");
+    assert!(!intact.contains("user \"auditor\"") && intact.contains("\"WCOR\", 18 decimals, rule Wrapped"), "{intact}");
+    let [one, other] = [&older, &intact].map(|listing| listing.lines().find(|line| line.starts_with("fund \"late\"")));
+    assert!(one.is_some() && other.is_some() && one != other, "{one:?} and {other:?}");
     for node in &cluster.nodes {
         forgotten.resolve(node, &[if node.name == "n3" { "--keep" } else { "--discard" }])?;
     }
