@@ -8,11 +8,13 @@ use crate::blocking;
 use crate::changes::Seen;
 use crate::disk::{Disk, Stored};
 use crate::node::Local;
+use crate::refill::Refill;
 use crate::repair::GRACE;
 use crate::spares::Spares;
 use imbl::OrdMap;
-use ledger::{COPIES, Command, CopyName, File, FileId, Incarnation, NodeName, Revision, State};
+use ledger::{COPIES, Command, CopyName, File, FileId, Incarnation, LedgerError, NodeName, Revision, State};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -38,7 +40,10 @@ struct Collector {
     unlisted: BTreeMap<CopyName, Option<Revision>>,
     /// Those of the unlisted that are not to go yet.
     spares: Spares,
+    /// Spares for which a request to list them went unanswered. It may be applied until this process is succeeded.
+    offered: BTreeMap<CopyName, FileId>,
     lost: Losses,
+    refill: Refill,
     /// The incarnation that the last sweep was for, and when the next is due.
     swept: Option<(Incarnation, Instant)>,
     unreadable_since: Option<Instant>,
@@ -56,18 +61,24 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
         })
         .await;
         *node.listed.lock() = collector.listed.clone();
+        let is_waiting = collector.refill.is_waiting();
+        node.is_refilled.store(is_waiting == Some(false), Ordering::Relaxed);
+        let problem = (is_waiting == Some(true)).then(|| "its store waits for lost copies to be made again".into());
+        node.ledger.vitals().set_problem("refill", problem);
         report_lost(node, &Vec::from_iter(collector.lost.iter().copied())).await;
         // A clone, because a view would keep every node from collecting while this disk is slow to answer.
         let state = State::clone(&node.ledger.view());
         let whole = collector.spares.read_again(disk, &state).await;
-        report(node, "regained", &whole, |node, incarnation, copies| Command::Regain { node, incarnation, copies })
-            .await;
+        let regain = |node, incarnation, copies| Command::Regain { node, incarnation, copies };
+        if let Err(LedgerError::Unavailable(_)) = report(node, "regained", &whole, regain).await {
+            collector.offered.extend(whole.into_iter().map(|(file, name)| (name, file)));
+        }
         sleep(TICK).await;
     }
 }
 
 pub(crate) async fn report_lost(node: &Local, copies: &[(FileId, CopyName)]) {
-    report(node, "lost", copies, |node, incarnation, copies| Command::Lose { node, incarnation, copies }).await;
+    report(node, "lost", copies, |node, incarnation, copies| Command::Lose { node, incarnation, copies }).await.ok();
 }
 
 /// A report that fails is made again, since the ledger's list then still differs from the disk.
@@ -76,14 +87,13 @@ async fn report(
     what: &str,
     copies: &[(FileId, CopyName)],
     command: fn(NodeName, Incarnation, Vec<(FileId, CopyName)>) -> Command,
-) {
+) -> Result<(), LedgerError> {
     for copies in copies.chunks(COPIES_PER_COMMAND) {
         tracing::warn!(copies = copies.len(), "reporting {what} copies");
         let command = command(node.name().clone(), node.ledger.vitals().incarnation(), copies.to_vec());
-        if let Err(error) = node.ledger.submit(command).await {
-            return tracing::warn!(%error, "cannot report {what} copies");
-        }
+        node.ledger.submit(command).await.inspect_err(|error| tracing::warn!(%error, "cannot report {what} copies"))?;
     }
+    Ok(())
 }
 
 /// Whether `file` has use for a spare on `node`. A copy there that is about to be reported lost does not count.
@@ -96,8 +106,9 @@ fn is_short(file: &File, node: &NodeName, lost: &Losses, state: &State) -> bool 
 
 impl Collector {
     fn new(node: NodeName, disk: Arc<Disk>) -> Self {
-        let (seen, listed, unlisted, spares, lost, swept, unreadable_since) = Default::default();
-        Self { node, disk, seen, listed, unlisted, spares, lost, swept, unreadable_since }
+        let (seen, listed, unlisted, spares, offered, lost, swept, unreadable_since) = Default::default();
+        let refill = Refill::new(disk.refill_mark());
+        Self { node, disk, seen, listed, unlisted, spares, offered, lost, refill, swept, unreadable_since }
     }
 
     fn step(&mut self, state: &State) -> io::Result<()> {
@@ -110,12 +121,16 @@ impl Collector {
         self.lost.extend(damaged);
         self.lost.retain(|(_, name)| self.listed.contains_key(name));
         self.spares.keep_needed(state, |file| is_short(file, &self.node, &self.lost, state));
+        self.offered.retain(|_, file| state.files.get(*file).is_some());
         // A node that has been removed may be about to register again, and keeps its files meanwhile.
         let Some(node) = state.nodes.get(&self.node) else { return Ok(()) };
         // The state that shows a registration lists every copy that earlier incarnations will ever have listed.
         if self.swept.is_none_or(|(incarnation, due)| incarnation != node.incarnation || due <= Instant::now()) {
             self.sweep(state)?;
             self.swept = Some((node.incarnation, Instant::now() + SWEEP_INTERVAL));
+        }
+        if self.lost.is_empty() {
+            self.refill.end_if_repaired(&self.node, state);
         }
         self.collect(state)
     }
@@ -154,6 +169,7 @@ impl Collector {
         self.unreadable_since = None;
         let absent = self.listed.values().filter(|copy| inventory.get(&copy.name) != Some(&Some(copy.bytes)));
         self.lost.extend(absent.map(|copy| (copy.file, copy.name)));
+        self.refill.begin(inventory.is_empty() || !self.lost.is_empty());
         let is_known = |name| self.listed.contains_key(&name) || self.unlisted.contains_key(&name);
         let copies = inventory.iter().filter_map(|(&name, &bytes)| Some((name, bytes?)));
         let strangers = Vec::from_iter(copies.filter(|&(name, _)| !is_known(name) && !state.leases.can_publish(name)));
@@ -165,7 +181,7 @@ impl Collector {
     fn collect(&mut self, state: &State) -> io::Result<()> {
         let mut result = Ok(());
         self.unlisted.retain(|&name, floor| {
-            if state.leases.can_publish(name) || self.spares.contains(name) {
+            if state.leases.can_publish(name) || self.spares.contains(name) || self.offered.contains_key(&name) {
                 return true;
             }
             // It may have been listed and unlisted between two of our looks, so even a stranger waits for readers.

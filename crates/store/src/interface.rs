@@ -37,6 +37,11 @@ pub trait Store: Send + Sync {
         None
     }
 
+    /// False from this node's start until the copies that its disk then lacked have been made again.
+    fn is_refilled(&self) -> bool {
+        true
+    }
+
     async fn read_all(&self, file: &File) -> Result<Bytes, StoreError> {
         self.read(file, 0..file.bytes).await
     }

@@ -2,7 +2,7 @@
 //!
 //! `put` and `read` are the callers' side, and `calls` is what a node answers from its `disk`. A write goes where
 //! `placement` allows and a `survey` finds the least `load`. In the background each node looks after the copies that it
-//! holds, as the ledger directs: `collect` with its `spares`, `repair` and `scrub`.
+//! holds, as the ledger directs: `collect` with its `spares` and `refill`, `repair` and `scrub`.
 
 mod cache;
 mod calls;
@@ -20,6 +20,7 @@ mod placement;
 mod put;
 mod ranges;
 mod read;
+mod refill;
 mod remote;
 mod repair;
 mod scrub;

@@ -14,6 +14,7 @@ use net::{Peers, Routes, Threads};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 use tokio::{sync::SetOnce, task::JoinSet};
@@ -42,10 +43,11 @@ pub struct Config {
 /// Adds the store's routes and starts its background work, which lasts as long as the routes or the result.
 pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> io::Result<Arc<dyn Store>> {
     Disk::prepare(&config.dir)?;
-    let (meter, choice, listed, suspects) = Default::default();
+    let (meter, choice, listed, is_refilled, suspects) = Default::default();
     let read_hedges = Hedges::after(crate::read::HEDGE_AFTER);
     let disk = SetOnce::new();
-    let node = Arc::new(Local { config, ledger, peers, read_hedges, meter, choice, listed, disk, suspects });
+    let node =
+        Arc::new(Local { config, ledger, peers, read_hedges, meter, choice, listed, is_refilled, disk, suspects });
     let bulk_threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_BULK_THREAD);
     let bulk_threads = Threads::new("bulk-copies", bulk_threads, || lower_priority(BULK_NICENESS))?;
     let tip_thread = Threads::new("tip-copies", 1, || {})?;
@@ -83,6 +85,10 @@ impl Store for ClusterStore {
         self.node.read(file, range).await
     }
 
+    fn is_refilled(&self) -> bool {
+        !self.node.config.keeps_files || self.node.is_refilled.load(Ordering::Relaxed)
+    }
+
     fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
         crate::interface::check_range(file, &range).ok()?;
         self.node.disk.get()?.read_cached(&Stored::named(file.copy_on(self.node.name())?.name, file), range)
@@ -100,6 +106,7 @@ pub(crate) struct Local {
     pub choice: Mutex<Option<Choice>>,
     /// The copies that the ledger lists on this node, as collection last saw them.
     pub listed: Mutex<OrdMap<CopyName, Stored>>,
+    pub is_refilled: AtomicBool,
     disk: SetOnce<Arc<Disk>>,
     suspects: Mutex<HashMap<NodeName, Instant>>,
 }

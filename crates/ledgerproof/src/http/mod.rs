@@ -125,7 +125,7 @@ async fn health() -> &'static str {
     "ok\n"
 }
 
-/// Whether the node has joined the cluster and can confirm W.
+/// Whether the node can confirm W, and has had its vote and its copies back since it started.
 #[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = String), ApiError))]
 async fn readiness(State(node): App) -> Result<&'static str> {
     let (view, vitals) = (request::founded(node.ledger.confirmed_view().await?)?, node.ledger.vitals());
@@ -135,6 +135,12 @@ async fn readiness(State(node): App) -> Result<&'static str> {
     let has_joined = view.nodes.get(vitals.node()).is_some_and(|listed| listed.incarnation == vitals.incarnation());
     if !has_joined {
         return Err(ApiError::unavailable("this node has not joined the cluster yet"));
+    }
+    if !node.ledger.has_joined() {
+        return Err(ApiError::unavailable("this node's ledger member has not caught up and taken its place yet"));
+    }
+    if !node.store.is_refilled() {
+        return Err(ApiError::unavailable("this node's store does not have its copies yet"));
     }
     status::check_restored(&view).map(|()| "ready\n")
 }

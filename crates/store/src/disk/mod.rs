@@ -125,6 +125,10 @@ impl Disk {
         Ok(inventory)
     }
 
+    pub fn refill_mark(&self) -> PathBuf {
+        self.files.with_file_name("refilling")
+    }
+
     pub fn size(&self, name: CopyName) -> Option<u64> {
         fs::metadata(self.path(name)).ok().map(|file| file.len())
     }

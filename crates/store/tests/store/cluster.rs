@@ -45,10 +45,20 @@ impl Cluster {
     }
 
     pub async fn start_with(&mut self, name: &str, roles: Roles) {
+        self.start_behind(name, roles, |ledger| ledger).await;
+    }
+
+    /// Starts a node that reaches the ledger through what `wrap` makes of its handle.
+    pub async fn start_behind(
+        &mut self,
+        name: &str,
+        roles: Roles,
+        wrap: impl FnOnce(Arc<dyn Ledger>) -> Arc<dyn Ledger>,
+    ) {
         let (listener, address) = net::testing::listener().await;
         let info = NodeInfo { roles, ..info(name, address) };
         let config = Config { dir: self.dir(name), keeps_files: info.roles.store };
-        let (ledger, mut routes) = (self.ledger.join(info), Routes::default());
+        let (ledger, mut routes) = (wrap(self.ledger.join(info)), Routes::default());
         let store = store::start(config, ledger.clone(), self.peers(), &mut routes).unwrap();
         let server = routes.serve(listener, &self.credentials).unwrap();
         self.running.insert(name.into(), Running { ledger, store, server });

@@ -6,5 +6,6 @@ mod contract;
 mod faults;
 mod healing;
 mod placement;
+mod refilling;
 mod regaining;
 mod remote;

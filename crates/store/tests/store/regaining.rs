@@ -2,8 +2,10 @@
 
 use crate::cluster::{Cluster, nodes_of, noise, until};
 use crate::collection::let_collect;
-use ledger::File;
-use std::fs;
+use async_trait::async_trait;
+use ledger::{Command, File, Ledger, LedgerError, Outcome, Revision, Roles, View, Vitals};
+use parking_lot::Mutex;
+use std::{fs, sync::Arc, time::Duration};
 
 const STORES: [&str; 3] = ["n1", "n2", "n3"];
 
@@ -104,4 +106,58 @@ async fn the_copies_in_a_folder_that_stays_refused_are_made_elsewhere() {
     cluster.start("n4").await;
     until("it has moved", || nodes_of(&cluster.file(file.id)).contains(&"n4")).await;
     assert!(cluster.is_safe(file.id, &noise(1)) && path.exists());
+}
+
+/// Holds back every request to list a spare again, and says that the ledger did not answer.
+struct Delaying {
+    ledger: Arc<dyn Ledger>,
+    held: Arc<Mutex<Option<Command>>>,
+}
+
+#[async_trait]
+impl Ledger for Delaying {
+    async fn submit(&self, command: Command) -> Result<Outcome, LedgerError> {
+        let Command::Regain { .. } = command else { return self.ledger.submit(command).await };
+        *self.held.lock() = Some(command);
+        Err(LedgerError::Unavailable("it is under way".into()))
+    }
+
+    fn view(&self) -> View {
+        self.ledger.view()
+    }
+
+    async fn confirmed_view(&self) -> Result<View, LedgerError> {
+        self.ledger.confirmed_view().await
+    }
+
+    async fn view_after(&self, seen: Revision) -> View {
+        self.ledger.view_after(seen).await
+    }
+
+    fn vitals(&self) -> &Vitals {
+        self.ledger.vitals()
+    }
+}
+
+#[tokio::test]
+async fn a_spare_stays_while_a_late_request_may_list_it() {
+    let (mut cluster, held) = (Cluster::of(&STORES[1..]).await, Arc::<Mutex<_>>::default());
+    cluster.start_behind("n1", Roles::ALL, |ledger| Arc::new(Delaying { ledger, held: held.clone() })).await;
+    let file = cluster.publish("n1", &noise(1000)).await;
+    STORES.iter().for_each(|node| cluster.flip_bit(&file, node, 5));
+    lose_every_copy(&cluster, &file).await;
+    cluster.flip_bit(&file, "n1", 5);
+    until("n1 offers its spare", || held.lock().is_some()).await;
+
+    cluster.ledger.apply(Command::SetDraining { node: "n1".into(), draining: true }).unwrap();
+    cluster.start("n4").await;
+    cluster.flip_bit(&file, "n2", 5);
+    until("it is repaired without n1", || cluster.is_safe(file.id, &noise(1000))).await;
+    cluster.release_readers();
+    until("n3's spare is collected", || !cluster.path(&"n3".into(), file.id).exists()).await;
+    // Nothing shows that n1's collector has looked too, so it is given time for several looks.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let is_there = cluster.path(&"n1".into(), file.id).exists();
+    cluster.ledger.apply(held.lock().take().unwrap()).unwrap();
+    assert!(nodes_of(&cluster.file(file.id)).contains(&"n1") && is_there, "the ledger lists a copy that is gone");
 }

@@ -1,0 +1,53 @@
+//! Whether a store that started without its copies has them back, so that the next disk can be replaced.
+//!
+//! The ledger forgets who had a lost copy, and repair may make it anywhere. So such a store waits until no file is left
+//! that is short of copies and has none here.
+
+use crate::durable;
+use ledger::{COPIES, NodeName, State};
+use std::{fs, path::PathBuf};
+
+pub(crate) struct Refill {
+    /// An empty file that carries the wait over a restart, after which nothing is found missing any more.
+    mark: PathBuf,
+    /// `None` until the folder has been compared with the ledger.
+    is_waiting: Option<bool>,
+}
+
+impl Refill {
+    pub fn new(mark: PathBuf) -> Self {
+        Self { mark, is_waiting: None }
+    }
+
+    pub fn is_waiting(&self) -> Option<bool> {
+        self.is_waiting
+    }
+
+    /// Takes the outcome of a sweep, before any loss is reported. Only the first one counts.
+    pub fn begin(&mut self, lacks_copies: bool) {
+        if self.is_waiting.is_none() {
+            if lacks_copies && let Err(error) = durable::write(&self.mark, &[]) {
+                tracing::warn!(%error, "cannot note that this store lacks copies");
+            }
+            self.is_waiting = Some(lacks_copies || self.mark.exists());
+        }
+    }
+
+    /// `state` must show every loss that this node has found.
+    pub fn end_if_repaired(&mut self, node: &NodeName, state: &State) {
+        if self.is_waiting != Some(true) {
+            return;
+        }
+        let stores = state.nodes.iter().filter(|node| node.info.roles.store && !node.draining);
+        let wanted = stores.take(COPIES).count();
+        if state
+            .files
+            .all()
+            .values()
+            .all(|file| !(1..wanted).contains(&file.copies.len()) || file.copy_on(node).is_some())
+        {
+            fs::remove_file(&self.mark).ok();
+            self.is_waiting = Some(false);
+        }
+    }
+}
