@@ -27,6 +27,7 @@ mod nodes;
 mod overseer;
 pub mod patch;
 pub mod query_log;
+mod removal;
 mod segment;
 mod state;
 pub mod stored;

@@ -150,22 +150,25 @@ impl IngestLog {
         self.frontier = signed.map_or(self.frontier, Checkpoint::end);
     }
 
-    /// Moves W to the highest checkpoint that linked, settled and decoded segments reach, and not past `limit`.
-    pub(crate) fn advance_watermark(&mut self, decoder: DecoderVersion, limit: Height) {
+    /// The highest checkpoint above W that linked, settled, decoded and readable segments reach, and not past `limit`.
+    pub(crate) fn next_watermark(
+        &self,
+        decoder: DecoderVersion,
+        limit: Height,
+        is_readable: impl Fn(&Segment) -> bool,
+    ) -> Option<Watermark> {
         let end = self.frontier.min(limit);
         let (mut tree, mut events) = self.watermark.as_ref().map(|w| (w.tree.clone(), w.events)).unwrap_or_default();
         let mut reached = None;
         let ready = |segment: &&Arc<Segment>| segment.span().end <= end && segment.decodings.contains_key(&decoder);
-        for segment in self.chain_above_watermark().take_while(ready) {
+        for segment in self.chain_above_watermark().take_while(ready).take_while(|segment| is_readable(segment)) {
             tree.append(&segment.summary.leaves);
             events += segment.summary.stored_events;
             if let Some(&checkpoint) = self.signer_of(segment) {
                 reached = Some(Watermark { checkpoint, time: segment.summary.last_time, events, tree: tree.clone() });
             }
         }
-        if reached.is_some() {
-            self.watermark = reached;
-        }
+        reached
     }
 
     /// Keeps a checkpoint, or the conflict that it reveals.

@@ -5,11 +5,12 @@ use crate::fence::Fence;
 use crate::index::Index;
 use crate::locator::Runs;
 use crate::query_log::QueryLog;
+use crate::removal::FormerHolders;
 use crate::segment::files_of;
 use crate::stored::{self, Rules};
 use crate::{
     Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog,
-    Lease, Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Request, Revision, Task, Tokens,
+    Lease, Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Request, Revision, Segment, Task, Tokens,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
@@ -56,6 +57,7 @@ pub struct State {
     pub(crate) outcomes_collected_to: Height,
     // The fields from here on are not in a snapshot of 0.3.0: see `stored::added_to_state`.
     pub(crate) fence: Fence,
+    pub(crate) former_holders: FormerHolders,
     /// Those of the request that is being applied.
     #[serde(skip)]
     pub(crate) rules: Rules,
@@ -166,6 +168,7 @@ impl State {
             Command::RemoveNode { node, force } => self.remove_node(&node, force)?,
             Command::Lose { node, incarnation, copies } => {
                 self.nodes.check_current(&node, incarnation)?;
+                self.note_former_holder(&node, copies.iter().map(|(id, _)| *id));
                 for (id, name) in copies {
                     self.files.drop_copies(id, |copy| copy.node == node && copy.name == name, self.revision);
                 }
@@ -209,7 +212,10 @@ impl State {
     fn advance(&mut self) {
         self.log.settle_tip();
         self.take_over_if_ready();
-        self.log.advance_watermark(self.decoders.active, self.watermark_limit());
+        let is_readable = |segment: &Segment| self.rules == Rules::V0_3 || self.segment_loss(segment).is_none();
+        if let Some(reached) = self.log.next_watermark(self.decoders.active, self.watermark_limit(), is_readable) {
+            self.log.watermark = Some(reached);
+        }
         if self.decoders.active == self.decoders.newest() {
             self.decoders.newest_decoded_to = self.log.watermark_end();
         }
@@ -292,7 +298,7 @@ impl State {
         }
     }
 
-    fn revoke_all_of(&mut self, node: &NodeName) {
+    pub(crate) fn revoke_all_of(&mut self, node: &NodeName) {
         self.revoke_where(|lease| lease.holder == *node);
     }
 
@@ -306,20 +312,5 @@ impl State {
         let dropped = self.index.discard(span, is_doubted, &mut self.log);
         self.files.unlist(dropped, self.revision);
         self.index_edition = self.index_edition.next();
-    }
-
-    fn remove_node(&mut self, node: &NodeName, force: bool) -> Result<(), Refusal> {
-        for file in self.files.all().clone().values().filter(|file| file.copy_on(node).is_some()) {
-            let is_elsewhere = file.copies.iter().any(|copy| copy.node != *node && self.nodes.is_up(&copy.node));
-            require!(
-                force || is_elsewhere,
-                "{node} holds the only copy of file {} that may be read: drain it",
-                file.id
-            );
-            self.files.drop_copies(file.id, |copy| copy.node == *node, self.revision);
-        }
-        self.revoke_all_of(node);
-        self.nodes.remove(node);
-        Ok(())
     }
 }

@@ -125,8 +125,11 @@ fn a_copy_is_dropped_only_if_three_others_are_up() {
 #[test]
 fn the_last_holder_of_a_file_is_removed_only_by_force_and_w_stays() {
     let (mut ledger, file) = stored();
+    ["d", "e", "f"].into_iter().for_each(|name| _ = ledger.run(Command::Register(node(name))).unwrap());
     let remove = |name: &str, force| Command::RemoveNode { node: name.into(), force };
-    ["a", "b"].into_iter().for_each(|name| _ = ledger.run(remove(name, false)).unwrap());
+    ledger.run(remove("a", false)).unwrap();
+    assert_invalid(ledger.run(remove("b", false)), "a single copy");
+    ledger.run(remove("b", true)).unwrap();
     assert_invalid(ledger.run(remove("c", false)), "only copy");
     ledger.run(remove("c", true)).unwrap();
     assert!(holders(&ledger, file).is_empty());
@@ -136,6 +139,7 @@ fn the_last_holder_of_a_file_is_removed_only_by_force_and_w_stays() {
 #[test]
 fn copies_on_nodes_that_are_down_do_not_let_the_last_live_holder_go() {
     let (mut ledger, _) = stored();
+    ["d", "e", "f"].into_iter().for_each(|name| _ = ledger.run(Command::Register(node(name))).unwrap());
     ["a", "b"].into_iter().for_each(|name| mark_down(&mut ledger, name));
     let remove = |name: &str| Command::RemoveNode { node: name.into(), force: false };
     assert_invalid(ledger.run(remove("c")), "only copy");

@@ -55,7 +55,7 @@ fn a_removed_node_is_fenced_and_cannot_register() {
     let holder = ledger.next_range();
     let work = holder.whole_range(&ledger.branch);
     let files = ledger.files_of(&work);
-    ledger.run(Command::RemoveNode { node: "a".into(), force: false }).unwrap();
+    ledger.run(Command::RemoveNode { node: "a".into(), force: true }).unwrap();
     assert_eq!(ledger.run(Command::Commit { epoch: holder.epoch, files, work }), Err(Refusal::Fenced(holder.epoch)));
     assert!(ledger.run(Command::Register(node("a"))).is_err());
 }

@@ -13,4 +13,5 @@ mod merkle;
 mod overseer;
 mod random;
 mod registries;
+mod removal;
 mod tip;

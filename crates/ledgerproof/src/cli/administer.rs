@@ -132,7 +132,7 @@ pub enum Nodes {
     /// Takes a node, running or dead, out of the cluster. Its name cannot be used again
     Remove {
         name: String,
-        /// Even if it holds a file's only copy
+        /// Even if it may hold the last copies of something, or leaves too few nodes of some role
         #[arg(long)]
         force: bool,
     },

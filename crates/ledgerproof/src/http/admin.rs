@@ -14,11 +14,14 @@ use corvid::B256;
 use ledger::{Command, Ledger, NodeName, Outcome, Role, Subject, User};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const MAX_NAME_BYTES: usize = 63;
+
+/// How long a removal waits for the other members to take over. It outlasts an election.
+const LEAVING_PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
@@ -176,7 +179,7 @@ async fn undrain_node(State(node): App, change: Change, Path(name): Path<String>
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct Removal {
-    /// Even if it holds a file's only copy. Those blocks are then fetched again.
+    /// Even if it may hold the last copies of something, or leaves too few nodes of some role. Lost blocks are fetched again.
     #[serde(default)]
     force: bool,
 }
@@ -194,10 +197,16 @@ async fn remove_node(
     if nodes.get(&name).is_none() && !nodes.is_removed(&name) && !is_member {
         return Err(ApiError::not_found(format!("there is no node named {name}")));
     }
-    let subjects = vec![Subject::Node(name.clone()), Subject::Membership];
-    change.make(&node, format!("remove {name}"), subjects, Command::RemoveNode { node: name, force }).await?;
-    // If the next removal came before a collection, the log would have to report both spools as lost.
+    // Its spool is read no more once it is removed. If this fails, the ledger knows whether that may lose an entry.
     node.query_log.collect().await.ok();
+    let subjects = vec![Subject::Node(name.clone()), Subject::Membership];
+    change.make(&node, format!("remove {name}"), subjects, Command::RemoveNode { node: name.clone(), force }).await?;
+    let removed = node.ledger.view().revision;
+    if tokio::time::timeout(LEAVING_PATIENCE, node.ledger.until_left(&name, removed)).await.is_err() {
+        return Err(ApiError::unavailable(format!(
+            "{name} is removed, but the ledger still needs its vote: keep it running, start the other members, and remove it again"
+        )));
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

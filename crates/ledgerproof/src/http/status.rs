@@ -275,6 +275,9 @@ fn stall(view: &ledger::State, certified_losses: &[(Span, Loss)]) -> Option<Stri
             }
         });
     }
+    if let Some((blocks, loss)) = view.losses_in(Span::new(0, unsettled)).next() {
+        return Some(format!("blocks {} to {} cannot be read: {loss}", blocks.start, blocks.last()));
+    }
     if view.nodes.iter().filter(|node| node.takes_writes()).count() < 2 {
         return Some("fewer than two stores take writes".into());
     }

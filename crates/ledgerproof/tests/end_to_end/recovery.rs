@@ -1,6 +1,7 @@
 //! What an operator does on a node's own machine: vouching for its disk, and giving it other keys for clients.
 
 mod older_disks;
+mod replacing;
 
 use crate::operations::{assert_refused, cli, cli_as, text};
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};

@@ -1,0 +1,124 @@
+//! Taking a node out of the cluster, unless that would strand files or the ledger itself.
+
+use crate::command::require;
+use crate::stored::Rules;
+use crate::{File, FileId, Loss, Node, NodeName, Refusal, Roles, State};
+use corvid::{Height, Span};
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+/// A sole member has nobody to tell it that its disk is an older one, so not even force leaves fewer than this.
+const FEWEST_MEMBERS: usize = 2;
+
+type HasRole = fn(&Roles) -> bool;
+
+/// How many nodes of each role a cluster needs.
+const NEEDED: [(&str, HasRole, usize); 4] = [
+    ("ledger", |roles| roles.ledger, 3),
+    ("store", |roles| roles.store, 2),
+    ("worker", |roles| roles.worker, 1),
+    ("query", |roles| roles.query, 1),
+];
+
+/// For each piece of the query log, the nodes that have reported their copies lost. Their disks may still have the bytes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FormerHolders(OrdMap<FileId, OrdSet<NodeName>>);
+
+impl State {
+    pub(crate) fn note_former_holder(&mut self, node: &NodeName, files: impl Iterator<Item = FileId>) {
+        if self.rules == Rules::V0_3 {
+            return;
+        }
+        let (holders, pieces) = (&mut self.former_holders.0, &self.query_log.pieces);
+        for merged in holders.clone().keys().filter(|id| !pieces.contains_key(*id)) {
+            holders.remove(merged);
+        }
+        for id in files.filter(|id| pieces.contains_key(id)) {
+            holders.entry(id).or_default().insert(node.clone());
+        }
+    }
+
+    pub(crate) fn remove_node(&mut self, name: &NodeName, force: bool) -> Result<(), Refusal> {
+        let mut objections = Vec::from_iter(self.only_copy_on(name));
+        if let Some(node) = self.nodes.get(name).filter(|_| self.rules != Rules::V0_3) {
+            require!(
+                !node.info.roles.ledger || self.others(node, |roles| roles.ledger).count() >= FEWEST_MEMBERS,
+                "the ledger cannot do without {name}: first add a node with the ledger role"
+            );
+            if objections.is_empty() {
+                objections.extend(self.second_copy_on(name));
+            }
+            objections.extend(self.last_bytes_on(node).into_iter().chain(self.last_entries_on(name)));
+            objections.extend(self.needs_of(node));
+        }
+        require!(force || objections.is_empty(), "{}", objections.join("; "));
+        for file in self.files.all().clone().values() {
+            self.files.drop_copies(file.id, |copy| copy.node == *name, self.revision);
+        }
+        self.revoke_all_of(name);
+        self.nodes.remove(name);
+        Ok(())
+    }
+
+    fn only_copy_on(&self, node: &NodeName) -> Option<String> {
+        let mut held = self.files.all().values().filter(|file| file.copy_on(node).is_some());
+        let file =
+            held.find(|file| file.copies.iter().all(|copy| copy.node == *node || !self.nodes.is_up(&copy.node)))?;
+        Some(format!("{node} holds the only copy of file {} that may be read: drain it", file.id))
+    }
+
+    /// A node that is down is no help to such a file, and may go.
+    fn second_copy_on(&self, node: &NodeName) -> Option<String> {
+        let is_one_of_two = |file: &&File| file.copy_on(node).is_some() && file.copies_up(&self.nodes) == 2;
+        let file = self.files.all().values().find(is_one_of_two).filter(|_| self.nodes.is_up(node))?;
+        Some(format!("without {node}, file {} would have a single copy that may be read: drain it", file.id))
+    }
+
+    /// An entry of the query log is in two spools until it is collected, and the other one may be gone already.
+    fn last_entries_on(&self, node: &NodeName) -> Option<String> {
+        let spools = &self.query_log.spools;
+        let collected = spools.by_node.get(node).filter(|spool| spool.position.is_some())?.round;
+        let lapsed = spools.lapses.iter().filter(|lapse| lapse.rounds.end > collected).map(|lapse| &lapse.node);
+        let removed = spools.by_node.keys().filter(|other| self.nodes.get(other).is_none());
+        let other = lapsed.chain(removed).find(|other| *other != node)?;
+        Some(format!(
+            "{node} may have the last copies of entries of the query log, since {other} has lost its own: start {node} if it is down, and try again"
+        ))
+    }
+
+    /// A store keeps a copy that it has reported lost, and has it listed again if it comes to read whole.
+    fn last_bytes_on(&self, node: &Node) -> Option<String> {
+        let (name, is_store) = (&node.info.name, node.info.roles.store);
+        // Any store may have held a piece that was lost before former holders were noted.
+        let once_held = |id: &FileId| self.former_holders.0.get(id).map_or(is_store, |holders| holders.contains(name));
+        let is_lost = |id: &FileId| self.files.get(*id).is_some_and(|file| file.copies.is_empty());
+        let piece = self.query_log.pieces.keys().find(|id| is_lost(id) && once_held(id));
+        let piece = piece.map(|id| format!("file {id} of the query log"));
+        let blocks = self.losses_in(Span::new(0, Height::MAX)).find(|(_, loss)| is_store && *loss == Loss::Destroyed);
+        let lost = piece.or(blocks.map(|(blocks, _)| format!("blocks {} to {}", blocks.start, blocks.last())))?;
+        Some(format!("no copy of {lost} is listed, and the disk of {name} may have the last bytes"))
+    }
+
+    /// What the cluster would lack without `node`.
+    fn needs_of(&self, node: &Node) -> Vec<String> {
+        let (name, roles) = (&node.info.name, &node.info.roles);
+        let short = NEEDED.iter().filter(|&&(_, has, needed)| has(roles) && self.others(node, has).count() < needed);
+        let mut needs: Vec<String> = short
+            .map(|(role, _, needed)| {
+                format!("the cluster needs {needed} with the {role} role besides {name}: first add one")
+            })
+            .collect();
+        let members = || self.others(node, |roles| roles.ledger);
+        if roles.ledger && node.health.up && members().filter(|other| other.health.up).count() <= members().count() / 2
+        {
+            needs.push(format!(
+                "without {name}, too few of the ledger's members are up: first start or remove the others"
+            ));
+        }
+        needs
+    }
+
+    fn others<'a>(&'a self, node: &'a Node, has: HasRole) -> impl Iterator<Item = &'a Node> {
+        self.nodes.iter().filter(move |other| other.info.name != node.info.name && has(&other.info.roles))
+    }
+}
