@@ -4,6 +4,7 @@ use super::Plan;
 use super::input::{InputExec, Origin};
 use crate::exact::{function::Exact, sum::Summing};
 use bytes::Bytes;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err, not_impl_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
@@ -14,23 +15,66 @@ use datafusion_proto::bytes::{
     physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
+
+/// Each step is sent by itself, after its inputs. Protobuf would decode only so many within each other.
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Input(usize),
+    /// It reads the last few of the steps before it that are still unread.
+    Over(usize, Bytes),
+}
 
 /// Each leaf of `fragment` must be an [`Origin::Nth`].
 pub(super) fn encode(fragment: Plan) -> Result<Bytes> {
-    physical_plan_to_bytes_with_extension_codec(fragment, &Codec(Vec::new()))
+    let mut steps = Vec::new();
+    fragment.transform_up(|step| {
+        steps.push(match InputExec::origin(&step) {
+            Some(Origin::Nth(nth)) => Step::Input(*nth),
+            _ => Step::Over(step.children().len(), encode_step(&step)?),
+        });
+        Ok(Transformed::no(step))
+    })?;
+    postcard::to_stdvec(&steps).map(Bytes::from).map_err(|error| DataFusionError::External(error.into()))
 }
 
 pub(super) fn decode(bytes: &[u8], inputs: Vec<Plan>, context: &TaskContext) -> Result<Plan> {
+    let steps: Vec<Step> = postcard::from_bytes(bytes).map_err(|error| DataFusionError::External(error.into()))?;
+    let mut unread = Vec::new();
+    for step in steps {
+        let plan = match step {
+            Step::Input(nth) => inputs.get(nth).cloned().ok_or_else(lacking_input)?,
+            Step::Over(count, bytes) => {
+                decode_step(&bytes, unread.split_off(unread.len().saturating_sub(count)), context)?
+            }
+        };
+        unread.push(plan);
+    }
+    unread.pop().ok_or_else(lacking_input)
+}
+
+fn lacking_input() -> DataFusionError {
+    internal_datafusion_err!("a fragment lacks an input")
+}
+
+/// `step`, over inputs that are only their numbers.
+fn alone(step: &Plan) -> Result<Plan> {
+    let input = |(nth, below): (usize, &Plan)| InputExec::plan(below.schema(), 0, Origin::Nth(nth));
+    replace_children_if_necessary(step.clone(), step.children().into_iter().enumerate().map(input).collect())
+}
+
+fn encode_step(step: &Plan) -> Result<Bytes> {
+    physical_plan_to_bytes_with_extension_codec(alone(step)?, &Codec(Vec::new()))
+}
+
+fn decode_step(bytes: &[u8], inputs: Vec<Plan>, context: &TaskContext) -> Result<Plan> {
     physical_plan_from_bytes_with_extension_codec(bytes, context, &Codec(inputs))
 }
 
 /// Whether one step, whatever is below it, arrives as it was. The encoding can lose things without a word, such as the
 /// high bits of a limit.
 pub(super) fn can_be_sent(step: &Plan, context: &TaskContext) -> bool {
-    let input = |(nth, below): (usize, &Plan)| InputExec::plan(below.schema(), 0, Origin::Nth(nth));
-    let inputs: Vec<_> = step.children().into_iter().enumerate().map(input).collect();
     let shown = |step: &Plan| {
         let windows: Vec<_> = windows(step).unwrap_or_default().iter().map(without_aggregate).collect();
         // A cast arrives without its own word on NULLs, which changes no value.
@@ -38,8 +82,9 @@ pub(super) fn can_be_sent(step: &Plan, context: &TaskContext) -> bool {
         (displayable(&**step).indent(false).to_string(), types, windows)
     };
     let arrives = || {
-        let step = replace_children_if_necessary(step.clone(), inputs.clone())?;
-        Result::<_>::Ok(shown(&decode(&encode(step.clone())?, inputs, context)?) == shown(&step))
+        let sent = alone(step)?;
+        let inputs = sent.children().into_iter().cloned().collect();
+        Result::<_>::Ok(shown(&decode_step(&encode_step(step)?, inputs, context)?) == shown(&sent))
     };
     arrives().unwrap_or(false)
 }
@@ -58,7 +103,7 @@ pub(super) fn windows(step: &Plan) -> Option<&[Arc<dyn WindowExpr>]> {
     bounded.or_else(|| step.downcast_ref().map(WindowAggExec::window_expr))
 }
 
-/// Has the inputs that a decoded fragment reads.
+/// Has the inputs that a decoded step reads.
 #[derive(Debug)]
 struct Codec(Vec<Plan>);
 
@@ -87,7 +132,7 @@ impl PhysicalExtensionCodec for Codec {
         _: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Plan> {
-        self.0.get(read::<usize>(bytes)?).cloned().ok_or_else(|| internal_datafusion_err!("a fragment lacks an input"))
+        self.0.get(read::<usize>(bytes)?).cloned().ok_or_else(lacking_input)
     }
 
     fn try_encode_udf(&self, function: &ScalarUDF, out: &mut Vec<u8>) -> Result<()> {

@@ -125,6 +125,15 @@ async fn distinct_totals_filtered_windows_and_joins_on_either_column_equal_those
 }
 
 #[tokio::test]
+async fn a_fragment_may_have_any_number_of_steps() {
+    let joins: String = (0..60).map(|nth| format!(" left join funds f{nth} on f{nth}.wallet = sender")).collect();
+    let sql = format!("select count(f59.fund) from transfers{joins}");
+    let wide = Cluster::empty(None, |config| config.wide_rows = 0).await.filled().await;
+    wide.expect(&[(sql, edge_amounts().len().to_string())]).await;
+    assert_eq!(wide.nodes[0].disk.reads.load(SeqCst), 0);
+}
+
+#[tokio::test]
 async fn one_group_may_have_more_distinct_values_than_fit_in_memory() {
     let small = |config: &mut Config| (config.memory_bytes, config.wide_rows) = (24 << 20, 0);
     let sql = "select count(*), count(distinct md5(concat_ws(' ', block, tx_index, event_index, value)))
