@@ -3,7 +3,7 @@
 use super::client::{Call, Client};
 use super::download::download;
 use super::files::BooksOptions;
-use super::print::Format;
+use super::print::{Format, PROVISIONAL, READS_CLOCK, bound_note};
 use super::{Options, pages};
 use crate::rows::Rows;
 use anyhow::Result;
@@ -211,7 +211,8 @@ async fn sql(
     };
     let call = Call::post("sql", request.to_string());
     if format == Format::Table {
-        return print_table(&client.send(&call).await?.bytes().await?);
+        let uncertified = if bound.provisional { PROVISIONAL } else { READS_CLOCK };
+        return print_table(&client.send(&call).await?.bytes().await?, uncertified);
     }
     let mut out = std::io::stdout().lock();
     download(client.send(&call).await?, &mut out).await?;
@@ -219,7 +220,7 @@ async fn sql(
     Ok(out.flush()?)
 }
 
-fn print_table(answer: &[u8]) -> Result<()> {
+fn print_table(answer: &[u8], uncertified: &str) -> Result<()> {
     #[derive(serde::Deserialize)]
     struct Written<'a> {
         columns: Vec<String>,
@@ -233,7 +234,8 @@ fn print_table(answer: &[u8]) -> Result<()> {
     };
     let Written { columns, rows } = serde_json::from_slice(answer)?;
     let rows = rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect::<Result<_, _>>()?;
-    Format::Table.print(&serde_json::from_slice(answer)?, &Rows { columns, rows })
+    let note = bound_note(&serde_json::from_slice(answer)?, uncertified);
+    Ok(writeln!(std::io::stdout(), "{}{note}", Rows { columns, rows }.table())?)
 }
 
 fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {

@@ -8,6 +8,10 @@ use serde::Deserialize;
 use serde_json::Value;
 use std::io::{Write, stdout};
 
+pub const PROVISIONAL: &str = "PROVISIONAL, not certified,";
+/// No fork can change such an answer, but asking again later may.
+pub const READS_CLOCK: &str = "NOT CERTIFIED, since the query reads the clock,";
+
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Format {
     Table,
@@ -35,7 +39,7 @@ impl Format {
     /// Prints `rows`, with the bound if `reply` names one; or, as JSON, all of `reply`.
     pub fn print(self, reply: &Value, rows: &Rows) -> Result<()> {
         match self {
-            Format::Table => Ok(writeln!(stdout(), "{}{}", rows.table(), bound_note(reply))?),
+            Format::Table => Ok(writeln!(stdout(), "{}{}", rows.table(), bound_note(reply, PROVISIONAL))?),
             Format::Json => Ok(writeln!(stdout(), "{reply}")?),
             Format::Csv => Ok(stdout().write_all(&rows.add_to(&mut rows.csv_heading(reply)?))?),
             Format::Parquet => self.check_printable(),
@@ -77,13 +81,14 @@ impl Format {
     }
 }
 
-fn bound_note(reply: &Value) -> String {
+/// `uncertified` is what the answer is called unless it is certified.
+pub fn bound_note(reply: &Value, uncertified: &str) -> String {
     if !names_bound(reply) {
         return String::new();
     }
     let [block, hash, time, funds, decoder] =
         ["block", "block_hash", "time", "funds_version", "decoder_version"].map(|field| text(&reply[field]));
-    let standing = if reply["certified"] == true { "Certified" } else { "PROVISIONAL, not certified," };
+    let standing = if reply["certified"] == true { "Certified" } else { uncertified };
     let pins = query::Stamp::deserialize(reply).map(|stamp| stamp.pins()).unwrap_or_default();
     format!(
         "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}"

@@ -43,6 +43,9 @@ async fn the_demo_certifies_its_chain_and_resumes() -> Result<()> {
     let sql = ["sql", "SELECT count(*) FROM blocks", "--at", "99", "--format", "json"];
     let answer: Value = serde_json::from_str(&client_command(&sql)?)?;
     assert_eq!((answer["certified"].as_bool(), answer["rows"][0][0].as_u64()), (Some(true), Some(100)));
+    let dated = client_command(&["sql", "SELECT current_date"])?;
+    assert!(dated.contains("NOT CERTIFIED, since the query reads the clock"), "{dated}");
+    assert!(client_command(&["sql", "SELECT current_date", "--provisional"])?.contains("PROVISIONAL"));
 
     // A node loses its disk, and its command brings it back.
     let node = &manifest.nodes[2];
