@@ -526,6 +526,7 @@ async fn catalogue_answers_as_postgres_does(session: &Session) -> Result<()> {
         ("SELECT array_to_string(options, ',') FROM (SELECT ARRAY['a', 'b'] AS options) o, pg_database", "a,b"),
         ("SELECT has_table_privilege('funds', 'SELECT'), has_table_privilege('admin', 'funds', 'INSERT')", "t|f"),
         ("SELECT bool_and(current_setting(name) IS NOT DISTINCT FROM setting) FROM pg_settings", "t"),
+        (r#"SELECT '\102'::"char", 'é'::"char", '\'::"char""#, r"B|\303|\"),
         ("SELECT pg_size_pretty(1024), quote_ident('from'), 'abc'::\"char\"", "1024 bytes|\"from\"|a"),
     ] {
         assert_eq!(session.rows(sql).await?.join(" "), wanted, "{sql}");

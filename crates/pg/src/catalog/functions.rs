@@ -96,6 +96,16 @@ pub fn cast(to: &str, is_written: bool) -> Option<String> {
     Some(fixed.into())
 }
 
+/// A literal of the type `"char"`, which is read and written as `\ooo` in octal unless it is ASCII.
+pub fn one_byte(text: &str) -> String {
+    let digits = text.strip_prefix('\\').filter(|digits| digits.len() == 3 && !digits.starts_with('+'));
+    match digits.and_then(|digits| u8::from_str_radix(digits, 8).ok()).or(text.bytes().next()) {
+        None | Some(0) => String::new(),
+        Some(byte) if byte.is_ascii() => char::from(byte).into(),
+        Some(byte) => format!("\\{byte:o}"),
+    }
+}
+
 pub fn expand(definition: &str, mut argument: Option<Expr>) -> Expr {
     let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(definition).and_then(|mut parser| parser.parse_expr());
     let mut expanded = parsed.expect("definitions are constants that parse");

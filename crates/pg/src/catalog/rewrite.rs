@@ -166,6 +166,13 @@ impl Rewriter<'_> {
     }
 
     fn replace_call(&mut self, expr: &mut Expr) -> Result<()> {
+        if let Expr::Cast { expr: operand, data_type, .. } = expr
+            && data_type.to_string().ends_with("\"char\"")
+            && let Expr::Value(written) = &mut **operand
+            && let Value::SingleQuotedString(text) | Value::EscapedStringLiteral(text) = &mut written.value
+        {
+            (*text, *data_type) = (functions::one_byte(text), DataType::Text);
+        }
         let (definition, argument) = if let Expr::Cast { expr: operand, data_type, .. } = expr {
             let Some(definition) = functions::cast(&data_type.to_string().to_lowercase(), is_written(operand)) else {
                 return Ok(());

@@ -11,8 +11,9 @@ use super::time::Clock;
 use crate::error::invalid;
 use crate::memory::values::Size;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array};
-use datafusion::arrow::compute::take;
+use datafusion::arrow::compute::{is_null, nullif, take};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
+use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
@@ -51,6 +52,8 @@ pub(crate) enum Exact {
     Limited(Size),
     /// Its argument, which the simplifier then cannot combine with its neighbours.
     Hidden,
+    /// Its argument, whose order then does not follow from that of its operands.
+    Unordered,
     /// Its argument, as a value for each row even where there are none.
     Varying,
     /// Its argument, which is then known to be possibly NULL.
@@ -63,6 +66,8 @@ pub(crate) enum Exact {
     RoundFloat,
     /// The item of a list that may have only one.
     Only,
+    /// See [`packed`].
+    Packed,
 }
 
 /// The lists are those of `array_agg`, so each that is not NULL has an item.
@@ -73,6 +78,13 @@ fn only_items(lists: &ArrayRef) -> Result<ArrayRef> {
     }
     let places: Int32Array = (0..lists.len()).map(|row| lists.is_valid(row).then(|| lists.offsets()[row])).collect();
     Ok(take(lists.values(), &places, None)?)
+}
+
+/// Rows or arrays as bytes, which are equal where those are not distinct.
+fn packed(values: &ArrayRef) -> Result<ArrayRef> {
+    let converter = RowConverter::new(vec![SortField::new(values.data_type().clone())])?;
+    let bytes = converter.convert_columns(std::slice::from_ref(values))?.try_into_binary()?;
+    Ok(nullif(&bytes, &is_null(values)?)?)
 }
 
 fn write_type<S: Serializer>(data_type: &DataType, out: S) -> Result<S::Ok, S::Error> {
@@ -126,6 +138,8 @@ impl ScalarUDFImpl for Exact {
             Self::Untied => "untied",
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
+            Self::Unordered => "unordered",
+            Self::Packed => "packed",
             Self::Only => "only",
             Self::Varying => "varying",
             Self::Nullable => "nullable",
@@ -137,7 +151,8 @@ impl ScalarUDFImpl for Exact {
 
     fn schema_name(&self, args: &[Expr]) -> Result<String> {
         let names: Vec<_> = args.iter().map(|arg| arg.schema_name().to_string()).collect();
-        Ok(if *self == Self::Hidden { names.concat() } else { format!("{}({})", self.name(), names.join(",")) })
+        let is_unseen = matches!(self, Self::Hidden | Self::Unordered);
+        Ok(if is_unseen { names.concat() } else { format!("{}({})", self.name(), names.join(",")) })
     }
 
     fn signature(&self) -> &Signature {
@@ -153,6 +168,7 @@ impl ScalarUDFImpl for Exact {
             Self::Pattern(_) | Self::Part | Self::Case(_) | Self::Places(_) => DataType::Utf8,
             Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
+            Self::Packed => DataType::Binary,
             Self::Only if let DataType::List(item) = &args[0] => item.data_type().clone(),
             Self::Only => return invalid!("{} is not a list", args[0]),
             _ => args[0].clone(),
@@ -167,7 +183,12 @@ impl ScalarUDFImpl for Exact {
         let types: Vec<_> = call.arg_fields.iter().map(|arg| arg.data_type().clone()).collect();
         let keeps_nulls = matches!(
             self,
-            Self::Limited(_) | Self::Written(_) | Self::Within(_) | Self::Shared | Self::Time(Clock::Day)
+            Self::Limited(_)
+                | Self::Written(_)
+                | Self::Within(_)
+                | Self::Shared
+                | Self::Unordered
+                | Self::Time(Clock::Day)
         );
         let is_nullable = !keeps_nulls || call.arg_fields[0].is_nullable();
         Ok(Arc::new(Field::new(self.name(), self.return_type(&types)?, is_nullable)))
@@ -201,7 +222,9 @@ impl ScalarUDFImpl for Exact {
             }
             Self::Within(bits) => check_bits(&args[0], *bits).map(|()| args[0].clone())?,
             Self::Untied => check_untied(&args[0]).map(|()| args[0].clone())?,
+            Self::Unordered => args[0].clone(),
             Self::Only => only_items(&args[0])?,
+            Self::Packed => packed(&args[0])?,
             Self::NotNegative => {
                 let integers = convert(&args[0], &DataType::Int64)?;
                 Arc::new(integers.as_primitive::<Int64Type>().unary::<_, Int64Type>(|integer| integer.max(0)))

@@ -10,7 +10,7 @@ use datafusion::arrow::datatypes::{
     TimestampMicrosecondType,
 };
 use datafusion::arrow::error::ArrowError;
-use jiff::{SignedDuration, Span, Timestamp, fmt::strtime, tz::Offset};
+use jiff::{SignedDuration, Span, Timestamp, fmt::strtime, fmt::strtime::BrokenDownTime, tz::Offset};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -72,6 +72,10 @@ pub(crate) enum Clock {
     Unless,
     /// The microseconds of an interval beyond its whole minutes.
     WithinMinute,
+    /// The instant that a float of seconds since 1970 stands for.
+    FromSeconds,
+    /// An interval, unless it does not go forwards.
+    Step,
 }
 
 impl Clock {
@@ -79,8 +83,9 @@ impl Clock {
         match self {
             Self::ToWall(_) | Self::Parse(_) => WALL_TIME,
             Self::FromWall(_) | Self::ReadIn(_) | Self::Add { .. } | Self::Truncate { .. } => instant_type(),
+            Self::FromSeconds => instant_type(),
             Self::Year => DataType::Int32,
-            Self::Split | Self::Scale { .. } => INTERVAL,
+            Self::Step | Self::Split | Self::Scale { .. } => INTERVAL,
             Self::Unless | Self::CommonEra => first.clone(),
             Self::Length { .. } | Self::WithinMinute => DataType::Int64,
             Self::Text | Self::TextIn(_) => DataType::Utf8,
@@ -128,7 +133,11 @@ impl Clock {
                 times.collect::<Result<_, _>>()?
             }
             Self::WithinMinute => intervals(values)?.unary(|interval| interval.nanoseconds / 1000 % 60_000_000),
-            Self::Split => return Ok(Arc::new(intervals(values)?)),
+            Self::FromSeconds => values.as_primitive::<Float64Type>().try_unary(micros_from_seconds)?,
+            Self::Step if lengths(values, true)?.iter().flatten().any(|micros| micros <= 0) => {
+                return invalid!("the step of date_bin must be longer than zero");
+            }
+            Self::Step | Self::Split => return Ok(Arc::new(intervals(values)?)),
             Self::Scale { divides } => {
                 let scale = |interval, by: f64| {
                     scaled(interval, |part| if *divides { part / by } else { part * by }).ok_or_else(|| {
@@ -164,6 +173,14 @@ fn in_common_era(values: &ArrayRef) -> Result<&ArrayRef, QueryError> {
         }
     }
     Ok(values)
+}
+
+/// PostgreSQL rounds the microseconds since the year 2000.
+fn micros_from_seconds(seconds: f64) -> Result<i64, QueryError> {
+    const YEAR_2000: i64 = 946_684_800;
+    let micros = ((seconds - YEAR_2000 as f64) * 1e6).round_ties_even();
+    let fitting = (micros.abs() < i64::MAX as f64).then(|| (micros as i64).checked_add(YEAR_2000 * 1_000_000));
+    fitting.flatten().map_or_else(|| invalid!(OutOfRange: "{seconds:e} seconds are out of range for a time"), Ok)
 }
 
 fn wall_micros(time: Timestamp, zone: &Zone) -> i64 {
@@ -202,10 +219,23 @@ fn parse(format: &str, text: &str) -> Result<i64, QueryError> {
         let [hour, minute, second] = [time.hour(), time.minute(), time.second()].map(Option::unwrap_or_default);
         let date = jiff::civil::Date::new(time.year()?, time.month().unwrap_or(1), time.day().unwrap_or(1)).ok()?;
         // A separator would be read as the year's sign, and a leap second as the second before it.
-        let is_plain = date.year() > 0 && !text.contains(":60");
+        let is_plain = date.year() > 0 && !text.contains(":60") && !contradicts_itself(format, text.trim(), &time);
         is_plain.then(|| date.at(hour, minute, second, 0).duration_since(EPOCH).as_micros() as i64)
     };
     micros().map_or_else(|| invalid!("'{text:.100}' is not a date with a year in the format that was given"), Ok)
+}
+
+/// Whether a field that `text` gives twice has two values. `whole` has the last of each.
+fn contradicts_itself(format: &str, text: &str, whole: &BrokenDownTime) -> bool {
+    let fields = |time: &BrokenDownTime| {
+        let short = [time.month(), time.day(), time.hour(), time.minute(), time.second()];
+        short.map(|field| field.map(i16::from)).into_iter().chain([time.year()])
+    };
+    let starts =
+        format.match_indices('%').filter_map(|(end, _)| BrokenDownTime::parse_prefix(&format[..end], text).ok());
+    starts
+        .flat_map(|(start, _)| fields(&start).zip(fields(whole)))
+        .any(|(first, last)| first.is_some() && first != last)
 }
 
 /// A time as PostgreSQL writes it, such as `2025-03-31 17:00:00.5+09`. One with no zone is the reading of a clock.

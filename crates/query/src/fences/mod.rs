@@ -3,7 +3,7 @@
 mod orders;
 mod restraint;
 
-pub(crate) use {orders::ForgetOrders, restraint::Restrain};
+pub(crate) use {orders::ForgetOrders, orders::derive_no_orders, restraint::Restrain};
 
 use crate::memory::{Copying, Seen};
 use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};

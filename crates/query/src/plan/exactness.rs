@@ -21,8 +21,8 @@ use datafusion::common::{DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, WindowFunction};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, Union, WindowFrameUnits,
-    WindowFunctionDefinition,
+    Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, SortExpr, Subquery, Union,
+    WindowFrameUnits, WindowFunctionDefinition,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use std::sync::Arc;
@@ -41,7 +41,7 @@ pub(crate) fn exact_constant(expr: Expr) -> Result<Expr> {
 /// `outer` has the final inputs of the enclosing queries.
 fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPlan>> {
     let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
-    let plan = super::lookups::below_aggregate(plan)?.map_children(|input| {
+    let plan = super::lookups::below_aggregate(times::as_written(plan))?.map_children(|input| {
         // A lateral subquery sees the left side of its join.
         let input = exact_plan(input, &[left.as_ref().as_slice(), outer].concat())?;
         left = (is_join && left.is_none()).then(|| input.data.clone());
@@ -71,10 +71,17 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
         }
         LogicalPlan::Sort(mut sort) => {
             refusals::check_order(&sort)?;
-            supported::types::check_keys(&sort.expr, &schema)?;
-            intervals::order_by_length(&mut sort.expr, &schema);
+            exact_keys(&mut sort.expr, &schema)?;
             LogicalPlan::Sort(sort)
         }
+        LogicalPlan::Distinct(Distinct::On(mut step)) => {
+            // The first keys only bring each group together.
+            if let Some(keys) = step.sort_expr.as_mut().and_then(|keys| keys.get_mut(step.on_expr.len()..)) {
+                exact_keys(keys, &schema)?;
+            }
+            LogicalPlan::Distinct(Distinct::On(step))
+        }
+        LogicalPlan::Values(list) => times::with_chosen_types(list)?,
         LogicalPlan::Window(step) => windows::by_order(step)?,
         LogicalPlan::Limit(limit) => repeats::keep_order(limit),
         LogicalPlan::RecursiveQuery(query) => super::ctes::with_first_types(query)?,
@@ -101,6 +108,12 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
         other => other,
     };
     plan.recompute_schema().map(Transformed::yes)
+}
+
+fn exact_keys(keys: &mut [SortExpr], schema: &DFSchema) -> Result<()> {
+    supported::types::check_keys(keys, schema)?;
+    intervals::order_by_length(keys, schema);
+    Ok(())
 }
 
 /// A reference to an enclosing query carries the type that its column had when it was planned.
@@ -301,10 +314,11 @@ fn exact_window(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
     }
     windows::widen_range(call, schema)?;
     intervals::order_by_length(&mut call.params.order_by, schema);
-    // DataFusion has no RANGE over bytes. With no offsets, GROUPS is the same frame.
+    // DataFusion has no RANGE over bytes, times of day or differences. With no offsets, GROUPS is the same frame.
     let frame = &mut call.params.window_frame;
     let first_key = call.params.order_by.first().map(|sort| sort.expr.get_type(schema)).transpose()?;
-    if frame.units == WindowFrameUnits::Range && first_key.is_some_and(|key| is_ours(&key)) {
+    let has_no_range = |key| is_ours(&key) || matches!(key, DataType::Time64(_) | DataType::Duration(_));
+    if frame.units == WindowFrameUnits::Range && first_key.is_some_and(has_no_range) {
         frame.units = WindowFrameUnits::Groups;
     }
     Ok(())

@@ -6,7 +6,7 @@ use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
 use crate::exact::number::{Number, POWERS_OF_TEN};
 use crate::exact::{ADDRESS, HASH, NUMERIC, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
 use crate::exact::{arithmetic::Operation, runs::ByRuns, sum::Summing};
-use crate::tables::legs::with_shared_scans;
+use crate::{fences::derive_no_orders, tables::legs::with_shared_scans};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -15,11 +15,12 @@ use std::sync::Arc;
 
 pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
     let keyed = moves::with_all_keys(postponed(with_shared_scans(plan.clone())?)?)?;
-    budget::shared(rewritten(keyed, &mut |expr, schema| {
+    let plan = budget::shared(rewritten(keyed, &mut |expr, schema| {
         let quickened =
             expr.transform_up(|part| repeats::each_key_once(part, schema)?.transform_data(|it| quicker(it, schema)))?;
         quickened.transform_data(guards::guarded)
-    })?)
+    })?)?;
+    plan.transform_up_with_subqueries(derive_no_orders).map(|plan| plan.data)
 }
 
 /// Rewrites each expression that is evaluated for rows.
@@ -43,6 +44,16 @@ fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 && matches!(value.get_type(schema), Ok(ADDRESS | HASH)) =>
         {
             (call.func, call.params.distinct) = (Arc::new(CountDistinct.into()), false);
+            Ok(Transformed::yes(expr))
+        }
+        // DataFusion would keep a whole batch for each row that it has seen.
+        Expr::AggregateFunction(call)
+            if call.func.name() == "count"
+                && call.params.distinct
+                && let [value] = &call.params.args[..]
+                && value.get_type(schema).is_ok_and(|data_type| data_type.is_nested()) =>
+        {
+            call.params.args = vec![Exact::Packed.call(vec![value.clone()])];
             Ok(Transformed::yes(expr))
         }
         // `sum(amount / 1e18)` is exactly `sum(amount) / 1e18`.

@@ -1,10 +1,12 @@
-//! The types that PostgreSQL gives to floats where they meet other values.
+//! The types that PostgreSQL gives to floats where they meet other values, and totals that are rounded once.
 
 use super::times::text_of;
-use crate::exact::function::Exact;
+use crate::exact::{function::Exact, sum::Summing};
 use datafusion::arrow::datatypes::DataType::{self, Boolean, Float64, Utf8};
-use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, case, cast, expr::AggregateFunction, lit};
+use datafusion::common::{DFSchema, Result, tree_node::Transformed};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, case, cast, expr::AggregateFunction, lit};
+use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 /// Reads the quoted operands of arithmetic as floats, if another is one.
 pub(super) fn align(operands: &mut [Expr], types: &mut [DataType]) {
@@ -40,4 +42,30 @@ pub(super) fn as_output(arg: &mut Expr, data_type: &DataType) -> Result<()> {
         *arg = case(std::mem::take(arg)).when(lit(true), lit("t")).when(lit(false), lit("f")).end()?;
     }
     Ok(())
+}
+
+/// DataFusion's rule that groups by the value of `count(DISTINCT x)` first, kept from totals of floats. It would round
+/// one for each `x`, and add those up.
+#[derive(Debug)]
+pub(crate) struct GroupByDistinctValue;
+
+impl OptimizerRule for GroupByDistinctValue {
+    fn name(&self) -> &str {
+        "single_distinct_aggregation_to_group_by"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::TopDown)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        if let LogicalPlan::Aggregate(step) = &plan {
+            for (_, term) in step.aggr_expr.iter().filter_map(Summing::of) {
+                if term.get_type(step.input.schema())?.is_floating() {
+                    return Ok(Transformed::no(plan));
+                }
+            }
+        }
+        SingleDistinctToGroupBy::new().rewrite(plan, config)
+    }
 }

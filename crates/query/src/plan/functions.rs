@@ -33,6 +33,9 @@ pub(crate) const TIMEZONE: &str = "timezone";
 /// What an `EXISTS` or `IN (select ...)` in an aggregate is wrapped in, with a number that tells it from the others.
 pub(crate) const NUMBERED: &str = "numbered";
 
+/// The name of the field in a cast that the statement has, which tells it from one that DataFusion adds.
+pub(super) const WRITTEN_TYPE: &str = "written";
+
 /// These pick one of their arguments, or list them, so all must have one type.
 const CHOOSERS: [&str; 5] = ["coalesce", "nullif", "greatest", "least", "make_array"];
 /// These count an array's items without reading them.
@@ -141,7 +144,7 @@ impl Deferred {
                 Ok(cast(characters, DataType::Int64) / lit(2i64) - lit(1i64))
             }
             (Self::Function(function), [_]) if function.name() == "to_timestamp" && !types[0].is_string() => {
-                Ok(times::from_seconds(args.remove(0)))
+                Ok(times::from_seconds(args.remove(0), &types[0]))
             }
             (Self::Function(function), [_]) if function.name() == "round" && types[0].is_floating() => {
                 Ok(Exact::RoundFloat.call(args))
@@ -361,8 +364,8 @@ impl ExprPlanner for ExactPlanner {
 }
 
 impl TypePlanner for ExactPlanner {
-    fn plan_type(&self, sql_type: &ast::DataType) -> Result<Option<DataType>> {
-        Ok(match sql_type {
+    fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
+        let data_type = match sql_type {
             _ if super::syntax::exact_number_info(sql_type).is_some() => Some(NUMERIC),
             ast::DataType::Custom(name, _) => match name.to_string().to_lowercase().as_str() {
                 "address" => Some(ADDRESS),
@@ -379,6 +382,7 @@ impl TypePlanner for ExactPlanner {
                 Some(DataType::Timestamp(TimeUnit::Microsecond, is_zoned.then(|| "UTC".into())))
             }
             _ => None,
-        })
+        };
+        Ok(data_type.map(|data_type| Arc::new(Field::new(WRITTEN_TYPE, data_type, true))))
     }
 }

@@ -23,6 +23,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
     let tokens = tokens.map_err(|error| Mistake::Syntax.of(error))?;
     let tokens: Vec<_> = tokens.into_iter().flat_map(with_sign_apart).flatten().collect();
+    check_numbers(&tokens)?;
     let is_flat = |token: &Token| {
         use Token::*;
         matches!(token, Whitespace(_) | Comma | LParen | RParen | Number(..) | SingleQuotedString(_) | Placeholder(_))
@@ -54,11 +55,41 @@ fn with_sign_apart(TokenWithSpan { token, span }: TokenWithSpan) -> [Option<Toke
     parts.map(|part| part.map(|token| TokenWithSpan { token, span }))
 }
 
+/// The tokenizer takes `5k` for the number 5 with an alias.
+fn check_numbers(tokens: &[TokenWithSpan]) -> Result<(), QueryError> {
+    tokens.array_windows().try_for_each(|[first, next]| match (&first.token, &next.token) {
+        (Token::Number(digits, _), Token::Word(word)) if word.quote_style.is_none() => {
+            Err(Mistake::Syntax.of(format_args!("{digits:.100}{:.100} is not a number", word.value)))
+        }
+        _ => Ok(()),
+    })
+}
+
+/// Whether a join's condition follows another's, as in `a JOIN b JOIN c ON ... ON ...`, which the parser cannot read.
+fn has_inner_join(tokens: &[TokenWithSpan]) -> bool {
+    use Keyword::{FROM, JOIN, NoKeyword, ON, SELECT, USING};
+    // The last of these words within each open bracket.
+    let mut open = vec![NoKeyword];
+    for token in tokens {
+        match (&token.token, open.last_mut()) {
+            (Token::LParen, _) => open.push(NoKeyword),
+            (Token::RParen, _) => _ = open.pop(),
+            (Token::Word(word), Some(ON | USING)) if matches!(word.keyword, ON | USING) => return true,
+            (Token::Word(word), Some(last)) if [SELECT, FROM, JOIN, ON, USING].contains(&word.keyword) => {
+                *last = word.keyword
+            }
+            _ => {}
+        }
+    }
+    false
+}
+
 fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> {
-    let dialect = Bounded::new(tokens.len());
+    let (dialect, has_inner_join) = (Bounded::new(tokens.len()), has_inner_join(&tokens));
     match Parser::new(&dialect).with_tokens_with_locations(tokens).parse_statements() {
         _ if dialect.is_spent() => Err(too_nested()),
         Err(ParserError::RecursionLimitExceeded) => Err(too_nested()),
+        Err(_) if has_inner_join => Err(Mistake::Unsupported.of("a JOIN between another and its ON needs brackets")),
         Err(error) => Err(Mistake::Syntax.of(error)),
         Ok(mut statements) => statements.iter_mut().try_for_each(super::size::check_statement).map(|()| statements),
     }

@@ -3,6 +3,7 @@
 //! Each is here because a query cannot run without it, or an ordinary one would read or hold far more.
 
 use super::correlated::Decorrelate;
+use super::floats::GroupByDistinctValue;
 use super::keys::ForgetKeys;
 use super::logic::SimplifyWithUnknowns;
 use super::moves::{FindEqualKeys, PushFiltersToTotals, ReorderPlainJoins};
@@ -28,7 +29,7 @@ pub(crate) fn logical() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(logical::eliminate_outer_join::EliminateOuterJoin::new()),
         Arc::new(logical::push_down_limit::PushDownLimit::new()),
         Arc::new(PushFiltersToTotals),
-        Arc::new(logical::single_distinct_to_groupby::SingleDistinctToGroupBy::new()),
+        Arc::new(GroupByDistinctValue),
         Arc::new(ForgetKeys),
         Arc::new(logical::optimize_projections::OptimizeProjections::new()),
     ]

@@ -1,14 +1,16 @@
 //! Operations on dates and times that DataFusion would answer differently from PostgreSQL.
 
-use super::formats;
 use super::intervals::{self, is_span};
+use super::{coercion::choose_among, formats, functions::WRITTEN_TYPE};
 use crate::error::invalid;
 use crate::exact::time::{Clock, INTERVAL, WALL_TIME, instant_type};
 use crate::exact::{NUMERIC, WHOLE, arithmetic::Operation, function::Exact, written::Written, zone::Zone};
 use datafusion::arrow::datatypes::DataType::{self, Date32, Duration, Int64, Interval, Time64, Timestamp};
 use datafusion::arrow::datatypes::TimeUnit;
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, Operator, ScalarUDF, binary_expr, cast, lit};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, Operator, ScalarUDF, Values, binary_expr, cast, lit,
+};
 
 pub(crate) fn text_of(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
@@ -41,7 +43,10 @@ pub(super) fn micros_per_second() -> Expr {
 }
 
 /// `to_timestamp` of a number. DataFusion's has no zone, and stops at the year 2262.
-pub(super) fn from_seconds(seconds: Expr) -> Expr {
+pub(super) fn from_seconds(seconds: Expr, from: &DataType) -> Expr {
+    if from.is_floating() {
+        return clock(Clock::FromSeconds, seconds);
+    }
     let micros =
         Exact::Apply(Operation::Multiply).call(vec![Exact::Cast(NUMERIC).call(vec![seconds]), micros_per_second()]);
     cast(Exact::Cast(Int64).call(vec![micros]), instant_type())
@@ -96,6 +101,35 @@ pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
 pub(super) fn needs_zone(types: &[DataType]) -> bool {
     types.iter().any(|it| matches!(it, Timestamp(_, Some(_))))
         && types.iter().any(|it| matches!(it, Date32 | Timestamp(_, None)))
+}
+
+/// Takes back the casts that DataFusion puts on a column of `VALUES` to make times with no zone of it. It does that
+/// where a date meets a time with a zone.
+pub(super) fn as_written(mut plan: LogicalPlan) -> LogicalPlan {
+    if let LogicalPlan::Values(list) = &mut plan {
+        for cell in list.values.iter_mut().flatten() {
+            if let Expr::Cast(cast) = cell
+                && matches!(cast.field.data_type(), Timestamp(_, None))
+                && cast.field.name() != WRITTEN_TYPE
+            {
+                *cell = std::mem::take(&mut cast.expr);
+            }
+        }
+    }
+    plan
+}
+
+/// Gives those columns their types.
+pub(super) fn with_chosen_types(Values { schema, mut values }: Values) -> Result<LogicalPlan> {
+    let is_wall_time = |nth: &usize| matches!(schema.field(*nth).data_type(), Timestamp(_, None));
+    let columns: Vec<_> = (0..schema.fields().len()).filter(is_wall_time).collect();
+    if columns.is_empty() {
+        return Ok(LogicalPlan::Values(Values { schema, values }));
+    }
+    for nth in columns {
+        choose_among(values.iter_mut().map(|row| &mut row[nth]).collect(), &DFSchema::empty())?;
+    }
+    LogicalPlanBuilder::values(values)?.build()
 }
 
 /// Readies values that are compared. DataFusion would turn a date into nanoseconds, which end in 2262.
@@ -159,8 +193,9 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
         }
         ("date_bin", [_, Timestamp(..) | Date32, ..]) => {
             let to = time_type(&types[1..]);
-            let converted = (0..args.len()).map(|nth| as_type(nth, if nth == 0 { &INTERVAL } else { &to }));
-            function.call(converted.collect::<Result<_>>()?)
+            let step = as_type(0, &INTERVAL).map(|step| clock(Clock::Step, step));
+            let times = (1..args.len()).map(|nth| as_type(nth, &to));
+            function.call([step].into_iter().chain(times).collect::<Result<_>>()?)
         }
         ("to_char", _) => match (args.get(1).and_then(text_of), types) {
             (Some(format), [Timestamp(..) | Date32, _]) => {

@@ -46,8 +46,10 @@ pub(super) fn widen_range(call: &mut WindowFunction, schema: &DFSchema) -> Resul
     for key in &mut call.params.order_by {
         match key.expr.get_type(schema)? {
             from if from.is_integer() => key.expr = cast(std::mem::take(&mut key.expr), DataType::Decimal128(38, 0)),
-            from if from.is_numeric() || from.is_temporal() => {}
-            _ => return invalid!("a RANGE with an offset needs an integer, a float or a time to order by"),
+            from if from.is_numeric() || matches!(from, DataType::Date32 | DataType::Timestamp(..)) => {}
+            _ => {
+                return invalid!("a RANGE with an offset needs an integer, a float, a date or a timestamp to order by");
+            }
         }
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 mod access;
 mod bounds;
+mod corners;
 mod differences;
 mod exports;
 mod fixture;

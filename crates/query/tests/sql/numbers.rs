@@ -282,7 +282,7 @@ async fn a_range_may_reach_past_the_largest_integer() {
         (&count("nullif(block, 12)", "between current row and 9223372036854775807 following"), "1"),
         (&count("(nullif(block, 12) + 32753)::smallint", "between current row and 5 following"), "1"),
         (&count("(block + 2147483633)::int desc", "between 9 preceding and 5 preceding"), "0"),
-        (&count("block::text", "1 preceding"), "!a float or a time"),
+        (&count("block::text", "1 preceding"), "!a date or a timestamp"),
     ]);
     Cluster::new().await.expect(&cases).await;
 }

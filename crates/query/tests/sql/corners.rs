@@ -1,0 +1,76 @@
+//! Rare forms of SQL. Each gets PostgreSQL's answer or a refusal that names it, and none an internal error.
+
+use crate::fixture::*;
+
+async fn expect_everywhere(cases: &[(&str, &str)]) {
+    Cluster::new().await.expect(cases).await;
+    Cluster::wide().await.expect(cases).await;
+}
+
+#[tokio::test]
+async fn windows_are_ordered_by_times_of_day_and_by_differences() {
+    let times = "(values (timestamptz '2025-01-01 09:00Z'), ('2025-01-02 08:00Z'), ('2025-01-03 08:00Z')) v(t)";
+    let counts = |window| format!("select sum(n) from (select count(*) over ({window}) n from {times}) w");
+    expect_everywhere(&[
+        (&counts("order by t::time"), "7"),
+        (&counts("order by t - timestamptz '2025-01-02 00:00Z' desc"), "6"),
+        (&counts("order by t::time range interval '1 hour' preceding"), "!a RANGE with an offset needs"),
+        (&counts("order by t - t range interval '1 hour' preceding"), "!a RANGE with an offset needs"),
+    ])
+    .await
+}
+
+#[tokio::test]
+async fn distinct_rows_are_counted_beside_other_totals() {
+    let cluster = Cluster::empty(None, |config| config.memory_bytes = 64 << 20).await.filled().await;
+    let pairs = cluster.rows("select count(*) from (select distinct sender, recipient from transfers) p").await;
+    let cases = [
+        ("select count(distinct (sender, recipient)), count(*) > 0 from transfers", format!("{} true", pairs[0][0])),
+        (
+            "select count(distinct (a, b)), count(*) from (values (1, null), (null, 1), (1, null), (null, null)) v(a, b)",
+            "3 4".into(),
+        ),
+    ];
+    cluster.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn a_total_of_floats_is_rounded_once_beside_a_distinct_count() {
+    let terms = "(values (1, 1e20::float8), (1, 1), (2, -1e20)) v(k, x)";
+    expect_everywhere(&[
+        (&format!("select sum(x) = 1, count(distinct k) from {terms}"), "true 2"),
+        (&format!("select sum(x) = 1, max(distinct k) from {terms} group by k > 0"), "true 2"),
+    ])
+    .await
+}
+
+#[tokio::test]
+async fn times_are_read_and_binned_as_in_postgres() {
+    let midnight = "timestamptz '2025-01-01 00:00Z' + interval '1 hour'";
+    let last_of = |rows: &str| format!("select max(t)::text from (values {rows}) v(t)");
+    expect_everywhere(&[
+        ("select to_timestamp(1735689600.123456::float8)::text", "2025-01-01 00:00:00.123456+00"),
+        ("select to_timestamp(-1.5::float8)::text", "1969-12-31 23:59:58.5+00"),
+        ("select date_bin('-2 days', timestamp '2025-01-05', timestamp '2025-01-01')", "!longer than zero"),
+        ("select date_bin('0 days', time, timestamp '2025-01-01') from blocks", "!longer than zero"),
+        ("select to_date('2025-11-Jan-16', 'YYYY-MM-Mon-DD')", "!is not a date"),
+        ("select to_date('2025-11-Nov-16', 'YYYY-MM-Mon-DD')", "2025-11-16"),
+        (&last_of(&format!("(date '2024-01-01'), ({midnight})")), "2025-01-01 01:00:00+00"),
+        (&last_of(&format!("({midnight}), (date '2024-01-01'), (timestamp '2024-01-02')")), "2025-01-01 01:00:00+00"),
+        (&last_of(&format!("(date '2024-01-01'), (({midnight})::timestamp), (null)")), "2025-01-01 01:00:00"),
+    ])
+    .await
+}
+
+#[tokio::test]
+async fn what_the_parser_would_misread_is_refused() {
+    let cases = [
+        ("select 5k", "!5k is not a number"),
+        ("select 0b11", "!0b11 is not a number"),
+        ("select 1 from blocks where block = 1or true", "!1or is not a number"),
+        ("select 5 k, 1e3, 2\"two\"", "5 1000 2"),
+        ("select 1 from funds a join funds b join funds c on b.fund = c.fund on a.fund = b.fund", "!needs brackets"),
+        ("select 1 from (funds a join funds b join funds c using (fund) using (wallet))", "!needs brackets"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
