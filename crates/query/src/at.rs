@@ -16,6 +16,14 @@ pub enum At {
     Time(Timestamp),
 }
 
+impl At {
+    /// A period that starts after such a moment has all history.
+    pub fn is_before_chain(self, view: &ledger::State) -> bool {
+        let genesis = view.log.segment_at(0).map(|segment| i128::from(segment.summary.first_time));
+        matches!(self, Self::Time(time) if Some(time.as_millisecond().into()) < genesis)
+    }
+}
+
 /// The length of `2024-03-31`.
 const DATE_CHARS: usize = 10;
 

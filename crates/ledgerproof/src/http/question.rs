@@ -83,10 +83,9 @@ impl Question {
 
     /// The first block of the period.
     pub async fn first_block(&self, node: &Node, caller: &Caller) -> Result<Height> {
-        let genesis = caller.view.log.segment_at(0).map(|segment| i128::from(segment.summary.first_time));
-        match self.after.as_deref().map(str::parse).transpose()? {
+        match self.after.as_deref().map(str::parse::<At>).transpose()? {
             None => Ok(0),
-            Some(At::Time(time)) if Some(time.as_millisecond().into()) < genesis => Ok(0),
+            Some(after) if after.is_before_chain(&caller.view) => Ok(0),
             after => Ok(self.resolve(after, node, caller).await?.block + 1),
         }
     }

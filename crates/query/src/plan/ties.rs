@@ -3,25 +3,32 @@
 //! `LIMIT`, `DISTINCT ON` and windows that count rows get more sort keys: the position of a table of the chain, the keys
 //! of a grouping, and all columns of anything else. A scan gives its rows by position, so that order costs no sort.
 
-use super::{names::hidden, repeats::ALL_ROWS};
-use crate::{error::invalid, tables::chain::ChainTable};
-use datafusion::arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+mod lists;
+mod unions;
+
+use super::{lineage::is_scan_of, names::hidden, repeats::ALL_ROWS};
+use crate::error::invalid;
+use crate::tables::{chain::ChainTable, index::IndexTable};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Distinct, Expr, FetchType, JoinType, Limit, LogicalPlan, LogicalPlanBuilder, Projection, SkipType, Sort, SortExpr,
-    Union, Window, WindowFrame, WindowFrameBound, WindowFrameUnits, expr_rewriter::NamePreserver, lit,
+    Distinct, Expr, FetchType, JoinType, Limit, LogicalPlan, Projection, SkipType, Sort, SortExpr, Window, WindowFrame,
+    WindowFrameBound, WindowFrameUnits, expr_rewriter::NamePreserver,
 };
+use lists::Lists;
 use std::sync::Arc;
+
+const POSITION: [&str; 3] = ["block", "tx_index", "event_index"];
 
 /// `plan` must have its final types, and must not be optimised yet: each use of a CTE then gets the same keys.
 pub(crate) fn broken(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut ties = Ties::default();
+    let mut ties = Ties { lists: Lists::of(&plan)?, added_columns: 0, settled: Vec::new() };
     Ok(plan.transform_up_with_subqueries(|step| ties.break_in(step))?.data)
 }
 
 /// Rows in no order, with any columns that their keys need, and the order that they are meant to have.
+#[derive(Clone)]
 struct Keyed {
     rows: LogicalPlan,
     /// Rows that these do not tell apart are equal.
@@ -35,6 +42,20 @@ impl Keyed {
         Self { keys: known.map(|column| Expr::from(column).sort(true, false)).collect(), rows: rows.clone(), is_unique }
     }
 
+    /// Balances go by their columns, and movements by their owner and position. A wallet joins or leaves before the
+    /// transfers of its block, and has no place among them.
+    fn of_index(scan: &LogicalPlan) -> Self {
+        let mut keyed = Self::by_columns(scan, usize::MAX, false);
+        let rank = |key: &SortExpr| match key.expr.try_as_col().map_or("", |column| &column.name) {
+            "fund" | "wallet" | "as_of" => 0,
+            name if POSITION.contains(&name) => 1,
+            _ => 2,
+        };
+        keyed.keys.sort_by_key(rank);
+        keyed.keys.iter_mut().for_each(|key| key.nulls_first = rank(key) == 1);
+        keyed
+    }
+
     /// `stated`, and then the keys that it lacks. Those follow its direction, so that a scan can be read backwards.
     fn after(&self, stated: &[SortExpr]) -> Vec<SortExpr> {
         let falls = stated.first().is_some_and(|first| !first.asc);
@@ -43,9 +64,11 @@ impl Keyed {
     }
 }
 
-#[derive(Default)]
 struct Ties {
+    lists: Lists,
     added_columns: usize,
+    /// The limits and unions that have their keys. To key them anew for each step above would double those each time.
+    settled: Vec<Keyed>,
 }
 
 impl Ties {
@@ -53,7 +76,7 @@ impl Ties {
         let columns = columns_of(&step);
         let ordered = match &step {
             // A correlated limit only tests for a row.
-            LogicalPlan::Limit(limit) if picks_rows(limit)? && step.all_out_ref_exprs().is_empty() => {
+            LogicalPlan::Limit(limit) if self.picks_rows(limit)? && step.all_out_ref_exprs().is_empty() => {
                 self.keyed(&step)?.rows
             }
             LogicalPlan::Window(window) => return self.break_in_window(window, &step),
@@ -72,7 +95,7 @@ impl Ties {
     fn break_in_window(&mut self, window: &Window, step: &LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let is_unsorted =
             |call: &WindowFunction| call.params.partition_by.is_empty() && call.params.order_by.is_empty();
-        let is_in_order = has_one_order(&window.input)?;
+        let is_in_order = self.lists.has_one_order(&window.input)?;
         let (mut open, settled): (Vec<_>, Vec<_>) =
             window.window_expr.iter().cloned().partition(|call| {
                 call_in(call).is_some_and(|call| sees_ties(call) && !(is_in_order && is_unsorted(call)))
@@ -101,6 +124,9 @@ impl Ties {
     }
 
     fn keyed(&mut self, plan: &LogicalPlan) -> Result<Keyed> {
+        if let Some(known) = self.settled.iter().find(|known| is_copy(&known.rows, plan)) {
+            return Ok(known.clone());
+        }
         let width = plan.schema().fields().len();
         let over = |inputs: &[&LogicalPlan]| {
             let mut inputs = inputs.iter();
@@ -108,11 +134,11 @@ impl Ties {
             plan.clone().map_children(next)?.data.recompute_schema()
         };
         Ok(match plan {
-            LogicalPlan::TableScan(_) if super::lineage::is_scan_of::<ChainTable>(plan) => {
-                let position = ["block", "tx_index", "event_index"];
-                let count = plan.schema().fields().iter().zip(position).take_while(|(it, name)| it.name() == name);
+            LogicalPlan::TableScan(_) if is_scan_of::<ChainTable>(plan) => {
+                let count = plan.schema().fields().iter().zip(POSITION).take_while(|(it, name)| it.name() == name);
                 Keyed::by_columns(plan, count.count(), true)
             }
+            LogicalPlan::TableScan(_) if is_scan_of::<IndexTable>(plan) => Keyed::of_index(plan),
             LogicalPlan::Aggregate(step) => Keyed::by_columns(plan, width - step.aggr_expr.len(), true),
             LogicalPlan::Distinct(Distinct::On(step)) => {
                 // Its keys need not be among its results, so they are added to those.
@@ -140,14 +166,15 @@ impl Ties {
                 let input = self.keyed(&step.input)?;
                 Keyed { keys: input.after(&step.expr), ..input }
             }
-            LogicalPlan::Limit(step) if picks_rows(step)? => {
+            LogicalPlan::Limit(step) if self.picks_rows(step)? => {
                 let input = self.with_short_branches(step)?;
                 let Keyed { mut rows, keys, is_unique } = self.keyed(&input)?;
                 if !keys.is_empty() {
                     rows = LogicalPlan::Sort(Sort { expr: keys.clone(), input: rows.into(), fetch: None });
                 }
-                Keyed { rows: over(&[&rows])?, keys, is_unique }
+                self.settle(Keyed { rows: over(&[&rows])?, keys, is_unique })
             }
+            LogicalPlan::Limit(step) if takes_all(step)? => self.keyed(&step.input)?,
             LogicalPlan::Window(step) => {
                 let input = self.keyed(&step.input)?;
                 let call = step.window_expr.first().and_then(call_in).map(|call| &call.params);
@@ -159,20 +186,7 @@ impl Ties {
                 keys.extend(results.into_iter().filter(|_| !input.is_unique).map(|it| it.sort(true, false)));
                 Keyed { rows: over(&[&input.rows])?, keys, ..input }
             }
-            // PostgreSQL gives one branch after another, and `a UNION ALL fallback LIMIT 1` counts on that.
-            LogicalPlan::Union(_) => {
-                self.added_columns += 1;
-                let name = hidden("tie", self.added_columns).value;
-                let numbered = |(rows, nth): (&LogicalPlan, u32)| {
-                    projected(rows.clone(), [columns_of(rows), vec![lit(nth).alias(&name)]].concat()).map(Arc::new)
-                };
-                let inputs = branches(plan).into_iter().zip(0..).map(numbered).collect::<Result<_>>()?;
-                let number = DFSchema::try_from(Schema::new(vec![Field::new(&name, DataType::UInt32, false)]))?;
-                let rows = LogicalPlan::Union(Union { inputs, schema: plan.schema().join(&number)?.into() });
-                let mut keyed = Keyed::by_columns(&rows, width + 1, false);
-                keyed.keys.rotate_right(1);
-                keyed
-            }
+            LogicalPlan::Union(_) => self.keyed_union(plan)?,
             // In a full join, a padded row may have the keys of a row of NULLs.
             LogicalPlan::Join(step) if matches!(step.join_type, JoinType::Inner | JoinType::Left | JoinType::Right) => {
                 // An outer join pads a side with NULL, which a computed key must not see.
@@ -196,20 +210,21 @@ impl Ties {
         })
     }
 
-    /// The input of a limit. If that is a union, each of its branches stops once it has enough.
-    fn with_short_branches(&mut self, limit: &Limit) -> Result<LogicalPlan> {
-        let (LogicalPlan::Union(union), SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
-            (&*limit.input, limit.get_skip_type()?, limit.get_fetch_type()?)
-        else {
-            return Ok(LogicalPlan::clone(&limit.input));
-        };
-        let short = |rows: &LogicalPlan| {
-            let rows =
-                LogicalPlanBuilder::from(rows.clone()).limit(0, Some(skip.saturating_add(fetch).min(ALL_ROWS)))?;
-            Ok(self.break_in(rows.build()?)?.data.into())
-        };
-        let inputs = branches(&limit.input).into_iter().map(short).collect::<Result<_>>()?;
-        Ok(LogicalPlan::Union(Union { inputs, schema: union.schema.clone() }))
+    fn settle(&mut self, keyed: Keyed) -> Keyed {
+        self.settled.push(keyed.clone());
+        keyed
+    }
+
+    /// Whether it leaves out some rows, and it is open which.
+    fn picks_rows(&self, limit: &Limit) -> Result<bool> {
+        let are_equal = matches!(&*limit.input, LogicalPlan::Projection(step)
+            if step.expr.iter().all(|result| unaliased(result).as_literal().is_some()));
+        Ok(!takes_all(limit)? && !are_equal && !self.lists.has_one_order(&limit.input)?)
+    }
+
+    fn new_name(&mut self) -> String {
+        self.added_columns += 1;
+        hidden("tie", self.added_columns).value
     }
 
     /// These results of the rows, and after them each key that is not one of them.
@@ -222,8 +237,7 @@ impl Ties {
     fn add_keys(&mut self, results: &mut Vec<Expr>, keys: &[SortExpr]) -> Vec<usize> {
         let place = |key: &SortExpr| {
             results.iter().position(|result| *unaliased(result) == key.expr).unwrap_or_else(|| {
-                self.added_columns += 1;
-                results.push(key.expr.clone().alias(hidden("tie", self.added_columns).value));
+                results.push(key.expr.clone().alias(self.new_name()));
                 results.len() - 1
             })
         };
@@ -236,8 +250,13 @@ fn with_keys_at(rows: LogicalPlan, keys: &[SortExpr], places: Vec<usize>, is_uni
     Keyed { keys: keys.collect(), rows, is_unique }
 }
 
-fn branches(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
-    if let LogicalPlan::Union(_) = plan { plan.inputs().into_iter().flat_map(branches).collect() } else { vec![plan] }
+/// Whether two limits, or two unions, share their input.
+fn is_copy(one: &LogicalPlan, other: &LogicalPlan) -> bool {
+    match (one, other) {
+        (LogicalPlan::Limit(one), LogicalPlan::Limit(other)) => Arc::ptr_eq(&one.input, &other.input),
+        (LogicalPlan::Union(one), LogicalPlan::Union(other)) => Arc::ptr_eq(&one.inputs[0], &other.inputs[0]),
+        _ => false,
+    }
 }
 
 fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
@@ -259,29 +278,9 @@ fn call_in(expr: &Expr) -> Option<&WindowFunction> {
     if let Expr::WindowFunction(call) = unaliased(expr) { Some(call) } else { None }
 }
 
-/// Whether it leaves out some rows, and it is open which.
-fn picks_rows(limit: &Limit) -> Result<bool> {
-    let takes_all = matches!(limit.get_skip_type()?, SkipType::Literal(0))
-        && matches!(limit.get_fetch_type()?, FetchType::Literal(None | Some(ALL_ROWS)));
-    let are_equal = matches!(&*limit.input, LogicalPlan::Projection(step)
-        if step.expr.iter().all(|result| unaliased(result).as_literal().is_some()));
-    Ok(!takes_all && !are_equal && !has_one_order(&limit.input)?)
-}
-
-/// Whether the rows pass through one thread in the order of one list or series, which may have no end.
-fn has_one_order(plan: &LogicalPlan) -> Result<bool> {
-    use LogicalPlan::*;
-    let reorders = |step: &LogicalPlan| {
-        Ok(match step {
-            TableScan(_) => super::lineage::is_scan_of::<ChainTable>(step),
-            Projection(_) | Filter(_) => {
-                step.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop
-            }
-            Values(_) | EmptyRelation(_) | SubqueryAlias(_) | Unnest(_) | Limit(_) | RecursiveQuery(_) => false,
-            _ => true,
-        })
-    };
-    Ok(!plan.exists(reorders)?)
+fn takes_all(limit: &Limit) -> Result<bool> {
+    Ok(matches!(limit.get_skip_type()?, SkipType::Literal(0))
+        && matches!(limit.get_fetch_type()?, FetchType::Literal(None | Some(ALL_ROWS))))
 }
 
 fn is_whole(frame: &WindowFrame) -> bool {

@@ -4,19 +4,20 @@ use super::registries::{batch, bytes, integers, lazy, schema, texts};
 use crate::exact::{self, ADDRESS, HASH, NUMERIC};
 use crate::threads::{forward, produce_on, run_on};
 use crate::{Ask, At, Bound, QueryError, Snapshot, error::invalid};
+use async_trait::async_trait;
 use corvid::{Address, Height};
 use datafusion::arrow::array::{ArrayRef, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder};
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::DataType::{self, Boolean, Int64, Utf8};
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider, streaming::StreamingTable};
+use datafusion::catalog::{Session, TableFunctionArgs, TableFunctionImpl, TableProvider, streaming::StreamingTable};
 use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::Expr;
-use datafusion::physical_plan::{stream::RecordBatchStreamAdapter, streaming::PartitionStream};
+use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::{ExecutionPlan, stream::RecordBatchStreamAdapter, streaming::PartitionStream};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
-use ledger::User;
+use ledger::{Ownership, User};
 use std::fmt::{self, Write};
 use std::iter::repeat_n;
 use std::sync::Arc;
@@ -31,7 +32,33 @@ const PARTITIONS: usize = 4;
 const LISTS_AT_ONCE: usize = 16;
 
 /// What the functions give, but for `holdings`. Its `block` may no more be limited past W than that of the chain's tables.
-pub(crate) type IndexTable = StreamingTable;
+#[derive(Debug)]
+pub(crate) struct IndexTable {
+    rows: StreamingTable,
+    /// Only then do its rows come in one order. Several lists are read at once.
+    pub is_one_list: bool,
+}
+
+#[async_trait]
+impl TableProvider for IndexTable {
+    fn schema(&self) -> SchemaRef {
+        self.rows.schema()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::View
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        self.rows.scan(session, projection, &[], limit).await
+    }
+}
 
 /// Whose rows are wanted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,7 +125,8 @@ pub struct Listed {
     pub wallet_events: [u64; 2],
 }
 
-/// Whatever answers from the holdings index. A list has at least one part, which may have no rows.
+/// Whatever answers from the holdings index. A list has at least one part, which may have no rows. Its rows come
+/// in one order.
 pub trait HoldingsSource: Send + Sync {
     fn list(&self, bound: Bound, owner: Owner, list: List) -> BoxStream<'static, Result<Listed, QueryError>>;
 }
@@ -166,6 +194,29 @@ impl Index {
         FUNCTIONS.map(|(name, function)| (name, Arc::new(IndexFunction { index: index.clone(), name, function }) as _))
     }
 
+    /// The wallet that `text` names, if it is an address. A fund may have the same name, and other rows.
+    fn wallet_named(&self, text: &str) -> Result<Option<Address>, QueryError> {
+        if text.len() != 42 || text.parse::<Address>().is_err() {
+            return Ok(None);
+        }
+        let wallet = corvid::address::parse(text).map_err(|cause| QueryError::Invalid(format!("'{text}' {cause}")))?;
+        let fund = self.snapshot.view.funds.get(text, self.snapshot.stamp.funds_version);
+        let alone = [Ownership { wallet, from_block: 0, to_block: None }];
+        if fund.is_some_and(|(_, stakes)| self.user.may_see(text) && *stakes != alone) {
+            return invalid!(
+                "{text} names both a fund and a wallet: for the wallet write it in another letter case, and for the \
+                 fund pass NULL and add WHERE fund = '{text}'"
+            );
+        }
+        Ok(Some(wallet))
+    }
+
+    /// The first block of a period.
+    async fn block_after(&self, after: At) -> Result<Height, QueryError> {
+        let is_early = after.is_before_chain(&self.snapshot.view);
+        Ok(if is_early { 0 } else { self.bound_at(Some(after)).await?.block + 1 })
+    }
+
     /// The query's own bound, or an earlier one with the same versions.
     async fn bound_at(&self, at: Option<At>) -> Result<Bound, QueryError> {
         let own = self.snapshot.bound()?;
@@ -206,7 +257,12 @@ impl TableFunctionImpl for IndexFunction {
         let fields = call.fields();
         if self.function != Function::Holdings {
             let part = |nth| Arc::new(Partition { call: call.clone(), schema: schema(&fields), nth }) as _;
-            return Ok(Arc::new(IndexTable::try_new(schema(&fields), (0..PARTITIONS).map(part).collect())?));
+            let is_one_list = call.is_one_list();
+            let partitions = (0..if is_one_list { 1 } else { PARTITIONS }).map(part).collect();
+            return Ok(Arc::new(IndexTable {
+                rows: StreamingTable::try_new(schema(&fields), partitions)?,
+                is_one_list,
+            }));
         }
         // It is made while the query is planned, so that its size is known, and it can narrow the scans that it is joined to.
         Ok(lazy(&fields, move || {
@@ -240,11 +296,7 @@ impl IndexFunction {
         let mut args = args.iter().map(text).collect::<Result<Vec<_>, QueryError>>()?.into_iter();
         let takes_wallet = !matches!(function, Function::Holdings | Function::FundBalances);
         call.owners = match args.next().flatten() {
-            Some(text) if takes_wallet && text.len() == 42 && text.parse::<Address>().is_ok() => {
-                let wallet =
-                    corvid::address::parse(&text).map_err(|cause| QueryError::Invalid(format!("'{text}' {cause}")))?;
-                vec![Owner::Wallet(wallet)]
-            }
+            Some(text) if takes_wallet && let Some(wallet) = index.wallet_named(&text)? => vec![Owner::Wallet(wallet)],
             Some(fund) if user.may_see(&fund) => vec![Owner::Fund(fund)],
             Some(fund) => return Err(QueryError::Forbidden(format!("{} may not see the fund {fund}", user.name))),
             None if *function == Function::Holdings => {
@@ -282,6 +334,15 @@ impl Call {
         }
     }
 
+    fn is_one_list(&self) -> bool {
+        let has_one_moment = self.moments.len() <= 1 || self.list(0) != List::Balances;
+        match self.owners[..] {
+            [Owner::Fund(_)] => has_one_moment && self.function != Function::WalletBalances,
+            [Owner::Wallet(_)] => has_one_moment,
+            _ => false,
+        }
+    }
+
     fn fields(&self) -> Vec<(&'static str, DataType)> {
         let keys = match self.function {
             Function::Holdings => vec![],
@@ -297,7 +358,7 @@ impl Call {
             (List::Balances, []) => (List::Balances, vec![None]),
             (List::Balances, moments) => (List::Balances, moments.to_vec()),
             (_, [Some((after, _)), end @ ..]) => {
-                (self.list(self.index.bound_at(Some(*after)).await?.block + 1), vec![end.first().cloned().flatten()])
+                (self.list(self.index.block_after(*after).await?), vec![end.first().cloned().flatten()])
             }
             (list, moments) => (list, vec![moments.get(1).cloned().flatten()]),
         };

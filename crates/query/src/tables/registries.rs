@@ -23,8 +23,8 @@ const MAX_GAP_ROWS: usize = 5_000_000;
 
 type Columns = Result<Vec<ArrayRef>, QueryError>;
 
-/// A table whose rows are made only if a query reads it.
-struct Lazy {
+/// A table whose rows are made only if a query reads it. They come in one order.
+pub(crate) struct Lazy {
     schema: SchemaRef,
     /// It may leave out rows that do not pass the filters.
     columns: Box<Maker>,

@@ -77,6 +77,13 @@ pub fn provisional() -> Ask {
     Ask { provisional: true, ..Ask::default() }
 }
 
+/// Every scan counts as wide, and so is scattered if it can be. A few groups are enough to be shuffled, and a few
+/// hundred rows too many to be broadcast.
+pub fn all_wide(config: &mut Config) {
+    (config.wide_rows, config.part_segments, config.gathered_bytes) = (0, 2, 2000);
+    config.broadcast_share = config.memory_bytes / 20_000;
+}
+
 /// One node's way to the shared files, which counts its reads and can be made to hang.
 pub struct Disk {
     files: Arc<MemoryStore>,
@@ -121,14 +128,8 @@ impl Cluster {
         Self::empty(None, |_| {}).await.filled().await
     }
 
-    /// Every scan counts as wide, and so is scattered if it can be. A few groups are enough to be shuffled, and a few
-    /// hundred rows too many to be broadcast.
     pub async fn wide() -> Self {
-        let tiny = |config: &mut Config| {
-            (config.wide_rows, config.part_segments, config.gathered_bytes) = (0, 2, 2000);
-            config.broadcast_share = config.memory_bytes / 20_000;
-        };
-        Self::empty(None, tiny).await.filled().await
+        Self::empty(None, all_wide).await.filled().await
     }
 
     pub async fn empty(issued: Option<u64>, configure: impl Fn(&mut Config)) -> Self {

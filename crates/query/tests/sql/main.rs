@@ -1,6 +1,7 @@
 //! SQL as a client sees it, on a small cluster in one process.
 
 mod access;
+mod balances;
 mod bounds;
 mod corners;
 mod differences;
@@ -11,6 +12,7 @@ mod hex;
 mod listed;
 mod located;
 mod numbers;
+mod orders;
 mod overload;
 mod postgres;
 mod refusals;

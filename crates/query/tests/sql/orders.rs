@@ -1,0 +1,224 @@
+//! Random queries that count on an order, or must not. Their pages add up, and all runs agree, locally and scattered.
+//!
+//! `LEDGERPROOF_TEST_SEEDS=1000..9000` tries other queries.
+
+use crate::balances::with_balances;
+use crate::fixture::*;
+use futures::{StreamExt, stream};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+const SEEDS: &str = "0..60";
+const QUERIES_AT_ONCE: usize = 4;
+const PAGES: usize = 3;
+
+/// Each gives a number `n`, an address `a` and a time `t`. `$B` is a block.
+const TABLES: [&str; 18] = [
+    "select block n, sender a, block_time t from transfers where block between $B and $B + 3",
+    "select -tx_index n, recipient a, block_time t from transfers where block between $B and $B + 3",
+    "select event_index n, token a, block_time t from transfers where block % 97 = $B % 97 and tx_index < 3",
+    "select tx_index n, owner a, block_time t from approvals where block % 64 = $B % 64",
+    "select committed_events n, null::address a, time t from blocks where block % 16 = $B % 16",
+    "select n, null::address a, $TIME t from (values (7), (null), (2), (9), (2), (-1)) v(n)",
+    "select n, null::address a, $TIME t from generate_series(40, 1, -3) s(n)",
+    "select n, wallet a, $TIME t from (select length(fund)::bigint n, wallet from funds) f",
+    "select n, token a, $TIME t from (select length(fund)::bigint n, token from fund_balances(null)) b",
+    "select n, token a, $TIME t from (select block n, token from fund_balances('alpha', 5, 9, 7)) b",
+    "select n, wallet a, $TIME t from (select block n, wallet from wallet_balances('fund-1', 5, 9)) b",
+    "select n, token a, $TIME t from (select closing::bigint n, token from statement(null, $B, null)) b",
+    "select n, token a, $TIME t from (select tx_index n, token from movements(null)) b",
+    "select n, token a, $TIME t from (select tx_index n, token from movements('beta')) b",
+    "select n, token a, $TIME t from (select amount::bigint n, token from holdings('alpha')) b",
+    "select 0::bigint n, token a, null::timestamptz t from fund_balances(null)",
+    "select block n, token a, null::timestamptz t from wallet_balances(null)",
+    "with recursive r(n, a, depth) as (select block, token, 0 from fund_balances(null) union all
+        select n + 1, a, depth + 1 from (select * from r limit 5) f where depth < 2) select n, a, $TIME t from r",
+];
+const TIME: &str = "timestamptz '2025-03-01 00:00Z' + n * interval '7 hours'";
+
+/// Each makes such rows of others, which stand for `$ROWS`.
+const STEPS: [&str; 19] = [
+    "($ROWS) union all ($ROWS)",
+    "($ROWS) union all ($ROWS) union all ($ROWS)",
+    "($ROWS order by $KEY) union all ($ROWS order by $KEY desc limit $FEW)",
+    "($ROWS) union ($ROWS)",
+    "($ROWS) except all ($ROWS)",
+    "$ROWS order by $KEY",
+    "$ROWS order by $KEY desc nulls last, $KEY",
+    "$ROWS order by $KEY limit $FEW",
+    "$ROWS limit $FEW offset 3",
+    "$ROWS offset $FEW",
+    "$ROWS where n % 3 <> 1",
+    "select max(n) n, a, min(t) t from ($ROWS) x group by a",
+    "select count(*) n, a, t from ($ROWS) x group by rollup (a, t)",
+    "select distinct on (a) * from ($ROWS) x",
+    "select distinct on (n % 4) * from ($ROWS) x order by n % 4, $KEY desc",
+    "select row_number() over () n, a, t from ($ROWS) x",
+    "select lag(n) over (partition by a order by $KEY) n, a, t from ($ROWS) x",
+    "select x.n, y.a, y.t from ($ROWS limit $FEW) x left join ($ROWS limit $FEW) y on x.n % 5 = y.n % 5",
+    "$ROWS where n in (select n from ($ROWS limit $FEW) y) or a is not null",
+];
+
+/// Some rise with their column, some fall, and some come round again.
+const KEYS: [&str; 14] = [
+    "n",
+    "a",
+    "t",
+    "-n",
+    "n % 3",
+    "n > 5",
+    "(n > 5 and null)",
+    "n::float8",
+    "t::time",
+    "t::date",
+    "date_trunc('hour', t)::time",
+    "t + interval '1 month'",
+    "t - timestamptz '2025-12-25 00:00Z'",
+    "extract(hour from t)",
+];
+
+struct Writer(StdRng);
+
+impl Writer {
+    /// A query to which any clause can be added.
+    fn rows(&mut self, depth: u32) -> String {
+        let form = *if depth == 0 { &TABLES[..] } else { &STEPS }.choose(&mut self.0).unwrap();
+        format!("select * from ({}) x", self.filled(form, depth.saturating_sub(1)))
+    }
+
+    fn filled(&mut self, form: &str, depth: u32) -> String {
+        let block = self.0.random_range(0..W - 3).to_string();
+        let form = form.replace("$B", &block).replace("$TIME", TIME);
+        let mut parts = form.split('$');
+        let start = parts.next().unwrap().to_owned();
+        parts.fold(start, |sql, part| {
+            let (name, rest) = part.split_at(part.find(|it: char| !it.is_ascii_uppercase()).unwrap_or(part.len()));
+            let made = match name {
+                "ROWS" => {
+                    let depth = self.0.random_range(0..=depth);
+                    self.rows(depth)
+                }
+                "KEY" => KEYS.choose(&mut self.0).unwrap().to_string(),
+                _ => self.0.random_range(1..30).to_string(),
+            };
+            sql + &made + rest
+        })
+    }
+}
+
+/// One that runs queries on the node that is asked, and one that scatters them.
+struct Clusters([Cluster; 2]);
+
+impl Clusters {
+    /// The rows, sorted, if two runs on each agree.
+    async fn rows(&self, sql: &str) -> Result<Vec<String>, String> {
+        let mut runs = Vec::new();
+        for cluster in self.0.iter().chain(&self.0) {
+            let answer = cluster.ask(sql, query::Ask { provisional: true, ..at(W) }).await;
+            let answer = answer.map_err(|error| format!("{error}\n  {sql}"))?;
+            let mut rows: Vec<_> = answer["rows"].as_array().unwrap().iter().map(ToString::to_string).collect();
+            rows.sort();
+            runs.push(rows);
+        }
+        runs.dedup();
+        if runs.len() == 1 { Ok(runs.remove(0)) } else { Err(format!("runs differ\n  {sql}")) }
+    }
+
+    async fn expect_same(&self, one: &str, other: &str) -> Result<(), String> {
+        let is_same = self.rows(one).await? == self.rows(other).await?;
+        if is_same { Ok(()) } else { Err(format!("these differ\n  {one}\n  {other}")) }
+    }
+}
+
+async fn check_each(check: impl AsyncFn(&Clusters, Writer) -> Result<(), String>) {
+    let clusters = Clusters([with_balances(|_| {}).await, with_balances(all_wide).await]);
+    let seeds = std::env::var("LEDGERPROOF_TEST_SEEDS").unwrap_or(SEEDS.into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let run = async |seed| {
+        let outcome = check(&clusters, Writer(StdRng::seed_from_u64(seed))).await;
+        outcome.err().map(|problem| format!("seed {seed}: {problem}"))
+    };
+    let runs = stream::iter(first.parse().unwrap()..end.parse().unwrap()).map(run).buffered(QUERIES_AT_ONCE);
+    let wrong: Vec<_> = runs.filter_map(async |it| it).collect().await;
+    assert!(wrong.is_empty(), "{} checks failed:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+#[tokio::test]
+async fn pages_add_up_to_the_whole_answer() {
+    check_each(async |clusters, mut writer| {
+        let form = *["$ROWS", "$ROWS order by $KEY desc", STEPS[0], STEPS[2]].choose(&mut writer.0).unwrap();
+        let sql = writer.filled(form, 2);
+        let (whole, mut paged) = (clusters.rows(&sql).await?, Vec::new());
+        let size = whole.len() / PAGES + 1;
+        for page in 0..PAGES {
+            paged.extend(clusters.rows(&format!("{sql} limit {size} offset {}", page * size)).await?);
+        }
+        paged.sort();
+        if paged == whole { Ok(()) } else { Err(format!("pages of {size} do not add up\n  {sql}")) }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn the_order_of_a_subquery_changes_no_group_rank_or_sort_above_it() {
+    const USES: [&str; 5] = [
+        "select KEY, count(*), sum(n) from ROWS group by 1",
+        "select KEY from ROWS order by 1 limit 4",
+        "select KEY from ROWS order by 1 desc limit 4",
+        "select n, rank() over (order by KEY), count(*) over (partition by KEY) from ROWS",
+        "select k, count(*) from (select distinct KEY k from ROWS) d group by 1",
+    ];
+    check_each(async |clusters, mut writer| {
+        let (rows, key) = (writer.filled("$ROWS", 1), writer.filled("$KEY", 0));
+        let rows = format!("select * from (({rows}) union all {}) x", writer.filled(TABLES[4], 0));
+        let column = key.split(|it: char| !it.is_alphabetic()).find(|word| ["n", "a", "t"].contains(word)).unwrap();
+        let direction = ["", "desc", "nulls first"].choose(&mut writer.0).unwrap();
+        let sql = USES.choose(&mut writer.0).unwrap().replace("KEY", &key);
+        let over = |rows: String| sql.replace("ROWS", &format!("({rows}) s"));
+        clusters.expect_same(&over(format!("{rows} order by {column} {direction}")), &over(rows)).await
+    })
+    .await
+}
+
+/// A wide query runs the small side of a join once to narrow the scan, and again to join it.
+#[tokio::test]
+async fn the_rows_that_a_limit_takes_meet_all_their_matches() {
+    check_each(async |clusters, mut writer| {
+        let few = writer.filled("(select distinct a from ($ROWS limit 3 offset $FEW) f) f", 1);
+        let narrowed = format!("select a, count(block) from {few} left join events on contract = a group by 1");
+        clusters.expect_same(&narrowed, &narrowed.replace("contract = a", "contract::text = a::text")).await
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_union_gives_each_branch_in_its_own_order() {
+    let branches = "(select block from blocks order by block desc limit 3) union all (values (9), (4), (7))
+        union all select -block from blocks where block between 1 and 2";
+    let rows = ["511", "510", "509", "9", "4", "7", "-1", "-2"].into_iter().enumerate();
+    let forms = [branches.into(), format!("select * from ({branches}) u")];
+    let cases = rows.flat_map(|(nth, row)| forms.clone().map(|sql| (format!("{sql} limit 1 offset {nth}"), row)));
+    let cases: Vec<_> = cases.collect();
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn nested_limits_over_unions_are_planned_in_time() {
+    let nest = |form: &str| (0..14).fold("select 1 n".to_owned(), |rows, _| form.replace("ROWS", &rows));
+    let cases = [
+        (nest("(ROWS) union all select block from blocks limit 3 offset 1"), "0"),
+        (nest("select row_number() over () n from (ROWS union all select 5) x") + " order by 1 desc", "15"),
+    ];
+    Cluster::new().await.expect(&cases.map(|(sql, first)| (format!("select max(n) from ({sql}) x"), first))).await;
+}
+
+#[tokio::test]
+async fn intervals_are_ordered_by_their_length_under_distinct_on() {
+    let spans =
+        "(values (1, interval '3 days'), (1, interval '2 days 46 hours'), (1, interval '1 day 1 hour')) v(k, span)";
+    let cases = [
+        (format!("select distinct on (k) span from {spans} order by k, span desc"), "2 days 46:00:00"),
+        (format!("select distinct on (k) span from {spans} order by k, array[k]"), "!ORDER BY an array"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
