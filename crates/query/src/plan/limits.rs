@@ -6,8 +6,10 @@
 //! an oversight refuses a query and never answers one. A union compares the values that it puts in one column.
 
 mod conditions;
+mod defaults;
 mod forms;
 mod origins;
+mod positions;
 mod reach;
 
 use crate::QueryError;
@@ -21,6 +23,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Distinct, Expr, Join, LogicalPlan, Operator, RecursiveQuery, TableScan};
 use origins::{Axis, Origin, Value};
+use positions::{Behind, End};
 use std::ops::Range;
 
 /// The most origins that one statement may cost. Each level of nested recursion multiplies them.
@@ -37,16 +40,25 @@ pub(crate) struct Horizon {
 pub(crate) fn check(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Result<()> {
     let mut walk = Walk { horizon, state, scans: Vec::new(), working: Vec::new(), origins: 0, lists: 0 };
     walk.columns(plan, &[])?;
+    for nth in 0..walk.scans.len() {
+        let Scan { is_closed, behind, .. } = &walk.scans[nth];
+        let is_open = !is_closed && behind.iter().any(|behind| walk.ends_too_late(behind));
+        walk.scans[nth].is_open |= is_open;
+    }
     walk.require_closed(0)
 }
 
 /// One mention of a table of the chain.
+#[derive(Default)]
 struct Scan {
     table: String,
     /// It has a limit that is not shown to be within the horizon.
     is_open: bool,
     /// It has a plain upper limit within the horizon, so no later block could change the answer.
     is_closed: bool,
+    /// The limits that close it.
+    ends: Vec<End>,
+    behind: Vec<Behind>,
 }
 
 /// An input of a step, with the origins of each of its columns.
@@ -145,14 +157,15 @@ impl Walk<'_> {
         } else if table.downcast_ref::<ChainTable>().is_none() && table.downcast_ref::<IndexTable>().is_none() {
             return Ok(vec![vec![Origin::Data]; fields.len()]);
         }
-        let plain = |axis| Origin::Plain { scan: self.scans.len(), axis, steps: vec![], is_of_row: true };
+        let plain =
+            |axis| Origin::Plain { scan: self.scans.len(), axis, steps: vec![], is_of_row: true, is_first: false };
         let columns = fields.iter().map(|field| match field.name().as_str() {
             "block" => vec![plain(Axis::Block)],
             _ if field.data_type().is_temporal() => vec![plain(Axis::Time)],
             _ => vec![Origin::Data],
         });
         let columns = columns.collect();
-        self.scans.push(Scan { table: scan.table_name.table().into(), is_open: false, is_closed: false });
+        self.scans.push(Scan { table: scan.table_name.table().into(), ..Scan::default() });
         Ok(columns)
     }
 
@@ -229,9 +242,17 @@ impl Walk<'_> {
 
     /// Records what a condition says. It closes only the scans whose rows it removes.
     fn note(&mut self, limits: conditions::Limits, filtered: Range<usize>) {
-        let sought = limits.behind.iter().filter(|(scan, other)| filtered.contains(scan) && !filtered.contains(other));
-        limits.open.iter().chain(sought.map(|(scan, _)| scan)).for_each(|&scan| self.scans[scan].is_open = true);
-        limits.closed.range(filtered).for_each(|&scan| self.scans[scan].is_closed = true);
+        limits.open.iter().for_each(|&scan| self.scans[scan].is_open = true);
+        for behind in limits.behind {
+            let Some((scan, other)) = behind.column.scan().zip(behind.limit.scan()) else { continue };
+            // Its rows are sought for those of the other.
+            self.scans[scan].is_open |= filtered.contains(&scan) && !filtered.contains(&other);
+            self.scans[scan].behind.push(behind);
+        }
+        for (scan, ends) in limits.closed.into_iter().filter(|(scan, _)| filtered.contains(scan)) {
+            self.scans[scan].is_closed = true;
+            self.scans[scan].ends.extend(ends);
+        }
     }
 
     fn require_closed(&self, first: usize) -> Result<()> {

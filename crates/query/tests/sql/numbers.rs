@@ -126,7 +126,7 @@ async fn numbers_meet_other_types_without_loss() {
         ("select count(*) from e where amount between '0' and 9007199254740992", "3"),
         ("select count(*) from e where amount is not distinct from 0 or block = 11.0 or block = 12.5", "2"),
         (
-            "select count(*) from e where amount in (select block - 10 from e) or block - 10 in (select amount from e)",
+            "select count(*) from e where amount in (select block - 10 from e) or block - 10 in (select amount from e) and block <= 511",
             "1",
         ),
         ("select count(*) from e where amount > all (select block from e)", "25"),

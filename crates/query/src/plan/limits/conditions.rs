@@ -1,7 +1,8 @@
 //! What each comparison in a condition says of the tables of the chain.
 
-use super::forms::{is_additive, may_raise};
+use super::forms::is_match;
 use super::origins::{Origin, Value, blended, picked};
+use super::positions::{Behind, End};
 use super::reach::Reach;
 use super::{Scope, Walk};
 use crate::QueryError;
@@ -9,33 +10,40 @@ use crate::plan::{exactness::is_comparison, times::text_of};
 use datafusion::common::Result;
 use datafusion::functions::unicode::expr_fn::left;
 use datafusion::logical_expr::{Expr, Like, Operator, lit};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 /// Scans, by their numbers.
 #[derive(Default)]
 pub(super) struct Limits {
     pub open: BTreeSet<usize>,
-    /// The condition holds for none of their rows past the horizon.
-    pub closed: BTreeSet<usize>,
-    /// The first is moved back to meet the second. It is open if its rows are sought for those of the second.
-    pub behind: BTreeSet<(usize, usize)>,
+    /// The condition holds for none of their rows past the horizon, by these limits.
+    pub closed: BTreeMap<usize, Vec<End>>,
+    pub behind: Vec<Behind>,
 }
 
 impl Limits {
     fn and(mut self, other: Self) -> Self {
-        self.closed.extend(other.closed);
+        other.closed.into_iter().for_each(|(scan, ends)| self.closed.entry(scan).or_default().extend(ends));
         self.open.extend(other.open);
         self.behind.extend(other.behind);
-        self.open.retain(|scan| !self.closed.contains(scan));
+        self.open.retain(|scan| !self.closed.contains_key(scan));
         self
     }
 
-    fn or(self, other: Self) -> Self {
-        Self {
-            open: &self.open | &other.open,
-            closed: &self.closed & &other.closed,
-            behind: &self.behind | &other.behind,
-        }
+    fn or(mut self, mut other: Self) -> Self {
+        self.closed.retain(|scan, ends| {
+            let Some(more) = other.closed.remove(scan) else { return false };
+            // An end by block says nothing of the rows that one by time lets pass.
+            let shares_axis = |end: &End, ends: &[End]| ends.iter().any(|it| it.column.axis() == end.column.axis());
+            let shared: Vec<_> = more.iter().filter(|end| shares_axis(end, ends)).cloned().collect();
+            ends.retain(|end| shares_axis(end, &more));
+            ends.extend(shared);
+            true
+        });
+        self.open.extend(other.open);
+        self.behind.extend(other.behind);
+        self
     }
 
     fn opening(value: &Value) -> Self {
@@ -68,7 +76,6 @@ impl Walk<'_> {
     pub(super) fn condition(&mut self, expr: &Expr, place: Place, scope: &Scope) -> Result<Limits> {
         match self.test(expr, place, scope)? {
             Some(limits) => Ok(limits),
-            // A function such as `starts_with`, or a regular expression.
             None => Ok(Limits::opening(&self.value(expr, scope)?)),
         }
     }
@@ -80,7 +87,7 @@ impl Walk<'_> {
             Expr::IsTrue(inner) | Expr::IsNotFalse(inner) | Expr::IsFalse(inner) | Expr::IsNotTrue(inner) => {
                 let place = place.negated_if(matches!(expr, Expr::IsFalse(_) | Expr::IsNotTrue(_)));
                 // These can let a row pass whose comparison is unknown.
-                Limits { closed: BTreeSet::new(), ..self.condition(inner, place, scope)? }
+                Limits { closed: BTreeMap::new(), ..self.condition(inner, place, scope)? }
             }
             Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {
                 let (left, right) =
@@ -110,6 +117,7 @@ impl Walk<'_> {
                 self.compare(&operand, Operator::Eq, &items, place.negated_if(test.negated))?
             }
             Expr::Like(like) => self.like(like, place.negated_if(like.negated), scope)?,
+            Expr::ScalarFunction(call) if is_match(expr) => Limits::opening(&self.values(&call.args, scope)?.concat()),
             _ => return Ok(None),
         }))
     }
@@ -140,36 +148,21 @@ impl Walk<'_> {
             if column.iter().all(|origin| origin.scan().is_none()) || limit.iter().all(Origin::is_read) {
                 continue;
             }
-            let constants = self.constants(limit)?;
+            let constants = Rc::new(self.constants(limit)?);
             for (origin, scan) in column.iter().filter_map(|origin| Some((origin, origin.scan()?))) {
                 let is_of_row = matches!(origin, Origin::Plain { is_of_row: true, .. });
-                match self.reach(origin, operator, &constants) {
+                match self.reach(origin, operator, &constants, self.horizon) {
                     Reach::Past => return Err(self.past().into()),
                     Reach::Unknown => limits.open.extend([scan]),
                     Reach::Ends if is_of_row && !excludes && !limit.iter().any(Origin::is_read) => {
-                        limits.closed.extend([scan])
+                        let end = End { column: origin.clone(), operator, constants: constants.clone() };
+                        limits.closed.entry(scan).or_default().push(end)
                     }
                     Reach::Ends | Reach::Starts => {}
                 }
             }
         }
         Ok(limits)
-    }
-
-    /// A position of one table limits another, and is moved so that it may lie past the horizon.
-    fn compare_positions(&self, column: &Value, limit: &Value, limits: &mut Limits) {
-        for other in limit {
-            let Origin::Plain { scan: other_scan, steps, .. } = other else { continue };
-            let is_raised = steps.iter().any(|step| may_raise(step));
-            for (origin, scan) in column.iter().filter_map(|origin| Some((origin, origin.scan()?))) {
-                let is_moved = matches!(origin, Origin::Plain { steps, is_of_row: true, .. }
-                    if steps.iter().any(|step| is_additive(step)));
-                if scan != *other_scan && (is_raised || is_moved) && self.may_lag(origin, other) {
-                    limits.open.extend(is_raised.then_some(scan));
-                    limits.behind.insert((scan, *other_scan));
-                }
-            }
-        }
     }
 
     /// The origins of a union's column. A calendar in it gives rows to periods as an outer join would.

@@ -1,9 +1,9 @@
 //! The plain forms of a block or a time, and its cyclic parts. What is not listed here is untraced.
 
-use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, time::Clock};
+use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, regex::Search, time::Clock};
 use crate::plan::times::{micros_per_second, text_of, unit_of};
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
+use datafusion::common::{ScalarValue, tree_node::TreeNode};
 use datafusion::logical_expr::{Cast, Expr, Operator, lit};
 
 /// Aggregates that give values of their first argument. A correlated lookup is planned as one of the last two.
@@ -58,7 +58,7 @@ pub(super) fn of(call: &Expr, nth: usize, from: &DataType) -> Form {
             Clock::ToWall(_) | Clock::FromWall(_) | Clock::Split | Clock::Length { .. } => Ordered,
             Clock::Truncate { .. } | Clock::Add { .. } | Clock::Year => ordered_if(nth == 0),
             Clock::Text | Clock::TextIn(_) => of_cast(from, &DataType::Utf8),
-            Clock::ReadIn(_) => Ordered,
+            Clock::ReadIn(_) | Clock::FromSeconds => Ordered,
             Clock::Read(to) => of_cast(from, &to.data_type()),
             _ => Other,
         },
@@ -153,6 +153,53 @@ pub(super) fn may_raise(call: &Expr) -> bool {
         Some((_, by)) => *by != micros_per_second(),
         None => false,
     }
+}
+
+/// Whether a plain step may give a position that lies after its operand.
+pub(super) fn may_advance(step: &Expr) -> bool {
+    let rounds_up =
+        matches!(Exact::of(step), Some((Exact::Apply(Operation::Round | Operation::Ceil) | Exact::RoundFloat, _)));
+    rounds_up || may_raise(step) || joins_parts(step) && has_later_part(step)
+}
+
+pub(super) fn is_in_zone(step: &Expr) -> bool {
+    matches!(Exact::of(step), Some((Exact::Time(Clock::ToWall(_) | Clock::FromWall(_)), _)))
+}
+
+/// Whether it can put a date, or the text of one, together.
+pub(super) fn joins_parts(call: &Expr) -> bool {
+    match call {
+        Expr::BinaryExpr(binary) => binary.op == Operator::StringConcat,
+        Expr::ScalarFunction(call) => matches!(call.name(), "make_date" | "to_char" | "concat" | "concat_ws"),
+        _ => false,
+    }
+}
+
+/// Whether its constants have a number above 1, and so more than the start of a year, a month or a day.
+pub(super) fn has_later_part(call: &Expr) -> bool {
+    let is_later = |value: &ScalarValue| {
+        let text = value.to_string().replace("%3f", "").replace("%6f", "");
+        text.split(|it: char| !it.is_ascii_digit()).any(|digits| !matches!(digits.trim_start_matches('0'), "" | "1"))
+    };
+    call.exists(|part| Ok(part.as_literal().is_some_and(is_later))).unwrap_or(true)
+}
+
+/// Whether it tells if a text matches its second operand.
+pub(super) fn is_match(call: &Expr) -> bool {
+    matches!(Exact::of(call), Some((Exact::Search(Search::Like), _)))
+        || matches!(call, Expr::ScalarFunction(call) if call.name() == "starts_with")
+}
+
+/// Whether it gives NULL or zero for a text that lacks its second operand.
+pub(super) fn is_search(call: &Expr) -> bool {
+    matches!(Exact::of(call), Some((Exact::Search(Search::Groups | Search::Substring), _)))
+        || matches!(call, Expr::ScalarFunction(call) if call.name() == "strpos")
+}
+
+/// Whether a pattern asks for some digits and not others, unlike `\d{4}` and `[0-9]`.
+pub(super) fn names_digits(pattern: &str) -> bool {
+    let outside_braces = |part: &str| part.rsplit('}').next().unwrap_or(part).contains(|it: char| it.is_ascii_digit());
+    pattern.replace("0-9", "").split('{').any(outside_braces)
 }
 
 /// Whether a plain step takes no part out of a time.

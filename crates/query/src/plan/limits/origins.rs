@@ -29,8 +29,8 @@ pub(super) enum Axis {
 #[derive(Clone, PartialEq)]
 pub(super) enum Origin {
     /// The block or time of a scan, after steps that keep its order or reverse it. It is `of_row` while each row has
-    /// its own, so that to limit it is to limit the scan.
-    Plain { scan: usize, axis: Axis, steps: Steps, is_of_row: bool },
+    /// its own, so that to limit it is to limit the scan. It is `first` if a window gives each row that of the earliest.
+    Plain { scan: usize, axis: Axis, steps: Steps, is_of_row: bool, is_first: bool },
     /// Anything else that is computed from the block or time of this scan.
     Untraced(usize),
     /// Constants, after some steps. Of a series they are the two ends.
@@ -54,6 +54,10 @@ impl Origin {
 
     pub fn scan(&self) -> Option<usize> {
         if let Self::Plain { scan, .. } | Self::Untraced(scan) = self { Some(*scan) } else { None }
+    }
+
+    pub fn axis(&self) -> Option<Axis> {
+        if let Self::Plain { axis, .. } = self { Some(*axis) } else { None }
     }
 
     pub fn numbered_scan(&self) -> Option<usize> {
@@ -98,7 +102,9 @@ pub(super) fn blended<'a>(operands: impl IntoIterator<Item = &'a Value>) -> Valu
     let mut value: Value = scans.into_iter().map(Origin::Untraced).collect();
     let numbered: BTreeSet<_> = origins.iter().filter_map(|origin| origin.numbered_scan()).collect();
     let is_raised = |origin: &&Origin| match origin {
-        Origin::Plain { steps, .. } => steps.iter().any(|step| forms::is_additive(step) && forms::may_raise(step)),
+        Origin::Plain { steps, .. } => {
+            steps.iter().any(|step| (forms::is_additive(step) || forms::joins_parts(step)) && forms::may_advance(step))
+        }
         other => **other == Origin::Raised,
     };
     if origins.iter().any(|origin| origin.is_generated()) {
@@ -124,20 +130,16 @@ pub(super) fn picked(mut value: Value) -> Value {
     value
 }
 
-/// The same, where a constant only stands in for missing data, as in `coalesce(to_block, 999999999)`.
-fn with_default(mut choices: Vec<Value>) -> Value {
-    if choices.iter().flatten().any(Origin::is_read) {
-        choices.retain(|choice| constant(choice).is_none());
-    }
-    picked(choices.concat())
+/// Whether the difference of these is a distance within one scan. That from a first row is the length of a period.
+fn are_neighbours(operands: &[Value]) -> bool {
+    let origins = || operands.iter().flatten();
+    let scans: BTreeSet<_> = origins().map(Origin::scan).collect();
+    let is_period = origins().any(|it| matches!(it, Origin::Plain { is_first: true, .. }))
+        && origins().any(|it| matches!(it, Origin::Plain { is_of_row: true, .. }));
+    scans.len() == 1 && !scans.contains(&None) && !is_period
 }
 
-fn is_of_one_scan(operands: &[Value]) -> bool {
-    let scans: BTreeSet<_> = operands.iter().flatten().map(Origin::scan).collect();
-    scans.len() == 1 && !scans.contains(&None)
-}
-
-fn constant(value: &Value) -> Option<&Expr> {
+pub(super) fn constant(value: &Value) -> Option<&Expr> {
     match &value[..] {
         [Origin::Written { items, steps, .. }] if steps.is_empty() && items.len() == 1 => items.first(),
         _ => None,
@@ -202,7 +204,7 @@ impl Walk<'_> {
         }
         let results = case.when_then_expr.iter().map(|(_, then)| &**then).chain(case.else_expr.as_deref());
         if whens.into_iter().all(|when| matches!(when, Expr::IsNull(_) | Expr::IsNotNull(_))) {
-            return self.values(results, scope).map(with_default);
+            return self.values(results, scope).map(|results| self.by_nulls(case, results));
         }
         self.list(results, scope)
     }
@@ -219,6 +221,14 @@ impl Walk<'_> {
         let counts = name == "count" || name == "sum" && params.args.iter().all(is_constant);
         let numbers_rows = matches!(name, "row_number" | "rank" | "dense_rank") || counts && is_running;
         let first = keys.iter().zip(&params.order_by).find(|(key, _)| constant(key).is_none());
+        let starts_late = first.is_some_and(|(key, order)| key.iter().all(|it| self.is_newest_first(it, order.asc)));
+        if frame.start_bound.is_unbounded() && (name == "min" || name == "first_value" && !starts_late) {
+            for origin in &mut value {
+                if let Origin::Plain { is_first, .. } = origin {
+                    *is_first = true;
+                }
+            }
+        }
         match first {
             _ if !numbers_rows || parts.iter().any(|it| constant(it).is_none()) => {}
             Some((key, order)) => {
@@ -240,10 +250,20 @@ impl Walk<'_> {
         Ok(match name {
             "count" if scope.has_list => vec![Origin::Data, Origin::Raised],
             "count" => vec![Origin::Data],
-            "lag" | "lead" => with_default(operands.into_iter().step_by(2).collect()),
+            "lag" | "lead" => self.first_known(operands.into_iter().step_by(2).collect()),
             _ if forms::PICKERS.contains(&name) && !operands.is_empty() => picked(operands.swap_remove(0)),
             _ => blended(&operands),
         })
+    }
+
+    /// A written pattern singles rows out, whatever then counts or tests its matches.
+    fn search(&mut self, text: &Value, pattern: &Value) {
+        let has_digits = |pattern: &Expr| {
+            self.fold(pattern).map_or(true, |value| value.try_as_str().flatten().is_some_and(forms::names_digits))
+        };
+        if constant(pattern).map_or(!pattern.iter().all(Origin::is_read), has_digits) {
+            text.iter().filter_map(Origin::scan).for_each(|scan| self.scans[scan].is_open = true);
+        }
     }
 
     /// A function, an operator or a cast.
@@ -274,9 +294,16 @@ impl Walk<'_> {
         };
         let has_constant = operands.iter().flatten().any(Origin::is_listed);
         let is_raised = has_constant && operands.iter().flatten().any(can_rise) && forms::may_raise(&with_constants()?);
+        let has_list = varying.iter().any(|&nth| operands[nth].iter().any(Origin::is_listed));
+        let names_end = forms::joins_parts(expr)
+            && operands.iter().flatten().any(Origin::is_read)
+            && (has_list || forms::has_later_part(&with_constants()?));
+        if forms::is_search(expr) {
+            self.search(&operands[0], &operands[1]);
+        }
         let mut value = match (name, &varying[..]) {
             _ if forms::is_wrapper(expr) => operands.concat(),
-            ("coalesce", _) if is_choice => with_default(operands),
+            ("coalesce", _) if is_choice => self.first_known(operands),
             ("least" | "greatest", _) if is_choice => picked(operands.concat()),
             (_, []) => vec![Origin::written([with_constants()?])],
             (_, &[nth]) if operands[nth].len() <= MAX_FOLLOWED => {
@@ -285,9 +312,10 @@ impl Walk<'_> {
                 operands[nth].iter().map(|origin| origin.through(form, &step)).collect()
             }
             // The distance between two positions of one scan, both of which are within the bound.
-            _ if forms::is_difference(expr) && is_of_one_scan(&operands) => vec![Origin::Derived],
+            _ if forms::is_difference(expr) && are_neighbours(&operands) => vec![Origin::Derived],
             _ => blended(&operands),
         };
+        let is_raised = is_raised || names_end && value.iter().any(|origin| origin.axis().is_none());
         value.extend((is_raised && !value.contains(&Origin::Raised)).then_some(Origin::Raised));
         Ok(value)
     }

@@ -49,10 +49,10 @@ impl Walk<'_> {
         Ok(constants)
     }
 
-    pub(super) fn reach(&self, column: &Origin, operator: Operator, constants: &Constants) -> Reach {
+    pub(super) fn reach(&self, column: &Origin, operator: Operator, constants: &Constants, horizon: Horizon) -> Reach {
         use Operator::*;
         let Origin::Plain { axis, steps, .. } = column else { return Reach::Unknown };
-        let Some((last, next, falls)) = self.probe(*axis, steps) else { return Reach::Unknown };
+        let Some((last, next, falls)) = self.probe(*axis, steps, horizon) else { return Reach::Unknown };
         let operator = if falls { operator.swap().unwrap_or(operator) } else { operator };
         let mut reach = if matches!(operator, Gt | GtEq) { Reach::Starts } else { Reach::Ends };
         for constant in &constants.ends {
@@ -71,13 +71,14 @@ impl Walk<'_> {
         if constants.is_whole { reach } else { Reach::Unknown }
     }
 
-    /// Whether `column` may fall short of the value that `limit` has at the horizon, even one block after it.
-    pub(super) fn may_lag(&self, column: &Origin, limit: &Origin) -> bool {
-        let probe = |origin: &Origin| match origin {
-            Origin::Plain { axis, steps, .. } => self.probe(*axis, steps),
+    /// Whether `column` may fall short of the value that `limit` has `at` some block, even one block after the horizon.
+    pub(super) fn may_lag(&self, column: &Origin, limit: &Origin, at: Horizon) -> bool {
+        let probe = |origin: &Origin, at| match origin {
+            Origin::Plain { axis, steps, .. } => self.probe(*axis, steps, at),
             _ => None,
         };
-        let Some(((_, next, falls), (last, _, limit_falls))) = probe(column).zip(probe(limit)) else { return true };
+        let probes = probe(column, self.horizon).zip(probe(limit, at));
+        let Some(((_, next, falls), (last, _, limit_falls))) = probes else { return true };
         falls != limit_falls
             || next.partial_cmp(&last).is_none_or(|order| if falls { order.is_gt() } else { order.is_lt() })
     }
@@ -85,7 +86,7 @@ impl Walk<'_> {
     /// Whether `column` is shown to come earlier in this order the later it is on the chain.
     pub(super) fn is_newest_first(&self, column: &Origin, is_ascending: bool) -> bool {
         matches!(column, Origin::Plain { axis, steps, .. }
-            if self.probe(*axis, steps).is_some_and(|(.., falls)| falls == is_ascending))
+            if self.probe(*axis, steps, self.horizon).is_some_and(|(.., falls)| falls == is_ascending))
     }
 
     /// NULL, or text with no digit such as `Total`, names no block and no period that ends.
@@ -102,9 +103,8 @@ impl Walk<'_> {
     }
 
     /// A form's value at the horizon, the nearest to that which it takes later, and whether it falls.
-    fn probe(&self, axis: Axis, steps: &Steps) -> Option<(ScalarValue, ScalarValue, bool)> {
-        let Horizon { block, time } = self.horizon;
-        let (block, time) = (block as i64, time as i64);
+    fn probe(&self, axis: Axis, steps: &Steps, horizon: Horizon) -> Option<(ScalarValue, ScalarValue, bool)> {
+        let (block, time) = (horizon.block as i64, horizon.time as i64);
         let points: ArrayRef = match axis {
             Axis::Block => Arc::new(Int64Array::from(vec![block, block + 1, block + FAR_BLOCKS])),
             Axis::Time => {
@@ -140,7 +140,7 @@ impl Walk<'_> {
     }
 
     /// A constant that cannot be evaluated is a mistake in the query.
-    fn fold(&self, constant: &Expr) -> Result<ScalarValue> {
+    pub(super) fn fold(&self, constant: &Expr) -> Result<ScalarValue> {
         match constant.as_literal() {
             Some(value) => Ok(value.clone()),
             None => ScalarValue::try_from_array(&self.evaluate(constant, Arc::new(Int64Array::from(vec![0])))?, 0),

@@ -83,7 +83,42 @@ select count(*) from transfers join funds on wallet = recipient where block - fr
 select count(*) from blocks a left join blocks b on b.block - 3000 = a.block
 select count(*) from blocks a where not exists (select 1 from blocks b where b.block - 3000 = a.block)
 
+-- Optional limits, and constants that stand in for missing data
+select count(*) from transfers where block_time <= coalesce(timestamptz '2026-04-01', block_time)
+select count(*) from blocks where block = coalesce(null, 600, block)
+select count(*) from blocks where block between coalesce(5, block) and coalesce(600, (select max(block) from blocks))
+with p(last) as (select date '2026-04-01') select count(*) from blocks, p where time < coalesce(last, time)
+with p(last) as (select 600) select count(*) from blocks, p where block <= case when last is null then block else last end
+select count(*) from blocks where block <= case when 600 is not null then 600 else block end
+select count(*) from transfers join funds on wallet = sender where block < coalesce(600, to_block, 999999999)
+select count(*) from transfers join funds on wallet = sender where block < case when to_block is not null then 600 else block end
+select count(*) from transfers join funds on wallet = sender where block < coalesce(to_block, 600)
+select count(*) from blocks where time < coalesce((select min(block_time) from undecoded), '2026-04-01')
+select count(*) from (select block, lead(block, 1, 600) over (order by block) as next from undecoded) u join blocks b on b.block < next
+
+-- Ends of periods that are made from data
+select count(*) from transfers where block_time < (select make_date(extract(year from max(time))::int, 12, 31) from blocks)
+select count(*) from transfers where block_time::date <= (select make_date(extract(year from max(time))::int, extract(month from max(time))::int, 31) from blocks)
+select count(*) from transfers where block_time::date <= (select (to_char(max(time), 'YYYY') || '-12-31')::date from blocks)
+select count(*) from transfers where block_time::date <= (select concat(extract(year from max(time)), '-', 12, '-', 31)::date from blocks)
+select count(*) from transfers where block_time::date <= (select to_char(max(time), 'YYYY-"12-31"')::date from blocks)
+select count(*) from transfers where block_time::date <= (select make_date(extract(year from max(time))::int, 12, d::int) from blocks, (values (15), (31)) v(d) group by d order by d desc limit 1)
+select count(*) from transfers where block_time < (select max(time) at time zone 'Asia/Tokyo' from blocks)
+select count(*) from transfers where block <= (select round(max(block), -3) from blocks)
+select count(*) from transfers join funds on wallet = recipient where block - 3000 < from_block
+select count(*) from (select block_time, min(block_time) over (partition by token) as first from transfers) t where block_time < first + interval '30 days'
+select count(*) from (select block - first_value(block) over (partition by token order by block) as age from transfers) t where age < 3000
+select count(*) from blocks a join blocks b on a.block = b.block - 3000 where a.block = 400
+select count(*) from blocks a join blocks b on a.block = b.block - 100 and a.block <= 412
+select count(*) from approvals a join transfers t on t.sender = a.owner and a.block_time between t.block_time - interval '30 days' and t.block_time where a.block_time::date = '2025-12-24'
+
 -- Text
+select count(substring(block_time::text from '^2026-03')) from transfers
+select count(month) from (select regexp_match(time::text, '^2026-(..)') as month from blocks) t
+select count(*) from (select substring(time::text from '^2026-03') as month from blocks) t where month is not null
+select sum((time::text ~ '^2026-03')::int) from blocks
+select sum(committed_events * strpos(time::text, '2026-03')) from blocks
+select count(substring(time::text from month)) from blocks, (values ('^2025-11'), ('^2026-03')) v(month)
 select count(*) from blocks where block::text = '600'
 select count(*) from blocks where block::text like '6__'
 select count(*) from blocks where lpad(block::text, 8, '0') <= '00000600'

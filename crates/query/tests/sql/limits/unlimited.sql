@@ -8,6 +8,7 @@ select block::text, sum(committed_events) over (partition by to_char(time, 'DD/M
 select date_trunc('day', time), count(*) from blocks group by 1 having count(*) > 10 and sum(committed_events) < 999999
 select token from transfers group by token having count(distinct block_time::date) > 3
 select * from (select token, row_number() over (partition by token order by block desc) as n from transfers) t where n <= 9999
+select substring(time::text from '^[0-9]{4}-\d{2}'), replace(time::text, '+00', ''), make_date(extract(year from time)::int, 12, 31), count(*) from blocks group by 1, 2, 3
 
 -- Cyclic parts
 select count(*) from blocks where extract(month from time) = 12 and extract(hour from time) <= 23
@@ -30,6 +31,14 @@ select count(*) from gaps where block > 9999
 select count(*) from transfers join funds on wallet = recipient and block >= from_block and (to_block is null or block < to_block)
 select count(*) from transfers join funds on wallet = recipient and block < coalesce(to_block, 999999999)
 select count(*) from transfers join funds on wallet = recipient and block < case when to_block is null then 999999999 else to_block end
+select count(*) from transfers join funds on wallet = recipient and block < coalesce(null, to_block, 999999999)
+select count(*) from blocks where block <= coalesce(null, block) and time <= case when null::timestamptz is null then time else null end
+select count(*) from (select time, lead(time) over (order by block) as next from blocks) a join undecoded on block_time >= time and block_time < coalesce(next, '9999-12-31') and block_time < coalesce(next, now())
+select count(*) from transfers where block_time >= (select make_date(extract(year from max(time))::int, 1, 1) from blocks)
+select count(*) from transfers where block_time >= (select (to_char(max(time), 'YYYY-MM') || '-01')::date from blocks)
+select count(*) from transfers where block_time::date < (select make_date(extract(year from max(time))::int, extract(month from max(time))::int, 1) from blocks)
+select count(*) from (select time, max(time) over () as last from blocks) t where last - time < interval '1 day'
+select count(*) from (select block, min(block) over (partition by token) as first from transfers) t where block = first
 select count(*) from blocks where block > (select max(block) - 100 from blocks)
 select count(*) from blocks where time >= (select max(time) from blocks) - interval '1 day'
 select count(*) from blocks a join blocks b on b.block = a.block + 1
@@ -52,5 +61,5 @@ select count(*) from blocks join (select block as first, lead(block, 1, 99999999
 with a as (select to_char(time, 'Mon YYYY') as m from blocks group by 1), b as (select to_char(block_time, 'Mon YYYY') as m from transfers group by 1) select * from a full join b using (m)
 select count(*) from blocks where block not in (select block from transfers)
 with recursive hop(wallet, block, depth) as (select recipient, block, 1 from transfers where block = 10 union select t.recipient, t.block, depth + 1 from hop join transfers t on t.sender = hop.wallet and t.block > hop.block where depth < 3) select count(*) from hop
-with recursive hop(wallet, block, depth) as (select wallet, 0, 1 from funds union select t.recipient, t.block, depth + 1 from hop join transfers t on t.sender = hop.wallet and t.block > hop.block where depth < 3) select count(*) from hop
+with recursive hop(wallet, block, depth) as (select wallet, 0::bigint, 1 from funds union select t.recipient, t.block, depth + 1 from hop join transfers t on t.sender = hop.wallet and t.block > hop.block where depth < 3) select count(*) from hop
 SELECT COUNT(1) FROM blocks INNER JOIN (SELECT CAST(time AS DATE) - CAST(EXTRACT(DOW FROM time) AS INTEGER) AS week, MAX(committed_events) AS most FROM blocks GROUP BY 1) t0 ON (CAST(time AS DATE) - CAST(EXTRACT(DOW FROM time) AS INTEGER) IS NOT DISTINCT FROM t0.week)
