@@ -33,10 +33,8 @@ def _page_key(entry: Entry, cursor: str | None) -> tuple[object, ...]:
 
 
 class Case:
-    """With `log_losses`, the query log may lack entries of the periods that it names."""
-
-    def __init__(self, history: History, chain: Chain, log_losses: bool = False) -> None:
-        self.history, self.chain, self.log, self.log_losses = history, chain, Log(chain.headers), log_losses
+    def __init__(self, history: History, chain: Chain) -> None:
+        self.history, self.chain, self.log = history, chain, Log(chain.headers)
         self._given = {
             name: Fund(chain, [Hold(*hold) for hold in holds]) for name, holds in history.setting["funds"].items()
         }

@@ -44,7 +44,7 @@ class Entry:
 
 @dataclass
 class History:
-    """`setting` has the public keys, the nodes' names, the earlier funds, and the clock's Unix `epoch`."""
+    """`setting` has the public keys, the nodes' names and the earlier funds."""
 
     setting: Json
     entries: list[Entry]

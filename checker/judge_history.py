@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
 from itertools import accumulate
 
-from checker.analyst import PINS, moment_ms, pinned
+from checker.analyst import PINS, pinned
 from checker.case import Case, Verdicts, differ
 from checker.history import NO_REPLY, Entry, Json
 from checker.load import is_whole, logged_at
@@ -118,21 +118,12 @@ def fund_limits(case: Case) -> Verdicts:
                 yield entry, differ(entry.status, 200 if asked == own and entry.kind != "users" else 403)
 
 
-def _may_be_lost(case: Case, entry: Entry, listing: Entry) -> bool:
-    sent, done = (1000 * (case.history.setting["epoch"] + time) for time in (entry.sent, entry.done))
-    return case.log_losses and any(
-        (not loss["since"] or moment_ms(loss["since"]) <= done) and sent <= moment_ms(loss["until"])
-        for loss in listing.reply["losses"]
-    )
-
-
-def _logged(case: Case, listing: Entry, rows: Iterable[Hashable], wanted: list[tuple[Entry, Hashable]]) -> Verdicts:
-    """Takes a row for each entry. Like questions have like rows, so those that may be lost come last."""
+def _logged(listing: Entry, rows: Iterable[Hashable], wanted: list[tuple[Entry, Hashable]]) -> Verdicts:
+    """Takes a row for each entry. A loss that the log names is no excuse."""
     left = Counter(rows)
-    for entry, key in sorted(wanted, key=lambda pair: _may_be_lost(case, pair[0], listing)):
+    for entry, key in wanted:
         left[key] -= 1
-        is_fine = left[key] >= 0 or _may_be_lost(case, entry, listing)
-        yield entry, None if is_fine else f"is not in the query log, whose losses are {listing.reply['losses']}"
+        yield entry, None if left[key] >= 0 else f"is not in the query log, whose losses are {listing.reply['losses']}"
 
 
 def query_log(case: Case) -> Verdicts:
@@ -145,7 +136,7 @@ def query_log(case: Case) -> Verdicts:
         if listing.user is None and "user" in listing.ask:
             rows = ((row["node"], bound(row)) for row in listing.reply["entries"])
             asked = [entry for entry in case.history.entries if entry.user == listing.ask["user"] and entry.bounded]
-            yield from _logged(case, listing, rows, [(entry, (entry.node, bound(entry.reply))) for entry in asked])
+            yield from _logged(listing, rows, [(entry, (entry.node, bound(entry.reply))) for entry in asked])
 
 
 def _whole_logs(case: Case) -> list[Entry]:
@@ -161,7 +152,6 @@ def admin_log(case: Case) -> Verdicts:
             e for e in case.history.answers("sql", "csv", "pg") if not e.user and e.bounded and e.done < listing.sent
         ]
         yield from _logged(
-            case,
             listing,
             ((row["node"], row["request"].removeprefix("postgres: "), row["block"]) for row in rows),
             [(entry, (entry.node, entry.ask["sql"], entry.reply["block"])) for entry in asked],
@@ -170,7 +160,7 @@ def admin_log(case: Case) -> Verdicts:
         for entry in case.history.answers("add_user", "import", "add_abi"):
             digest = hashlib.sha256(entry.ask["body"].encode()).hexdigest()
             mark = f"{entry.ask['subject']}:" if entry.kind == "add_user" else digest
-            yield entry, None if mark in changes or _may_be_lost(case, entry, listing) else "is not in the query log"
+            yield entry, None if mark in changes else "is not in the query log"
 
 
 def log_windows(case: Case) -> Verdicts:

@@ -39,7 +39,6 @@ class Load:
         funds = {name: listed[name] for name in chance.sample(names, min(len(names), SAMPLED_FUNDS))}
         setting = {key: cluster[key] for key in ("chain_key", "cluster_key")}
         setting |= {"corvid": cluster.get("corvid"), "funds": funds, "nodes": [n["name"] for n in query_nodes(cluster)]}
-        setting["epoch"] = time.time() - time.monotonic()
         self.client = Client(cluster, ca or cluster_file.with_name("ca.pem"), Recorder(out, setting))
         self._shared = Shared(list(funds), [hold.wallet for holds in funds.values() for hold in holds[:3]])
         self.stop = threading.Event()

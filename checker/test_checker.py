@@ -8,7 +8,6 @@ import os
 import tempfile
 import unittest
 from collections.abc import Callable
-from dataclasses import replace
 from pathlib import Path
 
 from checker import history, judge_answers, judge_history, judge_marks
@@ -224,14 +223,10 @@ class DoctoredRecords(unittest.TestCase):
         fullest = max(self.honest.answers("log"), key=lambda e: len(e.reply["entries"]) * ("user" in e.ask))
         self.caught_in(judge_history.query_log, fullest, lambda e: e.reply.update(entries=[]))
 
-    def test_a_loss_excuses_only_its_own_period_and_only_if_allowed(self) -> None:
+    def test_a_named_loss_is_no_excuse(self) -> None:
         fullest = max(self.honest.answers("log"), key=lambda e: len(e.reply["entries"]) * ("user" in e.ask))
-        for until, allowed, excused in (("2999", True, True), ("2999", False, False), ("2001", True, False)):
-            losses = [{"since": None, "until": f"{until}-01-01T00:00:00Z"}]
-            emptied = replace(fullest, reply={"entries": [], "losses": losses})
-            doctored = History(self.honest.setting, [emptied if e is fullest else e for e in self.honest.entries])
-            faults = {fault for _, fault in judge_history.query_log(Case(doctored, self.chain, allowed))}
-            self.assertEqual(faults == {None}, excused)
+        losses = [{"since": None, "until": "2999-01-01T00:00:00Z"}]
+        self.caught_in(judge_history.query_log, fullest, lambda e: e.reply.update(entries=[], losses=losses))
 
     def test_a_log_with_an_entry_repeated_or_lost(self) -> None:
         self.caught(judge_history.admin_log, "log", lambda e: e.reply["entries"].append(e.reply["entries"][0]))

@@ -48,10 +48,8 @@ impl<'a> Checker<'a> {
     }
 
     /// Returns the report, which is the error if a promise was broken or never put to the test.
-    /// The query log may name a loss only if disks were lost: two may be, between one collection and the next.
-    pub async fn judge(&self, chain: &Chain, disks_were_lost: bool) -> Result<String> {
-        let mut arguments = vec![self.record.display().to_string(), format!("--corvid={}", chain.rpc().url())];
-        arguments.extend(disks_were_lost.then(|| "--log-losses".into()));
+    pub async fn judge(&self, chain: &Chain) -> Result<String> {
+        let arguments = [self.record.display().to_string(), format!("--corvid={}", chain.rpc().url())];
         outcome(&start(self.site, "check", &arguments)?).await
     }
 }

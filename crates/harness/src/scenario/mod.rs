@@ -77,7 +77,7 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     let report = check_against_chain(&recorder.take(), chain.rpc(), chain.funds()?).await?;
     report.verdict()?;
     recorded.transpose()?;
-    let judged = checker.as_ref().map(|checker| checker.judge(&chain, scenario.uses(Action::loses_data)));
+    let judged = checker.as_ref().map(|checker| checker.judge(&chain));
     let second = OptionFuture::from(judged).await.transpose()?;
     // To a client, a panic in one request looks like any other 503.
     for node in &cluster.nodes {
