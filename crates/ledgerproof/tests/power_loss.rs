@@ -200,19 +200,39 @@ async fn a_lone_import_survives() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs root"]
-async fn a_lone_question_stays_in_the_query_log() -> Result<()> {
+async fn every_answered_question_stays_in_the_query_log() -> Result<()> {
     let plant = Plant::new(QUIET_CHAIN).await?;
     let client = plant.world.client();
     plant.world.chain.replicas.iter().for_each(|replica| replica.process.kill());
     plant.start().await?;
-    for nth in 0..CUTS {
-        let question = format!("SELECT count(*) + {nth} FROM funds");
-        until("an answer", || client.rows(&question)).await?;
-        // The sync follows the answer, and nothing shows when it is done. Archiving comes later than this.
-        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    // First a lone question, and then clients that are still asking when the power goes.
+    for (cut, clients) in [0, 4, 4].into_iter().enumerate() {
+        let lone = format!("SELECT count(*) + {cut} FROM funds");
+        until("an answer", || client.rows(&lone)).await?;
+        let (answers, mut answered) = tokio::sync::mpsc::unbounded_channel();
+        let mut asking = tokio::task::JoinSet::new();
+        for asker in 0..clients {
+            let (client, answers) = (client.clone(), answers.clone());
+            asking.spawn(async move {
+                for question in (0..).map(|nth: u64| format!("SELECT {cut}, {asker}, {nth} AS nth")) {
+                    if client.rows(&question).await.is_ok() {
+                        answers.send(question).ok();
+                    }
+                }
+            });
+        }
+        let mut questions = vec![lone];
+        while questions.len() <= 10 * clients {
+            questions.extend(answered.recv().await);
+        }
         plant.cut_power_and_restart().await?;
-        let log = until("the log", || async { client.get("/v1/log", &[("limit", "1".into())]).await?.ok() }).await?;
-        ensure!(log["entries"][0]["request"] == question, "the question is gone: {log}");
+        asking.shutdown().await;
+        questions.extend(std::iter::from_fn(|| answered.try_recv().ok()));
+
+        let log = until("the log", || async { client.get("/v1/log", &[]).await?.ok() }).await?;
+        let entries = log["entries"].as_array().context("no entries")?;
+        questions.retain(|question| entries.iter().all(|entry| entry["request"] != *question));
+        ensure!(questions.is_empty() && log["losses"] == json!([]), "{questions:?} are gone: {}", log["losses"]);
     }
     Ok(())
 }

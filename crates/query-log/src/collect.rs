@@ -1,7 +1,7 @@
 //! Moves every spool's entries into the store, in one round.
 
 use crate::coverage::{self, Finding};
-use crate::writer::{Writer, is_taken};
+use crate::writer::{Lines, Writer, is_taken};
 use crate::{Loss, QueryLog, has_spool};
 use anyhow::{Result, bail};
 use bytes::Bytes;
@@ -120,6 +120,7 @@ impl QueryLog {
         let has =
             |position: &&Position| files.iter().any(|end| end.file == position.file && end.offset >= position.offset);
         let start = collected.as_ref().filter(has);
+        let mut is_intact = collected.is_none() || start.is_some();
         for Position { file, offset: size } in files {
             let from = match start {
                 Some(start) if file < start.file => continue,
@@ -130,11 +131,16 @@ impl QueryLog {
                 let read = Read { file: file.clone(), range: at..size.min(at + READ_BYTES) };
                 async move { self.call(address, &read).await }
             });
-            if !writer.add_lines(chunks).await? {
-                return Ok(Finding::Silent);
+            match writer.add_lines(chunks).await? {
+                Lines::Whole => {}
+                Lines::Damaged => {
+                    tracing::warn!(address, file, "a spool of the query log is damaged");
+                    is_intact = false;
+                }
+                Lines::Unread => return Ok(Finding::Silent),
             }
         }
-        Ok(Finding::Collected { end, is_intact: collected.is_none() || start.is_some(), process })
+        Ok(Finding::Collected { end, is_intact, process })
     }
 
     async fn call<T, C: Call<Reply = Result<T, String>>>(&self, address: &str, call: &C) -> Result<T> {

@@ -3,7 +3,7 @@
 use crate::QueryLog;
 use crate::piece::Builder;
 use crate::scan::Scan;
-use crate::writer::{Writer, is_taken};
+use crate::writer::{Lines, Writer, is_taken};
 use anyhow::{Result, bail};
 use bytes::{Buf, Bytes};
 use futures::{Stream, stream};
@@ -65,7 +65,8 @@ impl QueryLog {
             }
             let (mut writer, mut replaces) = (Writer::new(self), Vec::new());
             for file in files {
-                if !file.copies.is_empty() && writer.add_lines(decompress(&*self.store, &file)?).await? {
+                if !file.copies.is_empty() && writer.add_lines(decompress(&*self.store, &file)?).await? != Lines::Unread
+                {
                     replaces.push(file.id);
                 } else {
                     unreadable.insert(file.id);

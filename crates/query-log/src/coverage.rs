@@ -1,9 +1,9 @@
 //! Which entries the pieces may lack.
 //!
-//! Every entry is in two spools. So none is missing unless two spools lapse in the same round, where a spool lapses from
+//! Every entry is in two spools at least. So none is missing unless two spools lapse in the same round, where a spool lapses from
 //! its last collection until it is collected intact: for good if it lost something meanwhile, or its node was removed.
 //! A node that restarts on an image taken since its last collection looks intact. So a restart counts as the second lapse
-//! of a spool that is lost for good in the same round.
+//! of a spool whose own begins in the same round.
 
 use crate::Loss;
 use crate::replicate::WRITE_TIMEOUT;
@@ -73,7 +73,7 @@ pub(crate) fn losses(spools: &Spools, now: Timestamp) -> Vec<Loss> {
         let until = lapse.until.min(others().map(|other| other.until).max()?);
         let error = match lapse.rounds.end {
             OPEN => "the node does not answer, and another node's copy is missing too",
-            _ => "the node lost its disk or power or was removed, and another node's copy is missing too",
+            _ => "the node lost its disk or part of it, or was removed, and another node's copy is missing too",
         };
         // Two collectors' clocks may disagree.
         let (since, until) = (since.min(Some(until)), until.max(since.unwrap_or(until)));
@@ -93,7 +93,7 @@ fn lapse(node: &NodeName, spool: &Spool, end: u64, until: Timestamp) -> Lapse {
 
 /// The lapses and restarts of other spools, with which `lapse` may have lost both copies of an entry.
 fn partners<'a>(lapse: &'a Lapse, all: &'a [Lapse], restarts: &'a [Lapse]) -> impl Iterator<Item = &'a Lapse> {
-    let restarts = restarts.iter().filter(move |restart| lapse.rounds.end != OPEN && begins_during(lapse, restart));
+    let restarts = restarts.iter().filter(move |restart| begins_during(lapse, restart));
     all.iter().filter(move |other| coincide(lapse, other)).chain(restarts)
 }
 

@@ -74,14 +74,6 @@ pub(crate) fn abridged(mut text: String) -> String {
     text
 }
 
-/// The line break comes first, so that a line never joins one that was cut short.
-pub(crate) fn line(value: &impl Serialize) -> Vec<u8> {
-    let mut line = Vec::with_capacity(2 * FIXED_BYTES);
-    line.push(b'\n');
-    serde_json::to_writer(&mut line, value).expect("it is plain data");
-    line
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) enum Order {
     #[default]

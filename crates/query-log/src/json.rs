@@ -2,8 +2,8 @@
 //!
 //! It is written and read an entry at a time. Text that is cut short does not parse.
 
-use crate::entry::line;
-use crate::replicate::COPIES;
+use crate::line;
+use crate::replicate::SPOOLS;
 use crate::spool::FILE_SUFFIX;
 use crate::{Entry, Loss, Reading};
 use anyhow::Result;
@@ -50,16 +50,16 @@ pub fn read(text: impl Read, list: &str, each: impl FnMut(Entry) -> Result<()>) 
     Ok(losses.and_then(|losses| json.end().map(|()| losses))?)
 }
 
-/// Leaves a backup's log in the first two of `spools`, whose nodes are not running.
+/// Leaves a backup's log in the first three of `spools`, whose nodes are not running.
 pub fn restore(backup: &Path, spools: &[PathBuf]) -> Result<()> {
     let create = |dir: &PathBuf| {
         durable::create_dir(dir)?;
         durable::Partial::create(&dir.join(format!("restored{FILE_SUFFIX}")))
     };
-    let mut files = spools.iter().take(COPIES).map(create).collect::<std::io::Result<Vec<_>>>()?;
+    let mut files = spools.iter().take(SPOOLS).map(create).collect::<std::io::Result<Vec<_>>>()?;
     let mut append = |line: Vec<u8>| files.iter_mut().try_for_each(|file| file.write_all(&line));
-    let losses = read(std::fs::File::open(backup)?, QUERY_LOG, |entry| Ok(append(line(&entry))?))?;
-    losses.iter().map(line).try_for_each(append)?;
+    let losses = read(std::fs::File::open(backup)?, QUERY_LOG, |entry| Ok(append(line::encode(&entry))?))?;
+    losses.iter().map(line::encode).try_for_each(append)?;
     Ok(files.into_iter().try_for_each(durable::Partial::persist)?)
 }
 

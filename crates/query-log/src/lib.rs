@@ -1,6 +1,6 @@
 //! The record of who asked what, at which bound.
 //!
-//! An entry is written to the spools of two nodes before its answer is sent (`replicate`). Every few seconds one node
+//! An entry is synced in the spools of two nodes before its answer is sent (`replicate`). Every few seconds one node
 //! collects all spools into a sorted piece in the store (`collect`), and it merges small pieces (`compact`). The ledger
 //! lists the pieces and how far each spool has been collected, so a reader can tell what may be missing (`coverage`).
 
@@ -9,12 +9,14 @@ mod compact;
 mod coverage;
 mod entry;
 pub mod json;
+mod line;
 mod piece;
 mod read;
 mod replicate;
 mod request;
 mod scan;
 mod spool;
+mod sync;
 mod writer;
 
 pub use entry::Entry;
@@ -32,7 +34,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use store::Store;
 use tokio::runtime::Handle;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 
 /// A collection that finds entries costs two ledger entries, however many nodes were asked.
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
@@ -51,6 +53,7 @@ pub struct QueryLog {
     home: Handle,
     spool: Arc<Spool>,
     hedges: store::Hedges,
+    stragglers: Semaphore,
     collecting: Mutex<()>,
     compacting: Mutex<()>,
 }
@@ -72,6 +75,7 @@ impl QueryLog {
             home: Handle::current(),
             spool,
             hedges: store::Hedges::after(replicate::HEDGE_DELAY),
+            stragglers: Semaphore::new(replicate::STRAGGLERS),
             collecting,
             compacting,
         });

@@ -1,23 +1,29 @@
-//! Puts an entry in two spools.
+//! Puts an entry in three spools, and lets its answer go once two have synced it.
 
-use crate::entry::{Entry, line};
-use crate::{QueryLog, takes_entries};
-use anyhow::{Result, anyhow};
+use crate::spool::Appended;
+use crate::{Entry, QueryLog, line, takes_entries};
+use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::future::FusedFuture;
+use futures::{FutureExt, TryFutureExt};
 use ledger::query_log::Spool;
 use ledger::{NodeName, State};
 use net::{Call, Routes};
 use serde::{Deserialize, Serialize};
-use std::io;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::task::JoinHandle;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
-/// The spools that an entry is in before its answer is sent. One never does: `coverage` relies on that.
-pub(crate) const COPIES: usize = 2;
+/// The spools that have synced an entry before its answer is sent. One never does: `coverage` relies on that.
+const COPIES: usize = 2;
+
+/// The spools that are given it at once, so that two lost disks leave one.
+pub(crate) const SPOOLS: usize = 3;
+
+/// Answered entries that may await their third spool at once. Calls to a stalled node must not pile up.
+pub(crate) const STRAGGLERS: usize = 64;
 
 /// Other nodes that may be asked. Of five ledger members, one of any four others is up if the ledger is.
 const NEIGHBOURS: usize = 4;
@@ -39,36 +45,43 @@ impl Call for Append {
 
 impl QueryLog {
     pub(crate) fn serve_appends(self: &Arc<Self>, routes: &mut Routes) {
-        let log = self.clone();
-        routes.handle(move |Append(line)| {
-            let (log, appended) = (log.clone(), log.spool.append(&line));
-            async move { log.confirm(appended).await }
-        });
+        let spool = self.spool.clone();
+        routes.handle(move |Append(line)| spool.append(&line));
     }
 
     /// This node's spool has the entry on return, if it takes any. The rest goes on even if nobody waits for it.
-    pub(crate) fn write(self: &Arc<Self>, entry: &Entry) -> JoinHandle<Result<()>> {
-        let (log, line) = (self.clone(), Bytes::from(line(entry)));
+    pub(crate) fn write(self: &Arc<Self>, entry: &Entry) -> oneshot::Receiver<Result<()>> {
+        let (log, line, (answer, written)) = (self.clone(), Bytes::from(line::encode(entry)), oneshot::channel());
         let here = self.append_here(&line);
         self.home.spawn(async move {
-            let written = timeout(WRITE_TIMEOUT, log.replicate(line, here)).await;
-            written.unwrap_or_else(|_| Err(anyhow!("fewer than two nodes wrote the query log in time")))
-        })
+            let copies = Semaphore::new(0);
+            let mut replicating = std::pin::pin!(log.replicate(line, here, &copies).fuse());
+            let enough = async {
+                tokio::select! {
+                    _ = copies.acquire_many(COPIES as u32) => Ok(()),
+                    Err(error) = &mut replicating => Err(error),
+                }
+            };
+            let late = |_| Err(anyhow!("fewer than two nodes wrote the query log in time"));
+            let written = timeout(WRITE_TIMEOUT, enough).await.unwrap_or_else(late);
+            let goes_on = written.is_ok() && !replicating.is_terminated();
+            answer.send(written).ok();
+            if goes_on && let Ok(_place) = log.stragglers.try_acquire() {
+                timeout(WRITE_TIMEOUT, replicating).await.ok();
+            }
+        });
+        written
     }
 
     /// `None` if nobody would collect this node's spool or miss it: the node is new, or has been removed.
-    fn append_here(&self, line: &[u8]) -> Option<io::Result<bool>> {
+    fn append_here(&self, line: &[u8]) -> Option<Appended> {
         let view = self.ledger.view();
         let is_collected = view.query_log.spools.by_node.get(self.name()).is_some_and(|own| own.position.is_some());
         (is_collected && !view.nodes.is_removed(self.name())).then(|| self.spool.append(line))
     }
 
-    async fn confirm(&self, appended: io::Result<bool>) -> Result<(), String> {
-        let confirmed = async { if appended? { Ok(()) } else { self.spool.clone().mark().await } };
-        confirmed.await.map_err(|error| error.to_string())
-    }
-
-    async fn replicate(&self, line: Bytes, mut here: Option<io::Result<bool>>) -> Result<()> {
+    /// Adds a permit to `copies` for each spool that has synced the line. It fails if too few do.
+    async fn replicate(&self, line: Bytes, mut here: Option<Appended>, copies: &Semaphore) -> Result<()> {
         // In a cluster that has just started, the first collection may still be under way.
         let neighbours = loop {
             let view = self.ledger.view();
@@ -81,15 +94,19 @@ impl QueryLog {
             self.ledger.view_after(seen).await;
         };
         let append = &Append(line);
-        let there = neighbours.iter().map(|address| async move {
-            self.peers.call(address, append, WRITE_TIMEOUT).await.map_err(|error| error.to_string()).flatten()
+        let there = neighbours.iter().map(|address| {
+            let call = async move { self.peers.call(address, append, WRITE_TIMEOUT).await };
+            call.map(|reply| reply.map_err(|error| error.to_string()).flatten())
         });
-        let here = here.map(|appended| self.confirm(appended).left_future());
-        let appends = here.into_iter().chain(there.map(FutureExt::right_future)).collect();
-        let copies = self.hedges.race(appends, COPIES, |time| time).await;
-        copies
-            .map(drop)
-            .map_err(|failures| anyhow!("fewer than two nodes can write the query log: {}", failures.join("; ")))
+        let appends = here.into_iter().map(FutureExt::left_future).chain(there.map(FutureExt::right_future));
+        let appends = Vec::from_iter(appends.map(|append| append.inspect_ok(|()| copies.add_permits(1))));
+        let asked = appends.len();
+        match self.hedges.race(appends, SPOOLS, |time| time).await {
+            Err(failures) if asked - failures.len() < COPIES => {
+                bail!("fewer than two nodes can write the query log: {}", failures.join("; "))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

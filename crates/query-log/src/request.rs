@@ -61,7 +61,7 @@ impl Request {
         written
     }
 
-    /// Records how it ended. This node's spool has that on return, and the other one follows.
+    /// Records how it ended. This node's spool has that on return, and the others follow.
     pub fn end(mut self, result: Result<(), String>) {
         self.write_end(result);
     }

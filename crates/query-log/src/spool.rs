@@ -1,107 +1,79 @@
 //! The entries on one node's disk that have not been collected yet.
 //!
-//! A spool is files of JSON lines, named by a number and a random word. The ledger holds the position up to which it was
-//! collected. A spool that does not have that position has lost something: its disk is empty or older, or it has renamed
-//! its files because it may have lost unsynced lines.
-//!
-//! Lines are not synced before they count. Instead a marker, which names this boot of the machine, is on disk whenever one
-//! may be unsynced. Finding another boot's marker means that power was lost at such a moment.
+//! A spool is files of [lines](crate::line), named by a number and a random word. A line counts once it is synced. The
+//! ledger holds the position up to which the spool was collected. One that does not have that position has lost
+//! something: its disk is empty or older.
 
+use crate::sync::{SpoolFile, Syncer};
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, future};
 use ledger::query_log::Position;
 use net::durable;
 use parking_lot::Mutex;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
-use store::blocking;
-use tokio::sync::Notify;
 
 const FILE_PREFIX: &str = "entries-";
 pub const FILE_SUFFIX: &str = ".jsonl";
+
+/// 0.3.0 counted lines before it synced them, and meanwhile kept an empty file of this name and the boot's ID.
 const MARKER_PREFIX: &str = "unsynced-";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The pause after a sync. More of them would delay the ledger's.
-const SYNC_PAUSE: Duration = Duration::from_millis(50);
-
-/// Time without a line after which the marker goes. The next line then waits for it to be made again.
-const IDLE: Duration = Duration::from_secs(3);
+/// Ends when a line counts, or with why it does not.
+pub type Appended = BoxFuture<'static, Result<(), String>>;
 
 pub struct Spool {
     dir: PathBuf,
-    marker: String,
     state: Mutex<State>,
-    /// Held to make or remove the marker.
-    marking: Arc<tokio::sync::Mutex<()>>,
     /// Held to list, rename or remove files.
     listing: Mutex<()>,
-    appended: Notify,
+    syncer: Syncer,
 }
 
-#[derive(Default)]
 struct State {
-    /// Each process starts a file of its own, so an older disk never grows back to a position that it has lost.
-    open: Option<Arc<File>>,
+    /// With its length. Each process starts a file of its own, so an older disk never grows back to a position that it
+    /// has lost.
+    open: Option<(Arc<SpoolFile>, u64)>,
     next_number: u64,
-    unsynced: Vec<Arc<File>>,
-    is_marked: bool,
-    /// Lines may have been lost, and the files are not renamed yet.
-    is_doubted: bool,
 }
 
 impl Spool {
     pub fn open(dir: PathBuf) -> io::Result<Arc<Self>> {
         durable::create_dir(&dir)?;
-        let boot = if cfg!(target_os = "linux") { fs::read_to_string(BOOT_ID)? } else { String::new() };
-        let (state, marking, listing, appended) = Default::default();
-        let spool = Self { dir, marker: format!("{MARKER_PREFIX}{}", boot.trim()), state, marking, listing, appended };
-        let (names, mut state) = (spool.names()?, State::default());
-        for name in &names {
-            state.next_number = state.next_number.max(number(name).map_or(0, |number| number + 1));
-            state.is_marked |= *name == spool.marker;
-            state.is_doubted |= spool.is_stale_marker(name);
-            if name.ends_with(FILE_SUFFIX) {
-                state.unsynced.push(File::open(spool.dir.join(name))?.into());
-            }
-        }
-        let spool = Arc::new(Self { state: Mutex::new(state), ..spool });
-        tokio::spawn(spool.clone().keep_synced());
-        Ok(spool)
+        let state = Mutex::new(State { open: None, next_number: 0 });
+        let spool = Self { syncer: Syncer::start(&dir)?, dir, state, listing: Mutex::default() };
+        let last = spool.names()?.iter().filter_map(|name| number(name)).max();
+        spool.state.lock().next_number = last.map_or(0, |last| last + 1);
+        Ok(Arc::new(spool))
     }
 
-    /// The line then survives the process. Returns whether it counts already. If not, it does after [`Spool::mark`].
-    pub fn append(&self, line: &[u8]) -> io::Result<bool> {
+    /// On return, the line survives the process.
+    pub fn append(&self, line: &[u8]) -> Appended {
+        match self.write(line) {
+            Ok(file) => self.syncer.sync(file).boxed(),
+            Err(error) => future::err(error.to_string()).boxed(),
+        }
+    }
+
+    fn write(&self, line: &[u8]) -> io::Result<Arc<SpoolFile>> {
         let mut state = self.state.lock();
-        let file = match state.open.clone() {
-            Some(file) => file,
+        let (open, length) = match state.open.take().filter(|(open, _)| !open.has_failed()) {
+            Some(open) => open,
             None => self.start_file(&mut state)?,
         };
-        (&*file).write_all(line)?;
-        if !state.unsynced.last().is_some_and(|last| Arc::ptr_eq(last, &file)) {
-            state.unsynced.push(file);
-            self.appended.notify_one();
-        }
-        Ok(state.is_marked)
-    }
-
-    pub async fn mark(self: Arc<Self>) -> io::Result<()> {
-        let marking = self.marking.clone().lock_owned().await;
-        if self.state.lock().is_marked {
-            return Ok(());
-        }
-        blocking(move || {
-            File::create(self.dir.join(&self.marker))?;
-            durable::sync_dir(&self.dir)?;
-            self.state.lock().is_marked = true;
-            drop(marking);
-            Ok(())
-        })
-        .await
+        let written = open.file.write_all_at(line, length);
+        // No line may follow one that is cut short.
+        state.open = match written {
+            Ok(()) => Some((open.clone(), length + line.len() as u64)),
+            Err(_) => open.file.set_len(length).ok().map(|()| (open.clone(), length)),
+        };
+        written.map(|()| open)
     }
 
     /// The end of each file, oldest first, after removing those before `collected`. There is at least one. This blocks.
@@ -113,13 +85,19 @@ impl Spool {
         files.drain(..spent.unwrap_or(0)).try_for_each(|end| fs::remove_file(self.dir.join(end.file)))?;
         if files.last().is_none_or(|last| last.offset > 0) {
             // The position will be in this new file, so all the others can go. A full disk is collected without one.
-            let started = self.start_file(&mut self.state.lock());
-            if files.is_empty() {
-                started?;
+            let mut state = self.state.lock();
+            match self.start_file(&mut state) {
+                Ok(open) => state.open = Some(open),
+                Err(error) if files.is_empty() => return Err(error),
+                Err(_) => {}
             }
         }
         let files = self.ends()?;
-        if collected.map(|collected| &collected.file) != files.last().map(|last| &last.file) {
+        // The position must survive a power loss.
+        if let Some(last) = files.last().filter(|&last| Some(last) != collected) {
+            if last.offset > 0 {
+                self.sync(&last.file)?;
+            }
             durable::sync_dir(&self.dir)?;
         }
         Ok(files)
@@ -139,26 +117,36 @@ impl Spool {
         files.map(|file| Ok(Position { offset: self.dir.join(&file).metadata()?.len(), file })).collect()
     }
 
-    /// Gives new names to the files of an earlier version or a backup, and to all files if they are doubted.
+    /// Gives new names to the files of an earlier version or a backup. If 0.3.0 lost power with lines unsynced, it gives
+    /// them to all, so that the spool does not have its position.
     fn rename_strays(&self) -> io::Result<()> {
-        let mut state = self.state.lock();
-        let (names, is_doubted) = (self.names()?, state.is_doubted);
-        for name in names.iter().filter(|name| name.ends_with(FILE_SUFFIX) && (is_doubted || number(name).is_none())) {
+        let names = self.names()?;
+        let files = || names.iter().filter(|name| name.ends_with(FILE_SUFFIX));
+        let boots = Vec::from_iter(names.iter().filter_map(|name| name.strip_prefix(MARKER_PREFIX)));
+        let mut has_lost_power = false;
+        if !boots.is_empty() {
+            let own = if cfg!(target_os = "linux") { fs::read_to_string(BOOT_ID)? } else { String::new() };
+            has_lost_power = boots != [own.trim()];
+            files().try_for_each(|name| self.sync(name))?;
+        }
+        for name in files().filter(|name| has_lost_power || number(name).is_none()) {
+            let mut state = self.state.lock();
             state.open = None;
             fs::rename(self.dir.join(name), self.dir.join(new_name(&mut state)))?;
         }
-        if is_doubted {
+        for boot in boots {
             durable::sync_dir(&self.dir)?;
-            let mut markers = names.iter().filter(|name| self.is_stale_marker(name));
-            markers.try_for_each(|name| fs::remove_file(self.dir.join(name)))?;
-            state.is_doubted = false;
+            fs::remove_file(self.dir.join(format!("{MARKER_PREFIX}{boot}")))?;
         }
         Ok(())
     }
 
-    fn start_file(&self, state: &mut State) -> io::Result<Arc<File>> {
-        let file = File::options().create_new(true).append(true).open(self.dir.join(new_name(state)))?;
-        Ok(state.open.insert(file.into()).clone())
+    fn start_file(&self, state: &mut State) -> io::Result<(Arc<SpoolFile>, u64)> {
+        Ok((SpoolFile::new(File::create_new(self.dir.join(new_name(state)))?), 0))
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        File::open(self.dir.join(name))?.sync_data()
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
@@ -166,45 +154,6 @@ impl Spool {
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
         names.sort();
         Ok(names)
-    }
-
-    fn is_stale_marker(&self, name: &str) -> bool {
-        name.starts_with(MARKER_PREFIX) && name != self.marker
-    }
-
-    async fn keep_synced(self: Arc<Self>) {
-        loop {
-            let is_idle = tokio::time::timeout(IDLE, self.appended.notified()).await.is_err();
-            let spool = self.clone();
-            let synced = blocking(move || spool.sync().and_then(|()| if is_idle { spool.unmark() } else { Ok(()) }));
-            if let Err(error) = synced.await {
-                tracing::warn!(%error, "could not sync the query log");
-            }
-            tokio::time::sleep(SYNC_PAUSE).await;
-        }
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        let files = std::mem::take(&mut self.state.lock().unsynced);
-        let synced = files.iter().try_for_each(|file| file.sync_data().and_then(|()| durable::sync_dir(&self.dir)));
-        if synced.is_err() {
-            self.state.lock().is_doubted = true;
-            let _listing = self.listing.lock();
-            self.rename_strays()?;
-        }
-        synced
-    }
-
-    fn unmark(&self) -> io::Result<()> {
-        let _marking = self.marking.blocking_lock();
-        let mut state = self.state.lock();
-        if !state.is_marked || state.is_doubted || !state.unsynced.is_empty() {
-            return Ok(());
-        }
-        state.is_marked = false;
-        drop(state);
-        fs::remove_file(self.dir.join(&self.marker))?;
-        durable::sync_dir(&self.dir)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::entry::{Entry, Order, Sorted};
 use crate::piece::Builder;
-use crate::{Loss, QueryLog};
+use crate::{Loss, QueryLog, line};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
@@ -13,6 +13,16 @@ use tokio::task::block_in_place;
 
 /// Entries that are sorted at a time.
 const SORT_BYTES: usize = 16 << 20;
+
+/// What became of a file's lines.
+#[derive(PartialEq)]
+pub(crate) enum Lines {
+    Whole,
+    /// Those that pass their checksums were taken.
+    Damaged,
+    /// Not all could be fetched.
+    Unread,
+}
 
 pub(crate) struct Writer<'a> {
     log: &'a QueryLog,
@@ -25,40 +35,38 @@ impl<'a> Writer<'a> {
         Self { log, entries: Sorted::default(), inherited: Vec::new() }
     }
 
-    /// Returns whether all of `chunks` could be read. It commits pieces on the way, which a second try only repeats.
-    pub async fn add_lines(&mut self, chunks: impl Stream<Item = Result<Bytes>>) -> Result<bool> {
-        let (mut chunks, mut text) = (std::pin::pin!(chunks), Vec::new());
+    /// Takes the lines of one file. It commits pieces on the way, which a second try only repeats.
+    pub async fn add_lines(&mut self, chunks: impl Stream<Item = Result<Bytes>>) -> Result<Lines> {
+        let (mut chunks, mut text, mut lines) = (std::pin::pin!(chunks), Vec::new(), Lines::Whole);
         while let Some(chunk) = chunks.next().await {
-            let Ok(chunk) = chunk else { return Ok(false) };
+            let Ok(chunk) = chunk else { return Ok(Lines::Unread) };
             let last_break = chunk.iter().rposition(|&byte| byte == b'\n').map(|at| text.len() + at);
             text.extend_from_slice(&chunk);
             if let Some(end) = last_break {
-                self.parse(&text[..end]);
-                text.drain(..end);
+                let all = text[..end].split(|&byte| byte == b'\n');
+                block_in_place(|| all.for_each(|line| self.add(line::decode(line, false), &mut lines)));
+                text.drain(..=end);
             }
             if self.entries.bytes >= SORT_BYTES {
                 self.commit(Change::default()).await?;
             }
         }
-        self.parse(&text);
-        Ok(true)
+        block_in_place(|| self.add(line::decode(&text, true), &mut lines));
+        Ok(lines)
     }
 
-    /// A line that does not parse was cut short by a crash or a full disk. It never counted, or its spool is doubted.
-    fn parse(&mut self, text: &[u8]) {
-        block_in_place(|| {
-            for line in text.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()) {
-                match serde_json::from_slice::<Entry>(line) {
-                    // The backups of 0.2.0 note a loss as an entry with no user.
-                    Ok(Entry { user, time, request, error, .. }) if user.is_empty() => {
-                        let error = format!("{request}: {}", error.unwrap_or_default());
-                        self.inherited.push(Loss { since: None, until: time, node: None, error });
-                    }
-                    Ok(entry) => self.entries.insert(Order::OldestFirst.key(&entry), entry),
-                    Err(_) => self.inherited.extend(serde_json::from_slice::<Loss>(line).ok()),
-                }
+    /// A text that does not parse is an earlier version's, and was cut short before it counted.
+    fn add(&mut self, text: Result<&[u8], line::Damaged>, lines: &mut Lines) {
+        let Ok(text) = text else { return *lines = Lines::Damaged };
+        match serde_json::from_slice::<Entry>(text) {
+            // The backups of 0.2.0 note a loss as an entry with no user.
+            Ok(Entry { user, time, request, error, .. }) if user.is_empty() => {
+                let error = format!("{request}: {}", error.unwrap_or_default());
+                self.inherited.push(Loss { since: None, until: time, node: None, error });
             }
-        })
+            Ok(entry) => self.entries.insert(Order::OldestFirst.key(&entry), entry),
+            Err(_) => self.inherited.extend(serde_json::from_slice::<Loss>(text).ok()),
+        }
     }
 
     /// Commits what it holds together with `change`.

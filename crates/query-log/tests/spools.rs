@@ -12,21 +12,27 @@ use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use store::{MemoryStore, Priority, Store, StoreError};
 
-/// Counts the bytes that are read.
-struct Metered(Arc<MemoryStore>, AtomicU64);
+struct Metered {
+    files: Arc<MemoryStore>,
+    bytes_read: AtomicU64,
+    is_full: AtomicBool,
+}
 
 #[async_trait]
 impl Store for Metered {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
-        self.0.put(files, priority).await
+        if self.is_full.load(Ordering::Relaxed) {
+            return Err(StoreError::TooFewStores("every disk is full".into()));
+        }
+        self.files.put(files, priority).await
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
-        self.1.fetch_add(range.end - range.start, Ordering::Relaxed);
-        self.0.read(file, range).await
+        self.bytes_read.fetch_add(range.end - range.start, Ordering::Relaxed);
+        self.files.read(file, range).await
     }
 }
 
@@ -43,18 +49,23 @@ fn info(name: &str, address: String, roles: Roles) -> NodeInfo {
 }
 
 impl Cluster {
-    /// Five nodes, `n0` to `n4`. Each one's second spool is the next one's.
+    /// Five nodes, `n0` to `n4`. Each one's other spools are the next ones'.
     async fn new() -> Result<Self> {
+        Self::of(5).await
+    }
+
+    async fn of(size: usize) -> Result<Self> {
         let ledger =
             LocalLedger::new(info("store", String::new(), Roles { query: false, ledger: false, ..Roles::ALL }));
         ledger.apply(Command::Found(Box::default()))?;
-        let store = Arc::new(Metered(MemoryStore::new(ledger.clone()), AtomicU64::new(0)));
-        let (dir, nodes) = (tempfile::tempdir()?, Vec::from_iter((0..5).map(|_| None)));
+        let store =
+            Arc::new(Metered { files: MemoryStore::new(ledger.clone()), bytes_read: 0.into(), is_full: false.into() });
+        let (dir, nodes) = (tempfile::tempdir()?, Vec::from_iter((0..size).map(|_| None)));
         let mut cluster = Self { dir, credentials: net::testing::credentials(), ledger, store, nodes };
-        for nth in 0..5 {
+        for nth in 0..size {
             cluster.start(nth).await?;
         }
-        cluster.log(4).collect().await?;
+        cluster.log(0).collect().await?;
         Ok(cluster)
     }
 
@@ -102,7 +113,7 @@ impl Cluster {
     }
 
     async fn text(&self, list: &str, filter: Filter, limit: Option<usize>) -> Result<Vec<u8>> {
-        Ok(json::write(b"{}".into(), list, self.log(4).read(filter, limit).await?).concat().await)
+        Ok(json::write(b"{}".into(), list, self.log(self.nodes.len() - 1).read(filter, limit).await?).concat().await)
     }
 
     async fn read(&self, filter: Filter, limit: Option<usize>) -> Result<(Vec<Entry>, Vec<Loss>)> {
@@ -123,10 +134,32 @@ impl Cluster {
         Ok((entries.into_iter().map(|entry| entry.request).collect(), nodes))
     }
 
+    /// Rewrites the file of a spool that holds `text`.
+    fn alter(&self, nth: usize, text: &str, change: impl Fn(String) -> String) -> Result<()> {
+        for file in fs::read_dir(self.spool(nth))? {
+            let (path, has_text) = (file?.path(), |content: &String| content.contains(text));
+            if let Some(content) = fs::read_to_string(&path).ok().filter(has_text) {
+                return Ok(fs::write(path, change(content))?);
+            }
+        }
+        anyhow::bail!("n{nth} does not have {text}")
+    }
+
+    fn take_image(&self, nth: usize) -> Result<()> {
+        let image = self.spool(nth).with_extension("image");
+        assert!(std::process::Command::new("cp").arg("-r").args([self.spool(nth), image]).status()?.success());
+        Ok(())
+    }
+
     /// Leaves `entries` as an earlier version's spool.
     fn plant(&self, nth: usize, entries: &[Entry]) -> Result<()> {
         Ok(fs::write(self.spool(nth).join("spool-1.jsonl"), lines(entries))?)
     }
+}
+
+fn back_to_image(dir: PathBuf) -> std::io::Result<()> {
+    fs::remove_dir_all(&dir)?;
+    fs::rename(dir.with_extension("image"), dir)
 }
 
 fn lines(entries: &[Entry]) -> String {
@@ -150,7 +183,7 @@ fn of(requests: &[&str], nodes: &[&str]) -> (Vec<String>, Vec<String>) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_silent_nodes_are_named_with_the_period_until_one_returns() -> Result<()> {
+async fn two_silent_nodes_are_named_with_the_period_until_they_return() -> Result<()> {
     let mut cluster = Cluster::new().await?;
     cluster.ask(0, "early").await?;
     cluster.log(0).collect().await?;
@@ -164,27 +197,24 @@ async fn two_silent_nodes_are_named_with_the_period_until_one_returns() -> Resul
     assert!(losses.iter().all(|loss| loss.since < Some(asked) && asked < loss.until));
     assert_eq!(cluster.read(Filter { until: Some(since), ..Filter::default() }, None).await?.1, []);
 
+    // For all that the log knows, `n1` is back on an image.
     cluster.start(1).await?;
+    assert_eq!(cluster.summary().await?, of(&["early", "late"], &["n0"]));
+    cluster.start(0).await?;
     assert_eq!(cluster.summary().await?, of(&["early", "late"], &[]));
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_way_to_lose_a_spool_is_noticed_but_only_two_at_once_are_a_loss() -> Result<()> {
-    fn older_disk(dir: PathBuf) -> std::io::Result<()> {
-        fs::remove_dir_all(&dir)?;
-        fs::rename(dir.with_extension("copy"), dir)
-    }
+    /// As 0.3.0 left it, which did not wait for syncs.
     fn power_loss(dir: PathBuf) -> std::io::Result<()> {
         fs::read_dir(&dir)?.try_for_each(|file| fs::write(file?.path(), ""))?;
         fs::write(dir.join("unsynced-an-earlier-boot"), "")
     }
-    for fault in [fs::remove_dir_all, older_disk, power_loss] {
+    for fault in [fs::remove_dir_all, back_to_image, power_loss] {
         let mut cluster = Cluster::new().await?;
-        for nth in 0..4 {
-            let copy = cluster.spool(nth).with_extension("copy");
-            assert!(std::process::Command::new("cp").arg("-r").args([cluster.spool(nth), copy]).status()?.success());
-        }
+        (0..4).try_for_each(|nth| cluster.take_image(nth))?;
         for nth in [2, 3] {
             cluster.ask(nth, "kept").await?;
             cluster.restart(nth, fault).await?;
@@ -205,21 +235,92 @@ async fn every_way_to_lose_a_spool_is_noticed_but_only_two_at_once_are_a_loss() 
 
 /// Takes an image of `n0`'s spool, has `n0` and `n1` record a question, and restarts `n0` on the image.
 async fn undo_a_copy_unseen(cluster: &mut Cluster, question: &str) -> Result<()> {
-    let image = cluster.spool(0).with_extension("image");
-    assert!(std::process::Command::new("cp").arg("-r").args([&cluster.spool(0), &image]).status()?.success());
+    cluster.take_image(0)?;
     cluster.ask_n0_and_n1_alone(question).await?;
-    cluster.restart(0, |dir| fs::remove_dir_all(&dir).and_then(|()| fs::rename(image, dir))).await
+    cluster.restart(0, back_to_image).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_lost_disk_is_a_loss_if_another_node_may_have_restarted_on_a_recent_image() -> Result<()> {
+async fn a_silent_node_or_a_lost_disk_is_a_loss_if_another_node_may_have_restarted_on_a_recent_image() -> Result<()> {
     let mut cluster = Cluster::new().await?;
     undo_a_copy_unseen(&mut cluster, "lost").await?;
     cluster.stop(1).await;
-    assert_eq!(cluster.summary().await?, of(&[], &[]));
+    assert_eq!(cluster.summary().await?, of(&[], &["n1"]));
     fs::remove_dir_all(cluster.spool(1))?;
     cluster.start(1).await?;
     assert_eq!(cluster.summary().await?, of(&[], &["n1"]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_third_spool_keeps_what_two_recent_images_lack() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    (0..2).try_for_each(|nth| cluster.take_image(nth))?;
+    cluster.ask(0, "kept").await?;
+    let third_copy = async {
+        while cluster.alter(2, "kept", |content| content).is_err() {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(30), third_copy).await?;
+    for nth in 0..2 {
+        cluster.restart(nth, back_to_image).await?;
+    }
+    assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+    Ok(())
+}
+
+/// The disks are then the same as after a restart with no question asked, and no other node knew of one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the loss is not named")]
+async fn known_issue_an_entry_goes_unnoticed_if_every_node_that_has_it_returns_to_a_recent_image() {
+    let mut cluster = Cluster::new().await.unwrap();
+    cluster.take_image(1).unwrap();
+    undo_a_copy_unseen(&mut cluster, "lost").await.unwrap();
+    cluster.restart(1, back_to_image).await.unwrap();
+    assert_ne!(cluster.summary().await.unwrap(), of(&[], &[]), "the loss is not named");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_line_is_never_read_and_two_are_a_loss() -> Result<()> {
+    let cluster = Cluster::of(2).await?;
+    cluster.ask(0, "select 2").await?;
+    cluster.alter(0, "select 2", |content| content.replace("select 2", "select 3"))?;
+    assert_eq!(cluster.summary().await?, of(&["select 2"], &[]));
+
+    cluster.ask(0, "select 4").await?;
+    cluster.alter(0, "select 4", |content| content.replace("select 4", "select 5"))?;
+    cluster.alter(1, "select 4", |content| content.replace("select 4", "select\n4"))?;
+    assert_eq!(cluster.summary().await?, of(&["select 2"], &["n0", "n1"]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_a_power_loss_cut_short_before_their_answer_are_no_loss() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.ask_n0_and_n1_alone("kept").await?;
+    for (nth, filling) in [(0, 0), (1, 4096)] {
+        cluster.alter(nth, "kept", |content| format!("{content}{}{}", &content[..60], "\0".repeat(filling)))?;
+        cluster.restart(nth, |_| Ok(())).await?;
+    }
+    assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spools_that_0_3_left_unsynced_in_this_boot_are_whole() -> Result<()> {
+    let mut cluster = Cluster::of(2).await?;
+    let marker = format!("unsynced-{}", fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim());
+    for nth in 0..2 {
+        let [cut, whole] = ["cut short", "kept"].map(|request| lines(&[entry(nth as i64, request.into())]));
+        let old = |dir: PathBuf| {
+            fs::write(dir.join("entries-000000000009-0123456789abcdef.jsonl"), format!("{}{whole}", &cut[..40]))?;
+            fs::write(dir.join(&marker), "")
+        };
+        cluster.restart(nth, old).await?;
+    }
+    assert_eq!(cluster.summary().await?, of(&["kept", "kept"], &[]));
+    assert!(!cluster.spool(0).join(marker).exists());
     Ok(())
 }
 
@@ -358,9 +459,9 @@ async fn pieces_merge_and_the_newest_entry_costs_one_frame() -> Result<()> {
     assert_eq!(view.files.all().len(), view.query_log.pieces.len());
 
     let newest = Filter { until: Some(all[10_000].time), ..Filter::default() };
-    cluster.store.1.store(0, Ordering::Relaxed);
+    cluster.store.bytes_read.store(0, Ordering::Relaxed);
     assert_eq!(cluster.read(newest, Some(1)).await?.0, all[9_999..10_000]);
-    let read = cluster.store.1.load(Ordering::Relaxed);
+    let read = cluster.store.bytes_read.load(Ordering::Relaxed);
     assert!(read < 100_000 && read < view.files.bytes / 8, "{read} of {}", view.files.bytes);
     assert_eq!(cluster.read(Filter::default(), None).await?, (all, Vec::new()));
     assert_eq!(cluster.ledger.view().revision, view.revision, "an idle log commits nothing");
@@ -408,7 +509,7 @@ async fn a_piece_that_cannot_be_read_is_a_loss_of_its_own_period() -> Result<()>
         cluster.plant(0, piece)?;
         cluster.log(0).collect().await?;
     }
-    cluster.store.0.lose(*cluster.ledger.view().query_log.pieces.keys().next().expect("a piece"));
+    cluster.store.files.lose(*cluster.ledger.view().query_log.pieces.keys().next().expect("a piece"));
     let (read, losses) = cluster.read(Filter::default(), None).await?;
     assert_eq!((&read[..], losses.len()), (&entries[2..], 1));
     assert_eq!((losses[0].since, losses[0].until), (Some(entries[0].time), entries[1].time));
