@@ -205,7 +205,7 @@ impl IngestLog {
     /// Moves the frontier to `newest`, and makes the blocks that it passes pending, in ranges that end at `cuts`.
     ///
     /// The tip's segments stay if they fill a checkpoint's blocks and it signs them, or stand above `newest` and do not
-    /// contradict it. The others cannot be told from orphans, so they go, and are returned.
+    /// contradict it. The others cannot be told from orphans, so they leave the log, and are returned.
     pub(crate) fn hand_to_backfill(&mut self, newest: Checkpoint, cuts: &[Height]) -> Vec<Arc<Segment>> {
         let (start, end) = (self.frontier, newest.end());
         if start == 0 {

@@ -6,11 +6,11 @@ use crate::index::Index;
 use crate::locator::Runs;
 use crate::query_log::QueryLog;
 use crate::removal::FormerHolders;
-use crate::segment::files_of;
 use crate::stored::{self, Rules};
 use crate::{
     Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog,
-    Lease, Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Request, Revision, Segment, Task, Tokens,
+    Lease, Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Request, Revision, Salvage, Segment, Task, Tokens,
+    Work,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
@@ -58,6 +58,7 @@ pub struct State {
     // The fields from here on are not in a snapshot of 0.3.0: see `stored::added_to_state`.
     pub(crate) fence: Fence,
     pub(crate) former_holders: FormerHolders,
+    pub salvage: Salvage,
     /// Those of the request that is being applied.
     #[serde(skip)]
     pub(crate) rules: Rules,
@@ -185,7 +186,13 @@ impl State {
             Command::Split(borders) => borders.into_iter().for_each(|border| self.log.split_pending(border)),
             Command::Acquire { node, task } => return self.acquire(node, task).map(Outcome::Granted),
             Command::Revoke(epoch) => self.revoke(epoch),
-            Command::Commit { epoch, files, work } => self.commit(epoch, files, work)?,
+            Command::Commit { epoch, files, work } => {
+                let is_range = matches!(work, Work::Range { .. });
+                self.commit(epoch, files, work)?;
+                if is_range {
+                    self.release_salvage();
+                }
+            }
             Command::DiscardIndex { span, file } => {
                 require!(!span.is_empty(), "{span} has no blocks");
                 self.discard_index(span, |own| Some(own) == file);
@@ -272,8 +279,8 @@ impl State {
             if let Some(tip) = self.leases.tip() {
                 self.revoke(tip.epoch);
             }
-            let orphans = self.log.hand_to_backfill(newest, cuts);
-            self.files.unlist(files_of(&orphans), self.revision);
+            let removed = self.log.hand_to_backfill(newest, cuts);
+            self.set_aside(removed);
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Watching faulty ranges. The source is probed first, and a lease is taken only if the ledger would learn something.
 
 use super::Backfill;
-use crate::fetch::{BLOCKS_AT_ONCE, obtain, window_of};
+use crate::fetch::{BLOCKS_AT_ONCE, window_of};
 use crate::pack::Run;
 use crate::reports::{self, Named};
 use crate::{Class, Ingest, turns};
@@ -10,7 +10,6 @@ use futures::{StreamExt, stream};
 use ledger::{Gap, GapReason, State};
 use std::sync::Arc;
 use std::time::Duration;
-use store::Priority;
 use tokio::time::sleep;
 
 /// The pause between rounds of probes. A gap clears about this long after the source is repaired.
@@ -93,7 +92,7 @@ impl Ingest {
     }
 
     async fn block_has_changed(self: &Arc<Self>, block: Named, listed: &[Gap]) -> bool {
-        let fresh = match obtain(&self.source, block, Priority::Bulk).await {
+        let fresh = match self.obtain_settled(block).await {
             Ok(block) if matches!(listed[0].reason, Some(GapReason::Unsealed(_))) => {
                 self.pack_runs(Class::Backfill, vec![Run { blocks: vec![block], checkpoints: Vec::new() }], 1).await.1
             }
@@ -113,7 +112,7 @@ impl Ingest {
         ends.dedup();
         for end in ends {
             let mut window = self.window_at(end.start);
-            let answered = window.find_headers(&self.source).await;
+            let answered = self.find_headers(&mut window).await;
             let is_back = answered && gap.reason != Some(GapReason::NoSignedHeader);
             let has_header = window.signed().iter().any(|block| gap.blocks.contains(block.height));
             if is_back || has_header || window.checkpoints.len() > 1 {

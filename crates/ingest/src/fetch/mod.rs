@@ -2,6 +2,7 @@
 
 mod block;
 mod diagnose;
+mod salvage;
 mod window;
 
 pub(crate) use block::{BLOCKS_AT_ONCE, obtain};
@@ -148,9 +149,9 @@ impl Fetch<'_> {
 
     /// Gets what the stream left out or got wrong, and adds the window's blocks or its gaps to `batch`.
     async fn complete(&mut self, mut window: Window, batch: &mut Batch) {
-        let source = &self.ingest.source;
+        let ingest = self.ingest;
         let wanted = Span::new(batch.through, window.span.end.min(self.span.end));
-        if window.lacks_headers() && !window.find_headers(source).await {
+        if window.lacks_headers() && !ingest.find_headers(&mut window).await {
             return batch.skip(self.span.end, GapReason::NoAnswer);
         }
         if window.checkpoints.len() > 1 {
@@ -165,7 +166,7 @@ impl Fetch<'_> {
             async move {
                 match served {
                     Some(block) => Ok(block),
-                    None => Box::pin(obtain(source, named, Priority::Bulk)).await,
+                    None => Box::pin(ingest.obtain_settled(named)).await,
                 }
             }
         });

@@ -55,7 +55,7 @@ impl Window {
         true
     }
 
-    fn add_header(&mut self, header: &Header) {
+    pub fn add_header(&mut self, header: &Header) {
         self.parents.insert((header.height, header.hash()), header.parent);
     }
 

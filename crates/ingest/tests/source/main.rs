@@ -5,5 +5,6 @@ mod endpoints;
 mod events;
 mod locator;
 mod rig;
+mod salvage;
 mod tip;
 mod upkeep;

@@ -50,8 +50,8 @@ impl Rules {
 
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.3.0.
 fn added_to_state() -> impl Serialize {
-    let State { fence, former_holders, .. } = State::default();
-    (fence, former_holders)
+    let State { fence, former_holders, salvage, .. } = State::default();
+    (fence, former_holders, salvage)
 }
 
 /// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.

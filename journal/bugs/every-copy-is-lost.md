@@ -1,0 +1,14 @@
+# What is lost on every disk that held it is gone
+
+**Found by** reasoning, in [the journal of copy sets](../copy-sets.md). It is beyond the fault model.
+
+**How it shows.** If all three disks of a set are lost before repair, so are their files. Blocks are fetched again if an endpoint has them.
+If most voters' disks are lost, changes since the last backup are.
+
+**Why no fix is possible.** A write is acknowledged once some nodes have synced it, and losing just those nodes leaves no trace of its
+bytes. More copies only change the number. With most voters gone, the others may hold every entry, but cannot know that they do.
+
+**What holds.** The loss is never silent. Lost blocks are gaps and fail the answers that need them, a lost piece of the query log is
+named, and a ledger without a quorum answers nothing.
+
+**Tests.** `lost_events_and_records_are_fetched_again` and `a_total_restart_tolerates_one_empty_disk_of_three_and_not_two`.
