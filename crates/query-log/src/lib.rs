@@ -12,6 +12,7 @@ pub mod json;
 mod line;
 mod piece;
 mod read;
+mod readiness;
 mod replicate;
 mod request;
 mod scan;
@@ -30,7 +31,7 @@ use ledger::{Incarnation, Ledger, Node, NodeName};
 use net::{Peers, Routes};
 use spool::Spool;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 use std::time::{Duration, Instant};
 use store::Store;
 use tokio::runtime::Handle;
@@ -54,6 +55,7 @@ pub struct QueryLog {
     spool: Arc<Spool>,
     hedges: store::Hedges,
     stragglers: Semaphore,
+    was_collected: AtomicBool,
     collecting: Mutex<()>,
     compacting: Mutex<()>,
 }
@@ -66,7 +68,7 @@ impl QueryLog {
         peers: Peers,
         routes: &mut Routes,
     ) -> Result<Arc<Self>> {
-        let (collecting, compacting) = Default::default();
+        let (was_collected, collecting, compacting) = Default::default();
         let spool = Spool::open(dir)?;
         let log = Arc::new(Self {
             ledger,
@@ -76,6 +78,7 @@ impl QueryLog {
             spool,
             hedges: store::Hedges::after(replicate::HEDGE_DELAY),
             stragglers: Semaphore::new(replicate::STRAGGLERS),
+            was_collected,
             collecting,
             compacting,
         });

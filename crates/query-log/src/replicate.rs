@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 /// The spools that have synced an entry before its answer is sent. One never does: `coverage` relies on that.
-const COPIES: usize = 2;
+pub(crate) const COPIES: usize = 2;
 
 /// The spools that are given it at once, so that two lost disks leave one.
 pub(crate) const SPOOLS: usize = 3;
@@ -111,7 +111,7 @@ impl QueryLog {
 }
 
 /// The addresses of the nodes that take entries and follow `own` by name, round the ring.
-fn neighbours(view: &State, own: &NodeName) -> Vec<String> {
+pub(crate) fn neighbours(view: &State, own: &NodeName) -> Vec<String> {
     let spools = &view.query_log.spools.by_node;
     let ring = spools.range((Excluded(own), Unbounded)).chain(spools.range(..own));
     let address = |(name, spool): (&NodeName, &Spool)| {

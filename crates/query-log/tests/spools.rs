@@ -516,3 +516,24 @@ async fn a_piece_that_cannot_be_read_is_a_loss_of_its_own_period() -> Result<()>
     assert_eq!(cluster.read(Filter { since: Some(entries[2].time), ..Filter::default() }, None).await?.1, []);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_a_new_spool_is_ready_only_once_that_has_been_collected() -> Result<()> {
+    let mut cluster = Cluster::of(3).await?;
+    let is_ready = async |cluster: &Cluster, nth| cluster.log(nth).is_ready(&cluster.ledger.view()).await;
+    cluster.ask(0, "before").await?;
+    cluster.restart(0, |_| Ok(())).await?;
+    cluster.restart(1, fs::remove_dir_all).await?;
+    // As a restore leaves it: the ledger has never heard of this spool, which holds the backup's log.
+    cluster.nodes.push(None);
+    cluster.start(3).await?;
+    cluster.plant(3, &[entry(1, "restored".into())])?;
+
+    cluster.store.is_full.store(true, Ordering::Relaxed);
+    assert!(cluster.log(0).collect().await.is_err());
+    assert!(is_ready(&cluster, 0).await && !is_ready(&cluster, 1).await && !is_ready(&cluster, 3).await);
+    cluster.store.is_full.store(false, Ordering::Relaxed);
+    cluster.log(0).collect().await?;
+    assert!(is_ready(&cluster, 1).await && is_ready(&cluster, 3).await);
+    Ok(())
+}

@@ -125,7 +125,7 @@ async fn health() -> &'static str {
     "ok\n"
 }
 
-/// Whether the node can confirm W, and has had its vote and its copies back since it started.
+/// Whether the node can confirm W and log a question, and has had its vote and its copies back since it started.
 #[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = String), ApiError))]
 async fn readiness(State(node): App) -> Result<&'static str> {
     let (view, vitals) = (request::founded(node.ledger.confirmed_view().await?)?, node.ledger.vitals());
@@ -142,5 +142,9 @@ async fn readiness(State(node): App) -> Result<&'static str> {
     if !node.store.is_refilled() {
         return Err(ApiError::unavailable("this node's store does not have its copies yet"));
     }
-    status::check_restored(&view).map(|()| "ready\n")
+    status::check_restored(&view)?;
+    if !node.query_log.is_ready(&view).await {
+        return Err(ApiError::unavailable("the query log has not been collected from this node and another yet"));
+    }
+    Ok("ready\n")
 }
