@@ -121,6 +121,14 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     let http_listener = within(clients, || listen((config.bind, config.port).into()))?;
     let postgres_listener = crate::postgres::bind(&config)?;
     let client_credentials = Credentials::load(config.client_keys.as_ref().unwrap_or(&config.keys))?;
+    let has_moved = config.uses_tls() && !credentials.is_for(config.host.trim_matches(['[', ']']))?;
+    ensure!(
+        !(has_moved && config.info().roles.query && config.client_keys.is_none()),
+        "clients would refuse this node, since its certificate is not for {}: give {}.toml that host in the folder that \
+        `init` wrote, run `ledgerproof reissue`, and copy its new keys here",
+        config.host,
+        config.name
+    );
     let tls = config.uses_tls().then(|| client_credentials.server_config()).transpose()?;
 
     let mut routes = Routes::of(&config.name);

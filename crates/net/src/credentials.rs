@@ -8,8 +8,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{CipherSuite, ClientConfig, NamedGroup, RootCertStore, ServerConfig, crypto::CryptoProvider};
 use std::path::{Path, PathBuf};
 use std::{fs, io, sync::Arc};
@@ -128,6 +128,13 @@ impl Credentials {
     pub fn server_config(&self) -> Result<ServerConfig, CredentialsError> {
         let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
         Ok(builder.with_no_client_auth().with_single_cert(certificates(&self.certificate)?, self.private_key()?)?)
+    }
+
+    /// Whether a client that dials `host` would take the certificate for that host's.
+    pub fn is_for(&self, host: &str) -> Result<bool, CredentialsError> {
+        let own = CertificateDer::from_pem_slice(self.certificate.as_bytes())?;
+        let own = ParsedCertificate::try_from(&own)?;
+        Ok(ServerName::try_from(host).is_ok_and(|name| rustls::client::verify_server_name(&own, &name).is_ok()))
     }
 
     pub(crate) fn accepting_config(&self) -> Result<ServerConfig, CredentialsError> {

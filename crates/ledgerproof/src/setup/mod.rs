@@ -52,6 +52,13 @@ pub enum Setup {
         /// NAME=HOST:PORT[,zone=ZONE][,roles=ledger+worker+store+query][,workers=N]
         node: NodeSpec,
     },
+    /// Gives a node credentials for the `host` that its NAME.toml has now, so that clients accept it there
+    Reissue {
+        /// The folder that `init` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        name: String,
+    },
     /// Takes the next of three steps that replace every node's TLS credentials with no downtime
     RotateCredentials {
         /// The folder that `init` wrote
@@ -89,6 +96,11 @@ impl Setup {
                 let name = node.name.clone();
                 init::add_node(&Directory::new(&dir)?, node)?;
                 println!("Copy {name}.toml and {name}.keys from {} to the node, and start it.", dir.display());
+                Ok(())
+            }
+            Setup::Reissue { dir, name } => {
+                credentials::reissue(&Directory::new(&dir)?, &name)?;
+                println!("Copy {name}.toml and {name}.keys from {} to the node, and restart it.", dir.display());
                 Ok(())
             }
             Setup::RotateCredentials { dir } => {

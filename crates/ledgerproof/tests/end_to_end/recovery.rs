@@ -1,4 +1,4 @@
-//! What an operator does on a node's own machine: vouching for its disk, and giving it other keys for clients.
+//! What an operator does on a node's own machine: vouching for its disk, moving it, and giving it other keys for clients.
 
 mod older_disks;
 mod replacing;
@@ -7,7 +7,7 @@ use crate::operations::{assert_refused, cli, cli_as, text};
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::{Context, Result};
 use harness::client::Client;
-use harness::cluster::Node;
+use harness::cluster::{Manifest, Node};
 use harness::wait::{PATIENCE, require, until};
 use net::Authority;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -80,6 +80,26 @@ fn postgres_handshake(port: u16, ca: &Path) -> Result<()> {
     assert_eq!(&reply, b"S");
     ClientConnection::new(Arc::new(config), "127.0.0.1".try_into()?)?.complete_io(&mut socket)?;
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_starts_under_another_host_only_with_keys_that_clients_accept_there() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (cluster, dir) = (&world.cluster, world.turn.site.dir.join("cluster"));
+    let moved = &cluster.nodes[2];
+    moved.process.kill();
+    // It stays on loopback, under an address that does not count as that.
+    let config = fs::read_to_string(config_of(moved))?.replace("bind = \"127.0.0.1\"", "bind = \"::ffff:127.0.0.2\"");
+    fs::write(config_of(moved), config.replace("host = \"127.0.0.1\"", "host = \"127.0.0.2\""))?;
+    let mut node = tokio::process::Command::new(&world.turn.site.binary);
+    let ended = node.arg("node").arg("--config").arg(config_of(moved)).kill_on_drop(true).output();
+    let ended = tokio::time::timeout(PATIENCE, ended).await.context("it runs with another host's certificate")??;
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("ledgerproof reissue"), "{ended:?}");
+
+    cli(&cluster.manifest, &["reissue", "--dir", text(&dir), "n3"]).await?;
+    moved.process.start()?;
+    let client = Manifest::read(&dir)?.clients()?.remove(2);
+    cluster.watching(until("it to be ready", || async { client.get("/readyz", &[]).await?.ok() })).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]
