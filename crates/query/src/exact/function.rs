@@ -10,9 +10,9 @@ use super::runs::ByRuns;
 use super::time::Clock;
 use crate::error::invalid;
 use crate::memory::values::Size;
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array, ListArray};
 use datafusion::arrow::compute::{is_null, nullif, take};
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Int64Type};
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
@@ -66,6 +66,8 @@ pub(crate) enum Exact {
     RoundFloat,
     /// The item of a list that may have only one.
     Only,
+    /// See [`positions`].
+    Positions,
     /// See [`packed`].
     Packed,
 }
@@ -78,6 +80,12 @@ fn only_items(lists: &ArrayRef) -> Result<ArrayRef> {
     }
     let places: Int32Array = (0..lists.len()).map(|row| lists.is_valid(row).then(|| lists.offsets()[row])).collect();
     Ok(take(lists.values(), &places, None)?)
+}
+
+/// For each list, one that numbers its items.
+fn positions(lists: &ArrayRef) -> ArrayRef {
+    let numbered = lists.as_list::<i32>().iter().map(|list| list.map(|items| (0..items.len() as i32).map(Some)));
+    Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(numbered))
 }
 
 /// Rows or arrays as bytes, which are equal where those are not distinct.
@@ -139,6 +147,7 @@ impl ScalarUDFImpl for Exact {
             Self::Limited(_) => "limited",
             Self::Hidden => "hidden",
             Self::Unordered => "unordered",
+            Self::Positions => "positions",
             Self::Packed => "packed",
             Self::Only => "only",
             Self::Varying => "varying",
@@ -168,6 +177,7 @@ impl ScalarUDFImpl for Exact {
             Self::Pattern(_) | Self::Part | Self::Case(_) | Self::Places(_) => DataType::Utf8,
             Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
+            Self::Positions => DataType::new_list(DataType::Int32, true),
             Self::Packed => DataType::Binary,
             Self::Only if let DataType::List(item) = &args[0] => item.data_type().clone(),
             Self::Only => return invalid!("{} is not a list", args[0]),
@@ -224,6 +234,7 @@ impl ScalarUDFImpl for Exact {
             Self::Untied => check_untied(&args[0]).map(|()| args[0].clone())?,
             Self::Unordered => args[0].clone(),
             Self::Only => only_items(&args[0])?,
+            Self::Positions => positions(&args[0]),
             Self::Packed => packed(&args[0])?,
             Self::NotNegative => {
                 let integers = convert(&args[0], &DataType::Int64)?;

@@ -1,14 +1,15 @@
 //! Settles which rows come first where SQL leaves that open, so that every run at one bound takes the same ones.
 //!
 //! `LIMIT`, `DISTINCT ON` and windows that count rows get more sort keys: the position of a table of the chain, the keys
-//! of a grouping, and all columns of anything else. A scan gives its rows by position, so that order costs no sort.
+//! of a grouping, the place in a list, and all columns of anything else. A scan gives its rows by position, so that order
+//! costs no sort.
 
 mod lists;
 mod unions;
 
 use super::{lineage::is_scan_of, names::hidden, repeats::ALL_ROWS};
 use crate::error::invalid;
-use crate::tables::{chain::ChainTable, index::IndexTable};
+use crate::tables::{chain::ChainTable, index::IndexTable, registries::Lazy, series::Series};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::WindowFunction;
@@ -139,6 +140,10 @@ impl Ties {
                 Keyed::by_columns(plan, count.count(), true)
             }
             LogicalPlan::TableScan(_) if is_scan_of::<IndexTable>(plan) => Keyed::of_index(plan),
+            LogicalPlan::TableScan(scan) if is_scan_of::<Series>(plan) => Keyed::of_series(plan, scan)?,
+            // To number the rows of a registry would keep filters from it.
+            LogicalPlan::TableScan(_) if is_scan_of::<Lazy>(plan) => Keyed::by_columns(plan, width, false),
+            LogicalPlan::Unnest(step) if lists::is_flat(step) => self.keyed_items(step)?,
             LogicalPlan::Aggregate(step) => Keyed::by_columns(plan, width - step.aggr_expr.len(), true),
             LogicalPlan::Distinct(Distinct::On(step)) => {
                 // Its keys need not be among its results, so they are added to those.
@@ -206,6 +211,8 @@ impl Ties {
                 };
                 Keyed { rows, keys: keys.concat(), is_unique }
             }
+            LogicalPlan::EmptyRelation(_) => Keyed::by_columns(plan, 0, false),
+            _ if self.lists.has_one_order(plan)? => self.numbered(plan)?,
             _ => Keyed::by_columns(plan, width, false),
         })
     }

@@ -12,7 +12,7 @@ const QUERIES_AT_ONCE: usize = 4;
 const PAGES: usize = 3;
 
 /// Each gives a number `n`, an address `a` and a time `t`. `$B` is a block.
-const TABLES: [&str; 18] = [
+const TABLES: [&str; 21] = [
     "select block n, sender a, block_time t from transfers where block between $B and $B + 3",
     "select -tx_index n, recipient a, block_time t from transfers where block between $B and $B + 3",
     "select event_index n, token a, block_time t from transfers where block % 97 = $B % 97 and tx_index < 3",
@@ -30,13 +30,17 @@ const TABLES: [&str; 18] = [
     "select n, token a, $TIME t from (select amount::bigint n, token from holdings('alpha')) b",
     "select 0::bigint n, token a, null::timestamptz t from fund_balances(null)",
     "select block n, token a, null::timestamptz t from wallet_balances(null)",
+    "select n, null::address a, $TIME t from unnest(array[4, 1, null, 4, 3]) u(n)",
+    "select unnest(array[tx_index, 9, -block]) n, token a, block_time t from transfers where block = $B",
+    "with recursive r(n) as (select 30 union all select n - 7 from r where n > 0)
+        select n, null::address a, $TIME t from r",
     "with recursive r(n, a, depth) as (select block, token, 0 from fund_balances(null) union all
         select n + 1, a, depth + 1 from (select * from r limit 5) f where depth < 2) select n, a, $TIME t from r",
 ];
 const TIME: &str = "timestamptz '2025-03-01 00:00Z' + n * interval '7 hours'";
 
 /// Each makes such rows of others, which stand for `$ROWS`.
-const STEPS: [&str; 19] = [
+const STEPS: [&str; 28] = [
     "($ROWS) union all ($ROWS)",
     "($ROWS) union all ($ROWS) union all ($ROWS)",
     "($ROWS order by $KEY) union all ($ROWS order by $KEY desc limit $FEW)",
@@ -47,6 +51,15 @@ const STEPS: [&str; 19] = [
     "$ROWS order by $KEY limit $FEW",
     "$ROWS limit $FEW offset 3",
     "$ROWS offset $FEW",
+    "$ROWS order by $KEY desc offset 0",
+    "$ROWS order by $KEY limit all offset 1 + 1",
+    "($ROWS) intersect all ($ROWS)",
+    "select distinct n / 2 n, a, t from ($ROWS) x",
+    "with c as ($ROWS limit $FEW) select * from c union all select * from c",
+    "select unnest(array[n, 3, -n]) n, a, t from ($ROWS) x",
+    "select unnest(array_agg(n order by $KEY desc, n)) n, a, min(t) t from ($ROWS) x group by a",
+    "select x.n, y.a, y.t from ($ROWS limit $FEW) x full join ($ROWS limit $FEW) y on x.n = y.n",
+    "select sum(n) over (rows 2 preceding)::bigint n, a, t from ($ROWS) x",
     "$ROWS where n % 3 <> 1",
     "select max(n) n, a, min(t) t from ($ROWS) x group by a",
     "select count(*) n, a, t from ($ROWS) x group by rollup (a, t)",
@@ -179,6 +192,35 @@ async fn the_order_of_a_subquery_changes_no_group_rank_or_sort_above_it() {
     .await
 }
 
+#[tokio::test]
+async fn rows_keep_the_order_that_they_were_given() {
+    const SORTED: [&str; 5] = [
+        "select n from ROWS order by ORDER",
+        "select n from ROWS order by ORDER offset 0",
+        "select n from ROWS order by ORDER limit 1000000",
+        "select unnest(array_agg(n order by ORDER)) n from ROWS",
+        "select unnest(list) n from (select array_agg(n order by ORDER) list from ROWS) l",
+    ];
+    const PASSED: [&str; 6] = [
+        "LIST",
+        "select * from (LIST) p offset 0",
+        "select * from (LIST) p where n is distinct from (select -7 - count(*) * 1000 from funds)",
+        "select p.n from (LIST) p left join blocks on block = n",
+        "(LIST) union all select block from blocks where false",
+        "select unnest(array[n]) n from (LIST) p",
+    ];
+    check_each(async |clusters, mut writer| {
+        let (rows, order) = (writer.filled("($ROWS) s", 1), writer.filled("$KEY desc, n", 0));
+        let sorted = SORTED.choose(&mut writer.0).unwrap().replace("ORDER", &order).replace("ROWS", &rows);
+        let passed = PASSED.choose(&mut writer.0).unwrap().replace("LIST", &sorted);
+        let numbered = format!("select n, row_number() over () from ({passed}) p");
+        clusters.expect_same(&numbered, &format!("select n, row_number() over (order by {order}) from {rows}")).await?;
+        let page = format!("select n from ({passed}) p limit 3 offset 1");
+        clusters.expect_same(&page, &format!("select n from {rows} order by {order} limit 3 offset 1")).await
+    })
+    .await
+}
+
 /// A wide query runs the small side of a join once to narrow the scan, and again to join it.
 #[tokio::test]
 async fn the_rows_that_a_limit_takes_meet_all_their_matches() {
@@ -200,6 +242,40 @@ async fn a_union_gives_each_branch_in_its_own_order() {
     let cases: Vec<_> = cases.collect();
     Cluster::new().await.expect(&cases).await;
     Cluster::wide().await.expect(&cases).await;
+}
+
+/// Each list has 3, 1 and 2, in that order.
+async fn expect_order_kept(lists: &[&str]) {
+    let uses = [
+        ("select n from (LIST) l(n) limit 1", "3"),
+        ("select n, (select count(*) from funds) from (LIST) l(n) limit 1 offset 1", "1 2"),
+        ("select n from (LIST) l(n) left join blocks on block = n and block < 9 limit 1 offset 2", "2"),
+        ("select distinct on (n % 2) n from (LIST) l(n) where n <> 2 order by n % 2", "3"),
+        ("select sum(n * k) from (select n, row_number() over (partition by n > 0) k from (LIST) l(n)) w", "11"),
+    ];
+    let cases: Vec<_> = lists.iter().flat_map(|list| uses.map(|(sql, row)| (sql.replace("LIST", list), row))).collect();
+    for cluster in [Cluster::new().await, Cluster::wide().await] {
+        cluster.expect(&cases).await;
+    }
+}
+
+#[tokio::test]
+async fn an_offset_of_zero_keeps_the_order() {
+    expect_order_kept(&["select block % 4 from blocks where block between 1 and 3 order by block % 3 offset 0"]).await
+}
+
+#[tokio::test]
+async fn a_list_keeps_its_order_beside_other_rows() {
+    expect_order_kept(&[
+        "values (3), (1), (2)",
+        "select * from (values (3), (1), (2), (0)) v limit 3",
+        "select (6 - n) % 3 + 1 from generate_series(4, 2, -1) s(n)",
+        "select * from unnest(array[3, 1, 2])",
+        "select unnest(array[3, 1, 2]) from blocks where block = 7",
+        "select unnest(array_agg(n order by n % 3)) from generate_series(1, 3) s(n)",
+        "with recursive r(n) as (select 3 union all select n % 3 + 1 from r where n <> 2) select n from r",
+    ])
+    .await
 }
 
 #[tokio::test]

@@ -4,7 +4,6 @@ use super::{Keyed, Ties, columns_of, projected};
 use crate::plan::repeats::ALL_ROWS;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{
     ExprSchemable, FetchType, Limit, LogicalPlan, LogicalPlanBuilder, SkipType, SortExpr, Union, ident, lit,
 };
@@ -22,7 +21,8 @@ impl Ties {
         let mut slots = vec![self.slot(&lit(0u32).sort(true, false), DataType::UInt32)];
         let (mut placed, mut is_unique) = (Vec::new(), true);
         for (branch, number) in branches(union).into_iter().zip(0u32..) {
-            let keyed = self.keyed_branch(branch)?;
+            // A limit cuts a list in the order that it comes in.
+            let keyed = if self.lists.has_one_order(branch)? { self.numbered(branch) } else { self.keyed(branch) }?;
             // A value for each slot so far, or none where this branch has no key.
             let mut values = vec![Some(lit(number))];
             for key in keyed.keys {
@@ -57,16 +57,6 @@ impl Ties {
     fn slot(&mut self, like: &SortExpr, data_type: DataType) -> Slot {
         let name = self.new_name();
         Slot { key: like.with_expr(ident(&name)), field: Field::new(name, data_type, false) }
-    }
-
-    /// The rows of a list are numbered, since they have no key that gives their order.
-    fn keyed_branch(&mut self, branch: &LogicalPlan) -> Result<Keyed> {
-        if !self.lists.has_one_order(branch)? {
-            return self.keyed(branch);
-        }
-        let name = self.new_name();
-        let rows = LogicalPlanBuilder::from(branch.clone()).window([row_number().alias(&name)])?.build()?;
-        Ok(Keyed { rows, keys: vec![ident(name).sort(true, false)], is_unique: true })
     }
 
     /// The input of a limit. If that is a union, each of its branches stops once it has enough.
