@@ -3,11 +3,14 @@
 use super::names::{all_of, normalized};
 use super::walk::{Node, Step::*, Tree};
 use super::{lineage, widths};
-use crate::exact::{NUMERIC, function::Exact, is_whole};
+use crate::exact::{NUMERIC, WHOLE, function::Exact, is_whole};
 use crate::{QueryError, error::invalid, type_name};
 use datafusion::arrow::datatypes::DataType::{Date32, Timestamp};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::{Result, tree_node::Transformed};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, RecursiveQuery};
 use datafusion::sql::sqlparser::ast::{Cte, Query, SetExpr, TableFactor};
+use std::fmt::Display;
 
 pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
     for cte in query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables) {
@@ -34,7 +37,7 @@ pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
 }
 
 /// Refuses a step whose results would lose something in the types of the first rows, as PostgreSQL does.
-pub(super) fn with_first_types(mut query: RecursiveQuery) -> datafusion::common::Result<LogicalPlan> {
+pub(super) fn with_first_types(mut query: RecursiveQuery) -> Result<LogicalPlan> {
     let (first, step) = (query.static_term.schema(), query.recursive_term.clone());
     for (to, from) in first.fields().iter().zip(step.inputs()[0].schema().fields()) {
         let fits = match (from.data_type(), to.data_type()) {
@@ -46,13 +49,10 @@ pub(super) fn with_first_types(mut query: RecursiveQuery) -> datafusion::common:
             (from, to) => type_name(from) == type_name(to),
         };
         if !fits {
-            let [from, to] = [from, to].map(|field| type_name(field.data_type()));
-            return invalid!(
-                "the step of {} gives {from} where its first rows have {to}: cast those to {from}",
-                query.name
-            );
+            return misfit(&query, [from, to].map(|field| type_name(field.data_type())));
         }
     }
+    check_widths(&query)?;
     let bounded = step.schema().iter().enumerate().map(|(nth, (table, field))| {
         let (column, bits) = (Expr::from((table, field)), widths::bits_of(lineage::of_output(&query.static_term, nth)));
         match (field.data_type().is_integer(), bits) {
@@ -62,6 +62,42 @@ pub(super) fn with_first_types(mut query: RecursiveQuery) -> datafusion::common:
     });
     query.recursive_term = LogicalPlanBuilder::from(step.clone()).project(bounded.collect::<Vec<_>>())?.build()?.into();
     Ok(LogicalPlan::RecursiveQuery(query))
+}
+
+/// Refuses a step whose whole numbers are of a wider type in PostgreSQL than those of the first rows.
+fn check_widths(query: &RecursiveQuery) -> Result<()> {
+    let first = &query.static_term;
+    // The rows that the step reads have the widths of the first.
+    let as_first = |rows: LogicalPlan| match &rows {
+        LogicalPlan::TableScan(scan)
+            if lineage::is_scan_of::<CteWorkTable>(&rows) && scan.table_name.table() == query.name =>
+        {
+            let columns = first.schema().iter().map(Expr::from).collect();
+            let rows = Projection::try_new_with_schema(columns, first.clone(), rows.schema().clone())?;
+            Ok(Transformed::yes(LogicalPlan::Projection(rows)))
+        }
+        _ => Ok(Transformed::no(rows)),
+    };
+    let step = query.recursive_term.inputs()[0].clone().transform_up_with_subqueries(as_first)?.data;
+    for nth in (0..first.schema().fields().len()).filter(|&nth| first.schema().field(nth).data_type().is_integer()) {
+        let [from, to] = [&step, first].map(|rows| match rows.schema().field(nth).data_type() {
+            &WHOLE => (u8::MAX, "numeric"),
+            other if !other.is_integer() => (0, ""),
+            _ => match widths::bits_of(lineage::of_output(rows, nth)) {
+                bits @ ..=16 => (bits, "smallint"),
+                32 => (32, "integer"),
+                bits => (bits, "bigint"),
+            },
+        });
+        if from.0 > to.0 {
+            return misfit(query, [from.1, to.1]);
+        }
+    }
+    Ok(())
+}
+
+fn misfit<T>(query: &RecursiveQuery, [from, to]: [impl Display; 2]) -> Result<T> {
+    invalid!("the step of {} gives {from} where its first rows have {to}: cast those to {from}", query.name)
 }
 
 fn names_itself(cte: &mut Cte) -> bool {

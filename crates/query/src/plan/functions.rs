@@ -144,7 +144,7 @@ impl Deferred {
                 Ok(cast(characters, DataType::Int64) / lit(2i64) - lit(1i64))
             }
             (Self::Function(function), [_]) if function.name() == "to_timestamp" && !types[0].is_string() => {
-                Ok(times::from_seconds(args.remove(0), &types[0]))
+                Ok(times::from_seconds(args.remove(0)))
             }
             (Self::Function(function), [_]) if function.name() == "round" && types[0].is_floating() => {
                 Ok(Exact::RoundFloat.call(args))

@@ -37,19 +37,9 @@ pub(super) fn now() -> Expr {
     clock(Clock::FromWall("UTC".into()), datafusion::functions::datetime::expr_fn::now())
 }
 
-/// Its type tells it from a factor that the user wrote.
-pub(super) fn micros_per_second() -> Expr {
-    lit(1_000_000u32)
-}
-
-/// `to_timestamp` of a number. DataFusion's has no zone, and stops at the year 2262.
-pub(super) fn from_seconds(seconds: Expr, from: &DataType) -> Expr {
-    if from.is_floating() {
-        return clock(Clock::FromSeconds, seconds);
-    }
-    let micros =
-        Exact::Apply(Operation::Multiply).call(vec![Exact::Cast(NUMERIC).call(vec![seconds]), micros_per_second()]);
-    cast(Exact::Cast(Int64).call(vec![micros]), instant_type())
+/// `to_timestamp` of a number, which PostgreSQL takes as a float. DataFusion's has no zone, and stops at the year 2262.
+pub(super) fn from_seconds(seconds: Expr) -> Expr {
+    clock(Clock::FromSeconds, Exact::Cast(DataType::Float64).call(vec![seconds]))
 }
 
 /// A cast that the user wrote, from or to a time.

@@ -50,6 +50,7 @@ async fn times_are_read_and_binned_as_in_postgres() {
     let last_of = |rows: &str| format!("select max(t)::text from (values {rows}) v(t)");
     expect_everywhere(&[
         ("select to_timestamp(1735689600.123456::float8)::text", "2025-01-01 00:00:00.123456+00"),
+        ("select to_timestamp(1735689600.1234565)::text", "2025-01-01 00:00:00.123456+00"),
         ("select to_timestamp(-1.5::float8)::text", "1969-12-31 23:59:58.5+00"),
         ("select date_bin('-2 days', timestamp '2025-01-05', timestamp '2025-01-01')", "!longer than zero"),
         ("select date_bin('0 days', time, timestamp '2025-01-01') from blocks", "!longer than zero"),
@@ -71,6 +72,28 @@ async fn what_the_parser_would_misread_is_refused() {
         ("select 5 k, 1e3, 2\"two\"", "5 1000 2"),
         ("select 1 from funds a join funds b join funds c on b.fund = c.fund on a.fund = b.fund", "!needs brackets"),
         ("select 1 from (funds a join funds b join funds c using (fund) using (wallet))", "!needs brackets"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn a_recursive_step_gives_no_wider_numbers_than_its_first_rows_have() {
+    let counted = |first: &str, step: &str| {
+        format!(
+            "with recursive r(n, m) as (select {first}, 1::bigint union all select {step}, m from r where n < 3) select max(n) from r"
+        )
+    };
+    let cases = [
+        (counted("1", "n + 1"), "3"),
+        (counted("1", "(n + m)::int"), "3"),
+        (counted("1::bigint", "n + m"), "3"),
+        (counted("1", "n + m"), "!gives bigint where its first rows have integer"),
+        (counted("1", "n + (select count(*) from funds)"), "!gives bigint where its first rows have integer"),
+        (counted("1::smallint", "n + 1"), "!gives integer where its first rows have smallint"),
+        (
+            counted("1::bigint", "n + extract(day from date '2025-01-01')"),
+            "!gives numeric where its first rows have bigint",
+        ),
     ];
     Cluster::new().await.expect(&cases).await;
 }

@@ -1,7 +1,7 @@
 //! The plain forms of a block or a time, and its cyclic parts. What is not listed here is untraced.
 
 use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, regex::Search, time::Clock};
-use crate::plan::times::{micros_per_second, text_of, unit_of};
+use crate::plan::times::{text_of, unit_of};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ScalarValue, tree_node::TreeNode};
 use datafusion::logical_expr::{Cast, Expr, Operator, lit};
@@ -150,7 +150,7 @@ pub(super) fn may_raise(call: &Expr) -> bool {
         Some((Operation::Divide | Operation::Div, by)) => {
             !matches!(by.as_literal(), Some(ScalarValue::Int64(Some(1..))))
         }
-        Some((_, by)) => *by != micros_per_second(),
+        Some(_) => true,
         None => false,
     }
 }
