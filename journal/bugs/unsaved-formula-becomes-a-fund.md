@@ -11,7 +11,7 @@ to a new fund named `=(a formula with no saved result)`. A failed look-up likewi
 from the same sheet has `#N/A` as plain text. Some writers save 0 as every formula's result and set `fullCalcOnLoad`, so in
 such a workbook a formula's 0 counts as no result.
 
-**Cost.** A fund or symbol can no longer be spelt like an error, as `#A/B` is. A true 0 from a formula is refused in a
-workbook with that flag, until a spreadsheet has saved it.
+**Cost.** A fund or symbol can no longer be spelt like an error, as `#A/B` is. A true 0 from a formula may be refused in a
+workbook with that flag: see [its later fix](formulas-zero-is-misjudged.md).
 
 **Test.** `a_formula_without_a_result_names_no_fund_or_token` and `what_stands_in_for_a_name_is_no_name`, both seen to fail.

@@ -1,7 +1,7 @@
 //! Reads single values. Each complaint completes a sentence that starts with the column and the value.
 
-use crate::names::QUOTATION_MARKS;
-use crate::number::{Mark, Notation, Number, is_digits};
+use crate::number::{Mark, Notation, Number};
+use crate::stand_ins::{NO_NAME, is_stand_in};
 use corvid::{Address, Height};
 use std::str::FromStr;
 
@@ -78,23 +78,9 @@ pub fn name(text: &str) -> Parsed<&str> {
         "" => Err("is empty"),
         _ if text.len() > MAX_NAME_BYTES => Err("is longer than 200 bytes"),
         _ if text.contains(char::is_control) => Err("holds a line break or another control character"),
-        _ if is_stand_in(text) => Err("is no name, but a ditto mark or what a formula left: write the name out"),
+        _ if is_stand_in(text) => Err(NO_NAME),
         _ => Ok(text),
     }
-}
-
-/// Ditto marks, or a spreadsheet's error in any language: `#N/A`, `#REF!`, `#NV`, `#####` or `Err:502`.
-fn is_stand_in(text: &str) -> bool {
-    let is_error = |code: &str| {
-        let is_capitals = !code.contains(|c: char| c.is_lowercase() || c.is_whitespace());
-        let is_word = !code.starts_with(|c: char| c.is_ascii_digit());
-        (is_capitals && is_word && (code.ends_with(['!', '?', '#']) || code.contains('/')))
-            || matches!(code, "NV" | "GETTING_DATA")
-    };
-    text == NO_RESULT
-        || text.chars().all(|c| QUOTATION_MARKS.contains(&c) || matches!(c, '\'' | '\u{3003}' | ' '))
-        || text.strip_prefix('#').is_some_and(is_error)
-        || text.strip_prefix("Err:").is_some_and(is_digits)
 }
 
 /// Refuses a name that a stray quotation mark would make into another. One that is registered so needs no such check.
@@ -114,6 +100,14 @@ pub fn hex_digits(text: &str) -> Option<&str> {
 /// Whether it has the form of an address, whatever its checksum.
 pub fn is_address(text: &str) -> bool {
     hex_digits(text).is_some_and(|digits| digits.len() == 40 && digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+/// The same, or the start of one.
+pub fn starts_an_address(text: &str) -> bool {
+    let is_hex = |digits: &str| digits.bytes().all(|byte| byte.is_ascii_hexdigit());
+    hex_digits(text)
+        .map(|digits| digits.trim_end_matches(['.', '…']))
+        .is_some_and(|it| (4..=40).contains(&it.len()) && is_hex(it))
 }
 
 /// In one letter case, or in the mixed case that is its EIP-55 checksum.

@@ -2,17 +2,19 @@
 
 use crate::header::Column;
 use crate::names::{Names, as_typed, plain};
+use crate::stand_ins::{NO_NAME, is_stand_in, may_be_stand_in};
 use crate::table::read_rows;
 use crate::{ImportError, Options, TitleLines, cell};
 use foldhash::HashMap;
 use ledger::{Funds, Ownership};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub const FUND: Column = Column::required("fund", &["fund", "fund name"]);
 
 const COLUMNS: [Column; 4] = [
     FUND,
-    Column::required("wallet", &["wallet", "wallet address", "address"]),
+    Column::required("wallet", &["wallet", "wallet address", "address"]).of_addresses(),
     Column::optional("from_block", &["from_block"]).of_numbers(),
     Column::optional("to_block", &["to_block"]).of_numbers(),
 ];
@@ -29,8 +31,11 @@ pub fn funds(
     let mut name_of = |written: &str| {
         let is_registered = registry.since(written, registry.version).is_some();
         let fund = if is_registered { written.to_owned() } else { as_typed(written) };
-        let checked =
-            cell::name(&fund).and_then(|name| if is_registered { Ok(()) } else { cell::check_new_name(name) });
+        let checked = match is_registered {
+            true => Ok(()),
+            false if may_be_stand_in(&fund) => Err(NO_NAME),
+            false => cell::name(&fund).and_then(cell::check_new_name),
+        };
         checked.map_err(|cause| format!("fund {} {cause}", cell::quoted(written)))?;
         if let Some((other, ())) = registered.find(&fund).into_iter().find(|(other, ())| *other != fund) {
             return Err(format!("fund {fund:?} is registered as {other:?}: use that spelling, or a different name"));
@@ -43,7 +48,9 @@ pub fn funds(
     let mut by_written = HashMap::<String, (String, Vec<Ownership>)>::default();
     let header = read_rows(bytes, options, &COLUMNS, |_, [fund, wallet, from, to]| {
         if !by_written.contains_key(fund.text) {
-            by_written.insert(fund.text.to_owned(), (name_of(fund.parse(cell::name)?)?, Vec::new()));
+            let is_registered = registry.since(fund.text, registry.version).is_some();
+            let name = name_of(if is_registered { fund.text } else { fund.parse(cell::name)? })?;
+            by_written.insert(fund.text.to_owned(), (name, Vec::new()));
         }
         let (from_block, to_block) = (from.block()?.unwrap_or(0), to.block()?);
         if let Some(to) = to_block.filter(|&to| to <= from_block) {
@@ -51,8 +58,15 @@ pub fn funds(
                 "to_block {to} must be above from_block {from_block}: it is the first block not owned"
             ));
         }
+        let wallet = wallet.parse(cell::address)?;
+        // An earlier release may have registered one as a fund, whose wallets must still be ended.
+        let is_ended =
+            |(_, owned): (_, Arc<[Ownership]>)| to_block.is_some() && owned.iter().any(|it| it.wallet == wallet);
+        if is_stand_in(fund.text) && !registry.get(fund.text, registry.version).is_some_and(is_ended) {
+            return Err(fund.complaint(NO_NAME));
+        }
         let (_, wallets) = by_written.get_mut(fund.text).expect("it was just added");
-        wallets.push(Ownership { wallet: wallet.parse(cell::address)?, from_block, to_block });
+        wallets.push(Ownership { wallet, from_block, to_block });
         Ok(())
     })?;
     let mut funds = BTreeMap::<_, Vec<_>>::new();

@@ -14,17 +14,22 @@ pub struct Column {
     /// The headings that name it. If a file has several, the first here is taken.
     headings: &'static [&'static str],
     is_required: bool,
+    is_address: bool,
     pub is_number: bool,
     pub may_have_fraction: bool,
 }
 
 impl Column {
     pub const fn required(name: &'static str, headings: &'static [&'static str]) -> Self {
-        Self { name, headings, is_required: true, is_number: false, may_have_fraction: false }
+        Self { name, headings, is_required: true, is_address: false, is_number: false, may_have_fraction: false }
     }
 
     pub const fn optional(name: &'static str, headings: &'static [&'static str]) -> Self {
-        Self { name, headings, is_required: false, is_number: false, may_have_fraction: false }
+        Self { is_required: false, ..Self::required(name, headings) }
+    }
+
+    pub const fn of_addresses(self) -> Self {
+        Self { is_address: true, ..self }
     }
 
     pub const fn of_numbers(self) -> Self {
@@ -51,10 +56,22 @@ pub struct Header<const N: usize> {
     pub unknown: Vec<usize>,
     /// The number of places up to the last that has a heading.
     pub width: usize,
-    /// The same up to the last required column.
-    pub least_width: usize,
     /// The rows above it that are not blank.
     pub titles: Vec<Row>,
+}
+
+/// What a row of the table looks like.
+pub struct Shape {
+    /// The number of places up to the last required column.
+    pub least_width: usize,
+    /// The same up to the last heading.
+    pub width: usize,
+    /// The same with the empty cells that end the header.
+    pub written_width: usize,
+    /// The places of the columns that are read.
+    pub read: Vec<usize>,
+    /// Whether every row has an address.
+    pub has_address: bool,
 }
 
 /// The refusal of a row of data that was taken for a title.
@@ -75,8 +92,7 @@ impl<const N: usize> Header<N> {
             let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));
             if columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required) {
                 titles.retain(|title: &Row| !title.is_blank());
-                let least_width = required(columns, places).max().map_or(0, |last| last + 1);
-                let header = Self { row, places, unknown, width, least_width, titles };
+                let header = Self { row, places, unknown, width, titles };
                 return header.check(columns).map(|()| Some(header));
             }
             titles.push(std::mem::take(&mut row));
@@ -87,6 +103,16 @@ impl<const N: usize> Header<N> {
     pub fn missing(columns: &[Column; N]) -> ImportError {
         let names: Vec<&str> = columns.iter().filter(|column| column.is_required).map(|column| column.name).collect();
         ImportError::at(1, format!("no header row names the columns {}", names.join(", ")))
+    }
+
+    pub fn shape(&self, columns: &[Column; N]) -> Shape {
+        Shape {
+            least_width: required(columns, self.places).max().map_or(0, |last| last + 1),
+            width: self.width,
+            written_width: self.row.cells.len(),
+            read: self.places.into_iter().flatten().collect(),
+            has_address: columns.iter().any(|column| column.is_address),
+        }
     }
 
     pub fn title_lines(&self) -> TitleLines {
@@ -116,7 +142,7 @@ impl<const N: usize> Header<N> {
         let required = || required(columns, self.places);
         let is_data = |row: &&Row| {
             required().all(|place| !row.text(place).is_empty())
-                && required().any(|place| cell::is_address(row.text(place)))
+                && required().any(|place| cell::starts_an_address(row.text(place)))
         };
         self.titles.iter().find(is_data).map_or(Ok(()), |row| Err(above_header(row)))
     }

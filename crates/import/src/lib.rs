@@ -11,6 +11,7 @@ mod large;
 mod names;
 mod number;
 mod quotes;
+mod stand_ins;
 mod table;
 mod text;
 mod tokens;

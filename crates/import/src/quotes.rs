@@ -1,9 +1,9 @@
 //! Tells a CSV file's quoted values from stray quotation marks, such as ditto marks, which take in cells or whole rows.
 
 use crate::cell::{self, Parsed};
+use crate::header::Shape;
 use crate::number::Number;
 use csv::StringRecord;
-use std::ops::RangeInclusive;
 
 const STRAY: &str = "a quotation mark is not closed, so later rows or cells would be lost: close it or remove it";
 
@@ -15,20 +15,41 @@ pub fn check_closed(cells: &StringRecord, delimiter: char) -> Parsed<()> {
     if cells.iter().any(holds_a_row) { Err(STRAY) } else { Ok(()) }
 }
 
-/// Refuses a row, as it is `written`, that makes more sense with its quotation marks as plain text. A row reaches its last
-/// required cell at the first of `widths`, and the header's end at the last.
-pub fn check_meant(written: &str, cells: &StringRecord, delimiter: char, widths: RangeInclusive<usize>) -> Parsed<()> {
-    let is_wide = |text: &str| text.split(delimiter).count() >= *widths.start();
-    let is_row = |line: &&str| is_wide(line) && is_like_a_row(line, delimiter);
-    let takes_in_a_row = cells.iter().any(|value| value.contains(LINE_ENDS) && is_wide(value))
-        && written.split(LINE_ENDS).filter(is_row).count() > 1;
-    let is_short = cells.len() < *widths.end();
+/// Refuses a row, as it is `written`, that makes more sense with its quotation marks as plain text.
+pub fn check_meant(written: &str, cells: &StringRecord, delimiter: char, shape: &Shape) -> Parsed<()> {
+    let width = |text: &str| text.split(delimiter).count();
+    let is_row = |line: &&str| {
+        width(line) >= shape.least_width
+            && is_like_a_row(line, delimiter)
+            && (!shape.has_address || has_address(line, delimiter))
+    };
+    // Had it taken in the start of a row, its closing mark would stand among that row's notes.
+    let may_end_in_a_row = |value: &str| {
+        let last_line = value.rsplit_once(LINE_ENDS).map(|(_, last)| last);
+        width(value) >= shape.least_width && last_line.is_some_and(|last| !shape.read.contains(&(width(last) - 1)))
+    };
+    let takes_in_a_row = cells.iter().any(may_end_in_a_row) && written.split(LINE_ENDS).filter(is_row).count() > 1;
+    // A delimiter at the end of each line makes a row look whole that has lost a cell.
+    let ends_empty = cells.iter().next_back().is_some_and(|last| last.trim().is_empty());
+    let is_short = cells.len() < if ends_empty { shape.written_width } else { shape.width };
+    let has_room = (shape.width - 1..cells.len()).all(|place| cells[place].trim().is_empty());
     let is_between_marks = |value: &str| value.starts_with(delimiter) && value.ends_with(delimiter);
     let runs_on = |value: &str| value.trim_end().contains(LINE_ENDS) || (is_short && value.contains(delimiter));
     let is_stray = takes_in_a_row
-        || (is_short && cells.iter().any(is_between_marks))
-        || (cells.iter().any(runs_on) && !is_well_quoted(written, delimiter));
+        || (has_room && cells.iter().any(is_between_marks))
+        || (cells.iter().any(runs_on) && !is_well_quoted(written, delimiter))
+        || (has_room && closes_where_a_cell_starts(written, cells, delimiter));
     if is_stray { Err(STRAY) } else { Ok(()) }
+}
+
+/// As in `"old,"new"`, where the mark that opens one cell has closed the one before.
+fn closes_where_a_cell_starts(written: &str, cells: &StringRecord, delimiter: char) -> bool {
+    let is_joined = |value: &str| {
+        value
+            .match_indices(delimiter)
+            .any(|(at, _)| written.contains(&format!("\"{}\"", &value[..=at])) && at + 1 < value.len())
+    };
+    !is_well_quoted(written, delimiter) && cells.iter().any(is_joined)
 }
 
 /// A reader of CSV takes a quotation mark for text if a space stands before it, as in `1, "Oak"`.
@@ -74,7 +95,15 @@ fn is_well_quoted(written: &str, delimiter: char) -> bool {
 
 /// Cells with an address, or three or more with a number.
 fn is_like_a_row(line: &str, delimiter: char) -> bool {
-    let cells = || line.split(delimiter).map(|cell| cell.trim().trim_matches('"'));
-    (line.contains(delimiter) && cells().any(cell::is_address))
+    let cells = || bare_cells(line, delimiter);
+    (line.contains(delimiter) && has_address(line, delimiter))
         || (cells().count() >= 3 && cells().any(|cell| Number::parse(cell).is_ok()))
+}
+
+fn has_address(line: &str, delimiter: char) -> bool {
+    bare_cells(line, delimiter).any(cell::is_address)
+}
+
+fn bare_cells(line: &str, delimiter: char) -> impl Iterator<Item = &str> {
+    line.split(delimiter).map(|cell| cell.trim().trim_matches('"'))
 }

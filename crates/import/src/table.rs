@@ -1,14 +1,13 @@
 //! Reads the table in a saved spreadsheet, and lets no value in it go unread unless the user has said so.
 
 use crate::cell::Cell;
-use crate::header::{Column, Header};
+use crate::header::{Column, Header, Shape};
 use crate::number::is_digits;
 use crate::text::Text;
 use crate::workbook::Workbook;
 use crate::{ImportError, Options};
 use csv::StringRecord;
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
 /// How a ZIP archive starts, and so a workbook.
 const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
@@ -36,8 +35,8 @@ pub trait Rows {
     /// Fills `row` with the next one, if there is one.
     fn next(&mut self, row: &mut Row) -> Result<bool, ImportError>;
 
-    /// Refuses the last row if it may not be what its writer meant. `widths` are those that a row of the table may have.
-    fn check_whole(&self, row: &Row, widths: RangeInclusive<usize>) -> Result<(), String>;
+    /// Refuses the last row if it may not be what its writer meant.
+    fn check_whole(&self, row: &Row, shape: &Shape) -> Result<(), String>;
 
     /// Whether the last row has these two values with only a comma between them.
     fn joins_by_comma(&self, _first: &str, _second: &str) -> bool {
@@ -109,7 +108,7 @@ impl Seen {
         columns: &[Column; N],
         mut each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
     ) -> Result<(), ImportError> {
-        let mut row = Row::default();
+        let (mut row, shape) = (Row::default(), header.shape(columns));
         while rows.next(&mut row)? {
             if row.is_blank() || row.cells == header.row.cells {
                 continue;
@@ -125,7 +124,7 @@ impl Seen {
                 }
             });
             let refuse = |cause| ImportError::at(row.line, cause);
-            rows.check_whole(&row, header.least_width..=header.width).map_err(refuse)?;
+            rows.check_whole(&row, &shape).map_err(refuse)?;
             let split = check_unsplit(&rows, &row, header, columns).map_err(refuse)?;
             each(row.line, cells).map_err(refuse)?;
             self.split = self.split.take().or(split.map(refuse));

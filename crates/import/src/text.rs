@@ -1,11 +1,10 @@
 //! The rows of a CSV file.
 
-use crate::header::{Column, Header};
+use crate::header::{Column, Header, Shape};
 use crate::table::{Row, Rows};
 use crate::{ImportError, Options, quotes};
 use csv::ReaderBuilder;
 use std::borrow::Cow;
-use std::ops::RangeInclusive;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -122,9 +121,9 @@ impl Rows for Records<'_> {
         Ok(true)
     }
 
-    fn check_whole(&self, row: &Row, widths: RangeInclusive<usize>) -> Result<(), String> {
+    fn check_whole(&self, row: &Row, shape: &Shape) -> Result<(), String> {
         match self.written.contains('"') {
-            true => Ok(quotes::check_meant(self.written, &row.cells, self.delimiter.into(), widths)?),
+            true => Ok(quotes::check_meant(self.written, &row.cells, self.delimiter.into(), shape)?),
             false => Ok(()),
         }
     }

@@ -10,7 +10,7 @@ use ledger::{Token, TokenRule, Tokens};
 use std::collections::BTreeMap;
 
 const COLUMNS: [Column; 4] = [
-    Column::required("token", &["token address", "contract address", "contract", "address", "token"]),
+    Column::required("token", &["token address", "contract address", "contract", "address", "token"]).of_addresses(),
     Column::required("symbol", &["symbol", "token symbol", "ticker", "token"]),
     Column::required("decimals", &["decimals", "token decimals"]).of_numbers(),
     Column::optional("rule", &["rule"]),

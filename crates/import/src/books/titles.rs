@@ -6,32 +6,21 @@ use crate::header::{Header, above_header};
 use crate::number::is_digits;
 
 /// What follows `in` where a title scales the amounts.
-const SCALES: [&str; 17] = [
-    "hundreds",
-    "thousand",
-    "thousands",
-    "million",
-    "millions",
-    "billion",
-    "billions",
-    "lakhs",
-    "crores",
-    "k",
-    "m",
-    "mn",
-    "bn",
-    "tausend",
-    "tsd",
-    "millionen",
-    "mio",
-];
+const SCALES: &str =
+    "hundreds thousand thousands million millions billion billions lakhs crores tausend tsd millionen mio";
+
+/// The same, unless they start a name, as in `in M&G custody`.
+const SHORT_SCALES: [&str; 4] = ["k", "m", "mn", "bn"];
+
+/// What may follow a short scale, beside the code of a currency.
+const UNITS: [&str; 8] = ["of", "base", "tokens", "units", "dollars", "euro", "euros", "pounds"];
 
 pub fn check(header: &Header<7>, lists: Lists) -> Result<(), ImportError> {
     let (funds, tokens) = (FundNames::new(lists), TokenNames::new(lists));
     for title in &header.titles {
         let [fund, token, amount, ..] = header.texts(title);
         if ![fund, token, amount].contains(&"") {
-            let is_amount = amount.contains(|c: char| c.is_ascii_digit()) && !amount.contains(is_in_a_word);
+            let is_amount = is_like_an_amount(amount) && (tokens.knows(token) || !is_label_of(token, amount));
             let signs = [funds.knows(fund), tokens.knows(token), is_amount];
             if signs.into_iter().filter(|&sign| sign).count() > 1 {
                 return Err(above_header(title));
@@ -45,22 +34,43 @@ pub fn check(header: &Header<7>, lists: Lists) -> Result<(), ImportError> {
     Ok(())
 }
 
-/// A number may have an exponent.
-fn is_in_a_word(character: char) -> bool {
-    character.is_alphabetic() && !matches!(character, 'e' | 'E')
+/// Digits, perhaps with an exponent, that are no date or time.
+fn is_like_an_amount(text: &str) -> bool {
+    let is_in_a_word = |c: char| c.is_alphabetic() && !matches!(c, 'e' | 'E');
+    let groups = |separator| text.split(separator).filter(|group| is_digits(group)).collect::<Vec<_>>();
+    let is_date = text.contains(['/', ':'])
+        || groups('-').len() > 1
+        || matches!(groups('.')[..], [_, month, _] if month.len() < 3);
+    text.contains(|c: char| c.is_ascii_digit()) && !text.contains(is_in_a_word) && !is_date
+}
+
+/// As in `Trial balance,2026` or `As of block,9000`.
+fn is_label_of(text: &str, number: &str) -> bool {
+    let is_year = number.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
+    let is_prose = text.chars().skip(1).take(2).all(char::is_lowercase) && text.starts_with(char::is_uppercase)
+        || text.contains(' ');
+    let last_word = text.trim_end_matches(':').rsplit(' ').next().unwrap_or(text);
+    (is_year && is_prose) || matches!(last_word, "block" | "Block" | "page" | "Page")
 }
 
 /// As in `Amounts in thousands`, `(millions)`, `USD '000` or `000s`.
 fn states_a_scale(text: &str) -> bool {
-    let text = text.to_lowercase();
-    let words: Vec<&str> = text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).collect();
-    let follows = |[before, word]: &[&str; 2]| {
-        (*before == "in" && SCALES.contains(word))
-            || (*before == "en" && matches!(*word, "milliers" | "millions" | "miles" | "millones"))
-            || (matches!(*word, "000" | "000s") && !is_digits(before))
+    let is_code = |piece: &&str| piece.contains("-000") || piece.contains("000-");
+    let pieces = text.split_whitespace().filter(|piece| !is_code(piece));
+    let written: Vec<&str> =
+        pieces.flat_map(|piece| piece.split(|c: char| !c.is_alphanumeric())).filter(|word| !word.is_empty()).collect();
+    let words: Vec<String> = written.iter().map(|word| word.to_lowercase()).collect();
+    let is_unit = |nth: usize| {
+        let is_currency = |word: &str| word.len() == 3 || (word.len() > 3 && !word.contains(char::is_lowercase));
+        written.get(nth).is_none_or(|word| is_currency(word) || UNITS.contains(&&*words[nth]))
     };
-    let is_plural = |word: &&str| matches!(*word, "thousands" | "millions" | "billions" | "000s");
-    words.array_windows().any(follows)
-        || words.last().is_some_and(is_plural)
-        || words.array_windows().any(|[word, next]| is_plural(word) && *next == "of")
+    let is_plural = |word: &str| matches!(word, "thousands" | "millions" | "billions" | "000s");
+    let follows = |(nth, [before, word]): (usize, &[String; 2])| match (&**before, &**word) {
+        ("in", word) if SHORT_SCALES.contains(&word) => is_unit(nth + 2),
+        (before, "000" | "000s") => !is_digits(before),
+        ("in", word) => SCALES.split(' ').any(|scale| scale == word),
+        ("en", word) => matches!(word, "milliers" | "millions" | "miles" | "millones"),
+        (before, word) => is_plural(before) && word == "of",
+    };
+    words.array_windows().enumerate().any(follows) || words.last().is_some_and(|word| is_plural(word))
 }

@@ -3,14 +3,14 @@
 mod survey;
 
 use crate::cell::{NO_RESULT, quoted};
-use crate::header::{Column, Header};
+use crate::header::{Column, Header, Shape};
 use crate::table::{Row, Rows};
 use crate::{ImportError, Options};
-use calamine::{DataRef, Reader, SheetType, Xlsx, XlsxCellFormulaMetadataRecord, XlsxCellReader};
+use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxCellFormulaMetadataRecord, XlsxCellReader};
+use foldhash::HashSet;
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::Cursor;
-use std::ops::RangeInclusive;
 use survey::Survey;
 
 /// The most that a workbook may unpack to, and that its cells may hold.
@@ -38,7 +38,7 @@ impl<'a> Workbook<'a> {
         Ok(Self { xlsx: Xlsx::new(Cursor::new(bytes)).map_err(damaged)?, survey })
     }
 
-    /// The rows below the header, in the sheet that is named or else the only one with a header.
+    /// The rows below the header, in the sheet that is named or else the only one with a header, unless that is hidden.
     pub fn table<const N: usize>(
         &mut self,
         columns: &[Column; N],
@@ -46,7 +46,8 @@ impl<'a> Workbook<'a> {
     ) -> Result<(Sheet<'_, 'a>, Header<N>), ImportError> {
         let name = self.choose(columns, options)?;
         let merged = self.xlsx.merge_cells_by_sheet_name(&name).map_err(damaged)?;
-        let mut sheet = self.sheet(&name)?;
+        let uncalculated = self.uncalculated_columns(&name)?;
+        let mut sheet = Sheet { uncalculated, ..self.sheet(&name)? };
         let header = Header::find(&mut sheet, columns, options)?.ok_or_else(|| Header::missing(columns))?;
         // Only the first of the merged cells has the value, so the others would read as empty.
         let hides_a_cell = |cells: &&calamine::Dimensions| {
@@ -86,7 +87,31 @@ impl<'a> Workbook<'a> {
             let cause = format!("the sheets {} each have a table: name the sheet to read (--sheet)", list(&tables));
             return Err(ImportError::of_file(cause));
         }
-        tables.pop().ok_or_else(|| Header::missing(columns))
+        let name = tables.pop().ok_or_else(|| Header::missing(columns))?;
+        if self.xlsx.sheets_metadata().iter().any(|sheet| sheet.name == name && sheet.visible != SheetVisible::Visible)
+        {
+            let (missing, name) = (Header::missing(columns).cause, quoted(&name));
+            return Err(ImportError::of_file(format!(
+                "in the sheets that can be seen, {missing}. {name} is hidden: name it (--sheet) if it is the one to read"
+            )));
+        }
+        Ok(name)
+    }
+
+    /// The columns in which a formula's 0 is only what the writer saves for every formula, since none there has another result.
+    fn uncalculated_columns(&mut self, name: &str) -> Result<HashSet<u32>, ImportError> {
+        let (mut zeros, mut others) = (HashSet::default(), HashSet::default());
+        if self.survey.may_be_uncalculated() {
+            let mut cells = self.xlsx.worksheet_cells_reader(name).map_err(damaged)?;
+            while let Some(cell) = cells.next_cell_with_formula_metadata().map_err(damaged)? {
+                if is_formulas_zero(&cell) {
+                    zeros.insert(cell.pos.1);
+                } else if cell.formula.is_some() && cell.value != DataRef::Empty {
+                    others.insert(cell.pos.1);
+                }
+            }
+        }
+        Ok(&zeros - &others)
     }
 
     fn sheet(&mut self, name: &str) -> Result<Sheet<'_, 'a>, ImportError> {
@@ -94,7 +119,7 @@ impl<'a> Workbook<'a> {
         let hidden = nth.map_or(&[][..], |nth| self.survey.hidden_lines(nth));
         let mut cells = self.xlsx.worksheet_cells_reader(name).map_err(damaged)?;
         let next = cells.next_cell_with_formula_metadata().map_err(damaged)?;
-        Ok(Sheet { cells, next, bytes: 0, hidden, is_uncalculated: self.survey.is_uncalculated })
+        Ok(Sheet { cells, next, bytes: 0, hidden, uncalculated: HashSet::default() })
     }
 }
 
@@ -105,7 +130,8 @@ pub struct Sheet<'a, 'file> {
     bytes: u64,
     /// The lines of hidden rows, in order.
     hidden: &'a [u32],
-    is_uncalculated: bool,
+    /// The columns whose formulas have no results.
+    uncalculated: HashSet<u32>,
 }
 
 impl Rows for Sheet<'_, '_> {
@@ -115,7 +141,7 @@ impl Rows for Sheet<'_, '_> {
         row.cells.clear();
         row.numeric.clear();
         while let Some(cell) = self.next.take_if(|cell| cell.pos.0 == line) {
-            let (place, text) = (cell.pos.1 as usize, text_of(&cell, self.is_uncalculated));
+            let (place, text) = (cell.pos.1 as usize, text_of(&cell, self.uncalculated.contains(&cell.pos.1)));
             if !text.is_empty() {
                 let gap = place.checked_sub(row.cells.len()).ok_or_else(|| damaged("its cells are out of order"))?;
                 self.bytes += (gap + text.len()) as u64;
@@ -130,7 +156,7 @@ impl Rows for Sheet<'_, '_> {
         Ok(true)
     }
 
-    fn check_whole(&self, row: &Row, _: RangeInclusive<usize>) -> Result<(), String> {
+    fn check_whole(&self, row: &Row, _: &Shape) -> Result<(), String> {
         match self.hidden.binary_search_by_key(&row.line, |&line| line.into()) {
             Ok(_) => {
                 Err("this row is hidden or filtered out, so it may not be meant to count: show it or delete it".into())
@@ -140,10 +166,19 @@ impl Rows for Sheet<'_, '_> {
     }
 }
 
+fn is_formulas_zero(cell: &XlsxCellFormulaMetadataRecord<'_>) -> bool {
+    cell.formula.is_some()
+        && match &cell.value {
+            DataRef::Float(number) => *number == 0.0,
+            DataRef::String(text) => text == "0",
+            _ => false,
+        }
+}
+
 fn text_of<'a>(cell: &'a XlsxCellFormulaMetadataRecord<'_>, is_uncalculated: bool) -> Cow<'a, str> {
     match &cell.value {
         DataRef::Empty if cell.formula.is_some() => NO_RESULT.into(),
-        DataRef::Float(0.0) if cell.formula.is_some() && is_uncalculated => NO_RESULT.into(),
+        _ if is_uncalculated && is_formulas_zero(cell) => NO_RESULT.into(),
         DataRef::Empty => "".into(),
         DataRef::SharedString(text) => (*text).into(),
         DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.into(),

@@ -17,8 +17,8 @@ pub struct Survey {
     files: HashMap<String, String>,
     /// The lines of each file's hidden rows, in order.
     hidden: HashMap<String, Vec<u32>>,
-    /// Whether its writer leaves the formulas for a spreadsheet to work out. Some then save 0 as each one's result.
-    pub is_uncalculated: bool,
+    has_formulas: bool,
+    asks_for_calculation: bool,
 }
 
 impl Survey {
@@ -44,6 +44,11 @@ impl Survey {
         Ok(survey)
     }
 
+    /// Whether its writer leaves formulas for a spreadsheet to work out. Some then save 0 as each one's result.
+    pub fn may_be_uncalculated(&self) -> bool {
+        self.has_formulas && self.asks_for_calculation
+    }
+
     /// Of the workbook's `nth` sheet.
     pub fn hidden_lines(&self, nth: usize) -> &[u32] {
         let file = self.sheets.get(nth).and_then(|id| self.files.get(id));
@@ -66,7 +71,8 @@ impl Survey {
             self.definitions.add(&element)?;
             match element.local_name().as_ref() {
                 "sheet" => self.sheets.extend(attribute(&element, "id").map(Cow::into_owned)),
-                "calcPr" => self.is_uncalculated |= is_set(&element, "fullCalcOnLoad"),
+                "calcPr" => self.asks_for_calculation |= is_set(&element, "fullCalcOnLoad"),
+                "f" => self.has_formulas = true,
                 "Relationship" => {
                     let [id, kind, target] =
                         ["Id", "Type", "Target"].map(|it| attribute(&element, it).unwrap_or_default());
@@ -121,7 +127,9 @@ impl Rows {
                 "row" => {
                     self.line =
                         attribute(element, "r").and_then(|it| it.parse().ok()).unwrap_or(self.line.saturating_add(1));
-                    self.hidden.extend(is_set(element, "hidden").then_some(self.line));
+                    let is_flat = is_set(element, "customHeight")
+                        && attribute(element, "ht").is_some_and(|height| height.parse() == Ok(0.0));
+                    self.hidden.extend((is_flat || is_set(element, "hidden")).then_some(self.line));
                 }
                 "c" => self.is_shared = attribute(element, "t").is_some_and(|kind| kind == "s"),
                 "v" => self.is_in_number = self.is_shared,

@@ -147,6 +147,30 @@ fn quotes_that_take_in_a_row_or_a_cell_are_refused_and_notes_are_not() {
 }
 
 #[test]
+fn ditto_marks_side_by_side_are_refused_whichever_lines_end_with_a_comma() {
+    for (header_end, row_end) in [("", ""), (",", ","), ("", ","), (",", ""), (",,", ",,")] {
+        let read = |notes: &str| {
+            let file = format!("fund,wallet,a,b,from_block,to_block{header_end}\nOak,{WALLET},{notes},50,90{row_end}");
+            funds_with(file, &ignoring("a,b")).map(|read| (read["Oak"][0].from_block, read["Oak"][0].to_block))
+        };
+        assert_refused(read("\",\""), 2, "quotation mark");
+        assert_refused(read("\"old,\"new\""), 2, "quotation mark");
+        assert_eq!(read("\"a, b\" she said,\",\""), Ok((50, Some(90))));
+    }
+}
+
+#[test]
+fn a_quoted_note_may_have_commas_on_several_lines() {
+    let plain = funds(format!("fund,wallet,from_block,to_block\nOak,{WALLET},1000,")).unwrap();
+    for note in ["Held by Acme, Ltd\nsince March", "Acme, Ltd, Leeds\r\nsince March", "Held by\nAcme, Ltd, Leeds"] {
+        let file = format!("fund,wallet,note,from_block,to_block\nOak,{WALLET},\"{note}\",1000,");
+        assert_eq!(funds_with(file, &ignoring("note")).as_ref(), Ok(&plain), "{note}");
+        let file = format!("fund,token,amount,note,decimals,as_of\nYew,CASH,7,\"{note}\",6,255");
+        assert_eq!(amounts(books_with(file, &ignoring("note"), None)), ["7"], "{note}");
+    }
+}
+
+#[test]
 fn a_quoted_value_may_follow_a_space() {
     let read =
         funds(format!("wallet, fund\n{WALLET}, Oak\n \"{OTHER}\", \"Oak\"\n{THIRD}, \"The \"\"Yew\"\"\"")).unwrap();
@@ -161,6 +185,62 @@ fn what_stands_in_for_a_name_is_no_name() {
     for name in ["#1", "#1/2", "#ALPHA", "#Go!", "NULL", "12\" Fund", "The \"Oak\"", "\u{1f333}"] {
         assert!(funds(format!("fund,wallet\n{name},{WALLET}")).unwrap().contains_key(name));
     }
+}
+
+#[test]
+fn errors_of_other_languages_and_other_ditto_marks_are_no_names() {
+    let errors = ["#N/A N/A", "#N/A Invalid Security", "#YOK", "#HI\u{c1}NYZIK", "#\u{41d}/\u{414}", "#SPILL!"];
+    for name in errors.into_iter().chain(["-\"-", "\u{2019}\u{2019}", "\u{2033}", "- '' -", "ditto", "0"]) {
+        assert_refused(funds(format!("fund,wallet\nOak,{WALLET}\n{name},{OTHER}")), 3, "is no name");
+    }
+    let listed = |symbol: &str| {
+        let file = format!("token,symbol,decimals\n{WALLET},{symbol},2");
+        import::tokens(file.as_bytes(), &ignoring(""), &ledger::Tokens::default())
+    };
+    errors.into_iter().for_each(|symbol| assert_refused(listed(symbol), 2, "is no name"));
+    for symbol in ["#HODL!", "DITTO", "-"] {
+        assert_eq!(listed(symbol).unwrap().0[0].1.symbol, symbol);
+    }
+}
+
+#[test]
+fn a_fund_that_is_named_like_an_error_can_be_ended() {
+    let mut registry = ledger::Funds::default();
+    let owned = funds(format!("fund,wallet\nOak,{WALLET}")).unwrap().remove("Oak").unwrap();
+    registry.import(["#N/A", "#GO!"].map(|name| (name.to_owned(), owned.clone())).into());
+    let read = |row: String| import::funds(format!("fund,wallet,to_block\n{row}").as_bytes(), &ignoring(""), &registry);
+    read(format!("#N/A,{WALLET},1")).unwrap();
+    read(format!("#GO!,{OTHER},")).unwrap();
+    assert_refused(read(format!("#N/A,{WALLET},")), 2, "is no name");
+    assert_refused(read(format!("#N/A,{WALLET},1\n#N/A,{OTHER},1")), 3, "is no name");
+}
+
+#[test]
+fn a_title_may_have_the_funds_name_a_date_and_codes() {
+    let read = |above: &str| books(format!("{above}\nfund,token,amount\nYew,GOLD,7"));
+    for title in [
+        "Yew,Holdings report,31/12/2026",
+        "Yew,Holdings,2026-12-31",
+        "Yew,Bestand,31.12.2026",
+        "Yew,Trial balance,2026",
+        "Yew,As of block,9000",
+        "Positions in M&G custody",
+        "Held in K Street",
+        "Account GL-000-12",
+    ] {
+        assert_eq!(amounts(read(title)), ["7"], "{title}");
+    }
+    for row in ["Yew,LEAD,2026", "Yew,Lead Coin,5", "Yew,LEAD,1.234.567", "Yew,LEAD,-5", "Yeww,CASH,2026"] {
+        assert_refused(read(row), 1, "above the header");
+    }
+    for title in ["Amounts in k", "in M USD", "in m of tokens", "USD'000", "M&G (in thousands)"] {
+        assert_refused(read(title), 1, "in full");
+    }
+}
+
+#[test]
+fn a_row_above_the_header_is_refused_though_its_address_is_cut_short() {
+    assert_refused(funds(format!("Oak,{}\nfund,wallet\nOak,{OTHER}", &WALLET[..30])), 1, "above the header");
 }
 
 #[test]

@@ -224,3 +224,35 @@ fn sheets_that_share_a_part_are_refused() {
         assert_refused(books(edited(&sheets, old, new)), None, "two sheets");
     }
 }
+
+#[test]
+fn a_row_with_no_height_is_hidden() {
+    let sheets = [sheet("fund|token|amount\nYew|CASH|#6")];
+    let sized = |height| books(edited(&sheets, r#"r="2""#, &format!(r#"r="2" ht="{height}" customHeight="1""#)));
+    assert_refused(sized("0"), 2, "hidden");
+    assert_eq!(amounts(sized("12.5")), ["6"]);
+}
+
+#[test]
+fn a_hidden_sheet_is_read_only_if_it_is_named() {
+    for state in ["hidden", "veryHidden"] {
+        let sheets = [sheet("fund|token|qty\nYew|CASH|#9"), sheet("fund|token|amount\nYew|CASH|#6")];
+        let file = edited(&sheets, r#"name="S2""#, &format!(r#"name="S2" state="{state}""#));
+        assert_refused(books(&file), None, "\"S2\" is hidden");
+        let options = Options { sheet: Some("S2".into()), ..Options::default() };
+        assert_eq!(amounts(books_with(&file, &options, None)), ["6"]);
+    }
+}
+
+#[test]
+fn a_formulas_zero_is_a_result_only_if_its_column_has_another() {
+    for zero in ["<c><f>5-5</f><v>0</v></c>", r#"<c t="str"><f>5-5</f><v>0</v></c>"#] {
+        let read = |other: &str| {
+            let sheets = [sheet(&format!("fund|token|amount\nYew|CASH|{zero}\n{other}"))];
+            books(edited(&sheets, "</sheets>", r#"</sheets><calcPr fullCalcOnLoad="1"/>"#))
+        };
+        assert_eq!(amounts(read("Yew|GOLD|<c><f>3+4</f><v>7</v></c>")), ["0", "7"]);
+        assert_refused(read("Yew|GOLD|#7"), 2, "no saved result");
+        assert_refused(read(r#"<c t="str"><f>A2</f><v>Yew</v></c>|GOLD|#7"#), 2, "no saved result");
+    }
+}
