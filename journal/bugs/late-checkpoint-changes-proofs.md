@@ -17,6 +17,8 @@ ones at each new checkpoint.
 
 **Cost.** While no endpoint serves a checkpoint, the 64 blocks under it get no certificate, though they are answered. No new
 cluster could backfill them either. The script that showed the bug expects a certificate in that time, so it was adapted to
-accept the refusal, and to require the certificate afterwards.
+accept the refusal, and to require the certificate afterwards. An independent test, run by a model, then wrote and ran an adapted
+script of its own. That allows only a refusal which names the checkpoint, and requires a file that never changes. It shows the bug
+on 0.3.0 and passes with the fix, also after 12 more checkpoints and a restart of every node.
 
 **Test.** `a_checkpoint_that_comes_late_changes_no_certificate`. It was seen to fail, since the checkpoint was never asked for again.

@@ -8,10 +8,15 @@ use futures::StreamExt;
 use futures::future::join_all;
 use ledger::{Command, IngestLog, State};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 /// Blocks up to which a step is short: every checkpoint in it is reported, and so ends a range.
 const SHORT_STEP: u64 = 8 * CHECKPOINT_INTERVAL;
+
+/// The longest time between two searches for all the checkpoints that are missing.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Watcher {
     ingest: Arc<Ingest>,
@@ -33,10 +38,11 @@ fn unsettled(view: &State, newest: Checkpoint) -> Option<Span> {
     is_news.then(|| Span::new(view.log.frontier, known.unwrap_or(&newest).end()))
 }
 
-/// The heights from `start` on at which a settled segment ends a window, and the ledger has no checkpoint.
+/// The undisputed heights from `start` on at which a settled segment ends a window, and the ledger has no checkpoint.
 fn passed_over(log: &IngestLog, start: Height) -> Vec<Height> {
-    let ends = log.segments_in(Span::new(start.min(log.frontier), log.frontier)).map(|segment| segment.span().end);
-    ends.filter(|&end| ends_on_checkpoint(end) && !log.checkpoints.contains_key(&(end - 1)))
+    let limit = log.frontier.min(log.undisputed_end());
+    let ends = log.segments_in(Span::new(start.min(limit), limit)).map(|segment| segment.span().end);
+    ends.filter(|&end| end <= limit && ends_on_checkpoint(end) && !log.checkpoints.contains_key(&(end - 1)))
         .map(|end| end - 1)
         .collect()
 }
@@ -47,6 +53,7 @@ impl Watcher {
         let mut checked = None;
         // No checkpoint below this has been passed over.
         let mut signed_end = 0;
+        let mut swept = Instant::now();
         while let Some(notice) = notices.next().await {
             let Some(newest) = notice.and_then(|notice| notice.signed) else {
                 self.ingest.source.note_tip(endpoint, None);
@@ -58,16 +65,15 @@ impl Watcher {
                 continue;
             }
             self.ingest.source.note_tip(endpoint, Some(newest));
-            if log.conflict.is_none() {
-                // Those of the last short step are asked for at each notice, and older ones at each new checkpoint.
-                let is_new = checked.is_none_or(|(known, _)| known != newest);
-                let start = if is_new { signed_end } else { log.frontier.saturating_sub(SHORT_STEP) };
-                let missing = passed_over(&log, start);
-                if is_new {
-                    signed_end = missing.first().copied().unwrap_or(log.frontier);
-                }
-                self.report_late(endpoint, missing).await;
+            // Those of the last short step are asked for at each notice. Older ones wait for a new checkpoint, or for a
+            // while if none comes.
+            let is_sweep = checked.is_none_or(|(known, _)| known != newest) || swept.elapsed() >= SWEEP_INTERVAL;
+            let missing =
+                passed_over(&log, if is_sweep { signed_end } else { log.frontier.saturating_sub(SHORT_STEP) });
+            if is_sweep {
+                (signed_end, swept) = (missing.first().copied().unwrap_or(log.frontier), Instant::now());
             }
+            self.report_late(endpoint, missing).await;
             if checked == Some((newest, log.conflict)) {
                 continue;
             }

@@ -289,3 +289,23 @@ async fn a_checkpoint_that_comes_late_changes_no_certificate() -> Result<()> {
     assert!(early.error_code() == "unavailable" || early.ok()? == late);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_checkpoint_is_taken_while_a_higher_one_is_in_dispute() -> Result<()> {
+    let world = World::start().await?;
+    let missed = world.chain.rpc().settled().await? + 128;
+    world.chain.control("bad_signature", &json!({"block": missed})).await?;
+    world.cluster.certified(missed + 128).await?;
+    world.chain.control("conflicting_checkpoint", &json!({})).await?;
+    until("the dispute", || async {
+        let watermark = world.client().get("/v1/watermark", &[]).await?.ok()?;
+        ensure!(watermark["disputed_from"].as_u64() > Some(missed), "{watermark}");
+        Ok(())
+    })
+    .await?;
+    world.chain.control("release", &json!({})).await?;
+    let path = format!("/v1/certificate?fund=fund-0002&at={}", missed - 5);
+    let file = until("the certificate", || async { world.client().get(&path, &[]).await?.ok() }).await?;
+    assert_eq!(file["bound"]["checkpoint"]["height"], missed);
+    Ok(())
+}
