@@ -348,7 +348,8 @@ def check_one_log(documents: list[Json]) -> None:
 
 def claims(document: Json) -> str:
     """What an accepted file proves, and what is only the cluster's word."""
-    proved, attested = ["who signed it"], ["that all the log's blocks are the chain's, stored whole and undisputed"]
+    proved = ["who signed it"]
+    attested = ["each log's size", "that all the log's blocks are the chain's, stored whole and undisputed"]
     if "bound" in document:
         proved.append(f"that block {document['bound']['block']} is settled and in the log, and any cut-off")
     if "since" in document:

@@ -29,10 +29,7 @@ impl Signed {
                 "Block {block} of chain {chain} has the hash {block_hash}: it links to checkpoint {height}, \
                  which the chain key signed."
             ));
-            proved.push(format!(
-                "That block is in the cluster's log of {} blocks, whose root is {}.",
-                log.size, log.root
-            ));
+            proved.push(format!("That block is in the cluster's log whose root is {}.", log.root));
         }
         for (bound, which) in [(&self.document.opening, "opening cut-off"), (&self.document.bound, "cut-off")] {
             if let Some(&Bound { block, cut_off_ms: Some(cut_off), .. }) = bound.as_ref() {
@@ -40,10 +37,8 @@ impl Signed {
             }
         }
         if let Some(since) = &self.document.since {
-            proved.push(format!(
-                "The log of {} blocks only appends to the log of {} blocks whose root is {}.",
-                log.size, since.size, since.root
-            ));
+            proved
+                .push(format!("The log whose root is {} only appends to that whose root is {}.", log.root, since.root));
         }
         let title = match self.claim() {
             Claim::Certificate(bound, report) => {
@@ -76,9 +71,12 @@ impl Signed {
             }
             Claim::Link(since) => format!("Link from the log of {} blocks to that of {}", since.size, log.size),
         };
+        // A proof leads to the same root for several sizes.
+        attested
+            .extend(self.document.since.as_ref().map(|since| format!("The earlier log has {} blocks.", since.size)));
         attested.push(format!(
-            "All the log's blocks are those of chain {}, and the cluster has stored all their events.",
-            self.document.chain_id
+            "The log has {} blocks. All are those of chain {}, and the cluster has stored all their events.",
+            log.size, self.document.chain_id
         ));
         attested.push(
             "The cluster knew of no second history of these blocks. No file can show that the chain key will not sign one."

@@ -82,3 +82,18 @@ fn known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies() 
     };
     assert!(!(verifies(b"one") && verifies(b"another")), "both histories verify");
 }
+
+/// A proof leads to the same root for several sizes, so only the signature binds the size.
+#[test]
+fn the_size_of_a_log_is_only_attested() {
+    for draft in [WORLD.certificate(holdings()), WORLD.link(64, 128)] {
+        let sizes = [Some(draft.log.size), draft.since.as_ref().map(|since| since.size)];
+        let verdict = verify(&file(draft), &WORLD.keys()).unwrap().verdict(None);
+        for words in sizes.into_iter().flatten().map(|size| format!("{size} blocks")) {
+            assert!(
+                !verdict.proved.concat().contains(&words) && verdict.attested.concat().contains(&words),
+                "{verdict:?}"
+            );
+        }
+    }
+}
