@@ -8,7 +8,8 @@ line, over HTTP and in SQL.
 **Cause.** Only the importer had the check. The others used the library's parser, which ignores case.
 
 **Fix.** `corvid::address::parse` is the one parser, for files, ABIs' contracts, HTTP's parameters, SQL's conversion of text
-to an address, and the holdings functions. The command line and the console send what was typed. An address in one case has
+to an address, and the holdings functions. The command line sends what was typed, and so does the console since
+[its own fix](console-loses-what-was-chosen.md). An address in one case has
 no checksum, and is taken as before.
 
 **Cost.** A hash for each mixed-case address. A program that sends mixed case without a checksum must send one case.

@@ -49,6 +49,10 @@ export const getFile = (path, options) => call(path, options, (response) => resp
 /** @type {<Reply>(path: string, options: Options) => Promise<Reply>} */
 export const get = (path, options) => call(path, options, readJson);
 
+/** @type {<Reply>(path: string, options: Options) => Promise<[Reply, Headers]>} */
+export const getWithHeaders = (path, options) =>
+  call(path, options, async (response) => [await readJson(response), response.headers]);
+
 /** @type {(response: Response) => Promise<any>} */
 async function readJson({ body, headers }) {
   const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
@@ -105,11 +109,12 @@ async function call(path, { params = {}, body, signal: wanted }, read) {
 }
 
 /**
- * SQL sends a 64-bit integer as a JSON number, which JavaScript would round.
+ * SQL sends 64-bit integers and variances as JSON numbers. One that JavaScript would write otherwise stays text.
  * @type {(key: string, value: unknown, context?: { source: string }) => unknown}
  */
 function keepDigits(_key, value, context) {
-  if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
-  if (context) return context.source;
-  throw new ApiError("limit", "this browser would round a number in the answer: cast it to numeric, or export it");
+  if (typeof value !== "number") return value;
+  if (context) return context.source === String(value) ? value : context.source;
+  if (Number.isSafeInteger(value) || (Number(value.toPrecision(15)) === value && Math.abs(value) < 1e15)) return value;
+  throw new ApiError("limit", "this browser would round a number in the answer: cast it to text, or export it");
 }

@@ -3,7 +3,7 @@
 import { field, form, h, submitButton } from "./dom.js";
 import { count, moment, plural } from "./format.js";
 import { askedParams, current, go, isEdited, remember } from "./route.js";
-import { subjectHref } from "./links.js";
+import { listsOf, subjectHref } from "./links.js";
 import { notice } from "./states.js";
 import { shortHex } from "./values.js";
 
@@ -51,9 +51,43 @@ export function boundFields(params, hasPeriod = false) {
  * @type {(...fields: Child[]) => [controls: HTMLElement, panel: HTMLElement]}
  */
 export function questionForm(...fields) {
-  const show = () => go(current().page, Object.fromEntries(current().params));
+  const show = () => go(current().page, { ...Object.fromEntries(current().params), lists: null });
   const retry = (/** @type {Event} */ event) => isEdited() && (event.preventDefault(), show());
-  return [form("controls", show, ...fields, submitButton("Show")), h("div", { retry })];
+  const [controls, panel] = [form("controls", show, ...fields, submitButton("Show")), h("div", { retry })];
+  markWhileEdited(controls, panel, "Show");
+  return [controls, panel];
+}
+
+/**
+ * While the fields of `controls` say something else than when it was last sent, the answer in `panel` is marked as old.
+ * @type {(controls: HTMLFormElement, panel: HTMLElement, action: string) => void}
+ */
+export function markWhileEdited(controls, panel, action) {
+  const values = () => [
+    ...[...controls.querySelectorAll("select")].map((select) => select.value),
+    ...[...controls.querySelectorAll("input")].flatMap((input) => [
+      input.value.trim(),
+      input.checked,
+      input.files?.[0],
+    ]),
+  ];
+  let sent = values();
+  const warning = notice(
+    "warning",
+    "The question has been edited",
+    `What stands below answers the one before. Choose ${action}.`,
+  );
+  function mark() {
+    const isOld = values().some((value, nth) => value !== sent[nth]);
+    panel.classList.toggle("outdated", isOld);
+    if (isOld) panel.before(warning);
+    else warning.remove();
+  }
+  warning.classList.add("edited");
+  const send = () => ((sent = values()), mark());
+  controls.addEventListener("input", mark);
+  controls.addEventListener("submit", send);
+  panel.addEventListener("retry", send);
 }
 
 /** @type {(stamp: Stamp) => Params} Asks for the same bound and versions again. */
@@ -67,20 +101,20 @@ export const pinned = (stamp) => ({
 /** Asking again by its number gave another block than the one on the screen. */
 export const FORKED = "a fork has replaced this block";
 
-/** @type {(stamp: (Stamp | Answer) & { readsClock?: boolean }, ...content: Child[]) => HTMLElement} */
+/** @type {(stamp: (Stamp | Answer) & { readsPresent?: boolean }, ...content: Child[]) => HTMLElement} */
 export function bounded(stamp, ...content) {
-  const { certified, block, time, readsClock } = stamp;
+  const { certified, block, time, readsPresent } = stamp;
   const [kind, verdict] =
     block === null
       ? ["unbounded", "No bound"]
       : certified
         ? ["certified", "✓ Certified"]
-        : ["provisional", readsClock ? "⚠ Not certified" : "⚠ Provisional"];
+        : ["provisional", readsPresent ? "⚠ Not certified" : "⚠ Provisional"];
   const reach = block === null ? "No block is certified yet" : `through block ${count(block)}`;
   const versions = ` · fund list v${stamp.funds_version} · tokens v${stamp.tokens_version} · decoder v${stamp.decoder_version}`;
-  const warning = readsClock
-    ? "The query reads the clock, so it may give other rows when it is run again. Write the date to have it certified."
-    : "Not certified. A fork may still replace these blocks, so do not report these figures.";
+  const warning = readsPresent
+    ? "The query reads the clock or the open gaps, so it may give other rows when it is run again or exported."
+    : "Not certified, since provisional blocks were allowed, and a fork may still replace any that are past W. Do not report these figures.";
   return h(
     "section",
     { class: `answer ${kind}` },
@@ -91,11 +125,19 @@ export function bounded(stamp, ...content) {
       h("small", {}, shortHex(stamp.block_hash), versions),
       kind === "provisional" && h("p", { class: "caution" }, warning),
     ),
+    listsWarning(stamp),
     "unexplained" in stamp && unexplainedWarning(stamp),
     "undecoded" in stamp && undecodedRemark(stamp.undecoded),
     ...content,
-    kind === "provisional" && h("footer", {}, readsClock ? verdict : "⚠ Provisional, not certified"),
+    kind === "provisional" && h("footer", {}, readsPresent ? verdict : "⚠ Provisional, not certified"),
   );
+}
+
+/** @type {(stamp: Stamp) => Child} */
+function listsWarning(stamp) {
+  const { lists = listsOf(stamp) } = askedParams();
+  const headline = "The fund or token list has changed since the answer that led here";
+  return lists !== listsOf(stamp) && notice("warning", headline, "These figures follow the new one, and may differ.");
 }
 
 /** @type {(answer: Answer) => Child} */

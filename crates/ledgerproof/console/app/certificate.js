@@ -15,10 +15,10 @@ const MAX_PRINTED_BYTES = 8 << 20;
 /**
  * @param {Stamp} stamp The answer's bound, which the certificate gets too.
  * @param {string} kind
- * @param {{ params: Params, body?: Blob, signal: AbortSignal }} order
+ * @param {{ params: Params, body?: Blob, signal: AbortSignal, token?: string }} order `token` is the only one shown.
  * @returns {{ buttons: HTMLElement, outcome: HTMLElement }}
  */
-export function certificateTools(stamp, kind, { params, body, signal: page }) {
+export function certificateTools(stamp, kind, { params, body, signal: page, token }) {
   const outcome = h("div", { class: "outcome" });
   if (!stamp.certified)
     return { buttons: h("span", { class: "muted" }, "Provisional answers have no certificate."), outcome };
@@ -64,6 +64,7 @@ export function certificateTools(stamp, kind, { params, body, signal: page }) {
   const buttons = h(
     "div",
     { class: "buttons" },
+    token && h("span", { class: "muted" }, "The certificate covers every token, not only this one."),
     button("Download certificate", () => load(outcome, page, download)),
     button("Print certificate", () => load(outcome, page, print)),
   );

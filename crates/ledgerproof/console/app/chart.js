@@ -6,7 +6,7 @@ import { field, h, svg } from "./dom.js";
 import { count, day, moment, scaled } from "./format.js";
 import { tabHref } from "./links.js";
 import { MOST_TOKENS } from "./paging.js";
-import { remember } from "./route.js";
+import { amend } from "./route.js";
 import { empty, load } from "./states.js";
 import { table } from "./table.js";
 import { amount, bySymbol, symbolOf } from "./values.js";
@@ -21,18 +21,26 @@ export function chartTab(panel, { fund, wallet, at, after, token, provisional },
     const answer = await get("holdings", { params: { fund, wallet, at, provisional, limit: MOST_TOKENS }, signal });
     /** @type {Token[]} */
     const tokens = bySymbol(answer.holdings);
-    if (token && !tokens.some((held) => held.token === token)) tokens.unshift({ token });
+    let first = tokens.find((held) => held.token === token);
+    if (token && !first) {
+      // It may be named by its symbol, be past the first page, or not be held at the end.
+      /** @type {Holdings} */
+      const only = await get("holdings", { params: { fund, wallet, token, provisional, ...pinned(answer) }, signal });
+      const found = only.holdings[0] ?? { token };
+      first = tokens.find((held) => held.token === found.token);
+      if (!first) tokens.unshift((first = found));
+    }
     const nameOf = (/** @type {Token} */ held) =>
       `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}`;
     if (!tokens.length) return bounded(answer, empty("Nothing is held at this block."));
     const choice = h("select", { class: "wide", change: () => draw() });
     for (const held of tokens)
-      choice.add(new Option("amount" in held ? nameOf(held) : held.token, held.token, false, held.token === token));
+      choice.add(new Option("amount" in held ? nameOf(held) : held.token, held.token, false, held === first));
     const [figure, movements] = [h("div"), h("a", {}, "See its movements →")];
 
     function draw() {
       const [chosen, option] = [tokens[choice.selectedIndex], choice.selectedOptions[0]];
-      remember({ token: chosen.token });
+      amend({ token: chosen.token });
       movements.href = tabHref(answer, "movements", { token: chosen.token });
       load(figure, signal, async (signal) => {
         const params = { fund, wallet, after, provisional, token: chosen.token, ...pinned(answer) };

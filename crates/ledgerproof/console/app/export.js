@@ -7,24 +7,33 @@ import { notice } from "./states.js";
 /** An export's bound stands within this many bytes of its start, in CSV, or of its end, in Parquet. */
 const BOUND_BYTES = 8 << 20;
 
-/** @type {(file: Blob, name: string, stamp: Stamp) => Promise<boolean>} */
-async function namesBlock(file, name, { block, block_hash: hash }) {
-  return name.endsWith(".csv")
-    ? (await file.slice(0, BOUND_BYTES).text()).includes(` at block ${block} ${hash} (`)
-    : (await file.slice(-BOUND_BYTES).text()).includes(`"block_hash":"${hash}"`);
+/** @type {(file: Blob, name: string) => Promise<{ certified: boolean, hash?: string }>} */
+async function boundOf(file, name) {
+  if (name.endsWith(".csv")) {
+    const heading = /(certified|provisional) at (?:no block|block \d+ (0x\w+)) \(funds version .*\]$/m;
+    const [, standing, hash] = heading.exec(await file.slice(0, BOUND_BYTES).text()) ?? [];
+    return { certified: standing === "certified", hash };
+  }
+  const end = await file.slice(-BOUND_BYTES).text();
+  const metadata = /{"certified":(true|false),"block":\w+,"block_hash":"?(\w+)/;
+  const [, certified, hash] = metadata.exec(end.slice(end.lastIndexOf("ledgerproof.bound"))) ?? [];
+  return { certified: certified === "true", hash };
 }
 
 /** @type {(name: string) => string} */
-export const fileName = (name) => name.replace(/[^\w.-]+/g, "_");
+export const fileName = (name) => name.replace(/[^\p{L}\p{M}\p{N}_.-]+/gu, "_");
 
 /**
- * Saves nothing unless the file is of the block that is `shown`.
- * @type {(file: Blob, name: string, isProvisional: boolean, shown?: Stamp) => Promise<Child>}
+ * Saves nothing unless the file is of the block that is `shown`. Its name says so if it is not certified.
+ * @type {(file: Blob, name: string, shown?: Stamp) => Promise<Child>}
  */
-export async function saveExport(file, name, isProvisional, shown) {
-  if (shown?.block_hash && !(await namesBlock(file, name, shown)))
+export async function saveExport(file, name, shown) {
+  const { certified, hash } = await boundOf(file, name);
+  if (shown?.block_hash && hash !== shown.block_hash)
     throw new Error(`${FORKED}, so nothing was saved: run the query again`);
-  const marked = fileName(`${isProvisional ? "PROVISIONAL-" : ""}${name}`);
+  const marked = fileName(`${certified ? "" : "PROVISIONAL-"}${name}`);
   save(file, marked);
-  return notice(isProvisional ? "warning" : "good", `Saved as ${marked}`, "The file names its bound.");
+  return certified
+    ? notice("good", `Saved as ${marked}`, "The file names its bound.")
+    : notice("warning", `Saved as ${marked}`, "It is not certified, and has the rows as they were when it was saved.");
 }

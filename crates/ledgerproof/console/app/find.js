@@ -16,13 +16,11 @@ export function findForm() {
     spellcheck: "false",
   });
   function find() {
-    const sought = input.value
-      .trim()
-      .toLowerCase()
-      .replace(/^(0x)?/, "0x");
+    // An address keeps its capitals, which are its checksum.
+    const sought = input.value.trim().replace(/^(0x)?/i, "0x");
     const { at, zone } = Object.fromEntries(current().params);
     // A transaction is sought in all history.
-    if (isHash(sought)) go("transaction", { hash: sought });
+    if (isHash(sought.toLowerCase())) go("transaction", { hash: sought.toLowerCase() });
     else go("wallet", { wallet: sought, at, zone });
   }
   return form("find", find, input);

@@ -10,7 +10,7 @@ import { BALANCE_COLUMN, hex, tokenName, tokenWords } from "./values.js";
 
 /** @type {(stamp: Stamp) => Column<Holding>[]} */
 const columns = (stamp) => [
-  { title: "Token", cell: (row) => tokenName(row, tabHref(stamp, "chart", { token: row.token })) },
+  { title: "Token", cell: (row) => tokenName(row, stamp, tabHref(stamp, "chart", { token: row.token })) },
   BALANCE_COLUMN,
   { title: "In the smallest unit", numeric: true, cell: (row) => h("span", { class: "units" }, row.amount) },
   { title: "Contract", cell: (row) => hex(row.token) },
@@ -19,9 +19,9 @@ const columns = (stamp) => [
 
 /** @type {Tab} */
 export function holdingsTab(panel, question, page) {
-  const { fund, wallet, at } = question;
+  const { fund, wallet, at, token } = question;
   tokenPages(panel, { call: "holdings", name: "holdings" }, question, page, ({ answer, rows, extent }, signal) => {
-    const { buttons, outcome } = certificateTools(answer, "holdings", { params: { fund, wallet, at }, signal });
+    const { buttons, outcome } = certificateTools(answer, "holdings", { params: { fund, wallet, at }, signal, token });
     const none = "Nothing is held at this block.";
     const table = pagedTable({
       name: "holdings",

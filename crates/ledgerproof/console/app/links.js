@@ -13,10 +13,13 @@ export function tabHref(stamp, tab, params) {
   return subjectHref({ ...question, at, tab, ...params });
 }
 
+/** @type {(stamp: Stamp) => string} A link carries these versions, so that its page can tell if they have changed. */
+export const listsOf = (stamp) => `${stamp.funds_version}.${stamp.tokens_version}`;
+
 /** @type {(stamp: Stamp, row: Token & { fund?: string }) => HTMLElement} */
 export function behind(stamp, { token, fund = askedParams().fund }) {
   const link = (/** @type {string} */ tab) =>
-    h("a", { href: tabHref(stamp, tab, { fund, token, after: null }) }, `Its ${tab}`);
+    h("a", { href: tabHref(stamp, tab, { fund, token, after: null, lists: listsOf(stamp) }) }, `Its ${tab}`);
   return h("span", { class: "links" }, link("movements"), fund !== undefined && link("wallets"));
 }
 

@@ -4,10 +4,10 @@ import { h } from "./dom.js";
 import { capital, clock, day } from "./format.js";
 import { addressLink, transactionLink } from "./links.js";
 import { POSITION_COLUMN, cursorPages, stack } from "./paging.js";
-import { TOKEN_COLUMN, amount } from "./values.js";
+import { amount, tokenColumn } from "./values.js";
 
-/** @type {Column<Movement>[]} */
-const COLUMNS = [
+/** @type {(stamp: Stamp) => Column<Movement>[]} */
+const columns = (stamp) => [
   POSITION_COLUMN,
   { title: "Transaction", cell: (row) => transactionLink(row.tx_hash) },
   { title: "Time", cell: (row) => stack(h("span", {}, day(row.time)), h("small", {}, clock(row.time))) },
@@ -15,7 +15,7 @@ const COLUMNS = [
     title: "Kind",
     cell: (row) => stack(h("span", {}, capital(row.kind)), row.token_id && h("small", {}, `item ${row.token_id}`)),
   },
-  TOKEN_COLUMN,
+  tokenColumn(stamp),
   { title: "From, to", cell: (row) => stack(addressLink(row.sender), addressLink(row.recipient)) },
   { title: "Amount", numeric: true, cell: (row) => amount(row.amount, row) },
   { title: "Balance after", numeric: true, cell: (row) => amount(row.balance, row) },
@@ -24,7 +24,7 @@ const COLUMNS = [
 const LIST = {
   call: "movements",
   name: "movements",
-  columns: () => COLUMNS,
+  columns,
   none: "Nothing moved in this period.",
   file: "movements.csv",
 };

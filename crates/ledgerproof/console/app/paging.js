@@ -100,12 +100,7 @@ export function cursorPages(panel, { call, name, columns, none, file }, question
     const outcome = h("div", { class: "outcome" });
     async function exportAll(/** @type {AbortSignal} */ signal) {
       const whole = await getFile(`console/${file}`, { params: { ...question, ...pinned(answer) }, signal });
-      return saveExport(
-        whole,
-        `${question.fund ?? question.wallet}-${answer.block}-${file}`,
-        !answer.certified,
-        answer,
-      );
+      return saveExport(whole, `${question.fund ?? question.wallet}-${answer.block}-${file}`, answer);
     }
     const position = h("span", {}, rows.length > 0 && `${capital(name)} ${span(before + 1, before + rows.length)}`);
     const exporting = file && button("Export CSV", () => load(outcome, shown, exportAll));

@@ -27,7 +27,7 @@ export function filePicker(accept) {
     const chosen = new DataTransfer();
     chosen.items.add(await picked.getFile());
     input.files = chosen.files;
-    input.dispatchEvent(new Event("change"));
+    for (const type of ["input", "change"]) input.dispatchEvent(new Event(type, { bubbles: true }));
     handle = picked;
   });
 

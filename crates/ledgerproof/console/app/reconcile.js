@@ -1,7 +1,7 @@
 // Compares an uploaded books file with the chain, for one fund or for all that it names.
 
-import { get, session } from "./api.js";
-import { boundFields, bounded } from "./bound.js";
+import { get, getWithHeaders, session } from "./api.js";
+import { boundFields, bounded, markWhileEdited } from "./bound.js";
 import { certificateTools } from "./certificate.js";
 import { field, fill, form, h, submitButton } from "./dom.js";
 import { count, plural, visible } from "./format.js";
@@ -10,14 +10,14 @@ import { filePicker } from "./picker.js";
 import { current, markAsked } from "./route.js";
 import { empty, load, notice } from "./states.js";
 import { pagedTable } from "./table.js";
-import { TOKEN_COLUMN, amount, text, tokenWords } from "./values.js";
+import { amount, text, tokenColumn, tokenWords } from "./values.js";
 
 const KINDS = { differs: "Amounts differ", only_in_books: "Only in the books", only_on_chain: "Only on the chain" };
 
 /** @type {(stamp: Stamp) => Column<Break>[]} */
 const columns = (stamp) => [
   { title: "Fund", cell: (row) => text(row.fund) },
-  TOKEN_COLUMN,
+  tokenColumn(stamp),
   { title: "Break", cell: (row) => KINDS[row.kind] },
   { title: "Books", numeric: true, cell: (row) => amount(row.books, row) },
   { title: "Chain", numeric: true, cell: (row) => amount(row.chain, row) },
@@ -48,7 +48,7 @@ function fileControls() {
   };
 }
 
-/** @typedef {{ answer: Reconciliation, params: Params, provisional: boolean, body: File }} Compared */
+/** @typedef {{ answer: Reconciliation, headers: Headers, params: Params, provisional: boolean, body: File }} Compared */
 
 /**
  * The latest page's file and breaks, which are there again when the user comes back from a break's events.
@@ -57,7 +57,7 @@ function fileControls() {
 let kept;
 
 /** @type {(compared: Compared, signal: AbortSignal) => HTMLElement} */
-function breaks({ answer, params, body }, signal) {
+function breaks({ answer, headers, params, body }, signal) {
   const isOfAll = params.fund === undefined;
   const { buttons, outcome } = certificateTools(answer, "reconciliation", { params, body, signal });
   const { element } = pagedTable({
@@ -69,7 +69,26 @@ function breaks({ answer, params, body }, signal) {
     tools: buttons,
   });
   element.classList.add("many-amounts");
-  return bounded(answer, verdict(answer, body.name, isOfAll), outcome, element);
+  return bounded(answer, verdict(answer, body.name, isOfAll), ...unread(headers), outcome, element);
+}
+
+/** @type {(headers: Headers) => Child[]} What the node left out of the file. */
+function unread(headers) {
+  const lines = headers.get("skipped-lines");
+  return [lines && notice("warning", `These lines stand above the header, and were not read: ${lines}.`)];
+}
+
+/** @type {(keyof Stamp)[]} What a reconciliation rests on, beside its file. */
+const GROUNDS = ["certified", "block_hash", "funds_digest", "tokens_digest", "decoder_digest"];
+
+/** @type {(compared: Compared, signal: AbortSignal) => Promise<HTMLElement>} Earlier breaks, if they still hold. */
+async function breaksAgain(compared, signal) {
+  const { answer, provisional } = compared;
+  /** @type {SqlAnswer} */
+  const now = await get("sql", { body: JSON.stringify({ sql: "select 1", at: answer.block, provisional }), signal });
+  if (GROUNDS.every((name) => now[name] === answer[name])) return breaks(compared, signal);
+  const cause = "The funds, the tokens or the ABIs have changed, or a fork has replaced its block. Choose Reconcile.";
+  return notice("warning", "The last reconciliation is out of date", cause);
 }
 
 /** @type {(fund: string | undefined, page: AbortSignal) => HTMLElement} */
@@ -77,20 +96,27 @@ function reconciler(fund, page) {
   const token = session.token();
   const own = (kept = kept?.token === token && kept.fund === fund ? kept : { token, fund, ...fileControls() });
   const [{ picker, unit, ignored, sheet, compared }, bound] = [own, boundFields(current().params)];
-  const isCurrent =
-    compared && compared.params.at === bound.asked().at && compared.provisional === bound.asked().provisional;
-  const result = h("div", {}, isCurrent ? breaks(compared, page) : empty(HELP));
+  const asked = () => ({
+    fund,
+    at: bound.asked().at,
+    unit: unit.value,
+    ignore_columns: ignored.value,
+    sheet: sheet.value,
+  });
+  const result = h("div", {}, empty(HELP));
+  const isAskedAgain =
+    compared?.provisional === bound.asked().provisional && JSON.stringify(compared.params) === JSON.stringify(asked());
+  if (isAskedAgain) load(result, page, (signal) => breaksAgain(compared, signal));
 
   async function compare(/** @type {AbortSignal} */ signal) {
     markAsked();
     own.compared = undefined;
-    const { at, provisional } = bound.asked();
-    const params = { fund, at, unit: unit.value, ignore_columns: ignored.value, sheet: sheet.value };
+    const [params, { provisional }] = [asked(), bound.asked()];
     // A copy, so that the certificate is of the bytes that were compared even if the file is edited meanwhile.
     const body = await picker.read();
-    /** @type {Reconciliation} */
-    const answer = await get("reconcile", { params: { ...params, provisional }, body, signal });
-    return breaks((own.compared = { answer, params, provisional, body }), signal);
+    /** @type {[Reconciliation, Headers]} */
+    const [answer, headers] = await getWithHeaders("reconcile", { params: { ...params, provisional }, body, signal });
+    return breaks((own.compared = { answer, headers, params, provisional, body }), signal);
   }
 
   const controls = form(
@@ -103,6 +129,8 @@ function reconciler(fund, page) {
     ...bound.elements,
     submitButton("Reconcile"),
   );
+  controls.addEventListener("input", ({ target }) => target === picker.input && (own.compared = undefined));
+  markWhileEdited(controls, result, "Reconcile");
   return h("div", { class: "sections" }, controls, result);
 }
 

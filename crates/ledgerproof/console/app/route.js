@@ -53,6 +53,12 @@ export function remember(changes) {
   for (const link of document.links) link.href = targets.get(link)?.() ?? link.href;
 }
 
+/** @type {(changes: Params) => void} The same for a choice that is answered at once, so that Back returns to it. */
+export function amend(changes) {
+  asked = href(parse(asked).page, { ...askedParams(), ...changes });
+  remember(changes);
+}
+
 /** @type {(page: string, params?: Params) => string} Another page, at the date or block of this one. */
 export function hrefAtBound(page, params = {}) {
   const { at, zone } = Object.fromEntries(current().params);

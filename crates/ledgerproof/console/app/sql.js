@@ -1,10 +1,11 @@
 // The SQL editor, the list of tables, and exports.
 
 import { get, getFile } from "./api.js";
-import { boundFields, bounded, pinned } from "./bound.js";
+import { boundFields, bounded, markWhileEdited, pinned } from "./bound.js";
 import { button, fill, form, h, submitButton } from "./dom.js";
 import { saveExport } from "./export.js";
 import { plural, visible } from "./format.js";
+import { remember } from "./route.js";
 import { cancel, empty, load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { hex, text } from "./values.js";
@@ -19,7 +20,11 @@ limit 20`;
 export function sqlPage(main, params, page) {
   const editor = h("textarea", { "aria-label": "Query", rows: 8, spellcheck: "false", required: true });
   editor.value = params.get("q") ?? sessionStorage.getItem("sql") ?? EXAMPLE;
-  editor.addEventListener("input", () => sessionStorage.setItem("sql", editor.value));
+  function keep() {
+    sessionStorage.setItem("sql", editor.value);
+    remember({ q: editor.value });
+  }
+  editor.addEventListener("input", keep);
   const [bound, schema] = [boundFields(params), h("div")];
   const result = h("div", {}, empty("Run a query to see its rows here. Ctrl+Enter runs it too."));
   const stop = button("Cancel", () => (cancel(result), fill(result, empty("The query was cancelled."))));
@@ -27,6 +32,7 @@ export function sqlPage(main, params, page) {
 
   /** @type {(work: (request: Params, signal: AbortSignal) => Promise<Child>) => void} */
   function submit(work) {
+    keep();
     load(result, page, (signal) => {
       const { at, provisional } = bound.asked();
       return work({ sql: editor.value, at, provisional }, signal);
@@ -44,6 +50,7 @@ export function sqlPage(main, params, page) {
     h("div", { class: "controls" }, ...bound.elements),
     h("div", { class: "toolbar" }, actions, exports),
   );
+  markWhileEdited(query, result, "Run");
   editor.addEventListener("keydown", ({ key, ctrlKey, metaKey }) => {
     if (key === "Enter" && (ctrlKey || metaKey)) query.requestSubmit();
   });
@@ -84,7 +91,7 @@ async function run(request, signal) {
   const tools = h("div", { class: "spread" }, h("span", { class: "muted" }, took), exports);
   const rows = pagedTable({ name: "result", columns, rows: answer.rows, none: "The query gave no rows.", tools });
   rows.element.classList.add("result");
-  return bounded({ ...answer, readsClock: !answer.certified && !request.provisional }, outcome, rows.element);
+  return bounded({ ...answer, readsPresent: !answer.certified && !request.provisional }, outcome, rows.element);
 }
 
 /** @type {(value: unknown, type: string) => Child} */
@@ -98,5 +105,5 @@ function cell(value, type) {
 async function exportFile(request, format, signal, shown) {
   // A browser drops what it has of a stream that breaks, and the reason with it.
   const file = await getFile("sql", { body: JSON.stringify({ ...request, format, stream: false }), signal });
-  return saveExport(file, `query.${format}`, Boolean(request.provisional), shown);
+  return saveExport(file, `query.${format}`, shown);
 }

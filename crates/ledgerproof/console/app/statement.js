@@ -21,11 +21,11 @@ const FOOTING =
 
 /** @type {Tab} */
 export function statementTab(panel, question, page) {
-  const { fund, wallet, at, after } = question;
+  const { fund, wallet, at, after, token } = question;
   tokenPages(panel, { call: "statement", name: "lines" }, question, page, ({ answer, rows: lines, extent }, signal) => {
     const first = answer.from_block;
     const params = { fund, wallet, kind: "statement", at, after };
-    const { buttons, outcome } = certificateTools(answer, "statement", { params, signal });
+    const { buttons, outcome } = certificateTools(answer, "statement", { params, signal, token });
     /** @type {Column<Line>[]} */
     const amounts = FIELDS.filter((name) => !RARE.includes(name) || lines.some((line) => line[name] !== "0")).map(
       (name) => ({
@@ -36,7 +36,7 @@ export function statementTab(panel, question, page) {
     );
     const { element } = pagedTable({
       name: "statement",
-      columns: [tokenColumn(({ token }) => tabHref(answer, "movements", { token })), ...amounts],
+      columns: [tokenColumn(answer, ({ token }) => tabHref(answer, "movements", { token })), ...amounts],
       rows: lines,
       none: "There was no balance and no movement in this period.",
       words: tokenWords,

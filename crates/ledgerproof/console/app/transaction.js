@@ -9,7 +9,7 @@ import { addressLink } from "./links.js";
 import { stack } from "./paging.js";
 import { empty, load } from "./states.js";
 import { pagedTable } from "./table.js";
-import { TOKEN_COLUMN, amount, hex } from "./values.js";
+import { amount, hex, tokenColumn } from "./values.js";
 
 /** @typedef {{ block: number, tx_index: number, event_index: number }} Place */
 /** @typedef {Place & Token & { sender: string, recipient: string, amount: string }} Transfer */
@@ -20,10 +20,10 @@ const TOPICS = ["topic0", "topic1", "topic2", "topic3"];
 /** @type {Column<Place>} */
 const EVENT_COLUMN = { title: "Event", cell: (row) => count(row.event_index) };
 
-/** @type {Column<Transfer>[]} */
-const TRANSFER_COLUMNS = [
+/** @type {(stamp: Stamp) => Column<Transfer>[]} */
+const transferColumns = (stamp) => [
   EVENT_COLUMN,
-  TOKEN_COLUMN,
+  tokenColumn(stamp),
   { title: "From", cell: (row) => addressLink(row.sender) },
   { title: "To", cell: (row) => addressLink(row.recipient) },
   { title: "Amount", numeric: true, cell: (row) => amount(row.amount, row) },
@@ -68,7 +68,8 @@ export function transactionPage(main, params, page) {
       answer,
       h("p", {}, h("strong", {}, `Transaction ${count(index)} of block ${count(block)}`), ` · ${moment(time)}`),
       h("h2", {}, "ERC-20 transfers"),
-      pagedTable({ name: "transfers", columns: TRANSFER_COLUMNS, rows: transfers, none: "It has none." }).element,
+      pagedTable({ name: "transfers", columns: transferColumns(answer), rows: transfers, none: "It has none." })
+        .element,
       h("h2", {}, "All its events"),
       pagedTable({ name: "events", columns: EVENT_COLUMNS, rows: events, none: "" }).element,
     );

@@ -24,11 +24,19 @@ export const shortHex = (value) =>
     value.slice(-6),
   );
 
-/** @type {(value: string, token: Token) => HTMLElement} */
+/** @type {(parts: string[]) => Child[]} */
+const breakable = (parts) => parts.flatMap((part, nth) => [nth > 0 && h("wbr"), part]);
+
+/**
+ * A long amount may wrap, but only after a comma or deep in its fraction, and not while all its digits are zeros.
+ * @type {(value: string, token: Token) => HTMLElement}
+ */
 export function amount(value, { decimals }) {
   const [whole, fraction] = scaled(value, decimals);
-  const groups = whole.split(/(?<=,)/).flatMap((group, nth) => [nth > 0 && h("wbr"), group]);
-  const places = fraction.split(/(?<=\d{9})(?=\d{9}$)/).flatMap((group, nth) => [nth > 0 && h("wbr"), group]);
+  const groups = breakable(whole.split(/(?<=,)(?=\d{3},)/));
+  const places = breakable(
+    fraction.split(/[1-9]/.test(whole) ? /(?<=^\.(?:\d{6})+)/ : /(?<=^\.(?:\d{6})+)(?<=[1-9].*)/),
+  );
   const attributes = { class: value === "0" ? "amount zero" : "amount", title: `${value} in the smallest unit` };
   return h("span", attributes, h("span", {}, ...groups), h("span", { class: "fraction" }, ...places));
 }
@@ -36,29 +44,27 @@ export function amount(value, { decimals }) {
 /** @type {(token: Token) => string} */
 export const symbolOf = ({ symbol }) => (symbol === undefined ? "Unlisted, in smallest units" : visible(symbol));
 
-/** @type {(token: Token, link?: string) => HTMLElement} */
-export function tokenName(token, link) {
+/** @type {(token: Token, stamp: Stamp, link?: string) => HTMLElement} */
+export function tokenName(token, stamp, link) {
   const symbol = h("bdi", { class: token.symbol === undefined ? "muted" : "symbol" }, symbolOf(token));
   const mark = h("abbr", { title: "This token has emitted events that no ABI explains" }, "†");
   const rule = token.rule && h("small", {}, ` ${token.rule.replace("_", " ")}`);
   const name = link ? h("a", { href: link }, symbol) : symbol;
-  return h("span", {}, name, token.undecoded && mark, token.unexplained && unexplainedMark(token.token), rule);
+  return h("span", {}, name, token.undecoded && mark, token.unexplained && unexplainedMark(token.token, stamp), rule);
 }
 
-/** @type {(token: string) => HTMLElement} */
-function unexplainedMark(token) {
-  const { at, zone, provisional } = askedParams();
+/** @type {(token: string, stamp: Stamp) => HTMLElement} */
+function unexplainedMark(token, stamp) {
+  const { at = stamp.block, zone, provisional } = askedParams();
   const title = "List this token’s unexplained events";
   return h("a", { href: href("unexplained", { token, at, zone, provisional }), title, "aria-label": title }, "‡");
 }
 
-/** @type {(link?: (token: Token) => string) => Column<Token>} Symbols are not unique, so the address goes with one. */
-export const tokenColumn = (link) => ({
+/** @type {(stamp: Stamp, link?: (token: Token) => string) => Column<Token>} Symbols are not unique, so the address goes with one. */
+export const tokenColumn = (stamp, link) => ({
   title: "Token",
-  cell: (row) => h("span", { class: "stack" }, tokenName(row, link?.(row)), shortHex(row.token)),
+  cell: (row) => h("span", { class: "stack" }, tokenName(row, stamp, link?.(row)), shortHex(row.token)),
 });
-
-export const TOKEN_COLUMN = tokenColumn();
 
 /** @type {Column<Holding>} */
 export const BALANCE_COLUMN = {

@@ -3,7 +3,7 @@
 import { h } from "./dom.js";
 import { tabHref } from "./links.js";
 import { cursorPages } from "./paging.js";
-import { BALANCE_COLUMN, TOKEN_COLUMN, hex } from "./values.js";
+import { BALANCE_COLUMN, hex, tokenColumn } from "./values.js";
 
 /** @type {(stamp: Stamp) => Column<Holding & { wallet: string }>[]} */
 const columns = (stamp) => [
@@ -12,7 +12,7 @@ const columns = (stamp) => [
     cell: ({ wallet }) =>
       h("a", { href: tabHref(stamp, "holdings", { fund: null, wallet, token: null }) }, hex(wallet)),
   },
-  TOKEN_COLUMN,
+  tokenColumn(stamp),
   BALANCE_COLUMN,
   {
     title: "Behind it",

@@ -8,9 +8,10 @@ import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { BINARY, startDemo, until } from "./demo.js";
 import { openBrowser } from "./visitor.js";
+import { writeWorkbook } from "./workbook.js";
 
 const [KEPT, SOLD, WALLET, OTHER] = ["01", "02", "a1", "a2"].map((byte) => `0x${byte.repeat(20)}`);
-const [BIG, STAYS, JOINS, LEAVES] = ["03", "b1", "b2", "b3"].map((byte) => `0x${byte.repeat(20)}`);
+const [BIG, DUST, STAYS, JOINS, LEAVES] = ["03", "04", "b1", "b2", "b3"].map((byte) => `0x${byte.repeat(20)}`);
 /** Billions, with 18 decimal places. */
 const LARGE = 8_888_888_888_888888888888888888n;
 const DEPOSIT = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c";
@@ -30,6 +31,7 @@ const EVENTS = [
   event(121, KEPT, [DEPOSIT, WALLET], 50),
   event(122, KEPT, [DEPOSIT, OTHER], 60),
   ...[STAYS, JOINS, LEAVES].map((wallet) => event(5, BIG, [TRANSFER, OTHER, wallet], 3n * LARGE)),
+  event(6, DUST, [TRANSFER, OTHER, LEAVES], 658_000_000_000_001n),
   event(40, BIG, [TRANSFER, OTHER, STAYS], LARGE),
   event(41, BIG, [TRANSFER, STAYS, OTHER], LARGE),
   event(42, BIG, [TRANSFER, STAYS, JOINS], LARGE),
@@ -50,7 +52,7 @@ const { page } = user;
 after(() => Promise.all([user.close(), demo.stop()]).then(() => rmSync(dir, { recursive: true })));
 afterEach(() => page.unrouteAll().then(() => assert.deepEqual(user.mishaps.splice(0), [])));
 
-await demo.api("tokens", `token,symbol,decimals\n${KEPT},KEPT,2\n${SOLD},SOLD,6\n${BIG},BIG,18`);
+await demo.api("tokens", `token,symbol,decimals\n${KEPT},KEPT,2\n${SOLD},SOLD,6\n${BIG},BIG,18\n${DUST},DUST,18`);
 await demo.api("funds", `fund,wallet\nknown,${WALLET}`);
 await demo.api("funds", `fund,wallet,from_block,to_block\nwide,${STAYS},0,\nwide,${JOINS},30,\nwide,${LEAVES},0,50`);
 await until("block 127 is certified", async () => (await demo.api("watermark")).block >= 127);
@@ -160,7 +162,7 @@ test("any address is taken, and its certificate states the date that was asked f
   await user.visit(`/funds?at=${new Date(cutOff).toISOString()}`);
   await find(OTHER.slice(2));
   await user.sees("through block 63");
-  assert.deepEqual(await user.column(3), [String(-9n * LARGE), "-700", "-2500000"]);
+  assert.deepEqual(await user.column(3), [String(-9n * LARGE), "-658000000000001", "-700", "-2500000"]);
   await user.photograph("address");
   const { bound, report } = JSON.parse((await user.download("Download certificate")).bytes.toString());
   assert.deepEqual([bound.block, bound.cut_off_ms, report.funds[0].wallets[0].wallet], [63, cutOff, OTHER]);
@@ -214,6 +216,201 @@ test("a browser that cannot read a corrected file again asks for it, and goes on
   const [chooser] = await Promise.all([page.waitForEvent("filechooser"), user.press("Reconcile")]);
   await chooser.setFiles(BOOKS);
   await user.sees("The books agree with the chain");
+});
+
+/** @type {(text: string, path?: string) => Promise<void>} Opens a page afresh, and reconciles books on it. */
+async function reconcile(text, path = "/reconcile?at=120") {
+  await user.visit(path);
+  await page.reload();
+  writeFileSync(BOOKS, text);
+  await page.getByLabel("Books file").setInputFiles(BOOKS);
+  await user.press("Reconcile");
+}
+
+/** @type {(sql: string) => Promise<void>} */
+async function runSql(sql) {
+  await user.visit("/sql");
+  await page.getByLabel("Query").fill(sql);
+  await user.press("Run");
+}
+
+const certificateButtons = () => page.getByRole("button", { name: /certificate/ }).count();
+
+test("a corrected file can be chosen again after a refusal or a break", async () => {
+  await reconcile(`${books(700)}x`);
+  await user.sees(/line 2.*700x/i);
+  for (const [amount, verdict] of Object.entries({ 701: "1 break", 700: "The books agree with the chain" })) {
+    const buffer = Buffer.from(books(Number(amount)));
+    await page.getByLabel("Books file").setInputFiles({ name: "books.csv", mimeType: "text/csv", buffer });
+    assert.equal(await certificateButtons(), 0);
+    await user.press("Reconcile");
+    await user.sees(verdict);
+    assert.equal(await certificateButtons(), 2);
+  }
+});
+
+test("books in a workbook are reconciled by sheet, and certified", async () => {
+  const table = (/** @type {number} */ amount) => [
+    ["Fund", "Token", "Amount"],
+    ["known", "KEPT", amount],
+  ];
+  const file = writeWorkbook(join(dir, "books.xlsx"), { February: table(650), March: table(700) });
+  await user.visit("/fund?fund=known&tab=reconcile&at=120");
+  await page.getByLabel("Books file").setInputFiles(file);
+  await user.press("Reconcile");
+  await user.sees(/"February", "March" each have a table/);
+  for (const [sheet, verdict] of Object.entries({ March: "The books agree with the chain", February: "1 break" })) {
+    await page.getByLabel("Sheet").fill(sheet);
+    await user.press("Reconcile");
+    await user.sees(verdict);
+  }
+  const { report } = JSON.parse((await user.download("Download certificate")).bytes.toString());
+  assert.deepEqual(
+    report.answer.reconciliation.rows.map((/** @type {Break} */ row) => row.books),
+    ["650"],
+  );
+});
+
+test("a reconciliation is not shown again once the fund list has changed, and its links say so", async () => {
+  const changed = "list has changed since";
+  await demo.api("funds", `fund,wallet\ngrowing,${WALLET}`);
+  await reconcile(books(701).replace("known", "growing"), "/fund?fund=growing&tab=reconcile&at=120");
+  await user.follow("Its wallets");
+  await user.sees(/^Holdings 1$/);
+  assert.equal(await page.getByText(changed).count(), 0);
+  await page.goBack();
+  await user.sees("1 break");
+  await demo.api("funds", `fund,wallet\ngrowing,${WALLET}\ngrowing,${STAYS}`);
+  await user.follow("Its wallets");
+  await user.sees(changed);
+  await page.goBack();
+  await user.sees("The last reconciliation is out of date");
+  assert.equal(await page.locator(".answer").count(), 0);
+  await user.press("Reconcile");
+  await user.sees("2 breaks");
+});
+
+test("the lines of a file that were not read are named", async () => {
+  await reconcile(`Quarter end\n\nDraft\n${books(700)}`);
+  await user.sees("These lines stand above the header, and were not read: 1, 3.");
+});
+
+test("with books that have as_of, the unexplained mark keeps their bound", async () => {
+  await reconcile(`fund,token,amount,as of block\nknown,${KEPT},701,121`, "/reconcile");
+  await user.follow("List this token’s unexplained events");
+  await user.sees(/^Events 1/);
+  assert.deepEqual(await user.column(5), [word(50)]);
+  await user.sees("through block 121");
+});
+
+test("SQL shows every digit of a fraction", async () => {
+  const sql = "select stddev(block), variance(block), 1e-7::float8 from blocks where block in (1, 2, 100)";
+  await runSql(sql);
+  await user.sees("1 row in");
+  const [, exported] = (await user.download("Export CSV")).bytes.toString().split("\n");
+  assert.match(exported, /^\d+\.\d{16}/);
+  assert.deepEqual(await page.locator("td").allTextContents(), exported.split(",").slice(0, -1));
+});
+
+for (const sql of ["select current_date, count(*) from blocks"]) {
+  test(`neither the screen nor a file calls this certified: ${sql}`, async () => {
+    await runSql(sql);
+    assert.equal(await page.locator(".verdict").textContent(), "⚠ Not certified");
+    for (const name of ["Export CSV", "Export Parquet", "Run to CSV", "Run to Parquet"]) {
+      const file = await user.download(name);
+      assert.match(file.name, /^PROVISIONAL-query/);
+      assert.ok(!file.bytes.includes("certified at") && !file.bytes.includes('"certified":true'), name);
+      await page.locator(".notice.warning").getByText("Saved as").waitFor();
+    }
+  });
+}
+
+test("the address keeps the query as it is typed", async () => {
+  await user.visit("/sql?q=select 1");
+  await page.getByLabel("Query").fill("select 2 -- & more\n");
+  await page.evaluate(() => sessionStorage.removeItem("sql"));
+  await page.reload();
+  assert.equal(await page.getByLabel("Query").inputValue(), "select 2 -- & more\n");
+});
+
+test("a screen of one token says that its certificate has them all", async () => {
+  for (const tab of ["holdings", "statement"]) {
+    await user.visit(`/fund?fund=known&tab=${tab}&at=50&token=KEPT`);
+    await user.sees("The certificate covers every token, not only this one.");
+  }
+});
+
+test("an address that fails its checksum is refused", async () => {
+  const address = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
+  await user.visit("/funds");
+  await find(address.replace(/d$/, "e"));
+  await user.sees("fails its EIP-55 checksum");
+  await find(address.slice(2));
+  await user.sees("Nothing is held at this block.");
+});
+
+test("an answer under an edited question is marked, and has no certificate", async () => {
+  await user.visit("/fund?fund=known&at=50");
+  await user.sees("through block 50");
+  await page.getByLabel("At block").fill("120");
+  await user.sees("The question has been edited");
+  assert.equal(await certificateButtons(), 0);
+  await user.photograph("edited");
+  await page.getByLabel("At block").fill("50");
+  assert.equal(await certificateButtons(), 2);
+});
+
+test("with provisional blocks allowed, a settled block is not said to be open to a fork", async () => {
+  await user.visit("/fund?fund=known&at=50&provisional=true");
+  assert.match(await page.locator(".caution").innerText(), /may still replace any that are past W/);
+});
+
+test("Back returns to the chart's chosen token", async () => {
+  await user.visit("/fund?fund=known&tab=chart&at=51");
+  await page.getByLabel("Token").selectOption(SOLD);
+  await page.getByLabel("At block").fill("61");
+  await user.press("Show");
+  await user.sees("through block 61");
+  await page.goBack();
+  await user.sees("through block 51");
+  assert.equal(await plot(), "The balance of SOLD over time");
+});
+
+test("the chart offers a token once, with its marks, however it was named", async () => {
+  await user.visit("/fund?fund=known&at=127&token=kept");
+  await user.follow("chart");
+  assert.equal(await plot(), "The balance of KEPT over time");
+  assert.deepEqual(await page.locator("select.wide option").allTextContents(), [`KEPT † ‡ · ${KEPT}`]);
+});
+
+test("a certificate's file keeps a fund's name in any script", async () => {
+  await demo.api("funds", `fund,wallet\n東京 ファンド,${WALLET}`);
+  await user.visit("/fund?fund=東京 ファンド&at=50");
+  assert.equal((await user.download("Download certificate")).name, "東京_ファンド-holdings-50.json");
+});
+
+test("no amount wraps so that its first line reads as a smaller one", async () => {
+  await user.visit("/fund?fund=wide&tab=statement&after=20&at=120");
+  await page.getByRole("columnheader", { name: "Internal" }).waitFor();
+  const firstLines = await page.locator(".amount").evaluateAll((amounts) =>
+    amounts.map((amount) => {
+      const [texts, range] = [document.createTreeWalker(amount, NodeFilter.SHOW_TEXT), new Range()];
+      let [line, bottom] = ["", Infinity];
+      while (texts.nextNode()) {
+        range.selectNode(texts.currentNode);
+        const box = range.getBoundingClientRect();
+        bottom = Math.min(bottom, box.bottom);
+        if (box.top < bottom - 4) line += texts.currentNode.textContent;
+      }
+      return line;
+    }),
+  );
+  assert.equal(firstLines.length, 14);
+  for (const line of firstLines) assert.match(line, /,$|\.0*[1-9]|^0$/);
+  assert.deepEqual(
+    (await page.locator(".amount").allTextContents()).filter((text) => text === "0"),
+    firstLines.filter((line) => line === "0"),
+  );
 });
 
 test("a reply that breaks off is not blamed on a node that is up", async () => {

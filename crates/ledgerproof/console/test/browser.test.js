@@ -83,6 +83,29 @@ test("a withheld event stalls W, a click names it, and it clears by itself", asy
   await user.sees("Following the chain");
 });
 
+test("in a stall the map calls no settled block provisional", async () => {
+  const { provisional_tip: tip } = await demo.api("status");
+  const block = Math.ceil((tip + 40) / 64) * 64 + 8;
+  await demo.control("withhold", { block });
+  try {
+    await until("the block has settled", async () => (await demo.api("watermark")).settled_tip > block);
+    const { settled_tip: settled } = await demo.api("watermark");
+    await page.reload();
+    await user.sees("The tip, magnified");
+    const titles = await page
+      .locator(".strip:last-of-type .provisional")
+      .evaluateAll((cells) => cells.map((cell) => cell.getAttribute("title")));
+    const blocks = titles.map((title) => Number(title?.replace(/\D/g, "")));
+    assert.deepEqual(
+      blocks.filter((block) => block <= settled),
+      [],
+    );
+  } finally {
+    await demo.control("release", {});
+  }
+  await until("the gap has closed", async () => (await demo.api("watermark")).block > block);
+});
+
 test("a gap whose report was replaced is still shown as open", async () => {
   const gap = { block: 8990, last_block: 9010, tx_index: null, event_index: null, kind: "missing" };
   const json = { gaps: [gap], next: null };

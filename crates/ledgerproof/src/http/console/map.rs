@@ -80,14 +80,16 @@ struct Runs(BTreeMap<Height, BlockState>);
 impl Runs {
     fn of(view: &ledger::State) -> Self {
         let (mut runs, log) = (Self::default(), &view.log);
-        runs.paint(Span::new(0, log.settled_tip().map_or(0, |tip| tip.end())), BlockState::Waiting);
+        let settled_end = log.settled_tip().map_or(0, |tip| tip.end());
+        runs.paint(Span::new(0, settled_end), BlockState::Waiting);
         for lease in view.leases.iter() {
             if let Task::Range(span) = lease.task {
                 runs.paint(span, BlockState::Leased);
             }
         }
         for span in log.segments_in(Span::new(log.certified_end(), Height::MAX)).map(|segment| segment.span()) {
-            runs.paint(span, if span.end <= log.frontier { BlockState::Stored } else { BlockState::Provisional });
+            runs.paint(span, BlockState::Provisional);
+            runs.paint(Span::new(span.start.min(settled_end), span.end.min(settled_end)), BlockState::Stored);
         }
         runs.paint(Span::new(0, log.certified_end()), BlockState::Certified);
         let listed = query::gaps(view, None, GAP_ROWS).gaps;
