@@ -3,7 +3,7 @@
 //! DataFusion makes a join of one by lifting the conditions that name the outer row to its top, and adding their
 //! columns to any grouping on the way. That is right only through certain steps, so all others are refused.
 
-use super::lookups;
+use super::{lookups, names::own_name_of};
 use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
 use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -16,7 +16,8 @@ use datafusion::optimizer::decorrelate_lateral_join::DecorrelateLateralJoin;
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::scalar_subquery_to_join::ScalarSubqueryToJoin;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
-use std::{collections::HashSet, sync::Arc};
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 
 /// What stands between the top of a subquery and one of its steps.
 #[derive(Clone, Copy)]
@@ -46,7 +47,15 @@ pub(super) fn scalar(mut subquery: Subquery) -> Result<Expr> {
         subquery.subquery = Arc::new(LogicalPlanBuilder::from(having.input.clone()).project([named])?.build()?);
     }
     // DataFusion forgets that there may be no row.
-    let value = if is_correlated(&subquery.subquery) { lookups::aggregated(&mut subquery)? } else { Exact::Nullable };
+    let mut value = Exact::Nullable;
+    if is_correlated(&subquery.subquery) {
+        value = lookups::aggregated(&mut subquery)?;
+        // The values of two subqueries may both be lifted out of a third.
+        if let [result] = &subquery.subquery.schema().columns()[..] {
+            let named = Expr::from(result.clone()).alias(own_name_of(&Expr::ScalarSubquery(subquery.clone())));
+            subquery.subquery = Arc::new(LogicalPlanBuilder::from(subquery.subquery).project([named])?.build()?);
+        }
+    }
     check(&subquery, false)?;
     Ok(value.call(vec![Expr::ScalarSubquery(subquery)]))
 }
@@ -134,8 +143,11 @@ pub(super) fn on_columns(filter: Filter) -> Result<LogicalPlan> {
     let columns: Vec<Expr> = filter.input.schema().columns().into_iter().map(Expr::Column).collect();
     let (mut conditions, mut computed) = (split_conjunction_owned(filter.predicate.clone()), columns.clone());
     for own in conditions.iter_mut().filter_map(own_side).filter(|own| own.try_as_col().is_none()) {
-        let name = format!("{own} compared");
-        computed.push(std::mem::replace(own, ident(&name)).alias(name));
+        let name = own_name_of(own);
+        let value = std::mem::replace(own, ident(&name)).alias(name);
+        if !computed.contains(&value) {
+            computed.push(value);
+        }
     }
     match conjunction(conditions).filter(|_| computed.len() > columns.len()) {
         Some(condition) => {
@@ -162,13 +174,23 @@ fn check_simplified(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(plan)
 }
 
-/// The columns that the conditions on the outer row need from `plan`. They end up under one alias, so their names must
-/// differ. The binder sees to that, but for those of a CTE that is named twice and those that stand for a subquery.
-fn lifted_columns(plan: &LogicalPlan) -> Result<HashSet<Column>> {
-    let mut columns = HashSet::new();
-    for input in plan.inputs().into_iter().filter(|input| !matches!(input, LogicalPlan::Subquery(_))) {
-        columns.extend(lifted_columns(input)?);
-    }
+/// Has each step below `plan` give the columns that the conditions on the outer row need, and tells which those are.
+/// DataFusion would lose them at an alias or a join. They end up under one alias, so their names must differ. The
+/// binder sees to that, but for those that stand for `EXISTS` or `IN`.
+fn carry_columns(plan: &mut LogicalPlan, is_below_results: bool) -> Result<BTreeSet<Column>> {
+    let mut columns = BTreeSet::new();
+    let is_below = is_below_results || matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
+    let carried = std::mem::take(plan).map_children(|mut input| {
+        if !matches!(input, LogicalPlan::Subquery(_)) {
+            columns.extend(carry_columns(&mut input, is_below)?);
+        }
+        Ok(Transformed::yes(input))
+    });
+    *plan = carried?.data;
+    let add = |exprs: &mut Vec<Expr>| {
+        let missing: Vec<_> = columns.iter().cloned().map(Expr::Column).filter(|it| !exprs.contains(it)).collect();
+        exprs.extend(missing)
+    };
     match plan {
         LogicalPlan::Filter(filter) => {
             let conditions = split_conjunction(&filter.predicate).into_iter().filter(|it| it.contains_outer());
@@ -177,31 +199,45 @@ fn lifted_columns(plan: &LogicalPlan) -> Result<HashSet<Column>> {
         LogicalPlan::SubqueryAlias(named) => {
             columns = columns.into_iter().map(|column| column.with_relation(named.alias.clone())).collect();
         }
+        // DataFusion knows it by its having no keys.
+        LogicalPlan::Aggregate(total) if total.group_expr.is_empty() => columns.clear(),
+        LogicalPlan::Aggregate(rows) if is_below_results => add(&mut rows.group_expr),
+        LogicalPlan::Projection(results) if is_below_results => add(&mut results.expr),
         _ => {}
     }
     if columns.iter().map(Column::name).collect::<HashSet<_>>().len() < columns.len() {
         return invalid!("{UNSUPPORTED_SUBQUERY}");
     }
+    if !columns.is_empty() {
+        *plan = std::mem::take(plan).recompute_schema()?;
+    }
     Ok(columns)
 }
 
+fn with_carried_columns(mut step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Subquery(subquery) = &mut step else { return Ok(Transformed::no(step)) };
+    let has_changed = !carry_columns(Arc::make_mut(&mut subquery.subquery), false)?.is_empty();
+    Ok(Transformed::new_transformed(step, has_changed))
+}
+
+/// The steps above count on a join's columns, to which DataFusion would add those that it lifts.
+fn lateral_as_join(step: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let columns = step.schema().columns();
+    DecorrelateLateralJoin::new().rewrite(step, config)?.map_data(|join| match join.schema().columns() == columns {
+        true => Ok(join),
+        false => LogicalPlanBuilder::from(join).project(columns.into_iter().map(Expr::Column))?.build(),
+    })
+}
+
 fn as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    let check_lifted = |step: &LogicalPlan| {
-        if let LogicalPlan::Subquery(subquery) = step {
-            lifted_columns(&subquery.subquery)?;
-        }
-        Ok(TreeNodeRecursion::Continue)
-    };
     plan.transform_up_with_subqueries(|step| {
-        check_lifted(&step).and_then(|_| DecorrelatePredicateSubquery::new().rewrite(step, config))
+        with_carried_columns(step)?.transform_data(|step| DecorrelatePredicateSubquery::new().rewrite(step, config))
     })?
     .transform_data(|plan| {
         plan.transform_down_with_subqueries(|step| ScalarSubqueryToJoin::new().rewrite(step, config))
     })?
-    .transform_data(|plan| {
-        plan.apply_with_subqueries(check_lifted)?;
-        plan.transform_down_with_subqueries(|step| DecorrelateLateralJoin::new().rewrite(step, config))
-    })
+    .transform_data(|plan| plan.transform_up_with_subqueries(with_carried_columns))?
+    .transform_data(|plan| plan.transform_down_with_subqueries(|step| lateral_as_join(step, config)))
 }
 
 /// DataFusion's rules that turn subqueries into joins. One that they cannot turn is left, or loses a column.

@@ -15,7 +15,7 @@ use super::{
 use crate::error::invalid;
 use crate::exact::{collecting::Collecting, is_hex, is_ours, time::INTERVAL};
 use crate::{memory::values::Size, supported};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, WindowFunction};
@@ -127,6 +127,7 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     let check_node = |node: &LogicalPlan| {
         let schema = merge_schema(&node.inputs());
         intervals::check_keys(node, &schema)?;
+        refusals::check_set_keys(node, &schema)?;
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
                 intervals::check_ordered(expr, &schema)?;
@@ -304,7 +305,16 @@ fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -
 fn exact_union(union: Union) -> Result<LogicalPlan> {
     let types = chosen_types(&union.inputs);
     let inputs = union.inputs.iter().map(|input| with_types(input, &types)).collect::<Result<_>>()?;
-    TypeCoercionRewriter::coerce_union(Union::try_new_with_loose_types(inputs)?)
+    let mut plan = TypeCoercionRewriter::coerce_union(Union::try_new_with_loose_types(inputs)?)?;
+    // A union keeps what it first said of NULL, and `DISTINCT ON` becomes an aggregate whose results all allow it.
+    if plan.exists(|step| Ok(matches!(step, LogicalPlan::Distinct(Distinct::On(_)))))?
+        && let LogicalPlan::Union(Union { schema, .. }) = &mut plan
+    {
+        let nullable =
+            schema.iter().map(|(table, field)| (table.cloned(), Field::clone(field).with_nullable(true).into()));
+        *schema = Arc::new(DFSchema::new_with_metadata(nullable.collect(), Default::default())?);
+    }
+    Ok(plan)
 }
 
 fn exact_window(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {

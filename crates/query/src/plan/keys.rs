@@ -3,6 +3,7 @@
 //! It takes a key to stay unique through outer joins, grouping sets, casts and `unnest`, and then drops a `DISTINCT`, a
 //! grouping column or the ties of a window. No table here declares a key, so little is lost by forgetting them all.
 
+use super::repeats;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, FunctionalDependencies, Result};
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
@@ -63,6 +64,7 @@ impl OptimizerRule for ForgetKeys {
                 let columns = input.schema().columns().into_iter().map(Expr::Column).collect();
                 forget(LogicalPlan::Aggregate(Aggregate::try_new(input, columns, Vec::new())?))
             }
+            LogicalPlan::Distinct(Distinct::On(step)) => repeats::with_each_key_once(step).transform_data(forget),
             other => forget(other),
         }
     }

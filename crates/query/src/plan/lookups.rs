@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator as Op, SetExpr, Table
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 use std::sync::Arc;
 
-/// DataFusion takes a correlated value only from an aggregate. So the rows of any other subquery become one here, and
+/// DataFusion takes a correlated value only from a grand total. So the rows of any other subquery become one here, and
 /// the function that is given makes the value of that aggregate's result.
 pub(super) fn aggregated(subquery: &mut Subquery) -> Result<Exact> {
     let result = Expr::from(subquery.subquery.schema().qualified_field(0));
@@ -27,7 +27,7 @@ pub(super) fn aggregated(subquery: &mut Subquery) -> Result<Exact> {
             let keys = keys.into_iter().chain([result.clone().sort(true, false)]).collect();
             (rows, first_value(result, keys), Exact::Nullable)
         }
-        rows if is_aggregate(rows) => return Ok(Exact::Nullable),
+        rows if is_total(rows) => return Ok(Exact::Nullable),
         _ => (&subquery.subquery, array_agg(result), Exact::Only),
     };
     let total = LogicalPlanBuilder::from(rows.clone()).aggregate(Vec::<Expr>::new(), [aggregate])?;
@@ -35,12 +35,12 @@ pub(super) fn aggregated(subquery: &mut Subquery) -> Result<Exact> {
     Ok(value)
 }
 
-fn is_aggregate(plan: &LogicalPlan) -> bool {
+fn is_total(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
-            plan.inputs().into_iter().all(is_aggregate)
+            plan.inputs().into_iter().all(is_total)
         }
-        other => matches!(other, LogicalPlan::Aggregate(_)),
+        other => matches!(other, LogicalPlan::Aggregate(rows) if rows.group_expr.is_empty()),
     }
 }
 

@@ -1,8 +1,9 @@
 //! The rules that move conditions about a plan, kept from losing one.
 
-use datafusion::common::Result;
+use super::names::own_name_of;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, LogicalPlan, binary_expr};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::{Expr, LogicalPlan, Window, binary_expr};
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
@@ -31,9 +32,26 @@ impl OptimizerRule for PushFiltersToTotals {
             LogicalPlan::Aggregate(rows) if matches!(rows.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
                 Ok(Transformed::no(plan))
             }
+            LogicalPlan::Window(step) if has_key_named_as_column(step)? => Ok(Transformed::no(plan)),
             _ => constants_last(plan)?.transform_data(|plan| PushDownFilter::new().rewrite(plan, config)),
         }
     }
+}
+
+/// Whether a window is partitioned by an expression that has a column's name, as a cast of that column does. The
+/// pushdown would take a condition on the column for one that keeps or drops whole partitions.
+fn has_key_named_as_column(step: &Window) -> Result<bool> {
+    let is_named_as_column = |key: &Expr| {
+        let (table, name) = key.qualified_name();
+        let column = Column::new(table, name);
+        key.try_as_col().is_none() && step.input.schema().columns().contains(&column)
+    };
+    step.window_expr.iter().try_fold(false, |has_one, call| {
+        let has_key = |part: &Expr| {
+            Ok(matches!(part, Expr::WindowFunction(call) if call.params.partition_by.iter().any(is_named_as_column)))
+        };
+        Ok(has_one || call.exists(has_key)?)
+    })
 }
 
 /// Turns `1 = x` round in a run of filters. The pushdown merges them, and would take `1 = x and x = 1` for false.
@@ -100,13 +118,21 @@ impl OptimizerRule for FindEqualKeys {
     }
 }
 
-/// Finds the keys that [`FindEqualKeys`] left, once no condition will move again.
+/// Finds the keys that [`FindEqualKeys`] left, once no condition will move again. Each computed key becomes a column,
+/// and so gets a name of its own.
 pub(super) fn with_all_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let keyed = |step| match &step {
+    let keyed = |step: LogicalPlan| match &step {
         LogicalPlan::Join(join) if join.on.is_empty() && join.filter.is_some() => {
             ExtractEquijoinPredicate::new().rewrite(step, &OptimizerContext::new())
         }
         _ => Ok(Transformed::no(step)),
     };
-    Ok(plan.transform_up_with_subqueries(keyed)?.data)
+    let named = |mut step| {
+        if let LogicalPlan::Join(join) = &mut step {
+            let keys = join.on.iter_mut().flat_map(|(left, right)| [left, right]);
+            keys.filter(|key| key.try_as_col().is_none()).for_each(|key| *key = key.clone().alias(own_name_of(key)));
+        }
+        Ok(Transformed::yes(step))
+    };
+    Ok(plan.transform_up_with_subqueries(|step| keyed(step)?.transform_data(named))?.data)
 }

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
     ObjectName, Query, SelectItem, SetExpr, TableAlias, TableAliasColumnDef, TableFactor,
 };
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::{fmt::Display, sync::LazyLock};
 
 /// Stands between the name that a client sees and the number that makes it unique within the plan.
@@ -53,16 +54,37 @@ pub(super) fn rewrite_step(step: LogicalPlan, rewrite: &mut Rewrite) -> Result<T
         other => merge_schema(&other.inputs()),
     };
     let names = NamePreserver::new(&step);
-    let mut whole = |expr| {
+    let mut whole = |mut expr| {
         let name = names.save(&expr);
+        let key_names: Vec<_> = grouping_keys(&mut expr).iter().map(|key| names.save(key)).collect();
+        let restore = |mut expr| {
+            for (key, name) in grouping_keys(&mut expr).iter_mut().zip(key_names) {
+                *key = name.restore(std::mem::take(key));
+            }
+            name.restore(expr)
+        };
         let expr = rewrite(expr, &schema)?;
-        Ok(if expr.transformed { expr.update_data(|expr| name.restore(expr)) } else { expr })
+        Ok(if expr.transformed { expr.update_data(restore) } else { expr })
     };
     // The parts of a grouping set are found by their names, and it cannot have one itself.
     step.map_expressions(|expr| match expr {
         planned::Expr::GroupingSet(_) => expr.map_children(&mut whole),
         _ => whole(expr),
     })
+}
+
+/// The arguments of `grouping`, which must stay equal to the keys that they stand for, names included.
+fn grouping_keys(expr: &mut planned::Expr) -> &mut [planned::Expr] {
+    match expr {
+        planned::Expr::Alias(alias) => grouping_keys(&mut alias.expr),
+        planned::Expr::AggregateFunction(call) if call.func.name() == "grouping" => &mut call.params.args,
+        _ => &mut [],
+    }
+}
+
+/// A name for a computed column that no other expression has. DataFusion's own leaves out much of it.
+pub(super) fn own_name_of(expr: &planned::Expr) -> String {
+    numbered(&without_numbers(&expr.to_string()), BuildHasherDefault::<DefaultHasher>::new().hash_one(expr)).value
 }
 
 /// Puts a table function in a subquery, under a name with this number. DataFusion's plans leave out its arguments, so it
@@ -86,9 +108,9 @@ pub(super) fn all_of(relation: Option<TableFactor>) -> Box<Query> {
     query
 }
 
-/// The name that an identifier stands for: in lower case, unless it is quoted.
+/// The name that an identifier stands for: with A to Z in lower case, unless it is quoted.
 pub fn normalized(ident: &Ident) -> String {
-    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
 pub(super) fn name_of(expr: &Expr) -> Option<String> {

@@ -1,12 +1,19 @@
 //! Uses of supported constructs that DataFusion, or its parser, would misread.
 
+use super::syntax::{Param, literal};
+use super::{lists, twins, walk::Tree};
 use crate::error::{QueryError, invalid};
+use crate::exact::function::Exact;
 use crate::memory::values::MAX_CONSTANT_BYTES;
-use datafusion::common::Column;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{
-    self as planned, Distinct, LogicalPlan, Sort, expr::Alias, utils::find_aggregate_exprs,
+    self as planned, Aggregate, Cast, Distinct, ExprSchemable, LogicalPlan, Sort, expr::Alias,
+    utils::find_aggregate_exprs,
 };
-use datafusion::sql::sqlparser::ast::{BinaryOperator, DateTimeField, Expr, Interval, UnaryOperator, Value};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, DateTimeField, Expr, GroupByExpr, Interval, Select, UnaryOperator, Value,
+};
 use std::collections::HashSet;
 
 pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
@@ -41,6 +48,50 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
         }
         _ => Ok(()),
     }
+}
+
+const EQUAL_KEYS: &str = "two keys of these grouping sets have the same value: write it once, in one way";
+
+/// In grouping sets, PostgreSQL has two keys where they differ in a parameter, even if its values are equal.
+pub(super) fn check_filled_keys(select: &Select, params: &[Param]) -> Result<(), QueryError> {
+    let is_set = |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
+    if !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.iter().any(is_set)) {
+        return Ok(());
+    }
+    let filled = |key: &&Expr| {
+        let mut key = Expr::clone(key);
+        key.each_expr(|part| {
+            lists::position(part).and_then(|nth| params.get(nth)).into_iter().for_each(|it| *part = literal(it))
+        });
+        key
+    };
+    let keys: HashSet<_> = twins::keys(select).into_iter().collect();
+    if keys.iter().map(filled).collect::<HashSet<_>>().len() < keys.len() { invalid!("{EQUAL_KEYS}") } else { Ok(()) }
+}
+
+/// In grouping sets, PostgreSQL has one key where two differ only in a cast that changes nothing.
+pub(super) fn check_set_keys(step: &LogicalPlan, schema: &DFSchema) -> datafusion::common::Result<()> {
+    let LogicalPlan::Aggregate(Aggregate { group_expr, .. }) = step else { return Ok(()) };
+    let [planned::Expr::GroupingSet(sets)] = &group_expr[..] else { return Ok(()) };
+    let plain = |part: planned::Expr| {
+        let inner = match (&part, Exact::of(&part)) {
+            (planned::Expr::Alias(Alias { expr, .. }) | planned::Expr::Cast(Cast { expr, .. }), _) => &**expr,
+            (_, Some((function, [value]))) if function.keeps_value() || matches!(function, Exact::Cast(_)) => value,
+            _ => return Ok(Transformed::no(part)),
+        };
+        let (from, to) = (inner.get_type(schema)?, part.get_type(schema)?);
+        let changes_nothing = from == to || from.is_string() && to.is_string();
+        Ok(if changes_nothing { Transformed::yes(inner.clone()) } else { Transformed::no(part) })
+    };
+    let mut values = Vec::new();
+    for key in sets.distinct_expr() {
+        let value = key.clone().transform_up(plain)?.data;
+        if values.contains(&value) {
+            return invalid!("{EQUAL_KEYS}");
+        }
+        values.push(value);
+    }
+    Ok(())
 }
 
 /// In `select -x as x ... order by abs(x) + x`, the standard means the input's `x` and DataFusion the output's.

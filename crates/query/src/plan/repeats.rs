@@ -4,7 +4,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, JoinType, NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, Limit, LogicalPlan, LogicalPlanBuilder, lit,
+    Distinct, DistinctOn, Expr, ExprFunctionExt, ExprSchemable, Join, Limit, LogicalPlan, LogicalPlanBuilder, lit,
 };
 use std::{collections::HashSet, sync::Arc};
 
@@ -45,6 +45,19 @@ pub(super) fn keep_order(mut limit: Limit) -> LogicalPlan {
         limit.fetch = Some(Box::new(lit(ALL_ROWS as i64)));
     }
     LogicalPlan::Limit(limit)
+}
+
+/// Drops each key of `DISTINCT ON` that repeats an earlier one. DataFusion would count it, and take the wrong results.
+pub(super) fn with_each_key_once(mut step: DistinctOn) -> Transformed<LogicalPlan> {
+    fn drop_repeats<T>(keys: &mut Vec<T>, value: fn(&T) -> &Expr) {
+        let mut seen = HashSet::new();
+        keys.retain(|key| seen.insert(value(key).clone()));
+    }
+    let written = step.on_expr.len();
+    drop_repeats(&mut step.on_expr, |key| key);
+    step.sort_expr.iter_mut().for_each(|keys| drop_repeats(keys, |key| &key.expr));
+    let has_changed = step.on_expr.len() < written;
+    Transformed::new_transformed(LogicalPlan::Distinct(Distinct::On(step)), has_changed)
 }
 
 /// Drops each key of an aggregate's order that repeats an earlier one, which would make `first_value` panic.

@@ -1,8 +1,7 @@
 //! The rewrites that must come before DataFusion reads a statement.
 
-use super::twins::{self, Twins};
 use super::walk::{Node, Step, Step::*, Tree};
-use super::{conditions, ctes, functions, keys, lists, lookups, names, refusals};
+use super::{conditions, ctes, functions, keys, lists, lookups, names, refusals, twins};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Interval, LimitClause, Query,
@@ -25,15 +24,16 @@ pub enum Param {
 /// For a bound statement: fills in `params` if they are given, and keeps every literal exact.
 pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
     lists::spell_out(statement, params.unwrap_or_default())?;
-    let mut preparer = Preparer { params, numbers: HashMap::new(), totals: Twins::default() };
-    statement.try_walk(|step| preparer.visit(step))
+    let mut preparer = Preparer { params, numbers: HashMap::new() };
+    statement.try_walk(|step| preparer.visit(step))?;
+    twins::tell_apart(statement);
+    Ok(())
 }
 
 struct Preparer<'a> {
     params: Option<&'a [Param]>,
     /// A number for each call of a table function, by its text.
     numbers: HashMap<String, usize>,
-    totals: Twins,
 }
 
 impl Preparer<'_> {
@@ -41,11 +41,13 @@ impl Preparer<'_> {
         match step {
             Enter(Node::Query(query)) => ctes::prepare(query)?,
             Leave(Node::Query(query)) => {
-                twins::number_keys(&mut query.body, query.order_by.as_mut());
                 cast_counts(query);
                 widen_values(&mut query.body);
             }
-            Enter(Node::Select(select)) => select.selection.iter_mut().for_each(lookups::rows_as_exists),
+            Enter(Node::Select(select)) => {
+                refusals::check_filled_keys(select, self.params.unwrap_or_default())?;
+                select.selection.iter_mut().for_each(lookups::rows_as_exists)
+            }
             Leave(Node::Relation(relation)) => {
                 if let TableFactor::Table { args: Some(_), .. } | TableFactor::Function { .. } = relation {
                     let next = self.numbers.len();
@@ -54,10 +56,7 @@ impl Preparer<'_> {
                 }
                 keys::mark(relation);
             }
-            Leave(Node::Expr(expr)) => {
-                self.totals.number_total(expr);
-                *expr = self.rewrite(std::mem::replace(expr, Expr::value(Value::Null)))?;
-            }
+            Leave(Node::Expr(expr)) => *expr = self.rewrite(std::mem::replace(expr, Expr::value(Value::Null)))?,
             _ => {}
         }
         Ok(())

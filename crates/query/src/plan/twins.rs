@@ -1,116 +1,215 @@
-//! Tells apart two aggregates, windows or keys of a grouping that differ only in casts, brackets or subqueries.
+//! Keeps DataFusion from taking two expressions for one.
 //!
-//! DataFusion finds each by a name that leaves those out. So the later one gets a number, which changes no value.
+//! It finds a key, an aggregate, a window or an `unnest` by a name that leaves out casts, brackets and the bodies of
+//! subqueries, so `time::date` has the name of `time`. Here each computed expression that such a name is made of gets a
+//! number, which changes no value. Equal expressions get the same number, however they are spelt.
 
 use super::functions::NUMBERED;
-use super::names::{call, name_of, without_brackets};
-use super::syntax::{Param, literal};
-use super::walk::Tree;
+use super::names::{call, name_of, normalized};
+use super::syntax::{Param, cast, literal};
+use super::walk::{Node, Step, Step::*, Tree};
 use crate::supported::{Form, find};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, OrderBy, Select, SelectItem, SetExpr,
-    Value, WindowType,
+    ArrayElemTypeDef, CastKind, DataType, Distinct, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, ObjectName, OrderBy, OrderByKind, Select,
+    SelectItem, SetExpr, Statement, TimezoneInfo, UnaryOperator, Value, WindowType,
 };
 use std::collections::{HashMap, HashSet};
 
-/// The different expressions to which DataFusion would give one name.
-#[derive(Default)]
-pub(super) struct Twins(HashMap<String, Vec<Expr>>);
-
-impl Twins {
-    /// The number that `expr` needs, unless it is the first of its name.
-    fn number_of(&mut self, expr: &Expr) -> Option<usize> {
-        let alike = self.0.entry(outline(expr.clone())).or_default();
-        let nth = alike.iter().position(|other| other == expr).unwrap_or_else(|| {
-            alike.push(expr.clone());
-            alike.len() - 1
-        });
-        (nth > 0).then_some(nth)
-    }
-
-    pub fn number_total(&mut self, total: &mut Expr) {
-        let is_total = |name: String| find(&[Form::Aggregate, Form::Window], &name).is_some();
-        if matches!(total, Expr::Function(_))
-            && name_of(total).is_some_and(is_total)
-            && let Some(nth) = self.number_of(total)
-            && let Some(operand) = first_operand(total)
-        {
-            add_number(operand, nth);
-        }
-    }
+/// `statement` must be bound, and rewritten in every other way: brackets no longer matter then.
+pub(super) fn tell_apart(statement: &mut Statement) {
+    let mut numbers = Numbers::default();
+    statement.walk(|step| match step {
+        Leave(Node::Expr(expr)) => respell(expr),
+        Leave(Node::Query(query)) => numbers.in_body(&mut query.body, query.order_by.as_mut()),
+        _ => {}
+    })
 }
 
-/// Numbers a key wherever its `SELECT` has it.
-pub(super) fn number_keys(body: &mut SetExpr, mut order: Option<&mut OrderBy>) {
-    let select = match body {
-        SetExpr::Select(select) => select,
-        SetExpr::SetOperation { left, right, .. } => {
-            return [left, right].into_iter().for_each(|side| number_keys(side, None));
-        }
-        _ => return,
-    };
-    let mut twins = Twins::default();
-    let mut numbered: Vec<_> =
-        computed_keys(select).into_iter().filter_map(|key| Some((twins.number_of(key)?, key.clone()))).collect();
-    // A key is found whole, before any other within it has changed.
-    numbered.sort_by_cached_key(|(_, key)| std::cmp::Reverse(key.to_string().len()));
-    for (nth, key) in numbered {
-        let number = |part: &mut Expr| {
-            if *part == key {
-                add_number(part, nth)
+#[derive(Default)]
+struct Numbers(HashMap<Expr, usize>);
+
+impl Numbers {
+    fn in_body(&mut self, body: &mut SetExpr, order: Option<&mut OrderBy>) {
+        match body {
+            SetExpr::Select(select) => self.in_select(select, order),
+            SetExpr::SetOperation { left, right, .. } => {
+                [left, right].into_iter().for_each(|it| self.in_body(it, None))
             }
-        };
+            _ => {}
+        }
+    }
+
+    fn in_select(&mut self, select: &mut Select, mut order: Option<&mut OrderBy>) {
         let ungrouped = (std::mem::take(&mut select.from), select.selection.take());
-        select.each_own_expr(number);
-        order.iter_mut().for_each(|order| order.each_own_expr(number));
+        if let (Some(Distinct::Distinct), Some(order)) = (&select.distinct, &mut order) {
+            name_results(order, &select.projection);
+        }
+        self.in_keys(select, order.as_deref_mut());
+        let mut in_call = |part: &mut Expr| operands(part).into_iter().for_each(|operand| self.in_operand(operand));
+        select.each_own_expr(&mut in_call);
+        order.into_iter().for_each(|order| order.each_own_expr(&mut in_call));
         (select.from, select.selection) = ungrouped;
     }
-}
 
-/// The keys of `GROUP BY` that are not columns, each once.
-fn computed_keys(select: &Select) -> Vec<&Expr> {
-    let GroupByExpr::Expressions(groupings, _) = &select.group_by else { return Vec::new() };
-    let mut keys = Vec::new();
-    for grouping in groupings {
-        match grouping {
-            Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => keys.extend(sets.iter().flatten()),
-            Expr::Value(value) if let Value::Number(place, _) = &value.value => {
-                let result = place.parse::<usize>().ok().and_then(|place| select.projection.get(place.checked_sub(1)?));
-                keys.extend(if let Some(SelectItem::ExprWithAlias { expr, .. }) = result { Some(expr) } else { None });
-            }
-            key => keys.push(key),
+    /// Numbers each computed key wherever it stands, since DataFusion finds it there by its form.
+    fn in_keys(&mut self, select: &mut Select, order: Option<&mut OrderBy>) {
+        let keys: HashSet<Expr> = keys(select).into_iter().filter(|key| is_computed(key)).cloned().collect();
+        if keys.is_empty() {
+            return;
+        }
+        // For each open expression, the number of the key that it was before its parts changed.
+        let (mut open, mut open_queries) = (Vec::new(), 0);
+        let mut visit = |step: Step| match step {
+            Enter(Node::Query(_)) => open_queries += 1,
+            Leave(Node::Query(_)) => open_queries -= 1,
+            _ if open_queries > 0 => {}
+            Enter(Node::Expr(expr)) => open.push(keys.contains(expr).then(|| self.of(expr))),
+            Leave(Node::Expr(expr)) => open.pop().flatten().into_iter().for_each(|nth| add_number(expr, nth)),
+            _ => {}
+        };
+        select.walk(&mut visit);
+        order.into_iter().for_each(|order| order.walk(&mut visit));
+    }
+
+    fn in_operand(&mut self, operand: &mut Expr) {
+        match operand {
+            Expr::Tuple(values) => values.iter_mut().for_each(|value| self.in_operand(value)),
+            Expr::Function(_) if name_of(operand).is_some_and(|name| name == NUMBERED) => {}
+            _ if is_computed(operand) => add_number(operand, self.of(operand)),
+            _ => {}
         }
     }
-    let mut seen = HashSet::new();
-    let keys = keys.into_iter().map(without_brackets);
-    keys.filter(|key| !matches!(key, Expr::CompoundIdentifier(_)) && seen.insert(key.to_string())).collect()
+
+    fn of(&mut self, expr: &Expr) -> usize {
+        let next = self.0.len();
+        *self.0.entry(expr.clone()).or_insert(next)
+    }
+}
+
+/// Under `DISTINCT`, DataFusion finds a sort key among the results only by its name.
+fn name_results(order: &mut OrderBy, results: &[SelectItem]) {
+    let OrderByKind::Expressions(keys) = &mut order.kind else { return };
+    for key in keys {
+        let name = results.iter().find_map(|item| match item {
+            SelectItem::ExprWithAlias { expr, alias } if *expr == key.expr => Some(alias),
+            _ => None,
+        });
+        name.into_iter().for_each(|name| key.expr = Expr::Identifier(name.clone()));
+    }
 }
 
 fn add_number(expr: &mut Expr, nth: usize) {
-    *expr = call(NUMBERED, vec![expr.clone(), literal(&Param::Number(nth.to_string()))]);
+    let value = std::mem::replace(expr, literal(&Param::Null));
+    *expr = call(NUMBERED, vec![value, literal(&Param::Number(nth.to_string()))]);
 }
 
-/// The text of `expr` without what DataFusion's name for it leaves out.
-fn outline(mut expr: Expr) -> String {
-    expr.each_own_expr(|part| match part {
-        Expr::Cast { expr: inner, .. } | Expr::Nested(inner) => *part = std::mem::replace(inner, literal(&Param::Null)),
-        Expr::TypedString(typed) => *part = Expr::Value(typed.value.clone()),
-        Expr::InSubquery { .. } | Expr::Exists { .. } | Expr::Subquery(_) => *part = literal(&Param::Null),
-        _ => {}
-    });
-    expr.to_string().to_lowercase()
+/// A column's name, or a literal's, says all there is to it.
+fn is_computed(expr: &Expr) -> bool {
+    match expr {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_) | Expr::Interval(_) => false,
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => is_computed(expr),
+        _ => true,
+    }
 }
 
-fn first_operand(total: &mut Expr) -> Option<&mut Expr> {
-    let Expr::Function(Function { args, filter, over, within_group, .. }) = total else { return None };
-    let args = if let FunctionArguments::List(list) = args { &mut list.args[..] } else { &mut [] };
-    let args = args.iter_mut().filter_map(|arg| match arg {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+/// What the keys of `GROUP BY` and `DISTINCT ON` stand for.
+pub(super) fn keys(select: &Select) -> Vec<&Expr> {
+    let aliased = select.projection.iter().map(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } => Some((alias, expr)),
         _ => None,
     });
-    let window = if let Some(WindowType::WindowSpec(window)) = over { Some(window) } else { None };
-    let keys = window
-        .into_iter()
-        .flat_map(|window| window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)));
-    within_group.iter_mut().map(|key| &mut key.expr).chain(args).chain(filter.as_deref_mut()).chain(keys).next()
+    let results: Vec<_> = aliased.collect();
+    let groupings = if let GroupByExpr::Expressions(groupings, _) = &select.group_by { &groupings[..] } else { &[] };
+    let firsts = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
+    let mut keys = Vec::new();
+    for key in groupings.iter().chain(firsts) {
+        match key {
+            Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => keys.extend(sets.iter().flatten()),
+            Expr::Value(value) if let Value::Number(place, _) = &value.value => {
+                let result = place.parse::<usize>().ok().and_then(|place| *results.get(place.checked_sub(1)?)?);
+                keys.extend(result.map(|(_, value)| value));
+            }
+            Expr::Identifier(name) => keys.extend(results.iter().flatten().find(|it| it.0 == name).map(|it| it.1)),
+            key => keys.push(key),
+        }
+    }
+    keys
+}
+
+/// What the name of an aggregate, a window or an `unnest` is made of.
+fn operands(expr: &mut Expr) -> Vec<&mut Expr> {
+    let is_found_by_name = |name: String| find(&[Form::Aggregate, Form::Window, Form::Rows], &name).is_some();
+    if !matches!(expr, Expr::Function(_)) || !name_of(expr).is_some_and(is_found_by_name) {
+        return Vec::new();
+    }
+    let Expr::Function(Function { args, filter, over, within_group, .. }) = expr else { return Vec::new() };
+    let mut operands: Vec<_> = within_group.iter_mut().map(|key| &mut key.expr).chain(filter.as_deref_mut()).collect();
+    if let FunctionArguments::List(list) = args {
+        for arg in &mut list.args {
+            if let FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) = arg {
+                operands.push(value);
+            }
+        }
+        for clause in &mut list.clauses {
+            if let FunctionArgumentClause::OrderBy(keys) = clause {
+                operands.extend(keys.iter_mut().map(|key| &mut key.expr));
+            }
+        }
+    }
+    if let Some(WindowType::WindowSpec(window)) = over {
+        operands.extend(window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)));
+    }
+    operands
+}
+
+/// Writes `expr` in one of the ways that mean the same. Its operands are written so already.
+fn respell(expr: &mut Expr) {
+    match expr {
+        // `ANY ((select ...))` takes an array.
+        Expr::Nested(inner) if !matches!(**inner, Expr::Subquery(_)) => {
+            *expr = std::mem::replace(inner, literal(&Param::Null))
+        }
+        Expr::TypedString(typed) => {
+            *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone());
+            respell(expr)
+        }
+        Expr::Cast { kind, data_type, .. } => {
+            *kind = CastKind::Cast;
+            respell_type(data_type)
+        }
+        Expr::Function(Function { name, .. }) => respell_name(name),
+        Expr::Substring { special, shorthand, .. } => (*special, *shorthand) = (false, false),
+        Expr::Value(value) if let Value::EscapedStringLiteral(text) = &value.value => {
+            value.value = Value::SingleQuotedString(text.clone())
+        }
+        _ => {}
+    }
+}
+
+fn respell_type(data_type: &mut DataType) {
+    use DataType::*;
+    match data_type {
+        Int2(_) => *data_type = SmallInt(None),
+        Int4(_) | Integer(_) => *data_type = Int(None),
+        Int8(_) => *data_type = BigInt(None),
+        Bool => *data_type = Boolean,
+        Float(_) | Float8 => *data_type = DoublePrecision,
+        Decimal(size) => *data_type = Numeric(*size),
+        Varchar(_) | CharacterVarying(_) => *data_type = Text,
+        Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => *data_type = Timestamp(None, TimezoneInfo::Tz),
+        Timestamp(..) => *data_type = Timestamp(None, TimezoneInfo::None),
+        Time(places, TimezoneInfo::WithoutTimeZone) => *data_type = Time(*places, TimezoneInfo::None),
+        Custom(name, _) => respell_name(name),
+        Array(ArrayElemTypeDef::SquareBracket(item, _)) => respell_type(item),
+        _ => {}
+    }
+}
+
+fn respell_name(name: &mut ObjectName) {
+    if let [part] = &name.0[..]
+        && let Some(written) = part.as_ident()
+    {
+        *name = Ident::new(normalized(written)).into();
+    }
 }

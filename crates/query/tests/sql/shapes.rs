@@ -2,10 +2,11 @@
 
 use crate::fixture::*;
 
-const TABLES: [(&str, &str); 3] = [
+const TABLES: [(&str, &str); 4] = [
     ("@a", "(values (1, 10), (2, 20), (2, null), (null, 30), (4, 5)) a(k, v)"),
     ("@b", "(values (2, 7), (3, 8), (null, 9), (4, null), (2, 7)) b(k, w)"),
     ("@c", "(values (1, 100), (3, 300), (5, null), (null, 0)) c(k, u)"),
+    ("@d", "(values (0.75::float8), (1.25), (2.25)) d(x)"),
 ];
 
 /// Checks each query's first row, on one node and scattered.
@@ -248,13 +249,163 @@ async fn totals_that_differ_only_in_brackets_casts_or_subqueries_are_different()
 }
 
 #[tokio::test]
-async fn a_subquery_whose_conditions_cannot_be_kept_apart_is_refused() {
+async fn a_filter_above_a_grouping_tells_a_column_from_its_cast() {
+    expect(&[
+        ("select count(*) from (select v, v::text from @a group by 1, 2) t(v, s) where s > '25'", "2"),
+        ("select count(*) from (select x from @d group by x, x::int) t where x > 1.2", "2"),
+        ("select count(*) from (select 1 from @d group by x, x::int having x::int = 1) t", "2"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_filter_on_a_column_stays_above_a_window_over_its_cast() {
+    let times = "(values (timestamp '2025-01-01 10:00'), (timestamp '2025-01-01 14:00')) v(t)";
+    let counted = format!("select max(t) t, count(*) over (partition by max(t)::date) c from {times} group by t");
+    let listed =
+        format!("select u, count(*) over (partition by u::date) c from (select unnest(array[t]) u from {times})");
+    expect(&[
+        (&format!("select c from ({counted}) z where t > '2025-01-01 12:00'"), "2"),
+        (&format!("select c from ({listed}) z where u > '2025-01-01 12:00'"), "2"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_sort_key_is_not_taken_for_a_key_of_the_grouping_that_looks_like_it() {
+    expect(&[
+        ("select v::text from @a group by v::text, v order by a.v", "5"),
+        ("select x::int / 2, x from @d group by 1, 2 order by x::numeric / 2 desc offset 1", "0 1.25"),
+        ("select k % (select max(k) from @c), k from @a group by 1, 2 order by k % (select max(k) from @b)", "4 4"),
+        ("select (k | 1) & 6, k from @a group by 1, 2 order by k | (1 & 6) desc nulls last, k offset 1", "2 2"),
+        (
+            "select rank() over p, rank() over q from @a window p as (order by v), q as (order by v::text) order by v",
+            "1 4",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn each_unnest_gives_its_own_items() {
+    expect(&[
+        ("select unnest(array[x]), unnest(array[x::int]) from @d where x = 1.25", "1.25 1"),
+        ("select unnest(array[x::float8]), unnest(array[x::int]) from (values (1.25::float8)) d(x)", "1.25 1"),
+        ("select unnest((select array_agg(k order by k) from @a where k = 1)), unnest((select array_agg(k order by k) from @a where k = 4))", "1 4"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_key_is_found_however_it_is_spelt() {
+    expect(&[
+        ("select cast(x as integer) + 1, count(*) from @d group by (x)::int4 order by x::INT", "2 2"),
+        ("select date(time) is null from blocks where block = 0 group by time::date", "false"),
+        ("select distinct sum(k + 1) from @a group by k order by SUM((k + 1))", "2"),
+        ("select distinct x::int from @d order by cast(x as int4) desc", "2"),
+        ("select count(d) from (select x::int d from @d group by grouping sets ((x::int, x), (cast(x as int)))) t", "5"),
+        ("select grouping(x::int), grouping(x::int + 1) from @d group by rollup (x::int, x::int + 1) order by 1, 2 desc", "0 1"),
+        ("select count(*) filter (where k in (select k from @b)), count(1) filter (where k in (select k from @c)) from @a", "3 1"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn keys_of_grouping_sets_that_postgres_would_count_otherwise_are_refused() {
+    expect(&[("select count(*) from blocks group by rollup (block, block::bigint)", "!have the same value")]).await;
+    let cluster = Cluster::new().await;
+    let session = cluster.engine().session(cluster.engine().pin(Default::default()).await.unwrap(), &user(None));
+    let sql = "select block / $1 a, block / $2 b, count(*) from blocks group by rollup (a), b";
+    let run = |sizes: [&str; 2]| session.run(sql, sizes.map(|size| query::Param::Number(size.into())).into());
+    assert!(run(["100", "10"]).await.is_ok());
+    assert!(run(["100", "100"]).await.is_err_and(|error| error.to_string().contains("have the same value")));
+}
+
+#[tokio::test]
+async fn a_named_window_belongs_to_its_own_select() {
+    let inner = "select count(*) over w from @c window w as (order by u) order by 1 limit 1";
+    expect(&[
+        (&format!("select ({inner}), count(*) over w from @a window w as ()"), "1 5"),
+        (&format!("select ({inner})"), "1"),
+        ("select v from @a window w as (order by v desc nulls last) order by rank() over w", "30"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_result_with_no_alias_goes_by_the_name_that_postgres_gives_it() {
+    expect(&[
+        ("select (k + 0)::text from (values (1, 'b'), (2, 'a')) t(k, text) order by text", "1"),
+        ("select count(*) from (select k, floor(v) from @a) a natural join (select k, ceil(u) from @c) c", "1"),
+        ("select extract(year from time), count(*) from blocks group by extract", "2025 512"),
+        ("select Über from (select 1 \"Über\", 2 \"über\") t", "1"),
+    ])
+    .await;
+    let sql = "select *, floor(1.5), 1 as Übertrag from (select 1::int, abs(1)) t";
+    let answer = Cluster::new().await.ask(sql, Default::default()).await.unwrap();
+    assert_eq!(answer["columns"], serde_json::json!(["?column?", "abs", "?column?", "Übertrag"]));
+}
+
+#[tokio::test]
+async fn a_correlated_subquery_may_read_groups_and_subqueries() {
+    let limits = "a.k <= (select max(k) from @c where c.k = b.k) and a.v > (select max(k) from @c where u = w + 292)";
+    let counts = "select count(*) k, count(w) n from @b where b.k = a.k";
+    expect(&[
+        ("select sum((select n from (select k, count(*) n from @b group by k) b where b.k = a.k)) from @a", "5"),
+        ("select (select count(*) from @b group by k having b.k > a.k) from @a where k = 1", "!write a join"),
+        ("select count(*) from @a where exists (select from (select w from @b where b.k = a.k) t where w = 7)", "2"),
+        (&format!("select sum(u) from @a left join lateral ({counts}) l on true full join @c on c.k = l.k"), "400"),
+        (&format!("select count(*) from @a, lateral (select w from @b where {limits}) l"), "2"),
+        ("select count(*) from ((select distinct on (k) k from (values (1)) t(k)) union select 2) t", "2"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_key_may_be_given_twice() {
+    expect(&[
+        ("select distinct on (1, 2) k + 1, k + 1, v from @a order by 1, 2, v", "2 2 10"),
+        ("select distinct on (k, k) v from @a order by k desc nulls last, k", "5"),
+        ("select count(*), count(k) from (select k from @a group by rollup (k, k)) t", "9 6"),
+        ("select count(*), count(k) from (select k from @a group by cube (k, k)) t", "13 9"),
+        ("select count(*) from (select 1 from @a group by cube ((k, v), k)) t", "15"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_join_may_have_two_keys_that_are_made_of_one_column() {
+    let keys = "a.time::date = b.time::date and a.time::text = b.time::text and a.block < 9 and b.block < 9";
+    expect(&[
+        (&format!("select count(*) from blocks a join blocks b on {keys}"), "9"),
+        (&format!("select count(*) from blocks a where exists (select from blocks b where {keys})"), "9"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_cte_may_hide_a_later_one_or_name_the_outer_row_twice() {
     let twice = "with t as (select * from @a where k > c.k) select 1 from t, t s where s.v < t.v";
+    expect(&[
+        (
+            "with recursive a as (with b as (select 1 x) select x from b), b as (select x + 1 from a) select * from b",
+            "2",
+        ),
+        (
+            "with recursive a as (with b as (select x + 1 from b) select * from b), b as (select 1 x) select * from a",
+            "2",
+        ),
+        (&format!("select count(*) from @c where exists ({twice})"), "1"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_subquery_whose_conditions_cannot_be_kept_apart_is_refused() {
     let tests =
         "(k = c.k or exists (select from @b where w = v)) and (v = u or exists (select from @b where b.k = a.k))";
     let farther = "exists (select from @b where b.k = a.k and w > u)";
     expect(&[
-        (&format!("select count(*) from @c where exists ({twice})"), "!not supported here"),
         (&format!("select count(*) from @c where exists (select from @a where {tests})"), "!not supported here"),
         (&format!("select count(*) from @c where exists (select from @a where {farther})"), "!not supported here"),
     ])

@@ -108,8 +108,8 @@ async fn keys_subqueries_and_orders_are_not_trusted_too_far() {
         ),
         (format!("select (select count(*) from {v} where k = b.block having count(*) < 2) from blocks b where block = 1"), "null"),
         (
-            format!("select (select max(c) from (select count(*) c from {v} where k = b.block group by n) g) from blocks b"),
-            "!write a join",
+            format!("select (select max(c) from (select count(*) c from {v} where k = b.block group by n) g) from blocks b where block = 1"),
+            "1",
         ),
         (format!("select * from blocks b, lateral (select distinct k from {v} where n < b.block) t"), "!a grouping"),
         (format!("select count(*) from blocks b where exists (select 1 from {v} where n < b.block limit 1)"), "506"),

@@ -67,6 +67,13 @@ impl Binder<'_> {
     }
 
     fn relation(&mut self, relation: &mut TableFactor, before: &mut Scope) -> Result<Scope> {
+        if let TableFactor::Table { name, alias, args: None, .. } = relation
+            && let Some((subquery, outputs)) = self.copy_of_cte(&path_of(name))?
+        {
+            let scope = self.aliased(path_of(name), outputs, alias)?;
+            *relation = TableFactor::Derived { lateral: false, subquery, alias: alias.take(), sample: None };
+            return Ok(scope);
+        }
         let (path, outputs, alias) = match relation {
             TableFactor::Table { name, alias, args: None, .. } => {
                 let path = path_of(name);

@@ -5,6 +5,7 @@ use super::{Binder, Result, scope};
 use crate::plan::names::{normalized, without_brackets};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator, Value};
+use std::collections::HashSet;
 
 /// Of bound keys, whose names are longer than the written ones.
 const MAX_COPIED_BYTES: usize = 64 << 10;
@@ -14,7 +15,6 @@ impl Binder<'_> {
     pub(super) fn sort_key(&mut self, key: &mut Expr, results: &[Item]) -> Result<()> {
         let nth = match self.result_meant(key, results, false)? {
             Some(nth) => Some(nth),
-            // Under `DISTINCT`, DataFusion finds a key only by its name.
             None => self.expression_key(key, results)?,
         };
         *key = nth.map_or_else(|| key.clone(), |nth| results[nth].reference());
@@ -89,14 +89,21 @@ impl Copies {
         (self.0 <= MAX_COPIED_BYTES).then(|| key.clone()).ok_or_else(too_long)
     }
 
-    /// DataFusion has no `ROLLUP` with keys in brackets.
+    /// DataFusion has no `ROLLUP` or `CUBE` with keys in brackets, or with a key twice.
     fn list_sets(&mut self, grouping: &mut Expr) -> Result<()> {
-        if let Expr::Rollup(steps) = grouping
-            && steps.iter().any(|keys| keys.len() > 1)
-        {
-            let set = |end| steps[..end].iter().flatten().map(|key| self.of(key)).collect();
-            *grouping = Expr::GroupingSets((0..=steps.len()).rev().map(set).collect::<Result<_>>()?);
+        let (Expr::Rollup(steps) | Expr::Cube(steps)) = &*grouping else { return Ok(()) };
+        let mut seen = HashSet::new();
+        if steps.iter().all(|keys| matches!(&keys[..], [key] if seen.insert(without_brackets(key)))) {
+            return Ok(());
         }
+        let sets: Vec<Vec<usize>> = match &*grouping {
+            Expr::Rollup(_) => (0..=steps.len()).rev().map(|end| (0..end).collect()).collect(),
+            _ => {
+                (0..1 << steps.len()).map(|set| (0..steps.len()).filter(|nth| set >> nth & 1 == 0).collect()).collect()
+            }
+        };
+        let keys = |set: Vec<usize>| set.into_iter().flat_map(|nth| &steps[nth]).map(|key| self.of(key)).collect();
+        *grouping = Expr::GroupingSets(sets.into_iter().map(keys).collect::<Result<_>>()?);
         Ok(())
     }
 }

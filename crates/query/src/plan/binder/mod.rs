@@ -2,12 +2,13 @@
 //!
 //! In a bound statement:
 //! - each relation has an alias of its own, and each column is written with it;
-//! - `*`, `USING` and `NATURAL` are written out;
+//! - `*`, `USING`, `NATURAL` and named windows are written out;
 //! - each result is a column under its own name, or has an alias of its own, by which keys refer to it;
 //! - no two columns in the `FROM` clauses of one subquery have the same name. DataFusion makes a join of a correlated
 //!   subquery by putting them all under one alias.
 
 mod from;
+mod implied;
 mod keys;
 mod query;
 mod scope;
@@ -18,7 +19,9 @@ use super::walk::{Node, Step::*, Tree};
 use crate::QueryError;
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
-use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, Ident, ObjectName, Query, Statement, TableFactor};
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, Expr, Function, Ident, ObjectName, Query, Statement, TableFactor, WindowType,
+};
 use query::Cte;
 use scope::{Column, Scope};
 use select::Item;
@@ -32,7 +35,15 @@ const TERM_BYTES: usize = 64;
 /// `statement` must be supported.
 pub(crate) async fn bind(statement: &mut Statement, state: &SessionState) -> Result<()> {
     let tables = tables_of(statement, state).await?;
-    let mut binder = Binder { state, tables, ctes: Vec::new(), scopes: Vec::new(), level: Level::default(), terms: 0 };
+    let mut binder = Binder {
+        state,
+        tables,
+        ctes: Vec::new(),
+        scopes: Vec::new(),
+        level: Level::default(),
+        unnamed: HashSet::new(),
+        terms: 0,
+    };
     match statement {
         Statement::Explain { statement, .. } => binder.statement(statement),
         other => binder.statement(other),
@@ -108,6 +119,8 @@ struct Binder<'a> {
     ctes: Vec<Cte>,
     scopes: Vec<Scope>,
     level: Level,
+    /// The own name and the implied name of each result that a client sees as `?column?`.
+    unnamed: HashSet<(Ident, String)>,
     terms: usize,
 }
 
@@ -154,6 +167,7 @@ impl Binder<'_> {
                 }
                 Leave(Node::Query(_)) => open_queries -= 1,
                 _ if open_queries > 0 => {}
+                Enter(Node::Expr(Expr::Function(Function { over: Some(window), .. }))) => self.write_out(window)?,
                 Enter(Node::Expr(expr)) => join_path(expr),
                 Leave(Node::Expr(expr)) if let Some(path) = column_path(expr) => {
                     *expr = match (scope::find(&self.scopes, &path)?, &path[..]) {
@@ -166,6 +180,16 @@ impl Binder<'_> {
             }
             Ok(())
         })
+    }
+
+    /// DataFusion finds a named window only among the results, and lets those of subqueries find it too.
+    fn write_out(&mut self, window: &mut WindowType) -> Result<()> {
+        if let WindowType::NamedWindow(name) = window {
+            let written = self.scopes.last().unwrap_or(&Scope::default()).window(name)?;
+            self.terms += written.to_string().len() / TERM_BYTES;
+            *window = WindowType::WindowSpec(written);
+        }
+        super::expansion::check_terms(self.terms)
     }
 
     fn value_of(&mut self, column: &Column) -> Result<Expr> {

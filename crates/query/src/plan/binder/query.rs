@@ -4,7 +4,7 @@ use super::select::Item;
 use super::{Binder, Outputs, Result, from::rename, path_of, scope::Scope};
 use crate::error::invalid;
 use crate::plan::names::{normalized, table_alias};
-use crate::plan::walk::{Node, Step::Enter, Tree};
+use crate::plan::walk::{Node, Step::*, Tree};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, LimitClause, OrderByKind, Query, SetExpr, SetOperator, TableAlias, TableFactor, Value, With,
 };
@@ -15,6 +15,9 @@ pub(super) struct Cte {
     depth: usize,
     /// Not known until its query is bound, or the first rows of a recursive one.
     outputs: Option<Outputs>,
+    /// If it names an outer row: its query as written, and how many scopes that sees.
+    correlated: Option<(Box<Query>, usize)>,
+    is_named: bool,
 }
 
 impl Cte {
@@ -93,10 +96,13 @@ impl Binder<'_> {
             with.cte_tables.iter_mut().for_each(|cte| self.declare(cte));
         }
         for (cte, nth) in with.cte_tables.iter_mut().zip(first..) {
+            let written = (!with.recursive && !self.scopes.is_empty()).then(|| cte.query.clone());
             let outputs = self.query(&mut cte.query, with.recursive.then_some(nth))?;
             if !with.recursive {
                 self.declare(cte);
             }
+            let written = written.filter(|_| self.names_outer_row(&mut cte.query));
+            self.ctes[nth].correlated = written.map(|query| (query, self.scopes.len()));
             self.ctes[nth].learn(outputs)?;
         }
         Ok(())
@@ -105,14 +111,43 @@ impl Binder<'_> {
     fn declare(&mut self, cte: &mut ast::Cte) {
         let own = self.own_name(&normalized(&cte.alias.name));
         let written = std::mem::replace(&mut cte.alias, table_alias(own.clone(), []));
-        self.ctes.push(Cte { written, own, depth: self.level.depth, outputs: None });
+        self.ctes.push(Cte { written, own, depth: self.level.depth, outputs: None, correlated: None, is_named: false });
+    }
+
+    /// Whether a bound query has a column of a relation that is in sight here.
+    fn names_outer_row(&self, query: &mut Query) -> bool {
+        let mut is_correlated = false;
+        query.each_expr(|expr| {
+            if let Expr::CompoundIdentifier(path) = expr {
+                is_correlated |= self.scopes.iter().any(|scope| scope.has_source(&path[0]));
+            }
+        });
+        is_correlated
+    }
+
+    /// Binds a CTE's query anew for each mention but the first, if it names an outer row. Each mention has its own
+    /// conditions on that row, so their columns need names of their own.
+    pub(super) fn copy_of_cte(&mut self, path: &[String]) -> Result<Option<(Box<Query>, Outputs)>> {
+        let Some(nth) = self.place_of_cte(path) else { return Ok(None) };
+        let is_first = !std::mem::replace(&mut self.ctes[nth].is_named, true);
+        let Some((mut query, scopes)) = self.ctes[nth].correlated.clone().filter(|_| !is_first) else {
+            return Ok(None);
+        };
+        let (later, inner) = (self.ctes.split_off(nth), self.scopes.split_off(scopes));
+        let mut outputs = self.query(&mut query, None)?;
+        rename(outputs.columns.iter_mut().map(|column| &mut column.name), &later[0].written)?;
+        self.ctes.extend(later);
+        self.scopes.extend(inner);
+        Ok(Some((query, outputs)))
+    }
+
+    fn place_of_cte(&self, path: &[String]) -> Option<usize> {
+        self.ctes.iter().rposition(|cte| path == [normalized(&cte.written.name)])
     }
 
     /// The own name and the columns of the CTE that `path` means, if it means one.
     pub(super) fn cte(&mut self, path: &[String]) -> Result<Option<(Ident, Outputs)>> {
-        let Some(cte) = self.ctes.iter_mut().rfind(|cte| path == [normalized(&cte.written.name)]) else {
-            return Ok(None);
-        };
+        let Some(cte) = self.place_of_cte(path).map(|nth| &mut self.ctes[nth]) else { return Ok(None) };
         let Some(outputs) = &mut cte.outputs else {
             return invalid!("{} is recursive, so only the last part of its own UNION can name it", path[0]);
         };
@@ -135,20 +170,44 @@ fn in_order_of_use(mut ctes: Vec<ast::Cte>) -> Vec<ast::Cte> {
     }
     let names = names_of(&ctes);
     let needed_by = |cte: &mut ast::Cte| {
-        let mut needed = Vec::new();
-        cte.query.walk(|step| {
-            if let Enter(Node::Relation(TableFactor::Table { name, args: None, .. })) = step
-                && let [table] = &path_of(name)[..]
-            {
-                needed.extend(names.iter().position(|name| name == table));
-            }
-        });
-        Some(needed)
+        let tables = outer_tables(&mut cte.query);
+        Some(tables.iter().filter_map(|table| names.iter().position(|name| name == table)).collect())
     };
     let (mut needs, mut order) = (ctes.iter_mut().map(needed_by).collect::<Vec<_>>(), Vec::new());
     (0..ctes.len()).for_each(|nth| place(nth, &mut needs, &mut order));
     let mut ctes: Vec<_> = ctes.into_iter().map(Some).collect();
     order.into_iter().filter_map(|nth| ctes[nth].take()).collect()
+}
+
+/// The bare names of tables in `query` that none of its own CTEs hides.
+fn outer_tables(query: &mut Query) -> Vec<String> {
+    let (mut tables, mut hidden) = (Vec::new(), Vec::new());
+    // For each open query, how many names were hidden before it, and those of its CTEs that are not yet in sight.
+    let mut open: Vec<(usize, Vec<String>)> = Vec::new();
+    query.walk(|step| match step {
+        Enter(Node::Query(query)) => {
+            let (before, mut later) = (hidden.len(), Vec::new());
+            if let Some(with) = &query.with {
+                let names = names_of(&with.cte_tables).into_iter().rev();
+                if with.recursive { hidden.extend(names) } else { later.extend(names) }
+            }
+            open.push((before, later));
+        }
+        Leave(Node::Query(_)) => {
+            hidden.truncate(open.pop().map_or(0, |(before, _)| before));
+            // A query's CTEs are the first queries within it.
+            hidden.extend(open.last_mut().and_then(|(_, later)| later.pop()));
+        }
+        Enter(Node::Relation(TableFactor::Table { name, args: None, .. })) => {
+            if let [table] = &path_of(name)[..]
+                && !hidden.contains(table)
+            {
+                tables.push(table.clone());
+            }
+        }
+        _ => {}
+    });
+    tables
 }
 
 /// Clauses after a query in brackets are that query's own. One that it has already makes a subquery of it.

@@ -1,9 +1,12 @@
 //! What names mean in one `SELECT`, or in one join's condition.
 
 use super::Result;
-use crate::plan::{names::call, size::check_columns};
+use crate::plan::{
+    names::{call, normalized},
+    size::check_columns,
+};
 use crate::{CATALOG, Mistake, QueryError, SCHEMA, error::invalid};
-use datafusion::sql::sqlparser::ast::{Expr, Ident};
+use datafusion::sql::sqlparser::ast::{Expr, Ident, NamedWindowDefinition, NamedWindowExpr, WindowSpec};
 
 #[derive(Clone)]
 pub(super) struct Column {
@@ -31,13 +34,15 @@ pub(super) struct Scope {
     relations: Vec<Relation>,
     /// What `*` stands for, and what a bare name may mean.
     pub columns: Vec<Column>,
+    /// As they are written.
+    pub windows: Vec<NamedWindowDefinition>,
 }
 
 impl Scope {
     /// With no `path`, only bare names reach the columns.
     pub fn of(path: Vec<String>, columns: Vec<Column>) -> Self {
         let relations = if path.is_empty() { Vec::new() } else { vec![Relation { path, columns: columns.clone() }] };
-        Self { relations, columns }
+        Self { relations, columns, windows: Vec::new() }
     }
 
     pub fn add(&mut self, other: Self) -> Result<()> {
@@ -58,8 +63,21 @@ impl Scope {
         self.relations.append(&mut other.relations);
         self.columns.append(&mut other.columns);
         let done = work(self);
-        *other = Self { relations: self.relations.split_off(relations), columns: self.columns.split_off(columns) };
+        (other.relations, other.columns) = (self.relations.split_off(relations), self.columns.split_off(columns));
         done
+    }
+
+    pub fn window(&self, name: &Ident) -> Result<WindowSpec> {
+        match self.windows.iter().find(|window| normalized(&window.0) == normalized(name)) {
+            Some(NamedWindowDefinition(_, NamedWindowExpr::WindowSpec(window))) => Ok(window.clone()),
+            _ => invalid!(Statement: "there is no window {}", normalized(name)),
+        }
+    }
+
+    /// Whether one of its relations has this own name.
+    pub fn has_source(&self, own: &Ident) -> bool {
+        let columns = self.relations.iter().flat_map(|relation| &relation.columns).chain(&self.columns);
+        columns.flat_map(|column| &column.sources).any(|[relation, _]| relation == own)
     }
 
     fn relation(&self, path: &[String]) -> Option<&[Column]> {

@@ -1,7 +1,7 @@
 //! One `SELECT`, and its results.
 
 use super::scope::{self, Column, Scope};
-use super::{Binder, Output, Outputs, Result, column_path, path_of};
+use super::{Binder, Output, Outputs, Result, column_path, implied, implied::UNNAMED, path_of};
 use crate::error::invalid;
 use crate::plan::names::{name_of, normalized, shown};
 use crate::plan::size::check_columns;
@@ -37,6 +37,7 @@ impl Binder<'_> {
             let joined = self.joins(from, &mut scope)?;
             scope.add(joined)?;
         }
+        scope.windows = select.named_window.clone();
         let results = self.within(&mut scope, |binder| binder.clauses(select, order))?;
         let columns = results.iter().map(|item| item.output.clone()).collect();
         let written = |item: Item| match item.has_alias {
@@ -74,9 +75,11 @@ impl Binder<'_> {
     }
 
     fn add_results(&mut self, item: SelectItem, results: &mut Vec<Item>) -> Result<()> {
-        let (name, mut value) = match item {
-            SelectItem::UnnamedExpr(value) => (name_of(&value).unwrap_or_else(|| "?column?".into()), value),
-            SelectItem::ExprWithAlias { expr, alias } => (normalized(&alias), expr),
+        let (name, heading, mut value) = match item {
+            SelectItem::UnnamedExpr(value) => {
+                (implied::name(&value), name_of(&value).unwrap_or_else(|| UNNAMED.into()), value)
+            }
+            SelectItem::ExprWithAlias { expr, alias } => (normalized(&alias), normalized(&alias), expr),
             star => {
                 let (columns, is_innermost) = match &star {
                     SelectItem::QualifiedWildcard(ObjectName(table), _) => {
@@ -84,30 +87,45 @@ impl Binder<'_> {
                     }
                     _ => (self.scopes.last().map_or(&[][..], |scope| &scope.columns), true),
                 };
-                let mut columns = Vec::from(columns).into_iter();
-                return columns.try_for_each(|column| self.add_column(column, is_innermost, results));
+                return Vec::from(columns).into_iter().try_for_each(|column| {
+                    let is_unnamed = self.unnamed.contains(&(column.sources[0][1].clone(), column.name.clone()));
+                    let heading = if is_unnamed { UNNAMED.into() } else { column.name.clone() };
+                    self.add_column(column, &heading, is_innermost, results)
+                });
             }
         };
         if let Some(path) = column_path(&value)
             && let Some((column, is_innermost)) = scope::find(&self.scopes, &path)?
         {
-            return self.add_column(Column { name, ..column }, is_innermost, results);
+            return self.add_column(Column { name, ..column }, &heading, is_innermost, results);
         }
         self.exprs(&mut value, &[])?;
-        results.push(Item { output: Output { own: self.own_name(&name), name }, value, has_alias: true });
+        results.push(Item { output: self.output(name, &heading), value, has_alias: true });
         Ok(())
     }
 
-    fn add_column(&mut self, column: Column, is_innermost: bool, results: &mut Vec<Item>) -> Result<()> {
+    fn add_column(&mut self, column: Column, heading: &str, is_innermost: bool, results: &mut Vec<Item>) -> Result<()> {
         let kept = match &column.sources[..] {
-            [[_, own]] if is_innermost && shown(&own.value) == column.name => {
+            [[_, own]] if is_innermost && shown(&own.value) == heading => {
                 Some(own.clone()).filter(|own| results.iter().all(|item| item.output.own != *own))
             }
             _ => None,
         };
         let (value, has_alias) = (self.value_of(&column)?, kept.is_none());
-        let own = kept.unwrap_or_else(|| self.own_name(&column.name));
-        results.push(Item { output: Output { name: column.name, own }, value, has_alias });
+        let output = match kept {
+            Some(own) => Output { name: column.name, own },
+            None => self.output(column.name, heading),
+        };
+        results.push(Item { output, value, has_alias });
         Ok(())
+    }
+
+    /// A client sees `heading`.
+    fn output(&mut self, name: String, heading: &str) -> Output {
+        let own = self.own_name(heading);
+        if name != heading {
+            self.unnamed.insert((own.clone(), name.clone()));
+        }
+        Output { name, own }
     }
 }
