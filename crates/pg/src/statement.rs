@@ -7,6 +7,8 @@ use datafusion::sql::sqlparser::ast::{
     CloseCursor, ContextModifier, CopyLegacyCsvOption, CopyLegacyOption, CopyOption, CopySource, CopyTarget, Declare,
     DiscardObject, Expr, FetchDirection, Ident, Reset, Set, Statement as Ast, Value,
 };
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 use query::normalized;
 
 #[derive(Clone)]
@@ -49,11 +51,34 @@ pub enum Statement {
     Granted(&'static str),
 }
 
-/// Each statement of `sql`, with its text.
+/// Each statement of `sql`, with its text as it was sent.
 pub fn parse(sql: &str) -> Result<Vec<(String, Result<Statement>)>> {
     let parsed = query::parse(sql)?;
-    let is_alone = parsed.len() == 1;
-    Ok(parsed.into_iter().map(|ast| (if is_alone { sql.into() } else { ast.to_string() }, sort(ast))).collect())
+    let texts = (parsed.len() > 1).then(|| split(sql)).filter(|texts| texts.len() == parsed.len());
+    let texts = texts.unwrap_or_else(|| vec![sql; parsed.len()]);
+    Ok(texts.into_iter().zip(parsed).map(|(text, ast)| (text.into(), sort(ast))).collect())
+}
+
+/// What stands between the semicolons, where that is more than comments. A syntax tree may print as another question.
+fn split(sql: &str) -> Vec<&str> {
+    let lines = sql.split_inclusive('\n').zip(1..).scan(0, |end, (text, line)| {
+        let start = std::mem::replace(end, *end + text.len());
+        Some(text.char_indices().zip(1..).map(move |((at, _), column)| (Location { line, column }, start + at)))
+    });
+    let (mut offsets, mut texts, mut start, mut is_blank) = (lines.flatten(), Vec::new(), 0, true);
+    for token in Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().unwrap_or_default() {
+        match token.token {
+            Token::SemiColon => {
+                let Some((_, end)) = offsets.find(|(location, _)| *location == token.span.start) else { break };
+                texts.extend((!is_blank).then(|| sql[start..end].trim()));
+                (start, is_blank) = (end + 1, true);
+            }
+            Token::Whitespace(_) => {}
+            _ => is_blank = false,
+        }
+    }
+    texts.extend((!is_blank).then(|| sql[start..].trim()));
+    texts
 }
 
 fn sort(ast: Ast) -> Result<Statement> {
