@@ -33,6 +33,16 @@ impl QueryLog {
 }
 
 impl Request {
+    /// Gives it another text, before anything is recorded.
+    pub fn rename(&mut self, request: String) {
+        self.entry.as_mut().expect("it has not ended").request = abridged(request);
+    }
+
+    /// Leaves no entry, if nothing is recorded yet.
+    pub fn discard(mut self) {
+        self.entry = None;
+    }
+
     /// Records an error, or an answer that is complete and not yet sent. If this fails, the answer must not be sent.
     pub async fn record(mut self, outcome: Outcome) -> Result<()> {
         self.fix(outcome.as_ref().ok().copied().flatten());

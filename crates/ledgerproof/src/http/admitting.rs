@@ -5,6 +5,7 @@
 
 use super::connections::{Connection, InUse};
 use super::error::{ApiError, Result};
+use super::logging::{Entry, Sending, TurnedAway};
 use super::request::{self, Caller};
 use crate::node::Node;
 use admission::{Arrival, Budget, Busy, Held, Limits, Turn, Turns};
@@ -35,6 +36,8 @@ const PART_BYTES: usize = 256 << 10;
 /// What a streamed reply is charged, for the parts that are made ahead of its reader.
 const STREAM_BYTES: usize = 8 << 20;
 
+const REVOKED: &str = "the token has been revoked";
+
 /// Kinds of question whose costs differ by orders of magnitude are measured apart.
 pub struct Admission {
     funds: Turns,
@@ -42,6 +45,7 @@ pub struct Admission {
     wallets: Turns,
     reports: Turns,
     requests: Budget,
+    turned_away: TurnedAway,
 }
 
 enum Kind<'a> {
@@ -63,6 +67,7 @@ impl Admission {
             wallets: turns("questions about wallets"),
             reports: turns("requests for reports and proofs"),
             requests: Budget::new("open requests", connections * 2 / 3),
+            turned_away: TurnedAway::default(),
         }
     }
 
@@ -110,7 +115,10 @@ impl Pass {
             return Ok(());
         };
         let in_use = connection.use_for_user();
-        let open = node.admission.requests.account(&user.name).try_hold(1)?;
+        let open = node.admission.requests.account(&user.name).try_hold(1).inspect_err(|busy| {
+            node.admission.turned_away.count(node, &user.name, (&parts.method, &parts.uri), busy);
+        })?;
+        parts.extensions.get::<Entry>().expect("it comes with the pass").open(node, &user.name);
         *admitted = Some(Admitted { user: user.clone(), in_use, open, turn: None });
         Ok(())
     }
@@ -120,15 +128,15 @@ impl Pass {
 pub fn check_queue<B>(node: &Node, request: &mut axum::http::Request<B>) -> std::result::Result<(), Busy> {
     let view = node.ledger.view();
     let user = request::bearer(request.headers()).ok().and_then(|token| view.access.authenticate(token));
-    match (node.admission.kind(&view, request.uri()), user) {
-        (Kind::Question(turns), Some(user)) => {
-            let place = Place(Arc::new(Some(turns.arrive(&user.name)?).into()));
-            request.extensions_mut().insert(place);
-            Ok(())
-        }
-        (Kind::Sql, Some(user)) => node.engine.check_admission(&user.name),
-        _ => Ok(()),
-    }
+    let Some(User { name, .. }) = user else { return Ok(()) };
+    let admitted = match node.admission.kind(&view, request.uri()) {
+        Kind::Question(turns) => turns.arrive(name).map(|arrival| {
+            request.extensions_mut().insert(Place(Arc::new(Some(arrival).into())));
+        }),
+        Kind::Sql => node.engine.check_admission(name),
+        Kind::Other => Ok(()),
+    };
+    admitted.inspect_err(|busy| node.admission.turned_away.count(node, name, (request.method(), request.uri()), busy))
 }
 
 /// Waits for the question's turn, which lasts until its reply begins.
@@ -148,14 +156,16 @@ pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
 
 pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
     let ((mut parts, body), pass) = (request.into_parts(), Pass::default());
+    let kind = node.admission.kind(&node.ledger.view(), &parts.uri);
+    let (is_question, is_other) = (matches!(kind, Kind::Question(_)), matches!(kind, Kind::Other));
+    let entry = Entry::new(&parts.method, &parts.uri, !is_other);
+    parts.extensions.insert(entry.clone());
     // A token that is newer than this node's view is admitted once it has been confirmed.
     let user = Caller::identify(node.ledger.view(), &parts.headers).map(|caller| caller.user).ok();
     if let Some(Err(busy)) = user.as_ref().map(|user| pass.admit(&node, &parts, user)) {
         request::discard(body);
         return ApiError::from(busy).into_response();
     }
-    let kind = node.admission.kind(&node.ledger.view(), &parts.uri);
-    let (is_question, is_other) = (matches!(kind, Kind::Question(_)), matches!(kind, Kind::Other));
     let revoked = async {
         match user.filter(|_| is_question) {
             Some(user) => admission::revocation(&*node.ledger, &user).await,
@@ -163,10 +173,14 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         }
     };
     parts.extensions.insert(pass.clone());
-    let response = tokio::select! {
+    let mut response = tokio::select! {
         biased;
         response = next.run(Request::from_parts(parts, body)) => response,
-        () = revoked => return ApiError::unauthorized("the token has been revoked").into_response(),
+        () = revoked => ApiError::unauthorized(REVOKED).into_response(),
+    };
+    let sending = match entry.record(&mut response, PART_BYTES).await {
+        Ok(sending) => sending,
+        Err(error) => return error.into_response(),
     };
     let Some(Admitted { user, in_use, open, .. }) = pass.0.lock().take() else { return response };
     let bytes = response.body().size_hint().exact();
@@ -174,7 +188,8 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     // The log and backups are streamed. An admin's other replies stand, since one may bring that admin's new token.
     let is_revocable = is_question || (is_other && bytes.is_none());
     let revocable = (is_revocable && response.status().is_success()).then_some((node, user));
-    response.map(|body| Body::new(Reply { body, rest: Bytes::new(), revocable, in_use, _held: [open, unread] }))
+    response
+        .map(|body| Body::new(Reply { body, rest: Bytes::new(), revocable, sending, in_use, _held: [open, unread] }))
 }
 
 /// A reply's body, with what it holds until the client has read it.
@@ -183,21 +198,17 @@ struct Reply {
     /// Of the body's last frame.
     rest: Bytes,
     revocable: Option<(Arc<Node>, User)>,
+    sending: Sending,
     in_use: InUse,
     _held: [Held; 2],
 }
 
-impl HttpBody for Reply {
-    type Data = Bytes;
-    type Error = axum::Error;
+type Polled = Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>>;
 
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>> {
-        self.in_use.progress();
+impl Reply {
+    fn poll_part(&mut self, context: &mut Context<'_>) -> Polled {
         if self.revocable.as_ref().is_some_and(|(node, user)| !admission::is_current(&node.ledger.view(), user)) {
-            return Poll::Ready(Some(Err(axum::Error::new("the token has been revoked"))));
+            return Poll::Ready(Some(Err(axum::Error::new(REVOKED))));
         }
         if self.rest.is_empty() {
             match ready!(Pin::new(&mut self.body).poll_frame(context)).map(|frame| frame.map(Frame::into_data)) {
@@ -210,6 +221,23 @@ impl HttpBody for Reply {
         let part =
             if self.rest.len() > PART_BYTES { self.rest.split_to(PART_BYTES) } else { std::mem::take(&mut self.rest) };
         Poll::Ready(Some(Ok(Frame::data(part))))
+    }
+}
+
+impl HttpBody for Reply {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Polled {
+        self.in_use.progress();
+        let part = ready!(self.poll_part(context));
+        let is_over = part.is_none() || self.is_end_stream();
+        match &part {
+            Some(Err(error)) => self.sending.end(Err(error.to_string())),
+            _ if self.rest.is_empty() => self.sending.caught_up(is_over),
+            _ => {}
+        }
+        Poll::Ready(part)
     }
 
     fn is_end_stream(&self) -> bool {

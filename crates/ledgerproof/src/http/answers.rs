@@ -6,15 +6,16 @@ use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::export::Export;
 use super::files::{FileParams, WithFileParams, dated_in_unit, with_titles};
-use super::parts;
+use super::logging::{Entry, bounded};
+use super::parts::{self, JSON};
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Upload, parse_json};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
-use axum::Json;
 use axum::extract::State;
 use axum::http::{Uri, Version, header::CONTENT_TYPE};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
+use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use holdings::{Books, Cursor};
@@ -29,8 +30,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 const DEFAULT_PAGE_ROWS: usize = 1000;
 
-const JSON: &str = "application/json";
-
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
         .routes(routes!(sql))
@@ -42,22 +41,8 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(reconcile))
 }
 
-/// Runs `work`, and notes in the query log what it was bounded by, or why it failed, or that the client left.
-pub async fn logged(
-    node: &Node,
-    caller: &Caller,
-    request: String,
-    work: impl Future<Output = Result<(Stamp, Response)>>,
-) -> Result<Response> {
-    let request = node.query_log.request(&caller.user.name, request);
-    let result = work.await;
-    let outcome = result.as_ref().map(|(stamp, _)| Some(*stamp)).map_err(|error| error.message.clone());
-    request.record(outcome).await.map_err(ApiError::unavailable)?;
-    result.map(|(_, response)| response)
-}
-
 /// `body` as JSON, beside the fields that name its bound.
-fn stamped(bound: &Bound, body: impl Serialize) -> Result<(Stamp, Response)> {
+fn stamped(bound: &Bound, body: impl Serialize) -> Result<Response> {
     #[derive(Serialize)]
     struct Stamped<'a, T> {
         #[serde(flatten)]
@@ -66,8 +51,7 @@ fn stamped(bound: &Bound, body: impl Serialize) -> Result<(Stamp, Response)> {
         body: T,
     }
     let stamp = bound.stamp();
-    let response = Json(Stamped { stamp: &stamp, body }).into_response();
-    Ok((stamp, response))
+    Ok(bounded(stamp, Json(Stamped { stamp: &stamp, body })))
 }
 
 /// How the query log names a request that came with a file.
@@ -125,6 +109,7 @@ enum Format {
 async fn sql(
     State(node): App,
     version: Version,
+    Extension(entry): Extension<Entry>,
     _: Params<NoParams>,
     Upload(caller, body): Upload<Caller>,
 ) -> Result<Response> {
@@ -141,72 +126,38 @@ async fn sql(
         format,
         stream,
     } = parse_json(&body)?;
+    entry.rename(sql.clone());
     let books = match (books, books_base64) {
         (Some(text), None) => Some(text.into_bytes()),
         (None, Some(bytes)) => Some(block_in_place(|| BASE64_STANDARD.decode(bytes)).map_err(ApiError::invalid)?),
         (None, None) if books_options == FileParams::default() => None,
         _ => return Err(ApiError::invalid("give one books file, as `books` or as `books_base64`")),
     };
-    let request = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
+    if let Some(books) = &books {
+        entry.rename(with_file(books_options.noted_on(&sql), books));
+    }
     let mut titles = import::TitleLines::default();
-    let answering = async {
-        let ask = Ask { at, provisional: provisional.unwrap_or(false), ..Ask::default() };
-        let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
-        let (ask, books) = match books
-            .map(|file| books_options.books(&caller, ask, None, import::Input::Memory(&file)))
-            .transpose()?
-        {
+    let ask = Ask { at, provisional: provisional.unwrap_or(false), ..Ask::default() };
+    let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
+    let (ask, books) =
+        match books.map(|file| books_options.books(&caller, ask, None, import::Input::Memory(&file))).transpose()? {
             Some(file) => {
                 titles = file.titles.clone();
                 (dated_in_unit(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?))
             }
             None => (ask, None),
         };
-        let answer = node.engine.sql(caller.view.clone(), &sql, ask, &caller.user, books.into_iter().collect()).await?;
-        let stamp = answer.bound;
-        let (content_type, parts) = match format {
-            Format::Json => return Ok((stamp, JSON, Reply::Whole(answer.json().await?.into()))),
-            Format::Csv => ("text/csv; charset=utf-8", answer.csv()),
-            Format::Parquet => ("application/vnd.apache.parquet", answer.parquet()),
-        };
-        let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
-        Ok::<_, ApiError>((stamp, content_type, Reply::Export(export)))
+    let answer = node.engine.sql(caller.view.clone(), &sql, ask, &caller.user, books.into_iter().collect()).await?;
+    let stamp = answer.bound;
+    let (content_type, parts) = match format {
+        Format::Json => {
+            return Ok(with_titles(&titles, bounded(stamp, ([(CONTENT_TYPE, JSON)], answer.json().await?))));
+        }
+        Format::Csv => ("text/csv; charset=utf-8", answer.csv()),
+        Format::Parquet => ("application/vnd.apache.parquet", answer.parquet()),
     };
-    sent(&node, &caller, request, answering).await.map(|reply| with_titles(&titles, reply))
-}
-
-/// Like [`logged`], for an answer that may still be under way when its first bytes are sent.
-async fn sent(
-    node: &Node,
-    caller: &Caller,
-    request: String,
-    answering: impl Future<Output = Result<(Stamp, &'static str, Reply)>>,
-) -> Result<Response> {
-    let mut request = node.query_log.request(&caller.user.name, request);
-    match answering.await {
-        Ok((stamp, content_type, Reply::Whole(body))) => {
-            request.record(Ok(Some(stamp))).await.map_err(ApiError::unavailable)?;
-            Ok(([(CONTENT_TYPE, content_type)], body).into_response())
-        }
-        Ok((stamp, content_type, Reply::Export(export))) => {
-            request.begin(Some(stamp)).await.map_err(ApiError::unavailable)?;
-            Ok(export.send(content_type, |end| request.end(end)))
-        }
-        Err(error) => {
-            request.record(Err(error.message.clone())).await.map_err(ApiError::unavailable)?;
-            Err(error)
-        }
-    }
-}
-
-pub enum Reply {
-    Whole(axum::body::Body),
-    /// Its entry in the query log is finished when it has been sent.
-    Export(Export),
-}
-
-fn whole((stamp, response): (Stamp, Response)) -> (Stamp, &'static str, Reply) {
-    (stamp, JSON, Reply::Whole(response.into_body()))
+    let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
+    Ok(with_titles(&titles, bounded(stamp, export.send(content_type))))
 }
 
 fn books_table(books: Books) -> Result<Extra> {
@@ -226,41 +177,37 @@ async fn get_holdings(
     State(node): App,
     ahead: Ahead,
     caller: Caller,
-    uri: Uri,
     version: Version,
     Params(question): Params<Question>,
 ) -> Result<Response> {
     question.check_takes(&["wallet", "token", "cursor", "limit"])?;
     let is_paged = question.is_paged()?;
-    sent(&node, &caller, uri.to_string(), async {
-        let (bound, cursor) = match &question.cursor {
-            Some(_) => question.page(&node, &caller).await?,
-            None => {
-                let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
-                let as_of = as_of(&bound);
-                if let Some(token) = question.token(&caller, bound.tokens_version)? {
-                    return stamped(&bound, node.holdings.holding(&as_of, &subject, token).await?).map(whole);
-                }
-                if !is_paged {
-                    let (stamp, rows) = (bound.stamp(), ahead.rows(&node, &as_of, &subject));
-                    let reply = parts::reply(
-                        stamp,
-                        "holdings",
-                        rows.await?,
-                        version,
-                        &node.export_spool,
-                        (&caller.user.name, node.engine.memory(&caller.user.name)),
-                    )
-                    .await?;
-                    return Ok((stamp, JSON, reply));
-                }
-                (bound, Cursor::first_of_holdings(&as_of, subject))
+    let (bound, cursor) = match &question.cursor {
+        Some(_) => question.page(&node, &caller).await?,
+        None => {
+            let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+            let as_of = as_of(&bound);
+            if let Some(token) = question.token(&caller, bound.tokens_version)? {
+                return stamped(&bound, node.holdings.holding(&as_of, &subject, token).await?);
             }
-        };
-        let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-        stamped(&bound, node.holdings.holdings_page(&as_of(&bound), &cursor, limit).await?).map(whole)
-    })
-    .await
+            if !is_paged {
+                let (stamp, rows) = (bound.stamp(), ahead.rows(&node, &as_of, &subject));
+                let reply = parts::reply(
+                    stamp,
+                    "holdings",
+                    rows.await?,
+                    version,
+                    &node.export_spool,
+                    (&caller.user.name, node.engine.memory(&caller.user.name)),
+                )
+                .await?;
+                return Ok(bounded(stamp, reply));
+            }
+            (bound, Cursor::first_of_holdings(&as_of, subject))
+        }
+    };
+    let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+    stamped(&bound, node.holdings.holdings_page(&as_of(&bound), &cursor, limit).await?)
 }
 
 /// A page of a fund's balances by wallet, of one `token` or all.
@@ -269,18 +216,10 @@ async fn get_holdings(
         `undecoded`, `unexplained`, and `next`: a cursor, or null."),
     ApiError,
 ))]
-async fn holdings_by_wallet(
-    State(node): App,
-    caller: Caller,
-    uri: Uri,
-    Params(question): Params<Question>,
-) -> Result<Response> {
-    logged(&node, &caller, uri.to_string(), async {
-        let (bound, cursor) = question.page_by_wallet(&node, &caller).await?;
-        let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-        stamped(&bound, node.holdings.holdings_by_wallet(&as_of(&bound), &cursor, limit).await?)
-    })
-    .await
+async fn holdings_by_wallet(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
+    let (bound, cursor) = question.page_by_wallet(&node, &caller).await?;
+    let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+    stamped(&bound, node.holdings.holdings_by_wallet(&as_of(&bound), &cursor, limit).await?)
 }
 
 /// A roll-forward from `after` through `at`: of each token, of one `token`, or a page if there is a `limit` or a `cursor`.
@@ -292,7 +231,6 @@ async fn holdings_by_wallet(
 async fn statement(
     State(node): App,
     caller: Caller,
-    uri: Uri,
     version: Version,
     Params(question): Params<Question>,
 ) -> Result<Response> {
@@ -304,37 +242,33 @@ async fn statement(
     }
     question.check_takes(&["wallet", "after", "token", "cursor", "limit"])?;
     let is_paged = question.is_paged()?;
-    sent(&node, &caller, uri.to_string(), async {
-        if is_paged {
-            let (bound, mut cursor) = question.page(&node, &caller).await?;
-            if question.cursor.is_none() {
-                cursor = Cursor::first_of_statement(&as_of(&bound), question.subject(&caller)?, cursor.from_block);
-            }
-            let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-            return stamped(&bound, node.holdings.statement_page(&as_of(&bound), &cursor, limit).await?).map(whole);
+    if is_paged {
+        let (bound, mut cursor) = question.page(&node, &caller).await?;
+        if question.cursor.is_none() {
+            cursor = Cursor::first_of_statement(&as_of(&bound), question.subject(&caller)?, cursor.from_block);
         }
-        let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
-        let (stamp, from_block) = (bound.stamp(), question.first_block(&node, &caller).await?);
-        if let Some(token) = question.token(&caller, bound.tokens_version)? {
-            let line = node.holdings.statement_of_token(&as_of(&bound), &subject, from_block, token).await?;
-            return stamped(&bound, line).map(whole);
-        }
-        let lines = node.holdings.statement_in_parts(&as_of(&bound), &subject, from_block, parts::render).await?;
-        Ok((
-            stamp,
-            JSON,
-            parts::reply(
-                Head { stamp, from_block },
-                "lines",
-                lines,
-                version,
-                &node.export_spool,
-                (&caller.user.name, node.engine.memory(&caller.user.name)),
-            )
-            .await?,
-        ))
-    })
-    .await
+        let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+        return stamped(&bound, node.holdings.statement_page(&as_of(&bound), &cursor, limit).await?);
+    }
+    let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+    let (stamp, from_block) = (bound.stamp(), question.first_block(&node, &caller).await?);
+    if let Some(token) = question.token(&caller, bound.tokens_version)? {
+        let line = node.holdings.statement_of_token(&as_of(&bound), &subject, from_block, token).await?;
+        return stamped(&bound, line);
+    }
+    let lines = node.holdings.statement_in_parts(&as_of(&bound), &subject, from_block, parts::render).await?;
+    Ok(bounded(
+        stamp,
+        parts::reply(
+            Head { stamp, from_block },
+            "lines",
+            lines,
+            version,
+            &node.export_spool,
+            (&caller.user.name, node.engine.memory(&caller.user.name)),
+        )
+        .await?,
+    ))
 }
 
 /// A page of movements with running balances, from `after` through `at`. Any node can give the next page.
@@ -343,13 +277,10 @@ async fn statement(
         cursor, or null."),
     ApiError,
 ))]
-async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
-    logged(&node, &caller, uri.to_string(), async {
-        let (bound, cursor) = question.page(&node, &caller).await?;
-        let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-        stamped(&bound, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
-    })
-    .await
+async fn movements(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
+    let (bound, cursor) = question.page(&node, &caller).await?;
+    let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+    stamped(&bound, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
 }
 
 /// A page of the events behind the mark `unexplained`: those that name a fund or wallet, those of a token, or both.
@@ -358,18 +289,10 @@ async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question):
         `tx_hash`, `token`, `topics` and `data` of each."),
     ApiError,
 ))]
-async fn unexplained(
-    State(node): App,
-    caller: Caller,
-    uri: Uri,
-    Params(question): Params<Question>,
-) -> Result<Response> {
-    logged(&node, &caller, uri.to_string(), async {
-        let (bound, cursor) = question.page(&node, &caller).await?;
-        let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-        stamped(&bound, node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?)
-    })
-    .await
+async fn unexplained(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
+    let (bound, cursor) = question.page(&node, &caller).await?;
+    let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+    stamped(&bound, node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?)
 }
 
 /// Compares a books file with the chain: every fund in it, or only `fund`.
@@ -384,16 +307,15 @@ async fn unexplained(
 async fn reconcile(
     State(node): App,
     uri: Uri,
+    Extension(entry): Extension<Entry>,
     WithFileParams(question, params): WithFileParams<Question>,
     upload: BooksUpload,
 ) -> Result<Response> {
     question.check_takes(&[])?;
     let caller = &upload.caller;
-    logged(&node, caller, with_sha256(uri, upload.sha256), async {
-        let read = question.books(caller, &params, &upload)?;
-        let titles = read.titles.clone();
-        let (bound, result) = question.reconcile(&node, caller, read).await?;
-        block_in_place(|| stamped(&bound, result)).map(|(stamp, reply)| (stamp, with_titles(&titles, reply)))
-    })
-    .await
+    entry.rename(with_sha256(uri, upload.sha256));
+    let read = question.books(caller, &params, &upload)?;
+    let titles = read.titles.clone();
+    let (bound, result) = question.reconcile(&node, caller, read).await?;
+    block_in_place(|| stamped(&bound, result)).map(|reply| with_titles(&titles, reply))
 }

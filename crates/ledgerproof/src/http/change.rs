@@ -2,11 +2,12 @@
 
 use super::LEDGER_REVISION;
 use super::error::{ApiError, Result};
+use super::logging::Entry;
 use super::request::{Admin, Caller};
 use crate::node::Node;
 use axum::extract::FromRequestParts;
 use axum::http::{HeaderValue, request::Parts};
-use ledger::{AdminChange, Command, Ledger, LedgerError, Outcome, Revision, Subject, User, View};
+use ledger::{AdminChange, Command, Ledger, Outcome, Revision, Subject, User, View};
 use std::sync::Arc;
 
 /// An admin who asks for a change, and the view to check it against.
@@ -15,6 +16,7 @@ pub struct Change {
     pub view: View,
     /// That of `view`, or an earlier one that the client names, since its request may have been long on its way.
     checked_at: Revision,
+    entry: Entry,
 }
 
 impl FromRequestParts<Arc<Node>> for Change {
@@ -29,25 +31,22 @@ impl FromRequestParts<Arc<Node>> for Change {
             })
         };
         let checked_at = parts.headers.get(LEDGER_REVISION).map_or(Ok(view.revision), parse)?;
-        Ok(Self { admin, view, checked_at })
+        let entry = parts.extensions.get::<Entry>().expect("every route is admitted").clone();
+        Ok(Self { admin, view, checked_at, entry })
     }
 }
 
 impl Change {
-    /// Notes `request` in the query log, and then applies `command`. A refusal gets a second entry.
+    /// Notes `request` in the query log, and then applies `command`. A failure gets a second entry.
     ///
     /// `subjects` are what the command changes, and whatever else of an admin's making its checks have read.
     pub async fn make(self, node: &Node, request: String, subjects: Vec<Subject>, command: Command) -> Result<Outcome> {
-        let Self { admin, view, checked_at } = self;
+        let Self { admin, view, checked_at, entry } = self;
         drop(view);
-        note(node, &admin, request.clone()).await?;
+        entry.rename(request.clone());
+        note(node, &admin, request).await?;
         let change = AdminChange { admin: admin.name.clone(), checked_at, subjects, command };
-        let result = node.ledger.submit(Command::Admin(change.into())).await;
-        if let Err(LedgerError::Refused(refusal)) = &result {
-            let refused = Err(format!("refused: {refusal}"));
-            node.query_log.request(&admin.name, request).record(refused).await.map_err(ApiError::unavailable)?;
-        }
-        Ok(result?)
+        Ok(node.ledger.submit(Command::Admin(change.into())).await?)
     }
 }
 

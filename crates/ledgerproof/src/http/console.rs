@@ -5,16 +5,16 @@ mod export;
 mod map;
 
 use super::App;
-use super::answers::logged;
 use super::error::{ApiError, Result};
+use super::logging::bounded;
 use super::question::Question;
 use super::request::{Caller, Params};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
-use axum::http::{HeaderMap, Uri};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::routing::get;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use query::Ask;
@@ -89,14 +89,11 @@ async fn tables(State(node): App, caller: Caller) -> Result<Json<Vec<Table>>> {
     (status = OK, body = Object, description = "`symbol`, `decimals`, and `points`: `block`, `time` and `amount` of each."),
     ApiError,
 ))]
-async fn balances(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+async fn balances(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
     question.check_takes(&["wallet", "after", "token"])?;
-    logged(&node, &caller, uri.to_string(), async {
-        let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
-        let token = question.token(&caller, bound.tokens_version)?.ok_or_else(|| ApiError::invalid("name a token"))?;
-        let first = question.first_block(&node, &caller).await?.saturating_sub(1);
-        let series = chart::Series::read(&node, &bound, &subject, token, first).await?;
-        Ok((bound.stamp(), Json(series).into_response()))
-    })
-    .await
+    let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+    let token = question.token(&caller, bound.tokens_version)?.ok_or_else(|| ApiError::invalid("name a token"))?;
+    let first = question.first_block(&node, &caller).await?.saturating_sub(1);
+    let series = chart::Series::read(&node, &bound, &subject, token, first).await?;
+    Ok(bounded(bound.stamp(), Json(series)))
 }

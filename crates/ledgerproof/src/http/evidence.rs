@@ -4,10 +4,11 @@ mod issuer;
 mod report;
 
 use super::App;
-use super::answers::{logged, with_sha256};
+use super::answers::with_sha256;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::files::{FileParams, WithFileParams, with_titles};
+use super::logging::Entry;
 use super::question::Question;
 use super::request::{Caller, Params};
 use crate::node::Node;
@@ -107,28 +108,24 @@ async fn certify(
     State(node): App,
     Extension(issuer): Extension<Arc<Issuer>>,
     caller: Caller,
-    uri: Uri,
     Params(order): Params<Order>,
 ) -> Result<Response> {
-    logged(&node, &caller, uri.to_string(), async {
-        let (question, kind, form) = order.split()?;
-        let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
-        let mut cut_offs = CutOffs { opening: None, bound: cut_off(&question.at) };
-        let report = if kind == Some(Kind::Statement) {
-            let first = question.first_block(&node, &caller).await?;
-            if first > bound.block {
-                return Err(ApiError::invalid("a certified statement needs a block: `after` must be below `at`"));
-            }
-            cut_offs.opening = first.checked_sub(1).zip(cut_off(&question.after));
-            let statement = node.holdings.statement(&as_of(&bound), &subject, first).await?;
-            block_in_place(|| report::of_statement(&bound, subject, statement))
-        } else {
-            let balances = node.holdings.holdings(&as_of(&bound), &subject).await?;
-            block_in_place(|| report::of_holdings(&bound, subject, balances))
-        };
-        issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await
-    })
-    .await
+    let (question, kind, form) = order.split()?;
+    let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
+    let mut cut_offs = CutOffs { opening: None, bound: cut_off(&question.at) };
+    let report = if kind == Some(Kind::Statement) {
+        let first = question.first_block(&node, &caller).await?;
+        if first > bound.block {
+            return Err(ApiError::invalid("a certified statement needs a block: `after` must be below `at`"));
+        }
+        cut_offs.opening = first.checked_sub(1).zip(cut_off(&question.after));
+        let statement = node.holdings.statement(&as_of(&bound), &subject, first).await?;
+        block_in_place(|| report::of_statement(&bound, subject, statement))
+    } else {
+        let balances = node.holdings.holdings(&as_of(&bound), &subject).await?;
+        block_in_place(|| report::of_holdings(&bound, subject, balances))
+    };
+    issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await
 }
 
 /// A certificate of a reconciliation.
@@ -140,23 +137,22 @@ async fn certify_books(
     State(node): App,
     Extension(issuer): Extension<Arc<Issuer>>,
     uri: Uri,
+    Extension(entry): Extension<Entry>,
     WithFileParams(order, params): WithFileParams<Order>,
     upload: BooksUpload,
 ) -> Result<Response> {
     let caller = &upload.caller;
-    logged(&node, caller, with_sha256(uri, upload.sha256), async {
-        let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {
-            return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
-        };
-        let read = question.books(caller, &params, &upload)?;
-        let (books, titles) = (block_in_place(|| report::KeptBooks::of(&read.books)), read.titles.clone());
-        let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
-        let (bound, result) = question.reconcile(&node, caller, read).await?;
-        let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, books, result));
-        let (stamp, reply) = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
-        Ok((stamp, with_titles(&titles, reply)))
-    })
-    .await
+    entry.rename(with_sha256(uri, upload.sha256));
+    let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {
+        return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
+    };
+    let read = question.books(caller, &params, &upload)?;
+    let (books, titles) = (block_in_place(|| report::KeptBooks::of(&read.books)), read.titles.clone());
+    let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
+    let (bound, result) = question.reconcile(&node, caller, read).await?;
+    let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, books, result));
+    let reply = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
+    Ok(with_titles(&titles, reply))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -182,18 +178,13 @@ async fn prove_event(
     State(node): App,
     Extension(issuer): Extension<Arc<Issuer>>,
     caller: Caller,
-    uri: Uri,
     Params(EventOrder { block, tx_index, event_index, log_size, format }): Params<EventOrder>,
 ) -> Result<Response> {
-    logged(&node, &caller, uri.to_string(), async {
-        let bound = certified(&node, &caller, Some(block)).await?;
-        let body = issuer.body(&*node.store, &bound).await?;
-        let absent =
-            || ApiError::not_found(format!("block {block} has no event {event_index} in transaction {tx_index}"));
-        let event = Event::find(body.into(), tx_index, event_index).ok_or_else(absent)?;
-        issuer.issue(&node, &bound, Content::Event(event), Form { log_size, since: None, format }).await
-    })
-    .await
+    let bound = certified(&node, &caller, Some(block)).await?;
+    let body = issuer.body(&*node.store, &bound).await?;
+    let absent = || ApiError::not_found(format!("block {block} has no event {event_index} in transaction {tx_index}"));
+    let event = Event::find(body.into(), tx_index, event_index).ok_or_else(absent)?;
+    issuer.issue(&node, &bound, Content::Event(event), Form { log_size, since: None, format }).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -215,15 +206,11 @@ async fn prove_link(
     State(node): App,
     Extension(issuer): Extension<Arc<Issuer>>,
     caller: Caller,
-    uri: Uri,
     Params(LinkOrder { since, log_size }): Params<LinkOrder>,
 ) -> Result<Response> {
-    logged(&node, &caller, uri.to_string(), async {
-        let bound = certified(&node, &caller, log_size.and_then(|size| size.checked_sub(1))).await?;
-        let form = Form { log_size, since: Some(since), format: Format::Json };
-        issuer.issue(&node, &bound, Content::Link, form).await
-    })
-    .await
+    let bound = certified(&node, &caller, log_size.and_then(|size| size.checked_sub(1))).await?;
+    let form = Form { log_size, since: Some(since), format: Format::Json };
+    issuer.issue(&node, &bound, Content::Link, form).await
 }
 
 /// The moment, if a bound is given as one.

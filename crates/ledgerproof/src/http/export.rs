@@ -9,6 +9,7 @@ mod spool;
 pub use spool::{Spool, Spooled};
 
 use super::error::{ApiError, Result};
+use axum::Extension;
 use axum::body::Body;
 use axum::http::Version;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
@@ -16,6 +17,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::oneshot;
 
@@ -29,6 +31,9 @@ const LINGER: Duration = Duration::from_secs(1);
 const FAILURE_MARK: &str = "\"INCOMPLETE_EXPORT: ";
 
 type Parts = BoxStream<'static, Result<Bytes>>;
+
+/// Among the extensions of a file's reply. It is set as the last part is given, or to why there is none.
+pub type Ending = Arc<OnceLock<std::result::Result<(), String>>>;
 
 /// What a file that was cut ends with.
 pub fn failure_line(reason: &str) -> String {
@@ -72,24 +77,19 @@ impl Export {
         Ok(Self { parts, length: Some(length) })
     }
 
-    /// `on_end` hears that the last byte was handed over, or why it was not. If the client leaves, it is dropped.
-    pub fn send(
-        self,
-        content_type: &'static str,
-        on_end: impl FnOnce(std::result::Result<(), String>) + Send + 'static,
-    ) -> Response {
-        let Self { parts, length } = self;
-        let body = stream::unfold(Some((parts, 0, on_end)), move |sending| async move {
-            let (mut parts, sent, on_end) = sending?;
+    pub fn send(self, content_type: &'static str) -> Response {
+        let (Self { parts, length }, end) = (self, Ending::default());
+        let body = stream::unfold(Some((parts, 0, end.clone())), move |sending| async move {
+            let (mut parts, sent, end) = sending?;
             let last = match parts.try_next().await {
                 // A body of known length is not read past it.
                 Ok(Some(part)) if Some(sent + part.len() as u64) != length => {
-                    let sending = (parts, sent + part.len() as u64, on_end);
+                    let sending = (parts, sent + part.len() as u64, end);
                     return Some((stream::iter([Ok(part)]).boxed(), Some(sending)));
                 }
                 last => last,
             };
-            on_end(last.as_ref().map(drop).map_err(|error| error.message.clone()));
+            end.get_or_init(|| last.as_ref().map(drop).map_err(|error| error.message.clone()));
             let ending = match last {
                 Ok(part) => stream::iter(part.map(Ok)).boxed(),
                 Err(error) if length.is_none() => break_off(error),
@@ -99,7 +99,8 @@ impl Export {
             Some((ending, None))
         });
         let body = Body::from_stream(body.flatten().map_err(|error| error.message));
-        ([(CONTENT_TYPE, content_type)], length.map(|length| [(CONTENT_LENGTH, length)]), body).into_response()
+        ([(CONTENT_TYPE, content_type)], length.map(|length| [(CONTENT_LENGTH, length)]), Extension(end), body)
+            .into_response()
     }
 }
 

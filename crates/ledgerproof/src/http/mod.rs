@@ -13,6 +13,7 @@ mod evidence;
 pub mod export;
 mod files;
 mod log;
+mod logging;
 mod metrics;
 mod parts;
 mod question;

@@ -2,16 +2,18 @@
 //!
 //! The warnings and the closing brace come last, so an answer that is cut is not JSON at all.
 
-use super::answers::Reply;
 use super::error::{ApiError, Result};
 use super::export::{Export, Spool};
 use admission::{Account, Budget};
-use axum::http::Version;
+use axum::http::{Version, header::CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdings::{Holding, Label, MOST_PARTS_AHEAD, Parts, Rows, Warnings};
 use serde::Serialize;
 use std::sync::LazyLock;
+
+pub const JSON: &str = "application/json";
 
 /// About what a row takes, so that a part's buffer seldom has to grow.
 const ROW_BYTES: usize = 128;
@@ -68,7 +70,7 @@ pub async fn reply(
     version: Version,
     spool: &Spool,
     (user, memory): (&str, Account),
-) -> Result<Reply> {
+) -> Result<Response> {
     let is_large = parts.size_hint().0 >= MOST_PARTS_AHEAD;
     let place = is_large.then(|| PLACES.account(user).try_hold(1)).transpose()?;
     let mut start = serde_json::to_vec(&head).expect("a bound is plain data");
@@ -79,7 +81,7 @@ pub async fn reply(
     start.extend(first.map(|part| joiner.rows(part)).unwrap_or_default());
     let Some(second) = second else {
         start.extend(joiner.end());
-        return Ok(Reply::Whole(start.into()));
+        return Ok(([(CONTENT_TYPE, JSON)], start).into_response());
     };
     let ahead = memory.try_hold(second.0.len() * MOST_PARTS_AHEAD)?;
     let parts = stream::iter([Ok(second)]).chain(parts).inspect(move |_| _ = (&ahead, &place));
@@ -91,7 +93,7 @@ pub async fn reply(
         }))
     });
     let text = stream::iter([Ok(start)]).chain(rest).map_ok(Bytes::from);
-    Ok(Reply::Export(Export::prepare(text, version, true, spool).await?))
+    Ok(Export::prepare(text, version, true, spool).await?.send(JSON))
 }
 
 #[derive(Default)]
@@ -137,8 +139,7 @@ mod tests {
         let (parts, spool) = (stream::iter(parts).map(part).boxed(), Spool::new(std::env::temp_dir()));
         let memory = admission::Budget::new("memory", 1 << 30).account("ann");
         let body = match reply(json!({"block": 7}), "rows", parts, Version::HTTP_11, &spool, ("ann", memory)).await {
-            Ok(Reply::Whole(body)) => body,
-            Ok(Reply::Export(export)) => export.send("application/json", drop).into_body(),
+            Ok(reply) => reply.into_body(),
             Err(_) => return (Vec::new(), false),
         };
         let (mut body, mut text) = (body.into_data_stream(), Vec::new());

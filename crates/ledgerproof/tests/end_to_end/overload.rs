@@ -42,5 +42,11 @@ async fn no_analyst_can_take_a_node_with_few_descriptors_from_the_others() -> Re
     let refusal: Value = refusal.json().await?;
     assert!(refusal["error"]["message"].as_str().unwrap().starts_with("this node is busy"), "{refusal}");
     assert_eq!(world.client().rows("select 1").await?, json!([[1]]));
+    let tallied = || async {
+        ask(0).await?;
+        let log = world.client().get("/v1/log", &[("user", "ann".into())]).await?.ok()?;
+        require(log["entries"].to_string().contains("refused on arrival"), "no entry counts them")
+    };
+    until("the refusals to be logged", tallied).await?;
     world.client().get("/readyz", &[]).await?.ok().map(drop)
 }

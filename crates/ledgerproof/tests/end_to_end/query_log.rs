@@ -7,6 +7,8 @@ use harness::wait::{require, until};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio_postgres::NoTls;
 
 const ENDLESS: &str = "SELECT count(*) FROM events a, events b, events c WHERE a.block + b.block <> c.block";
@@ -131,4 +133,85 @@ async fn a_client_that_hangs_up_and_an_answer_that_fails_midway_leave_one_failed
     assert!(tokio::time::timeout(patience, client.simple_query(ENDLESS)).await.is_err());
     connection.abort();
     failed(ENDLESS, "").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_that_come_together_are_logged_as_they_were_sent() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (client, connection) = tokio_postgres::connect(&world.cluster.manifest.nodes[0].pg, NoTls).await?;
+    tokio::spawn(connection);
+    let statements = ["select length('é;''''b')", "select - -1 /* ; */,\r\n\t';'", "-- last;\nselect 1 as \"a;\""];
+    client.simple_query(&format!("{}; -- nothing", statements.join(" ;; "))).await?;
+    for statement in statements {
+        assert_eq!(only_entry(&world, &format!("postgres: {statement}")).await?["error"], Value::Null);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_by_any_check_leaves_one_entry_with_its_reason() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let added = cli(&world.cluster.manifest, &["users", "add", "ana"]).await?;
+    let (admin, ana) = (&*world.cluster.manifest.token, added["token"].as_str().context("a token")?);
+    for (token, request, body, user) in [
+        (ana, "/v1/holdings?fund=fund-0001&block=5", "", "ana"),
+        (ana, "/v1/holdings?fund=fund-0001&after=5", "", "ana"),
+        (ana, "POST /v1/sql", r#"{"sql": "SELECT 1", "at": "yesterday"}"#, "ana"),
+        (ana, "/v1/backup", "", "ana"),
+        (ana, "PUT /v1/users/ana", r#"{"role": "admin"}"#, "ana"),
+        (admin, "POST /v1/funds", "fund,wallet\nclient,0x12\n", "admin"),
+        (admin, "DELETE /v1/nodes/n9", "", "admin"),
+    ] {
+        let mut reply = String::new();
+        send(&world, token, request, body).await?.read_to_string(&mut reply).await?;
+        let (head, body) = reply.split_once("\r\n\r\n").context("a reply")?;
+        assert!(head.starts_with("HTTP/1.1 4"), "{reply}");
+        let (entry, refusal) = (only_entry(&world, request).await?, serde_json::from_str::<Value>(body)?);
+        assert_eq!((&entry["user"], &entry["error"]), (&json!(user), &refusal["error"]["message"]));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_answer_counts_as_given_only_once_it_is_sent() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    for is_read in [false, true] {
+        let sql = format!("SELECT {is_read}, '{}' FROM blocks WHERE block < 1000", "x".repeat(30_000));
+        let (token, body) = (&world.cluster.manifest.token, json!({"sql": sql}).to_string());
+        let mut reply = send(&world, token, "POST /v1/sql", &body).await?;
+        let mut start = [0; 12];
+        reply.read_exact(&mut start).await?;
+        assert_eq!(&start, b"HTTP/1.1 200");
+        if is_read {
+            reply.read_to_end(&mut Vec::new()).await?;
+        }
+        drop(reply);
+        let entry = only_entry(&world, &sql).await?;
+        assert_eq!((entry["certified"] == true, entry["error"].is_null()), (is_read, is_read), "{entry}");
+    }
+    Ok(())
+}
+
+/// Sends a request to the first node. Its method is GET unless it begins with another.
+async fn send(world: &World, token: &str, request: &str, body: &str) -> Result<TcpStream> {
+    let mut stream = TcpStream::connect(world.cluster.manifest.nodes[0].http.trim_start_matches("http://")).await?;
+    let (method, length) = (if request.starts_with('/') { "GET " } else { "" }, body.len());
+    let headers = format!("host: n1\r\nconnection: close\r\nauthorization: Bearer {token}\r\ncontent-length: {length}");
+    stream.write_all(format!("{method}{request} HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).await?;
+    Ok(stream)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it has no entry")]
+async fn known_issue_a_request_whose_node_stops_before_answering_has_no_entry() {
+    let world = World::certified(SMALL_CHAIN).await.unwrap();
+    let (client, asked) = (world.client().with_timeout(Duration::from_secs(600)), &world.cluster.nodes[0].process);
+    let kill = async {
+        client.rows("SELECT 1").await.unwrap();
+        asked.kill();
+    };
+    assert!(tokio::join!(client.rows(ENDLESS), kill).0.is_err());
+    asked.start().unwrap();
+    let log = until("the log", || cli(&world.cluster.manifest, &["log"])).await.unwrap();
+    assert!(log["entries"].to_string().contains(ENDLESS), "it has no entry");
 }

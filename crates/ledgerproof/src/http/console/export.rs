@@ -1,20 +1,20 @@
 //! All pages of a list as one CSV file, the same that the command line writes.
 
 use crate::http::App;
-use crate::http::answers::logged;
 use crate::http::error::{ApiError, Result};
 use crate::http::export::Export;
+use crate::http::logging::bounded;
 use crate::http::question::Question;
 use crate::http::request::{Caller, Params};
 use crate::node::Node;
 use crate::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
 use crate::sql_holdings::as_of;
 use axum::extract::State;
-use axum::http::{Uri, Version};
+use axum::http::Version;
 use axum::response::Response;
 use futures::stream;
 use holdings::{Cursor, MAX_PAGE_ROWS};
-use query::{Bound, Csv, Stamp};
+use query::{Bound, Csv};
 use serde_json::{Value, json};
 use std::sync::Arc;
 use tokio::task::block_in_place;
@@ -26,40 +26,34 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
 
 /// Every movement from `after` through `at`.
 #[utoipa::path(get, path = "/v1/console/movements.csv", params(Question), responses((status = OK, body = String), ApiError))]
-async fn movements(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+async fn movements(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
     question.check_takes(&["wallet", "after", "token"])?;
-    logged(&node, &caller, uri.to_string(), async {
-        let (bound, first) = question.page(&node, &caller).await?;
-        let (service, as_of) = (node.holdings.clone(), as_of(&bound));
-        let page = move |cursor| {
-            let (service, as_of) = (service.clone(), as_of.clone());
-            async move {
-                let page = service.movements(&as_of, &cursor, MAX_PAGE_ROWS).await?;
-                Ok((json!(page.movements), page.next))
-            }
-        };
-        file(&node, &bound, MOVEMENT_COLUMNS, first, page).await
-    })
-    .await
+    let (bound, first) = question.page(&node, &caller).await?;
+    let (service, as_of) = (node.holdings.clone(), as_of(&bound));
+    let page = move |cursor| {
+        let (service, as_of) = (service.clone(), as_of.clone());
+        async move {
+            let page = service.movements(&as_of, &cursor, MAX_PAGE_ROWS).await?;
+            Ok((json!(page.movements), page.next))
+        }
+    };
+    file(&node, &bound, MOVEMENT_COLUMNS, first, page).await
 }
 
 /// Every balance of a fund's wallets.
 #[utoipa::path(get, path = "/v1/console/wallets.csv", params(Question), responses((status = OK, body = String), ApiError))]
-async fn wallets(State(node): App, caller: Caller, uri: Uri, Params(question): Params<Question>) -> Result<Response> {
+async fn wallets(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
     question.check_takes(&["token"])?;
-    logged(&node, &caller, uri.to_string(), async {
-        let (bound, first) = question.page_by_wallet(&node, &caller).await?;
-        let (service, as_of) = (node.holdings.clone(), as_of(&bound));
-        let page = move |cursor| {
-            let (service, as_of) = (service.clone(), as_of.clone());
-            async move {
-                let page = service.holdings_by_wallet(&as_of, &cursor, MAX_PAGE_ROWS).await?;
-                Ok((json!(page.holdings), page.next))
-            }
-        };
-        file(&node, &bound, WALLET_COLUMNS, first, page).await
-    })
-    .await
+    let (bound, first) = question.page_by_wallet(&node, &caller).await?;
+    let (service, as_of) = (node.holdings.clone(), as_of(&bound));
+    let page = move |cursor| {
+        let (service, as_of) = (service.clone(), as_of.clone());
+        async move {
+            let page = service.holdings_by_wallet(&as_of, &cursor, MAX_PAGE_ROWS).await?;
+            Ok((json!(page.holdings), page.next))
+        }
+    };
+    file(&node, &bound, WALLET_COLUMNS, first, page).await
 }
 
 /// It is made whole before any of it is sent, so that a failure reaches the browser with its reason.
@@ -69,7 +63,7 @@ async fn file<F: Future<Output = Result<(Value, Option<String>)>> + Send + 'stat
     columns: &'static str,
     first: Cursor,
     page: impl Fn(Cursor) -> F + Send + 'static,
-) -> Result<(Stamp, Response)> {
+) -> Result<Response> {
     let csv = Csv::new(columns.split(' '), Some(bound.stamp()));
     let parts = stream::try_unfold((csv, Some(first)), move |(mut csv, cursor)| {
         let page = cursor.map(&page);
@@ -81,5 +75,5 @@ async fn file<F: Future<Output = Result<(Value, Option<String>)>> + Send + 'stat
         }
     });
     let export = Export::prepare(parts, Version::HTTP_11, false, &node.export_spool).await?;
-    Ok((bound.stamp(), export.send("text/csv; charset=utf-8", drop)))
+    Ok(bounded(bound.stamp(), export.send("text/csv; charset=utf-8")))
 }

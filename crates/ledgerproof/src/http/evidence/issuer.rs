@@ -1,6 +1,7 @@
 //! Reads the records that a file's proofs need, and signs it.
 
 use crate::http::error::{ApiError, Result};
+use crate::http::logging::bounded;
 use crate::node::Node;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
@@ -9,7 +10,7 @@ use corvid::{Header, Height, Millis, Span};
 use evidence::{Draft, Event, IssueError, ProofError, Prover, Report};
 use futures::future::{OptionFuture, try_join_all};
 use ledger::State;
-use query::{Bound, QueryError, Stamp};
+use query::{Bound, QueryError};
 use segment::Reader;
 use serde::Deserialize;
 use store::Store;
@@ -62,7 +63,7 @@ impl Default for Issuer {
 
 impl Issuer {
     /// Ties `content` to the chain and the log at `bound`, which must be certified.
-    pub async fn issue(&self, node: &Node, bound: &Bound, content: Content, form: Form) -> Result<(Stamp, Response)> {
+    pub async fn issue(&self, node: &Node, bound: &Bound, content: Content, form: Form) -> Result<Response> {
         assert!(bound.certified, "nothing provisional is ever signed");
         let (view, block, end) = (&*bound.view, bound.block, bound.view.log.certified_end());
         let size = form.log_size.unwrap_or(end);
@@ -95,7 +96,7 @@ impl Issuer {
                 Format::Html => Html(signed.page(&signed.verdict(None))).into_response(),
             })
         })?;
-        Ok((bound.stamp(), response))
+        Ok(bounded(bound.stamp(), response))
     }
 
     /// The body of the bound's block, rebuilt from the stored events.

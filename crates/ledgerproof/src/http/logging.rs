@@ -1,0 +1,146 @@
+//! Gives a request its entry in the query log. That is opened as soon as the user is known, before any check, so no
+//! handler can leave it out.
+//!
+//! A question always leaves one, and so does any call that is refused. An admin's change is [noted](super::change) before
+//! it is tried, so its own entry is written only if it fails.
+
+use super::error::{ApiError, Result};
+use super::export::Ending;
+use crate::node::Node;
+use admission::Busy;
+use axum::Extension;
+use axum::body::{HttpBody, to_bytes};
+use axum::http::header::RETRY_AFTER;
+use axum::http::{Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use parking_lot::Mutex;
+use query::Stamp;
+use query_log::Request;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+const TALLY_PERIOD: Duration = Duration::from_secs(1);
+
+/// A reply that the query log records with this bound.
+pub fn bounded(stamp: Stamp, reply: impl IntoResponse) -> Response {
+    (Extension(stamp), reply).into_response()
+}
+
+/// What the log calls a request, unless its handler knows better.
+fn name(method: &Method, uri: &Uri) -> String {
+    if method == Method::GET { uri.to_string() } else { format!("{method} {uri}") }
+}
+
+/// It is among the request's extensions.
+#[derive(Clone)]
+pub struct Entry(Arc<Mutex<State>>);
+
+struct State {
+    name: String,
+    is_question: bool,
+    is_read: bool,
+    request: Option<Request>,
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        self.request.take_if(|_| !self.is_question).into_iter().for_each(Request::discard);
+    }
+}
+
+impl Entry {
+    pub fn new(method: &Method, uri: &Uri, is_question: bool) -> Self {
+        let (name, is_read) = (name(method, uri), method.is_safe());
+        Self(Arc::new(Mutex::new(State { name, is_question, is_read, request: None })))
+    }
+
+    /// Does nothing the second time.
+    pub fn open(&self, node: &Node, user: &str) {
+        let State { name, request, .. } = &mut *self.0.lock();
+        request.get_or_insert_with(|| node.query_log.request(user, std::mem::take(name)));
+    }
+
+    pub fn rename(&self, name: String) {
+        self.0.lock().request.as_mut().expect("a handler's caller is known").rename(name);
+    }
+
+    /// Must succeed before any of `response` is sent. A body of up to `whole_bytes` counts as given with its head.
+    pub async fn record(self, response: &mut Response, whole_bytes: usize) -> Result<Sending> {
+        let status = response.status();
+        let request = {
+            let mut state = self.0.lock();
+            let has_failed = status.is_client_error() || (status.is_server_error() && !state.is_read);
+            let is_wanted = state.is_question || has_failed;
+            state.request.take_if(|_| is_wanted)
+        };
+        let Some(mut request) = request else { return Ok(Sending::default()) };
+        let bytes = response.body().size_hint().exact();
+        let bound = response.extensions().get::<Stamp>().copied();
+        if !status.is_success() {
+            let reason = reason(response).await;
+            // A node that cannot reach the others says so without a second wait for them.
+            if status == StatusCode::SERVICE_UNAVAILABLE && !response.headers().contains_key(RETRY_AFTER) {
+                request.end(Err(reason));
+            } else {
+                request.record(Err(reason)).await.map_err(ApiError::unavailable)?;
+            }
+        } else if bytes.is_some_and(|bytes| bytes <= whole_bytes as u64) {
+            request.record(Ok(bound)).await.map_err(ApiError::unavailable)?;
+        } else {
+            request.begin(bound).await.map_err(ApiError::unavailable)?;
+            return Ok(Sending { request: Some(request), export: response.extensions().get().cloned() });
+        }
+        Ok(Sending::default())
+    }
+}
+
+/// What the client is told of a failure.
+async fn reason(response: &mut Response) -> String {
+    let body = to_bytes(std::mem::take(response.body_mut()), usize::MAX).await.unwrap_or_default();
+    let reply: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+    *response.body_mut() = body.into();
+    reply["error"]["message"].as_str().map_or_else(|| response.status().to_string(), str::to_owned)
+}
+
+/// The entry of an answer that is under way. If it is dropped, the entry says that the client left.
+#[derive(Default)]
+pub struct Sending {
+    request: Option<Request>,
+    export: Option<Ending>,
+}
+
+impl Sending {
+    /// Only the first end counts.
+    pub fn end(&mut self, result: std::result::Result<(), String>) {
+        self.request.take().into_iter().for_each(|request| request.end(result.clone()));
+    }
+
+    /// All that the body has given so far has been handed to the connection.
+    pub fn caught_up(&mut self, is_over: bool) {
+        let exported = self.export.as_ref().and_then(|ending| ending.get().cloned());
+        exported.or(is_over.then_some(Ok(()))).into_iter().for_each(|result| self.end(result));
+    }
+}
+
+/// Counts each user's requests that are refused on arrival. In a flood, an entry for each would cost more than the answers.
+#[derive(Default)]
+pub struct TurnedAway(Arc<Mutex<BTreeMap<String, u64>>>);
+
+impl TurnedAway {
+    /// A second after the first of them, its entry is written with their number.
+    pub fn count(&self, node: &Node, user: &str, (method, uri): (&Method, &Uri), busy: &Busy) {
+        let mut counts = self.0.lock();
+        if let Some(count) = counts.get_mut(user) {
+            return *count += 1;
+        }
+        counts.insert(user.into(), 1);
+        let request = node.query_log.request(user, name(method, uri));
+        let (counts, user, reason) = (self.0.clone(), user.to_owned(), busy.to_string());
+        tokio::spawn(async move {
+            tokio::time::sleep(TALLY_PERIOD).await;
+            let count = counts.lock().remove(&user).expect("only this task removes it");
+            request.end(Err(format!("{reason} (requests refused on arrival in the last second: {count})")));
+        });
+    }
+}
