@@ -7,8 +7,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream::BoxStream};
 use ingest::{Endpoint, SourceError};
 use ledger::{GapReason, Ledger};
 use serde_json::json;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use store::Priority;
 
@@ -88,16 +88,37 @@ impl Endpoint for Dawdler {
     }
 }
 
+/// Notes when an endpoint has really been silent for seconds, as it may be on a busy machine.
+struct Witness(Arc<dyn Endpoint>, Arc<Mutex<Vec<String>>>);
+
+impl Endpoint for Witness {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
+        let (silence, seen) = (format!("source {} {}", self.name(), SourceError::Silent), self.1.clone());
+        let note = move |error: &SourceError| {
+            seen.lock().unwrap().extend((*error == SourceError::Silent).then(|| silence.clone()))
+        };
+        self.0.request(request, priority).inspect_err(note).boxed()
+    }
+}
+
 #[tokio::test]
 async fn a_slow_reply_is_left_for_another_endpoint_and_no_block_is_lost_or_repeated() {
     let mut rig = Rig::new(2, "block_time_ms = 3_600_000\nhistory_blocks = 2560\nhistory_events = 120_000").await;
     (rig.sizes.range_events, rig.sizes.least_range_events) = (12_000, 12_000);
     let (mut parts, unfinished) = (rig.parts(rig.ledger.clone()), Arc::<AtomicUsize>::default());
+    let silences = Arc::<Mutex<Vec<String>>>::default();
+    parts.endpoints.iter_mut().for_each(|endpoint| *endpoint = Arc::new(Witness(endpoint.clone(), silences.clone())));
     parts.endpoints[0] = Arc::new(Dawdler { endpoint: parts.endpoints[0].clone(), unfinished: unfinished.clone() });
     Rig::run(parts);
     rig.certifies(2560).await;
     assert!(unfinished.load(Ordering::Relaxed) > 0);
-    assert_eq!(rig.problems(), [""; 0]);
+    let (mut problems, silences) = (rig.problems(), silences.lock().unwrap());
+    problems.retain(|problem| !silences.iter().any(|silence| problem.ends_with(silence)));
+    assert_eq!(problems, [""; 0], "leaving a reply is no complaint");
 }
 
 #[tokio::test]

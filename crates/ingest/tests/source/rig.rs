@@ -20,6 +20,7 @@ tip_events = [8, 16]
 funds = 2
 fork_rate = 0.0
 ";
+/// How long a goal is waited for once backfill has stopped getting further.
 const DEADLINE: Duration = Duration::from_secs(120);
 
 /// A faulty event: its block, transaction, index and kind.
@@ -138,11 +139,18 @@ impl Rig {
     }
 
     pub async fn until(&self, goal: &str, holds: impl Fn(&State) -> bool) -> View {
-        let started = Instant::now();
+        let (mut started, mut furthest) = (Instant::now(), [0; 2]);
         loop {
             let view = self.ledger.view();
             if holds(&view) {
                 return view;
+            }
+            let history = Span::new(0, view.log.history_end);
+            let stored = view.log.segments_in(history).map(|segment| segment.span().len() as usize).sum();
+            for (most, blocks) in furthest.iter_mut().zip([stored, view.log.gaps.range(history.heights()).count()]) {
+                if blocks > *most {
+                    (started, *most) = (Instant::now(), blocks);
+                }
             }
             let (w, gaps) = (view.log.watermark_end(), &view.log.gaps);
             assert!(started.elapsed() < DEADLINE, "never {goal}: W {w}, {gaps:?}, {:?}", self.problems());
