@@ -45,6 +45,10 @@ impl State {
                 self.leases.keep(lease);
                 self.commit_tip(rollback_from, segments, gaps)?
             }
+            (Task::Tip, Work::Rewrite(segments)) => {
+                self.leases.keep(lease);
+                self.commit_tip_rewrite(segments)?
+            }
             (Task::Rewrite(span), Work::Rewrite(segments)) => self.commit_rewrite(span, segments)?,
             (Task::Decode(version, span), Work::Decode(decodings)) => {
                 self.commit_decodings(version, span, decodings)?
@@ -165,6 +169,16 @@ impl State {
         self.log.report_gaps(gaps, unsettled)?;
         self.forks.note(&orphans, &self.log);
         Ok(files_of(&orphans))
+    }
+
+    /// Each keeps its borders, so that a fork can still drop it alone.
+    fn commit_tip_rewrite(&mut self, segments: Vec<Segment>) -> Result<Vec<FileId>, Refusal> {
+        let span = linked_span(&segments)?;
+        let is_stored = self.log.segments_in(span).map(|it| it.span()).eq(segments.iter().map(Segment::span));
+        if span.start < self.log.frontier || !is_stored {
+            return Err(Refusal::Taken);
+        }
+        self.commit_rewrite(span, segments)
     }
 
     fn commit_rewrite(&mut self, span: Span, segments: Vec<Segment>) -> Result<Vec<FileId>, Refusal> {

@@ -4,6 +4,7 @@
 //! difference, so a new block, a fork of any depth, a filled hole and a takeover are all the same step.
 
 mod branch;
+mod mend;
 
 use crate::backfill::can_commit;
 use crate::fetch::{BLOCKS_AT_ONCE, obtain, weight};
@@ -16,7 +17,7 @@ use corvid::wire::{Frame, Request};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span, VerifiedBlock, ends_on_checkpoint};
 use futures::future::{Either, OptionFuture, join_all, select, try_join};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use ledger::{Gap, Grant, IngestLog, Segment, State, Task, Work};
+use ledger::{Gap, Grant, IngestLog, State, Task, Work};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,12 +59,6 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
 fn is_free(view: &State) -> bool {
     let is_needed = view.log.settled_tip().is_some_and(|newest| !view.leaves_tip_behind(newest));
     is_needed && view.leases.tip().is_none() && can_commit(view)
-}
-
-/// The start of the lowest unsettled segment that is lost, or is older than the active decoder.
-fn first_unusable(view: &State) -> Option<Height> {
-    let is_usable = |it: &Segment| view.segment_loss(it).is_none() && it.decodings.contains_key(&view.decoders.active);
-    view.log.segments.range(view.log.frontier..).find(|(_, segment)| !is_usable(segment)).map(|(&start, _)| start)
 }
 
 /// The blocks of one commit.
@@ -143,21 +138,22 @@ impl Owner {
 
     /// Steps whenever a branch changes, until the lease ends or there is no branch to follow.
     async fn follow(&self, mut branches: watch::Receiver<Branches>) -> Result<(), Unpublished> {
-        let (mut last_followed, mut last_retry) = (Instant::now(), Instant::now());
+        let (mut last_followed, mut last_retry, mut has_mended) = (Instant::now(), Instant::now(), true);
         while last_followed.elapsed() < PATIENCE {
             let view = self.ingest.ledger.view();
             if view.leases.get(self.grant.lease().epoch).is_none() {
                 break;
             }
-            let (log, unusable) = (view.log.clone(), first_unusable(&view));
+            let log = view.log.clone();
             drop(view);
             let branch = branch::choose(&log, branches.borrow_and_update().iter().flatten());
             if let Some(branch) = branch {
                 let retries = last_retry.elapsed() >= RETRY_INTERVAL;
-                let has_stored = self.step(&log, &branch, unusable, retries).await?;
+                let has_stored = self.step(&log, &branch, retries).await?;
+                has_mended = (retries || has_mended) && self.mend(&branch).await?;
                 last_followed = Instant::now();
                 last_retry = if retries { last_followed } else { last_retry };
-                if has_stored {
+                if has_stored || has_mended {
                     continue;
                 }
             }
@@ -169,14 +165,8 @@ impl Owner {
     /// Brings the log nearer to `branch`, and tells whether that stored any block.
     ///
     /// If the blocks take several commits, those of the next are fetched while one is sealed and stored.
-    async fn step(
-        &self,
-        log: &IngestLog,
-        branch: &Branch,
-        unusable: Option<Height>,
-        retries: bool,
-    ) -> Result<bool, Unpublished> {
-        let rollback_from = branch.rollback_from(log).into_iter().chain(unusable).min();
+    async fn step(&self, log: &IngestLog, branch: &Branch, retries: bool) -> Result<bool, Unpublished> {
+        let rollback_from = branch.rollback_from(log);
         let stays = |height| rollback_from.is_none_or(|from| height < from);
         let listed = |height| log.gaps.get(&height).filter(|_| stays(height));
         let is_stored = |height| stays(height) && log.segment_at(height).is_some();

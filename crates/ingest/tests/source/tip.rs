@@ -1,11 +1,11 @@
 //! The unsettled blocks.
 
-use crate::rig::{HISTORY, Rig, reported};
+use crate::rig::{HISTORY, Rig, is_whole, reported};
 use corvid::wire::{Frame, Request};
 use corvid::{Height, Span};
 use futures::stream::BoxStream;
 use ingest::{Endpoint, SourceError};
-use ledger::{Command, GapKind, Ledger, State};
+use ledger::{Abi, Command, GapKind, Ledger, State};
 use serde_json::json;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -103,8 +103,63 @@ async fn a_revoked_tip_is_taken_again_and_settled_blocks_are_compacted_with_thei
     assert_eq!(reader.record(window.last()).await.unwrap().checkpoint, Some(rig.sim.checkpoint(window.last())));
 }
 
+/// A tip that stands still and is stored, of which the endpoint then stops serving an event. Returns that event's block.
+async fn with_a_saved_event_withheld(rig: &Rig) -> Height {
+    rig.until("stored the tip", |view| view.log.linked_end() == HISTORY + 30).await;
+    let (block, tx, _) = rig.busy_transaction(HISTORY + 5);
+    rig.control_all("withhold", json!({"block": block, "tx_index": tx, "event_index": 0})).await;
+    block
+}
+
+#[tokio::test]
+async fn a_new_decoder_drops_no_saved_block() {
+    let rig = Rig::history(1).await;
+    rig.start();
+    with_a_saved_event_withheld(&rig).await;
+    let json = r#"[{"type": "event", "name": "Unheard", "inputs": []}]"#;
+    rig.ledger.apply(Command::AddAbi(Abi { name: "unheard".into(), json: json.into() })).unwrap();
+    let is_decoded = |view: &State| {
+        assert_eq!(view.log.linked_end(), HISTORY + 30, "{:?}", view.log.gaps);
+        view.decoders.active.0 == 1
+            && view.log.segments.values().all(|it| it.decodings.contains_key(&view.decoders.active))
+    };
+    rig.until("decoded the tip", is_decoded).await;
+}
+
+#[tokio::test]
+async fn an_unsettled_segment_that_cannot_be_read_goes_only_when_it_is_replaced() {
+    let rig = Rig::history(1).await;
+    let requests = Counting::start(&rig);
+    let block = with_a_saved_event_withheld(&rig).await;
+    let saved = rig.ledger.view().log.segment_at(block).unwrap().clone();
+    let in_vain = requests.1.load(Relaxed) + 4 * saved.span().len() as usize;
+    rig.lose(saved.events);
+    let is_asked_for = |view: &State| {
+        assert_eq!((view.log.segment_at(block), view.log.linked_end()), (Some(&saved), HISTORY + 30));
+        requests.1.load(Relaxed) >= in_vain
+    };
+    rig.until("asked for it again and again", is_asked_for).await;
+
+    rig.release().await;
+    let is_whole = |view: &State| {
+        assert_eq!(view.log.linked_end(), HISTORY + 30);
+        is_whole(view)
+    };
+    rig.until("replaced it", is_whole).await;
+}
+
 /// Counts the requests for unsettled blocks.
 struct Counting(Arc<dyn Endpoint>, AtomicUsize);
+
+impl Counting {
+    fn start(rig: &Rig) -> Arc<Self> {
+        let mut parts = rig.parts(rig.ledger.clone());
+        let counting = Arc::new(Self(parts.endpoints.remove(0), AtomicUsize::new(0)));
+        parts.endpoints.push(counting.clone());
+        Rig::run(parts);
+        counting
+    }
+}
 
 impl Endpoint for Counting {
     fn name(&self) -> &str {
@@ -121,10 +176,7 @@ impl Endpoint for Counting {
 async fn an_owner_that_catches_up_in_many_commits_fetches_each_block_once() {
     let mut rig = Rig::new(1, "block_time_ms = 3_600_000\ntip_events = [200, 300]").await;
     rig.sizes.segment_bytes = 256 << 10;
-    let mut parts = rig.parts(rig.ledger.clone());
-    let counting = Arc::new(Counting(parts.endpoints.remove(0), AtomicUsize::new(0)));
-    parts.endpoints.push(counting.clone());
-    Rig::run(parts);
+    let counting = Counting::start(&rig);
     let view = rig.until("caught up", |view| view.log.linked_end() == HISTORY + 30).await;
     assert!(view.log.segments.range(HISTORY..).count() >= 10);
     // A busy machine may let a few requests time out.
