@@ -7,7 +7,7 @@
 //! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
 
 use crate::operations::{cli, cli_as, start_nodes, text};
-use crate::world::Turn;
+use crate::world::{NoSource, Turn};
 use anyhow::{Context, Result, bail, ensure};
 use harness::chain::Chain;
 use harness::cluster::Manifest;
@@ -65,11 +65,11 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
         run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&site.dir))?;
         // This gives configuration and credentials. No source answers, so nothing can be fetched again.
-        let no_source = format!("http://127.0.0.1:{}", harness::process::free_ports(1));
+        let no_source = NoSource::new()?;
         run(Command::new(&site.binary)
             .arg("restore")
             .arg(site.dir.join("backup.json"))
-            .args(layout(&dir, &no_source)))?;
+            .args(layout(&dir, &no_source.url)))?;
         let manifest = Manifest::read(&dir)?;
         let name = archive.file_name().unwrap_or_default().to_string_lossy();
         let is_first_format = name.starts_with("0.1.") || name.starts_with("0.2.");

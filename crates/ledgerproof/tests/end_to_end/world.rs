@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use std::path::Path;
 use std::sync::LazyLock;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A cluster and its chain keep about this many cores busy.
@@ -49,6 +50,20 @@ impl Turn {
             _dir: dir,
             _permit: permit,
         })
+    }
+}
+
+/// An address that refuses every connection. It is held, or another test's chain could come to serve it.
+pub struct NoSource {
+    pub url: String,
+    _socket: TcpSocket,
+}
+
+impl NoSource {
+    pub fn new() -> Result<Self> {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind(([127, 0, 0, 1], 0).into())?;
+        Ok(Self { url: format!("http://{}", socket.local_addr()?), _socket: socket })
     }
 }
 
