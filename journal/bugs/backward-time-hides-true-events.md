@@ -13,4 +13,9 @@ vouches for that. Above it nobody does, and the tip's owner checked only heights
 64 bits. An endpoint that serves another is treated as one whose headers do not link. The node's own clock plays no part, since it may be
 wrong by any amount.
 
-**Test.** `a_header_whose_time_does_not_rise_or_is_no_date_extends_no_branch`.
+**What I first got wrong.** I took the first parent's time from its stored segment, and let any time pass if there was none yet, as during
+every backfill. An independent test of the fix found that (`backward-time-at-the-frontier`). The owner now asks for the settled block's own
+header, which the checkpoint signs.
+
+**Tests.** `a_header_whose_time_does_not_rise_or_is_no_date_extends_no_branch` and
+`on_a_settled_block_that_is_not_stored_yet_its_header_gives_the_time`.

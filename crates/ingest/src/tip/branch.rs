@@ -17,7 +17,7 @@ pub(super) struct Branch {
     start: Height,
     /// The first is the parent of block `start`.
     hashes: Vec<B256>,
-    /// That of its last block, if that is known.
+    /// That of its last block. While the settled one is not stored, only its header can tell.
     last_time: Option<Millis>,
 }
 
@@ -42,6 +42,11 @@ impl Branch {
         Span::new(self.start, self.start + self.hashes.len() as u64 - 1)
     }
 
+    /// The first header that it needs.
+    pub fn wanted(&self) -> Height {
+        self.span().end.saturating_sub(self.last_time.is_none().into())
+    }
+
     pub fn blocks(&self) -> impl Iterator<Item = Named> {
         (self.start..).zip(&self.hashes[1..]).map(|(height, &hash)| Named { height, hash })
     }
@@ -52,9 +57,12 @@ impl Branch {
 
     /// Takes a header that is on the branch or extends it. Nothing signs it, and scans are pruned by its time.
     pub fn accept(&mut self, header: &Header) -> bool {
-        let is_timely = self.last_time < Some(header.time) && header.time <= LATEST_TIME;
+        let is_timely =
+            self.last_time.map_or(header.height == 0, |last| last < header.time) && header.time <= LATEST_TIME;
         if header.height == self.span().end && self.hashes.last() == Some(&header.parent) && is_timely {
             self.hashes.push(header.hash());
+        }
+        if self.hashes.last() == Some(&header.hash()) {
             self.last_time = Some(header.time);
         }
         header.height.checked_add(1).and_then(|end| self.hash_before(end)) == Some(header.hash())
@@ -103,5 +111,15 @@ mod tests {
             assert!(branch.accept(&first));
             assert_eq!(branch.accept(&Header { height: 1, parent: first.hash(), time, ..first }), is_taken, "{time}");
         }
+    }
+
+    #[test]
+    fn on_a_settled_block_that_is_not_stored_yet_its_header_gives_the_time() {
+        let settled = Header { height: 63, time: 5000, ..Header::default() };
+        let next = |time| Header { height: 64, parent: settled.hash(), time, ..settled };
+        let mut branch = Branch { start: 64, hashes: vec![settled.hash()], last_time: None };
+        assert!(!branch.accept(&Header { time: 0, ..settled }) && !branch.accept(&next(1)));
+        assert_eq!(branch.wanted(), 63);
+        assert!(branch.accept(&settled) && !branch.accept(&next(1)) && branch.accept(&next(5001)));
     }
 }

@@ -119,7 +119,7 @@ impl Owner {
         {
             return Ok(known);
         }
-        if self.extend(endpoint, fresh.span().start, &mut fresh).await? == Some(false) {
+        if self.extend(endpoint, fresh.wanted(), &mut fresh).await? == Some(false) {
             self.ingest.source.complain(endpoint, SourceError::Unlinked);
         }
         Ok(fresh)
