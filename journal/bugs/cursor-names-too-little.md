@@ -13,6 +13,9 @@ fields were set, its versions were bare numbers, and its period's start was over
 **Fix.** A cursor names its list, its period's start, and eight bytes of a hash of the three versions' digests. One check serves all
 five lists.
 
+**What I first got wrong.** I put the period's start into the cursor, and left the old comparison in place. An independent test ran the
+script again and said so.
+
 **Cost.** Cursors of 0.3.0 are refused.
 
 **Tests.** `a_cursor_is_refused_by_another_list_and_where_its_version_has_other_content`, and the case of `after` in

@@ -143,7 +143,7 @@ impl Question {
     async fn resume(&self, node: &Node, caller: &Caller, cursor: Cursor) -> Result<(Bound, Cursor)> {
         let contradicts = self.any_subject(caller)?.is_some_and(|subject| Some(subject) != cursor.subject)
             || (self.at.is_some() && self.bound(node, caller).await?.block != cursor.block)
-            || (self.after.is_some() && self.first_block(node, caller).await? > cursor.from_block)
+            || (self.after.is_some() && self.first_block(node, caller).await? != cursor.period_start)
             || self.token(caller, cursor.tokens)?.is_some_and(|token| Some(token) != cursor.token)
             || self.funds_version.is_some_and(|pin| pin.version != cursor.funds.0)
             || self.tokens_version.is_some_and(|pin| pin.version != cursor.tokens.0)

@@ -305,7 +305,11 @@ async fn later_pages_are_certified_and_no_parameter_is_ignored() -> Result<()> {
     let repeated = [cursor.clone(), ("after", "1999-12-31Z".into())];
     assert_eq!(client.get("/v1/movements", &repeated).await?.ok()?["movements"][0], second["movements"][0]);
     assert_eq!((&second["certified"], &second["block"]), (&json!(true), &first["block"]));
+    let later = [("fund", funds[0].clone()), ("after", "5".into()), ("limit", "1".into())];
+    let later = client.get("/v1/movements", &later).await?.ok()?["next"].as_str().context("a cursor")?.to_owned();
     for (path, query) in [
+        ("/v1/movements", [("cursor", later), ("after", "4".into())]),
+        ("/v1/unexplained", [cursor.clone(), ("fund", funds[0].clone())]),
         ("/v1/movements", [cursor.clone(), ("fund", funds[1].clone())]),
         ("/v1/movements", [cursor.clone(), ("at", "5".into())]),
         ("/v1/movements", [cursor.clone(), ("token", format!("0x{:040x}", 1))]),
