@@ -3,6 +3,7 @@
 use crate::command::require;
 use crate::merkle::CompactRange;
 use crate::segment::files_of;
+use crate::stored::Rules;
 use crate::{
     COPIES, DecoderVersion, Decoding, Epoch, File, FileCopy, FileId, Gap, Lease, NodeName, Refusal, Segment, State,
     Task, Work,
@@ -171,6 +172,12 @@ impl State {
         Ok(files_of(&orphans))
     }
 
+    /// Where segments must not be merged, since W only stands between two: at W, and where a restore must bring it.
+    pub fn watermark_borders(&self) -> impl Iterator<Item = Height> {
+        let awaited = self.issued.filter(|_| self.rules == Rules::Current && self.is_restoring());
+        awaited.map(|issued| issued.end()).into_iter().chain([self.log.watermark_end()])
+    }
+
     /// Each keeps its borders, so that a fork can still drop it alone.
     fn commit_tip_rewrite(&mut self, segments: Vec<Segment>) -> Result<Vec<FileId>, Refusal> {
         let span = linked_span(&segments)?;
@@ -193,7 +200,7 @@ impl State {
         }
         let crosses =
             |border| span.start < border && border < span.end && segments.iter().all(|s| s.span().end != border);
-        require!(!crosses(self.log.watermark_end()), "the rewrite of {span} crosses W");
+        require!(!self.watermark_borders().any(crosses), "the rewrite of {span} crosses W");
         let replaced = self.log.remove_segments(span);
         segments.into_iter().try_for_each(|segment| self.log.insert_segment(segment))?;
         self.collect_outcomes_again(span);

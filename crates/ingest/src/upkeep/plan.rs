@@ -134,7 +134,7 @@ impl UpkeepPlanner<'_> {
             let fits = events <= ranges * self.sizes.range_events && end - start <= self.sizes.range_blocks;
             // A merge may never succeed, so it must not stand in for the decoding that W waits for.
             let is_alike = !self.needs_source(above) && self.lacking(above) == self.lacking(below);
-            fits && is_alike && below.span().end == border && border != self.view.log.watermark_end()
+            fits && is_alike && below.span().end == border && self.view.watermark_borders().all(|kept| kept != border)
         };
         &segments[..1 + segments.array_windows().take(most - 1).take_while(|pair| joins(pair)).count()]
     }

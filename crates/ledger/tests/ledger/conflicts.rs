@@ -64,6 +64,18 @@ fn a_restored_ledger_keeps_the_dispute_and_certifies_what_lies_below_it_on_eithe
 }
 
 #[test]
+fn no_merge_takes_the_border_that_a_restore_must_bring_w_to() {
+    let issued = Fixture::new().branch.checkpoint(128);
+    let mut ledger = Fixture::founded(Genesis { issued: Some(issued), ..Fixture::new().state.genesis().unwrap() });
+    ledger.settle_with_cuts(&[64, 192]);
+    let _held_up = ledger.next_range();
+    (0..2).for_each(|_| ledger.store_next());
+    let holder = ledger.acquire(ledger::Task::Rewrite(span(64, 192)));
+    let merged = ledger::Work::Rewrite(vec![holder.segment(&ledger.branch, span(64, 192))]);
+    crate::fixture::assert_invalid(ledger.commit(&holder, merged), "crosses W");
+}
+
+#[test]
 fn the_lowest_dispute_is_kept() {
     let mut ledger = Fixture::with_ranges(&[128, 192, 256]);
     (0..3).for_each(|_| ledger.store_next());
