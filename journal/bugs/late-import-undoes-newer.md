@@ -26,7 +26,8 @@ not send the header is fenced from the moment that its request is read.
 - Having the node check again and retry when the fence refuses. That is the bug again: a woken node does not know that its client has
   gone. Only the client can say that it still wants the change, so the refusal is a 503 with `Retry-After`, which programs already
   repeat.
-- One revision for all attempts of a command. An attempt whose reply was lost would then shut out its own repeat.
+- One revision for all attempts of a command. An attempt whose reply was lost would then shut out its own repeat. Dropping this was
+  [a mistake](command-applies-its-change-twice.md).
 - Having the ledger fold a fund's name to find its subject. Folding follows the Unicode tables of the build, and a log must replay
   alike under every build. The command carries its subjects.
 

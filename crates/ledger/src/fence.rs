@@ -3,7 +3,7 @@
 //! A change is checked against one state and committed to a later one, and it may arrive long after its sender has given
 //! up. So it names the revision that it was checked against, and is refused if another change has had its subject since.
 
-use crate::{Command, NodeName, Refusal, Revision};
+use crate::{Command, NodeName, Refusal, Revision, State};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -50,18 +50,33 @@ pub struct AdminChange {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fence(OrdMap<Subject, Revision>);
 
-impl Fence {
-    /// Lets `change` through at `now`, and shuts out all others on its subjects that were checked before.
+impl State {
+    /// Lets an admin's command through the fence, and shuts out all others on its subjects that were checked before.
     ///
     /// It does so whatever then becomes of the command. An admin who was told that a user does not exist, or that an
     /// import changed nothing, relies on that as much as on any other reply.
-    pub fn pass(&mut self, change: &AdminChange, now: Revision) -> Result<(), Refusal> {
-        let sender = Subject::User(change.admin.clone());
-        let is_newer = |subject: &&Subject| self.0.get(*subject).is_some_and(|&last| last > change.checked_at);
-        if let Some(subject) = change.subjects.iter().chain([&sender]).find(is_newer) {
+    pub(crate) fn admit(&mut self, command: Command) -> Result<Command, Refusal> {
+        let Command::Admin(change) = command else { return Ok(command) };
+        let AdminChange { admin, checked_at, subjects, command } = *change;
+        let is_newer = |subject: &&Subject| self.fence.0.get(*subject).is_some_and(|&last| last > checked_at);
+        let overtaken = subjects.iter().find(is_newer).filter(|_| !self.is_in_force(&command));
+        if let Some(subject) = overtaken.or(Some(&Subject::User(admin)).filter(is_newer)) {
             return Err(Refusal::Overtaken(subject.clone()));
         }
-        self.0.extend(change.subjects.iter().map(|subject| (subject.clone(), now)));
-        Ok(())
+        self.fence.0.extend(subjects.into_iter().map(|subject| (subject, self.revision)));
+        Ok(command)
+    }
+
+    /// Whether `command` would change nothing, as when it repeats an attempt whose reply was lost.
+    fn is_in_force(&self, command: &Command) -> bool {
+        match command {
+            Command::ImportFunds(funds) => self.funds.clone().import(funds.clone()) == self.funds.version,
+            Command::ImportTokens(tokens) => self.tokens.clone().import(tokens.clone()) == self.tokens.version,
+            Command::PutUser(user) => self.access.users.get(&user.name) == Some(user),
+            Command::RemoveUser(name) => !self.access.users.contains_key(name),
+            Command::SetDraining { node, draining } => self.nodes.get(node).is_some_and(|it| it.draining == *draining),
+            Command::RemoveNode { node, .. } => self.nodes.is_removed(node),
+            _ => false,
+        }
     }
 }

@@ -95,12 +95,6 @@ impl State {
         result
     }
 
-    /// Takes an admin's command through the fence.
-    fn admit(&mut self, command: Command) -> Result<Command, Refusal> {
-        let Command::Admin(change) = command else { return Ok(command) };
-        self.fence.pass(&change, self.revision).map(|()| change.command)
-    }
-
     /// Whether a restored cluster has yet to reach the W that its predecessor issued.
     pub fn is_restoring(&self) -> bool {
         self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())

@@ -44,6 +44,17 @@ fn an_import_that_changed_nothing_shuts_out_an_older_one() {
 }
 
 #[test]
+fn a_repeat_succeeds_while_its_change_stands_and_not_over_a_correction() {
+    let mut ledger = Fixture::new();
+    let attempt = import(&ledger, &[1], 1);
+    let version = ledger.run(attempt.clone());
+    assert_eq!(ledger.run(attempt.clone()), version);
+    ledger.run(import(&ledger, &[1], 2)).unwrap();
+    assert_eq!(ledger.run(attempt), overtaken(Subject::Fund("1".into())));
+    assert_eq!(wallet_of(&ledger, 1), Some(2));
+}
+
+#[test]
 fn a_refused_removal_shuts_out_the_late_change_that_would_add_the_user() {
     let mut ledger = Fixture::new();
     let late = put_admin(&ledger, "kim");

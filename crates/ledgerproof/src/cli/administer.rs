@@ -145,6 +145,8 @@ enum Shown {
     /// Too deep for a table. It has a field `clean`.
     Report,
     Fields(&'static str),
+    /// A user with this new token.
+    User(String),
     /// The list's name, and its columns.
     List(&'static str, &'static str),
 }
@@ -159,11 +161,15 @@ impl Administer {
         } else if let Shown::Log = shown {
             return log::show(&options.connect()?, &call, options.format).await.map(|()| ExitCode::SUCCESS);
         }
-        if let Shown::Fields(_) | Shown::List(..) = shown {
+        if let Shown::Fields(_) | Shown::User(_) | Shown::List(..) = shown {
             // A change must not be made if its result, such as a new token, cannot be shown.
             options.format.check_printable()?;
         }
-        let body = options.connect()?.send(&call).await?.bytes().await?;
+        let client = options.connect()?;
+        let body = match &shown {
+            Shown::User(token) => client.issue(&call, token).await?.to_string().into(),
+            _ => client.send(&call).await?.bytes().await?,
+        };
         let (list, columns) = match shown {
             Shown::Nothing | Shown::Log => return Ok(ExitCode::SUCCESS),
             Shown::Report => {
@@ -173,6 +179,7 @@ impl Administer {
                 return Ok(if report["clean"] == true { printed? } else { ExitCode::FAILURE });
             }
             Shown::Fields(columns) => (None, columns),
+            Shown::User(_) => (None, "name role funds token"),
             Shown::List(list, columns) => (Some(list), columns),
         };
         let reply: Value = serde_json::from_slice(&body)?;
@@ -202,13 +209,11 @@ impl Administer {
             }
             A::Users(Users::List) => (Call::get("users"), List("users", "name role funds")),
             A::Users(Users::Add { name, role, funds }) => {
+                let token = crate::setup::new_token();
+                let mut user = json!({"role": role, "token": token});
                 // A null would lift an analyst's limit.
-                let rights =
-                    funds.as_ref().map_or(json!({"role": role}), |funds| json!({"role": role, "funds": funds}));
-                (
-                    Call::new(Method::PUT, &["users", name]).body(rights.to_string()).fenced(),
-                    Fields("name role funds token"),
-                )
+                funds.iter().for_each(|funds| user["funds"] = json!(funds));
+                (Call::new(Method::PUT, &["users", name]).body(user.to_string()).fenced(), User(token))
             }
             A::Users(Users::Remove { name }) => (Call::new(Method::DELETE, &["users", name]).fenced(), Nothing),
             A::Keys(Keys::List) => (Call::get("keys"), keys),

@@ -19,9 +19,12 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How long to keep asking while the cluster elects a leader or reads a new fund's history.
 const UNAVAILABLE_PATIENCE: Duration = Duration::from_secs(5);
+/// And while other changes come first. One of them is made each time.
+const CONTENTION_PATIENCE: Duration = Duration::from_secs(60);
 const NOT_READY_PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
+#[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
     urls: Vec<Url>,
@@ -80,6 +83,16 @@ pub fn read_up_to(path: &Path, most: usize) -> Result<Vec<u8>> {
     Ok(file)
 }
 
+/// Marks the error of a call that a node has answered for good.
+#[derive(Debug)]
+struct Refused(anyhow::Error);
+
+impl std::fmt::Display for Refused {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
 enum Failure {
     /// Asking again will not help.
     Final(anyhow::Error),
@@ -115,6 +128,22 @@ impl Client {
         Self { advice: Some(advice), ..self }
     }
 
+    /// Makes a change that gives a user `token`, and returns that user even if the reply is lost.
+    pub async fn issue(&self, call: &Call, token: &str) -> Result<Value> {
+        let error = match self.json(call).await {
+            Ok(user) => return Ok(user),
+            Err(error) => error,
+        };
+        match (Self { token: token.into(), ..self.clone() }).json::<Value>(&Call::get("me")).await {
+            Ok(mut user) => {
+                user["token"] = token.into();
+                Ok(user)
+            }
+            Err(_) if error.is::<Refused>() => Err(error),
+            Err(_) => bail!("{error:#}\nIf the change is made all the same, the user's token is {token}"),
+        }
+    }
+
     pub async fn is_ready(&self) -> bool {
         self.probe(&self.urls[0], "readyz").await.is_ok_and(|response| response.status().is_success())
     }
@@ -125,7 +154,7 @@ impl Client {
 
     /// The first successful response.
     pub async fn send(&self, call: &Call) -> Result<Response> {
-        let started = Instant::now();
+        let (started, mut in_doubt) = (Instant::now(), None);
         loop {
             let (mut errors, mut patience, mut pause) = (Vec::new(), Duration::ZERO, RETRY_PAUSE);
             let mut probes: FuturesUnordered<_> = (self.urls.iter().zip(0..))
@@ -138,25 +167,28 @@ impl Client {
                 .collect();
             while let Some((url, alive)) = probes.next().await {
                 let attempt = match alive {
-                    Ok(_) => self.attempt(url, call).await,
+                    Ok(_) => self.attempt(url, call, &mut in_doubt).await,
                     Err(error) => Err(unreachable(error)),
                 };
                 match attempt {
                     Ok(response) => return Ok(response),
-                    Err(Failure::Final(error)) => return Err(error),
+                    Err(Failure::Final(error)) => bail!(Refused(error)),
                     Err(Failure::Passing(error, wait)) => {
                         errors.push(format!("{}: {error}", url.authority()));
                         patience = patience.max(wait);
                     }
                     Err(Failure::Busy(error, retry_after)) => {
                         errors.push(format!("{}: {error}", url.authority()));
-                        (patience, pause) = (patience.max(UNAVAILABLE_PATIENCE), pause.max(retry_after));
+                        let can_win = call.is_change && in_doubt.is_none();
+                        patience = patience.max(if can_win { CONTENTION_PATIENCE } else { UNAVAILABLE_PATIENCE });
+                        pause = pause.max(retry_after.mul_f64(rand::random_range(1.0..2.0)));
                     }
                 }
             }
             if started.elapsed() >= patience {
                 let advice = self.advice.iter().filter(|_| patience.is_zero()).flat_map(|advice| ["\n", advice]);
-                bail!("no node could answer\n  {}{}", errors.join("\n  "), advice.collect::<String>());
+                let doubt = in_doubt.map_or("", |_| "\nThe change may have been made: check before you repeat it.");
+                bail!("no node could answer\n  {}{doubt}{}", errors.join("\n  "), advice.collect::<String>());
             }
             tokio::time::sleep(pause).await;
         }
@@ -166,12 +198,19 @@ impl Client {
         self.http.get(below(url, [path])).timeout(PROBE_TIMEOUT).send().await
     }
 
-    async fn attempt(&self, url: &Url, call: &Call) -> Result<Response, Failure> {
+    /// Once an attempt at a change may have been made, all later ones name its revision, `in_doubt`. With a newer
+    /// one they could make the change a second time, over another admin's correction.
+    async fn attempt(&self, url: &Url, call: &Call, in_doubt: &mut Option<HeaderValue>) -> Result<Response, Failure> {
         if !call.is_change {
             return self.request(url, call, None).await;
         }
         let me = self.request(url, &Call::get("me"), None).await?;
-        self.request(url, call, me.headers().get(LEDGER_REVISION)).await
+        let revision = in_doubt.as_ref().or(me.headers().get(LEDGER_REVISION)).cloned();
+        let result = self.request(url, call, revision.as_ref()).await;
+        if let Err(Failure::Passing(..)) = result {
+            *in_doubt = revision;
+        }
+        result
     }
 
     async fn request(&self, url: &Url, call: &Call, revision: Option<&HeaderValue>) -> Result<Response, Failure> {

@@ -11,7 +11,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use corvid::B256;
-use ledger::{Command, Ledger, NodeName, Outcome, Role, Subject, User};
+use ledger::{Access, Command, Ledger, NodeName, Outcome, Role, Subject, User};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::{sync::Arc, time::Duration};
@@ -44,14 +44,25 @@ struct UserEntry {
     token: Option<String>,
 }
 
-#[derive(Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[derive(Serialize, ToSchema)]
 struct Rights {
     /// `analyst` or `admin`.
     #[schema(value_type = String)]
     role: Role,
     /// The only funds that an analyst may see. Null means all.
     funds: Option<BTreeSet<String>>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewUser {
+    /// `analyst` or `admin`.
+    #[schema(value_type = String)]
+    role: Role,
+    /// The only funds that an analyst may see. Null means all.
+    funds: Option<BTreeSet<String>>,
+    /// `lp_` and 64 random hex digits. By default the node draws it, and it is lost if the reply is.
+    token: Option<String>,
 }
 
 impl UserEntry {
@@ -82,14 +93,15 @@ async fn list_users(Admin(caller): Admin) -> Json<UserList> {
 }
 
 /// Adds or replaces a user, with a new token. An earlier token stops working. If `funds` is left out, an analyst keeps an earlier limit.
-#[utoipa::path(put, path = "/v1/users/{name}", request_body = Rights, responses((status = OK, body = UserEntry), ApiError))]
+#[utoipa::path(put, path = "/v1/users/{name}", request_body = NewUser, responses((status = OK, body = UserEntry), ApiError))]
 async fn put_user(
     State(node): App,
     Path(name): Path<String>,
     _: Params<NoParams>,
     Upload(change, body): Upload<Change>,
 ) -> Result<Json<UserEntry>> {
-    let mut rights: Rights = parse_json(&body)?;
+    let NewUser { role, funds, token } = parse_json(&body)?;
+    let mut rights = Rights { role, funds };
     if name.len() > MAX_NAME_BYTES || !name.chars().all(|c| c.is_alphanumeric() || "._-@".contains(c)) {
         return Err(ApiError::invalid(format!("a name has up to {MAX_NAME_BYTES} bytes of letters, digits and ._-@")));
     }
@@ -99,7 +111,7 @@ async fn put_user(
     if rights.role == Role::Analyst && parse_json::<serde_json::Value>(&body)?.get("funds").is_none() {
         rights.funds = change.view.access.users.get(&name).and_then(|earlier| earlier.funds.clone());
     }
-    let token = new_token();
+    let token = token_for(&name, token, &change.view.access)?;
     let user = User {
         name: name.clone(),
         role: rights.role,
@@ -109,6 +121,21 @@ async fn put_user(
     let request = format!("set the user {name}: {}", serde_json::json!(rights));
     change.make(&node, request, vec![Subject::User(name.clone())], Command::PutUser(user)).await?;
     Ok(Json(UserEntry { name, rights, token: Some(token) }))
+}
+
+fn token_for(name: &str, given: Option<String>, access: &Access) -> Result<String> {
+    let is_only_admin = access.users.values().all(|user| user.role != Role::Admin || user.name == name);
+    let is_token = |text: &str| text.strip_prefix("lp_").is_some_and(|it| it.len() == 64 && it.parse::<B256>().is_ok());
+    match given {
+        None if is_only_admin => Err(ApiError::invalid(
+            "a lost reply would lock out the only admin: draw the new token yourself, and send it as `token`",
+        )),
+        None => Ok(new_token()),
+        Some(token) if is_token(&token) && access.authenticate(&token).is_none_or(|user| user.name == name) => {
+            Ok(token)
+        }
+        Some(_) => Err(ApiError::invalid("a token is lp_ and 64 random hex digits, and is one user's alone")),
+    }
 }
 
 /// Removes a user, whose token stops working at once.

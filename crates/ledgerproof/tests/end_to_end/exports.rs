@@ -103,3 +103,25 @@ async fn the_output_of_an_export_whose_node_dies_says_that_it_is_incomplete() ->
     assert_cut(output, "the connection broke");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_admin_gets_no_more_of_a_reply_that_has_begun() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, url) = (&world.cluster.manifest, world.client().url());
+    // Each reply is more than the sockets' buffers hold.
+    for _ in 0..12 {
+        world.client().rows(&format!("SELECT 1 -- {}", "x".repeat(3 << 20))).await?;
+    }
+    let added = cli(admin, &["users", "add", "leaver", "--role=admin"]).await?;
+    let (http, mut replies) = (reqwest::Client::builder().no_proxy().build()?, Vec::new());
+    for request in [http.get(format!("{url}/v1/log")), http.get(format!("{url}/v1/backup"))] {
+        replies
+            .push(request.bearer_auth(added["token"].as_str().context("a token")?).send().await?.error_for_status()?);
+    }
+    assert_eq!(world.client().put("/v1/users/leaver", &json!({"role": "analyst"})).await?.status, 200);
+    for reply in replies {
+        let path = reply.url().path().to_owned();
+        assert!(reply.bytes().await.is_err(), "{path} came whole");
+    }
+    Ok(())
+}

@@ -1,13 +1,14 @@
 //! Admins' changes that arrive late, at once, or not at all.
 
-use crate::operations::{cli, text};
+use crate::operations::{assert_refused, cli, cli_as, text};
 use crate::world::{SMALL_CHAIN, World};
 use anyhow::{Context, Result};
 use axum::http::{StatusCode, header::LOCATION};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use harness::client::Client;
 use serde_json::{Value, json};
 use std::process::Output;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -23,19 +24,46 @@ async fn command_at(url: &str, token: &str, arguments: &[&str]) -> Result<Output
 
 /// Runs a command through a relay, and returns the last change that it sent.
 async fn overheard(world: &World, node: &str, arguments: &[&str]) -> Result<Vec<u8>> {
+    let (output, sent) = relayed(world, node, arguments, None).await?;
+    assert!(output.status.success(), "{output:?}");
+    Ok(sent)
+}
+
+/// Given `loss`, the relay does that in place of passing on the first change's reply, and closes the connection.
+async fn relayed(
+    world: &World,
+    node: &str,
+    arguments: &[&str],
+    loss: Option<BoxFuture<'static, ()>>,
+) -> Result<(Output, Vec<u8>)> {
+    let loss = Arc::new(Mutex::new(loss));
     let (listener, sent) = (TcpListener::bind("127.0.0.1:0").await?, Arc::new(Mutex::new(Vec::new())));
     let (url, node, heard) = (format!("http://{}", listener.local_addr()?), node.to_owned(), sent.clone());
     let relay = tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
-            let (node, heard) = (node.clone(), heard.clone());
+            let (node, heard, loss) = (node.clone(), heard.clone(), loss.clone());
             tokio::spawn(async move {
                 let (mut from_client, mut to_client) = client.into_split();
                 let (mut from_node, mut to_node) = TcpStream::connect(node).await?.into_split();
-                tokio::spawn(async move { tokio::io::copy(&mut from_node, &mut to_client).await });
+                let is_change = Arc::new(AtomicBool::new(false));
+                let answers_change = is_change.clone();
+                tokio::spawn(async move {
+                    let mut part = [0; 4096];
+                    while let read @ 1.. = from_node.read(&mut part).await? {
+                        let loss = loss.lock().unwrap().take_if(|_| answers_change.load(SeqCst));
+                        if let Some(loss) = loss {
+                            loss.await;
+                            break;
+                        }
+                        to_client.write_all(&part[..read]).await?;
+                    }
+                    std::io::Result::Ok(())
+                });
                 let mut part = [0; 4096];
                 while let read @ 1.. = from_client.read(&mut part).await? {
                     if part.starts_with(b"POST") || part.starts_with(b"PUT") {
                         *heard.lock().unwrap() = part[..read].into();
+                        is_change.store(true, SeqCst);
                     } else if !part.starts_with(b"GET") {
                         heard.lock().unwrap().extend(&part[..read]);
                     }
@@ -45,10 +73,9 @@ async fn overheard(world: &World, node: &str, arguments: &[&str]) -> Result<Vec<
             });
         }
     });
-    let output = command_at(&url, &world.cluster.manifest.token, arguments).await?;
-    assert!(output.status.success(), "{output:?}");
+    let output = command_at(&format!("{url},{url}"), &world.cluster.manifest.token, arguments).await?;
     relay.abort();
-    Ok(std::mem::take(&mut sent.lock().unwrap()))
+    Ok((output, std::mem::take(&mut sent.lock().unwrap())))
 }
 
 /// Returns the first line of the reply.
@@ -77,6 +104,52 @@ async fn an_attempt_of_a_command_that_arrives_after_a_later_change_undoes_nothin
     );
     assert!(!cli(admin, &["users", "list"]).await?.to_string().contains("kim"));
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_admin_keeps_a_token_when_the_reply_with_the_new_one_is_lost() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, client) = (&world.cluster.manifest, world.client());
+    for body in [json!({"role": "admin"}), json!({"role": "admin", "token": "lp_guessable"})] {
+        assert_eq!(client.put("/v1/users/admin", &body).await?.error_code(), "invalid");
+    }
+    let another = json!({"role": "analyst", "token": admin.token});
+    assert_eq!(client.put("/v1/users/ann", &another).await?.error_code(), "invalid");
+
+    let replace = ["users", "add", "admin", "--role=admin", "--format=json"];
+    let (output, _) =
+        relayed(&world, client.url().trim_start_matches("http://"), &replace, Some(Box::pin(async {}))).await?;
+    assert_refused(cli(admin, &["users", "list"]).await, "unauthorized");
+    let shown: Value = serde_json::from_slice(&output.stdout).with_context(|| format!("{output:?}"))?;
+    cli_as(admin, shown["token"].as_str().context("a token")?, &["users", "list"]).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, node) = (&world.cluster.manifest, world.client().url().trim_start_matches("http://"));
+    for (fund, last) in [("Oak", 1), ("Elm", 2)] {
+        let [first, second] = [1, last].map(|nth| format!("fund,wallet\n{fund},{}\n", wallet(nth)));
+        let (file, client) = (world.turn.site.write("funds.csv", &first)?, world.client().clone());
+        let meanwhile =
+            async move { assert_eq!(client.upload("/v1/funds", &[], second.into()).await.unwrap().status, 200) };
+        let (output, _) = relayed(&world, node, &["funds", "import", text(&file)], Some(Box::pin(meanwhile))).await?;
+        let listed = cli(admin, &["sql", &format!("select wallet from funds where fund = '{fund}'")]).await?;
+        assert_eq!(listed["rows"], json!([[wallet(last)]]));
+        assert_eq!(output.status.success(), last == 1, "{output:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_commands_about_one_list_at_once_all_succeed() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let import = async |nth| {
+        let file = format!("token,symbol,decimals\n{},T{nth},18\n", wallet(nth));
+        let file = world.turn.site.write(&format!("{nth}.csv"), &file)?;
+        cli(&world.cluster.manifest, &["tokens", "import", text(&file)]).await
+    };
+    try_join_all((1..=64).map(import)).await.map(drop)
 }
 
 /// How many of the files, which are sent to different nodes at once, are taken.

@@ -1,0 +1,24 @@
+# A command made its change a second time, over another admin's correction
+
+**Found by** an independent test of a record under faults and of [the fence](late-import-undoes-newer.md), run by a model. It also
+reported `commands-at-once-fail` and `paused-node-applies-unread-change`.
+
+**How it showed.** A node made an import and went silent. A second admin saw the import and corrected it. The first command went on to
+the next node, and the fund had its wallets again. Both exited 0, and no order of two commands gives A, B, A.
+
+**Cause.** Each attempt asked for a fresh revision, so the fence took the repeat for a new change. I had chosen that so that an attempt
+whose reply was lost would not shut out its own repeat.
+
+**Fix.** Once an attempt may have been made, the command keeps its revision. The ledger lets an overtaken change through if it would
+change nothing, which is what a repeat of a standing change does. If something else has come since, the command fails, and says that the
+change may have been made. An ID for the command would do the same, but needs a header, a field and a memory of IDs.
+
+**Beside it.** Of 48 imports of tokens at once, some exited 2: all losers came back after exactly one second, for five. They now come back
+at random moments, and for a minute.
+
+**What no fix can cover.** A client that sends no `Ledger-Revision` and leaves its connection open has a request under way for as long as
+it does so. A node that wakes from a pause cannot tell that request from a new one, nor that its client has lost interest, and makes it.
+A client that hangs up or sends the header is safe.
+
+**Tests.** `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `many_commands_about_one_list_at_once_all_succeed` and
+`a_repeat_succeeds_while_its_change_stands_and_not_over_a_correction`.
