@@ -4,8 +4,8 @@ use crate::index::IndexWork;
 use crate::locator::{LocatorChange, LocatorWork};
 use crate::{
     Abi, Access, AdminChange, Conflict, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileCopy, FileId,
-    Funds, FundsVersion, Gap, Health, Incarnation, Lease, NodeInfo, NodeName, Ownership, Revision, Segment, Subject,
-    Task, Token, Tokens, TokensVersion, User,
+    Funds, FundsVersion, Gap, Health, Incarnation, Lease, NodeInfo, NodeName, Ownership, Revision, Segment,
+    SigningSecret, Subject, Task, Token, Tokens, TokensVersion, User,
 };
 use corvid::{Address, B256, Chain, Checkpoint, Height, Span};
 use serde::{Deserialize, Serialize};
@@ -132,6 +132,23 @@ pub struct GenesisPart {
 }
 
 impl Genesis {
+    /// A part that disagrees with the digests and signatures that it carries. Users have none.
+    pub fn damaged_part(&self) -> Option<&'static str> {
+        let Access { signing_key, cluster_keys, .. } = &self.access;
+        let is_key_listed = match signing_key {
+            SigningSecret::Plain(secret) => cluster_keys.last() == Some(&crate::public_key(secret)),
+            SigningSecret::Wrapped(_) => true,
+        };
+        let parts = [
+            ("list of funds", self.funds.is_intact()),
+            ("list of tokens", self.tokens.is_intact()),
+            ("list of ABIs", self.decoders.is_intact()),
+            ("signing key", is_key_listed),
+            ("chain or last checkpoint", self.issued.is_none_or(|issued| issued.is_signed_by(&self.chain))),
+        ];
+        parts.into_iter().find_map(|(part, is_intact)| (!is_intact).then_some(part))
+    }
+
     /// The commands that found a ledger with it. None has much more than `most_bytes`, however large the registries are.
     pub fn into_commands(self, most_bytes: usize) -> Vec<Command> {
         let bytes = postcard::to_stdvec(&self).expect("the ledger's types always encode");
@@ -144,7 +161,7 @@ impl Genesis {
     }
 }
 
-/// What a lease holder did. `Range` ends its lease on reaching its end, `Tip` never does, and the rest always do.
+/// What a lease holder did. `Range` ends its lease on reaching its end, the tip's never ends so, and the rest always do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Work {
     /// Accounts for the leased blocks below `through`, a checkpoint border.
@@ -166,7 +183,7 @@ pub enum Work {
         segments: Vec<Segment>,
         gaps: Vec<Gap>,
     },
-    /// The same blocks as the leased span holds, in other files.
+    /// The same blocks as the leased span holds, in other files. The tip's owner may so replace unsettled segments.
     Rewrite(Vec<Segment>),
     /// New outcomes, each under its segment's first block.
     Decode(Vec<(Height, Decoding)>),

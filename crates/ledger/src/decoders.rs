@@ -46,6 +46,15 @@ impl Decoders {
         version.0.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth as usize])
     }
 
+    /// Whether adding its ABIs again gives the same digests.
+    pub(crate) fn is_intact(&self) -> bool {
+        let mut again = Self::default();
+        for abi in &self.abis {
+            again.add(abi.clone());
+        }
+        again.digests == self.digests && self.active <= self.newest()
+    }
+
     /// Adding an ABI that is already there makes no version.
     pub fn add(&mut self, abi: Abi) -> DecoderVersion {
         if !self.abis.iter().any(|known| known.json == abi.json) {

@@ -105,6 +105,20 @@ impl Funds {
         version.0.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth as usize])
     }
 
+    /// Whether making its imports again gives the same, digests included.
+    pub(crate) fn is_intact(&self) -> bool {
+        let mut imports = BTreeMap::<FundsVersion, Vec<_>>::new();
+        for (name, fund) in &self.by_name {
+            fund.changes.keys().for_each(|&version| imports.entry(version).or_default().push((name, fund)));
+        }
+        let mut again = Self::default();
+        for (version, funds) in imports {
+            let defined = |(name, fund): (&String, &Fund)| Some((name.clone(), fund.at(version)?.1.to_vec()));
+            again.import(funds.into_iter().filter_map(defined).collect());
+        }
+        again == *self
+    }
+
     /// Redefines the funds named, and leaves the others. An import that changes nothing makes no version.
     pub fn import(&mut self, funds: BTreeMap<String, Vec<Ownership>>) -> FundsVersion {
         let after = self.version.next();

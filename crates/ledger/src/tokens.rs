@@ -4,6 +4,7 @@ use crate::{TokensVersion, digest::digest};
 use corvid::{Address, B256, token::Form};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// How a token's events enter balances.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,6 +81,21 @@ impl Tokens {
     /// Equal lists have equal digests, however they came about. That of the empty list is zero.
     pub fn digest(&self, version: TokensVersion) -> B256 {
         version.0.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth as usize])
+    }
+
+    /// Whether making its imports again gives the same, digests included.
+    pub(crate) fn is_intact(&self) -> bool {
+        let mut imports = BTreeMap::<TokensVersion, Vec<_>>::new();
+        for (&address, descriptions) in &self.by_address {
+            for (version, token) in descriptions {
+                imports.entry(*version).or_default().push((address, token.clone()));
+            }
+        }
+        let mut again = Self::default();
+        for tokens in imports.into_values() {
+            again.import(tokens);
+        }
+        again == *self
     }
 
     /// Describes the tokens named, and leaves the others. An import that changes nothing makes no version.

@@ -3,6 +3,7 @@
 use super::client::{Call, Client};
 use super::print::Format;
 use crate::rows::Rows;
+use crate::setup::Backup;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use net::durable::Partial;
@@ -66,6 +67,7 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
     save(client, call, &mut file).await?;
     let losses =
         json::read(File::open(file.path())?, json::QUERY_LOG, |_| Ok(())).context("the reply is incomplete")?;
+    Backup::read(file.path()).context("the reply is damaged")?;
     file.persist().with_context(cannot_write)?;
     let is_new = |loss: &&Loss| known_until.is_none_or(|known| loss.until > known);
     let news = Vec::from_iter(losses.iter().filter(is_new).map(describe));

@@ -71,8 +71,7 @@ async fn backup(State(node): App, Admin(Caller { user, view }): Admin) -> Result
     let view = node.ledger.view();
     let mut genesis = ingest::genesis(&view, &*node.store).await.expect("the caller was found in a founded ledger");
     genesis.access.signing_key = SigningSecret::Plain(node.signing_secret(&view).map_err(ApiError::unavailable)?);
-    let head = block_in_place(|| serde_json::to_vec(&Backup::new(genesis))).expect("a backup is plain data");
-    Ok(send(json::write(head, json::QUERY_LOG, reading)))
+    Ok(send(block_in_place(|| Backup::new(genesis).with_log(reading))))
 }
 
 /// It cannot fail midway: a piece that cannot be read becomes one of the losses.

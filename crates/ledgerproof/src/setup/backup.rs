@@ -1,14 +1,19 @@
 //! The file that holds what the chain cannot give again. A new cluster is founded from one too.
 
+use super::checksum;
 use anyhow::{Context, Result, bail};
+use corvid::B256;
+use futures::Stream;
 use ledger::Genesis;
+use query_log::{Reading, json};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
-const FORMAT: u32 = 2;
+/// It is the second with a checksum.
+const FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Backup {
@@ -35,6 +40,19 @@ impl Backup {
         let genesis = read_genesis(path).with_context(|| format!("cannot use {} as a backup", path.display()))?;
         Ok(Self { file: Some(path.to_owned()), ..Self::new(genesis) })
     }
+
+    fn head(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("a backup is plain data")
+    }
+
+    /// The text of a founder's file, which has no query log, and its checksum.
+    pub fn without_log(&self) -> (Vec<u8>, B256) {
+        checksum::add(self.head())
+    }
+
+    pub fn with_log(&self, log: Reading) -> impl Stream<Item = Vec<u8>> + use<> {
+        checksum::add_to_parts(json::write(self.head(), json::QUERY_LOG, log))
+    }
 }
 
 fn read_genesis(path: &Path) -> Result<Genesis> {
@@ -42,10 +60,17 @@ fn read_genesis(path: &Path) -> Result<Genesis> {
     struct Head {
         format: u32,
     }
-    match parse::<Head>(path)?.format {
-        FORMAT => Ok(parse::<Backup>(path)?.genesis),
-        1 => Ok(parse::<FirstFormat>(path)?.genesis),
+    let has_checksum = checksum::verify(&File::open(path)?)?.is_some();
+    let unchecked = match parse::<Head>(path)?.format {
+        FORMAT if has_checksum => return Ok(parse::<Backup>(path)?.genesis),
+        FORMAT => bail!("it does not end in its checksum, so it has been changed"),
+        2 => parse::<Backup>(path)?.genesis,
+        1 => parse::<FirstFormat>(path)?.genesis,
         other => bail!("it has format {other}, and this version reads formats up to {FORMAT}"),
+    };
+    match unchecked.damaged_part() {
+        Some(part) => bail!("its {part} cannot be as the cluster had it, so it is damaged"),
+        None => Ok(unchecked),
     }
 }
 

@@ -1,7 +1,7 @@
 //! One node's configuration file.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use corvid::Chain;
+use corvid::{B256, Chain};
 use ledger::{NodeInfo, Roles};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -26,6 +26,8 @@ pub enum Role {
 pub struct Config {
     /// Drawn by `init` and `restore`, to tell this cluster's data folders from any other's.
     pub cluster: String,
+    /// The checksum of the file that this cluster is founded with, to tell it from an earlier cluster's.
+    pub genesis: Option<B256>,
     pub name: String,
     /// Where clients and other nodes reach it.
     pub host: String,
@@ -177,6 +179,7 @@ impl NodeSpec {
         let usual = in_ledger.then_some(Role::Ledger).into_iter().chain([Role::Worker, Role::Store, Role::Query]);
         Config {
             cluster: cluster.into(),
+            genesis: None,
             data: self.name.clone().into(),
             keys: format!("{}.keys", self.name).into(),
             client_keys: None,

@@ -8,7 +8,10 @@ use corvid::{B256, Chain};
 use ledger::{Genesis, SigningSecret, User};
 use net::{Authority, durable};
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+
+/// Holds the data folders while they are written.
+const UNFINISHED: &str = ".unfinished";
 
 #[derive(clap::Args)]
 pub struct Layout {
@@ -78,7 +81,7 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
         let checked = query_log::json::read(std::fs::File::open(file)?, query_log::json::QUERY_LOG, |_| Ok(()));
         checked.with_context(|| format!("cannot use {} as a backup", file.display()))?;
     }
-    let configs = plan(layout, backup.genesis.chain)?;
+    let mut configs = plan(layout, backup.genesis.chain)?;
     for config in &configs {
         ensure!(!dir.join(&config.data).exists(), "{} exists already", dir.join(&config.data).display());
     }
@@ -89,26 +92,16 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     backup.genesis.access.users.insert(admin.into(), user);
     let (wrapping_key, secret) = (WrappingKey::generate(), &mut backup.genesis.access.signing_key);
     (*secret, _) = wrapping_key.wrap(&wrapping::of_backup(secret)?);
-    let genesis = serde_json::to_vec(&backup)?;
+    let (genesis, checksum) = backup.without_log();
+    configs.iter_mut().for_each(|config| config.genesis = Some(checksum));
 
     let authority = Authority::generate()?;
     durable::create_dir(&layout.dir).with_context(|| format!("cannot create {}", layout.dir.display()))?;
+    write_data(&dir, &configs, &genesis, backup.file.as_deref())?;
     dir.write("authority.pem", authority.to_pem())?;
     dir.write("ca.pem", authority.certificate())?;
     wrapping_key.save(&layout.dir)?;
-    let mut spools = Vec::new();
-    for config in &configs {
-        let config = write_node(&dir, &authority, config)?;
-        durable::create_dir(&config.data)?;
-        if config.has(Role::Ledger) {
-            durable::write(&config.genesis_file(), &genesis)?;
-            spools.push(config.query_log_dir());
-            consensus::mark_founder(&config.ledger_dir())?;
-        }
-    }
-    if let Some(file) = &backup.file {
-        query_log::json::restore(file, &spools)?;
-    }
+    configs.iter().try_for_each(|config| write_node(&dir, &authority, config))?;
     let cluster = ClusterFile {
         corvid: layout.sources[0].clone(),
         nodes: configs.iter().map(|config| dir.entry(config, admin, &token)).collect::<Result<_>>()?,
@@ -122,11 +115,35 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     Ok(cluster)
 }
 
+/// The folders get their names only once all are whole, so a run that is killed leaves no node that could start.
+fn write_data(dir: &Directory, configs: &[Config], genesis: &[u8], backup: Option<&Path>) -> Result<()> {
+    let unfinished = dir.join(UNFINISHED);
+    if unfinished.try_exists()? {
+        std::fs::remove_dir_all(&unfinished)?;
+    }
+    let mut spools = Vec::new();
+    for config in configs {
+        let config = Config { data: unfinished.join(&config.data), ..config.clone() };
+        durable::create_dir(&config.data)?;
+        if config.has(Role::Ledger) {
+            durable::write(&config.genesis_file(), genesis)?;
+            spools.push(config.query_log_dir());
+            consensus::mark_founder(&config.ledger_dir())?;
+        }
+    }
+    if let Some(backup) = backup {
+        query_log::json::restore(backup, &spools)?;
+    }
+    configs.iter().try_for_each(|config| std::fs::rename(unfinished.join(&config.data), dir.join(&config.data)))?;
+    std::fs::remove_dir(&unfinished)?;
+    Ok(durable::sync_dir(&dir.join(""))?)
+}
+
 pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
     let mut cluster = dir.read_cluster("cluster.json")?;
     let mut configs = dir.configs(&cluster)?;
     let mut config = node.config(&configs[0].cluster, false, configs[0].chain, &configs[0].sources);
-    config.ledger = ledger_addresses(&configs);
+    (config.ledger, config.genesis) = (ledger_addresses(&configs), configs[0].genesis);
     configs.push(config.clone());
     check(&configs)?;
     write_node(dir, &dir.authority("authority.pem")?, &config)?;
@@ -169,9 +186,7 @@ fn check(configs: &[Config]) -> Result<()> {
     Ok(())
 }
 
-/// Returns the configuration as the node will read it.
-fn write_node(dir: &Directory, authority: &Authority, config: &Config) -> Result<Config> {
+fn write_node(dir: &Directory, authority: &Authority, config: &Config) -> Result<()> {
     dir.issue(authority, config)?;
-    dir.write(&format!("{}.toml", config.name), toml::to_string(config)?)?;
-    Config::load(&dir.config_file(&config.name))
+    dir.write(&format!("{}.toml", config.name), toml::to_string(config)?)
 }

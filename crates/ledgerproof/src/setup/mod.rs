@@ -1,6 +1,7 @@
 //! The commands that work on a cluster's files, with no cluster running.
 
 mod backup;
+mod checksum;
 mod claim;
 mod config;
 mod conflict;
@@ -8,6 +9,7 @@ mod credentials;
 mod directory;
 mod init;
 mod pointer;
+mod restore;
 pub mod wrapping;
 
 pub use backup::Backup;
@@ -38,12 +40,7 @@ pub enum Setup {
         registries: Registries,
     },
     /// Writes the configuration of a cluster that takes over from a backup
-    Restore {
-        /// A file that `backup` wrote
-        backup: PathBuf,
-        #[command(flatten)]
-        layout: Layout,
-    },
+    Restore(restore::Restore),
     /// Writes the configuration and credentials of one more node, which joins when it is started
     AddNode {
         /// The folder that `init` wrote
@@ -91,7 +88,7 @@ impl Setup {
                 let backup = registries.into_backup(Chain { id: chain_id, key: chain_key })?;
                 initialise(&layout, backup, "admin")
             }
-            Setup::Restore { backup, layout } => initialise(&layout, Backup::read(&backup)?, "recovery"),
+            Setup::Restore(restore) => restore.run(),
             Setup::AddNode { dir, node } => {
                 let name = node.name.clone();
                 init::add_node(&Directory::new(&dir)?, node)?;

@@ -1,10 +1,14 @@
-//! The tip owner's own rollback. Without it, backfill would still replace the orphans, two checkpoints late.
+//! A chain with two branches: above its last checkpoint, or both signed.
 
+use crate::operations::{assert_refused, cli, start_nodes, text};
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::{Context, Result};
+use harness::cluster::Manifest;
+use harness::process::free_ports;
 use harness::wait::{require, until};
 use serde_json::json;
 
+/// Without the tip owner's own rollback, backfill would still replace the orphans, two checkpoints late.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_orphan_is_replaced_before_its_height_settles() -> Result<()> {
     let world = World::new(&format!("{SMALL_CHAIN}fork_rate = 0"), THREE_NODES).await?;
@@ -31,4 +35,41 @@ async fn an_orphan_is_replaced_before_its_height_settles() -> Result<()> {
     until("the block to settle", || async { require(rpc.settled().await? >= height, "it has not") }).await?;
     assert_eq!(hash, rpc.blocks(height..=height).await?.pop().context("the source lacks the block")?.hash);
     world.judge(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dispute_of_checkpoints_outlives_a_restore() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (old, site) = (&world.cluster.manifest, &world.turn.site);
+    let [undisputed, disputed] = ["--at=1151", "--at=1152"].map(|at| ["sql", "select count(*) from events", at]);
+    world.chain.control("conflicting_checkpoint", &json!({"block": 1215})).await?;
+    let is_disputed = async |cluster: &Manifest| {
+        let watermark = cluster.clients()?[0].get("/v1/watermark", &[]).await?.ok()?;
+        require(watermark["disputed_from"] == 1152, watermark.to_string())
+    };
+    until("the dispute", || is_disputed(old)).await?;
+    world.chain.control("release", &json!({})).await?;
+    let (answer, backup) = (cli(old, &undisputed).await?, site.dir.join("backup.json"));
+    cli(old, &["backup", "--out", text(&backup)]).await?;
+    world.cluster.kill()?;
+
+    let restored = async |name: &str, options: &[&str]| {
+        let (dir, source) = (site.dir.join(name), world.chain.rpc().url());
+        let nodes = [1, 2, 3].map(|nth| format!("--node={name}{nth}=127.0.0.1:{},workers=1", free_ports(3)));
+        let restore =
+            ["restore", text(&backup), "--dir", text(&dir), "--source", source, &nodes[0], &nodes[1], &nodes[2]];
+        cli(old, &[&restore, options].concat()).await?;
+        let cluster = Manifest::read(&dir)?;
+        anyhow::Ok((start_nodes(site, &cluster, 0)?, cluster))
+    };
+    let (running, same) = restored("same", &[]).await?;
+    until("the dispute, in the restored cluster", || is_disputed(&same)).await?;
+    assert_eq!(cli(&same, &undisputed).await?, answer);
+    assert_refused(cli(&same, &disputed).await, "past_watermark");
+    drop(running);
+
+    let (_running, resolved) = restored("resolved", &["--dispute-resolved"]).await?;
+    resolved.clients()?[0].certified(1279).await?;
+    assert_eq!(cli(&resolved, &undisputed).await?, answer);
+    cli(&resolved, &disputed).await.map(drop)
 }

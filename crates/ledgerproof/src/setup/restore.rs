@@ -1,0 +1,26 @@
+//! `restore`: the files of a cluster that takes over from a backup.
+
+use super::{Backup, Layout};
+use anyhow::Result;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// A file that `backup` wrote
+    backup: PathBuf,
+    #[command(flatten)]
+    layout: Layout,
+    /// The chain's operator has settled the backup's dispute of checkpoints, and every source serves the branch that stands
+    #[arg(long)]
+    dispute_resolved: bool,
+}
+
+impl Restore {
+    pub fn run(self) -> Result<()> {
+        let mut backup = Backup::read(&self.backup)?;
+        backup.genesis.conflict.take_if(|_| self.dispute_resolved);
+        let names = (1..).map(|nth| if nth == 1 { "recovery".into() } else { format!("recovery-{nth}") });
+        let admin = { names }.find(|name| !backup.genesis.access.users.contains_key(name)).expect("users are finite");
+        super::initialise(&self.layout, backup, &admin)
+    }
+}

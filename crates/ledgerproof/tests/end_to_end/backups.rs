@@ -1,0 +1,174 @@
+//! A restore gives all that the backup had, or nothing.
+
+use crate::operations::{assert_refused, cli, cli_as, start_nodes, text};
+use crate::world::{NoSource, SMALL_CHAIN, Turn, World};
+use anyhow::{Context, Result};
+use harness::chain::Site;
+use harness::cluster::Manifest;
+use harness::process::{free_ports, run};
+use harness::wait::until;
+use serde_json::{Value, json};
+use std::fs;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+/// The arguments that restore `backup` to the nodes `r1` and so on.
+fn restoring(backup: &Path, dir: &Path, source: &str, nodes: usize) -> Vec<String> {
+    let nodes = (1..=nodes).map(|nth| format!("--node=r{nth}=127.0.0.1:{},workers=1", free_ports(3)));
+    ["restore", text(backup), "--dir", text(dir), "--source", source]
+        .map(String::from)
+        .into_iter()
+        .chain(nodes)
+        .collect()
+}
+
+fn restore(site: &Site, backup: &Path, name: &str, source: &str, nodes: usize) -> Result<Manifest> {
+    let dir = site.dir.join(name);
+    run(Command::new(&site.binary).args(restoring(backup, &dir, source, nodes)))?;
+    Manifest::read(&dir)
+}
+
+fn assert_not_restored(site: &Site, bytes: &[u8], what: &str) -> Result<()> {
+    let file = site.dir.join("damaged.json");
+    fs::write(&file, bytes)?;
+    let refusal =
+        restore(site, &file, "refused", &NoSource::new()?.url, 3).err().with_context(|| format!("{what} passed"))?;
+    assert!(format!("{refusal:#}").contains("as a backup"), "{what}: {refusal:#}");
+    assert!(!site.dir.join("refused").exists());
+    Ok(())
+}
+
+fn backup_of_0_3_0(site: &Site) -> Result<PathBuf> {
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.3.0.tar.xz");
+    run(Command::new("tar").args(["-xf", archive, "backup.json"]).current_dir(&site.dir))?;
+    Ok(site.dir.join("backup.json"))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_with_one_flipped_bit_is_refused() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (site, backup) = (&world.turn.site, world.turn.site.dir.join("backup.json"));
+    cli(&world.cluster.manifest, &["backup", "--out", text(&backup)]).await?;
+    world.cluster.kill()?;
+    let sound = fs::read_to_string(&backup)?;
+    let within = |field: &str| sound.find(field).map(|at| at + field.len()).context(field.to_owned());
+    let fields = [within("\"format\":")?, within("\"name\":\"")?, within("\"request\":\"")?];
+    let (spread, end) = ((0..sound.len()).step_by(sound.len() / 20), (sound.len() - 82..sound.len()).step_by(3));
+    for at in fields.into_iter().chain(spread).chain(end) {
+        let mut bytes = sound.clone().into_bytes();
+        bytes[at] ^= 1;
+        assert_not_restored(site, &bytes, &format!("byte {at}"))?;
+    }
+    restore(site, &backup, "restored", &NoSource::new()?.url, 3).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_without_a_checksum_is_held_to_its_digests_and_signatures() -> Result<()> {
+    let turn = Turn::take().await?;
+    let sound: Value = serde_json::from_slice(&fs::read(backup_of_0_3_0(&turn.site)?)?)?;
+    let genesis = &sound["genesis"];
+    let token = genesis["tokens"]["by_address"].as_object().and_then(|all| all.keys().next()).context("a token")?;
+    let (hash, address) = (format!("0x{}", "12".repeat(32)), format!("0x{}", "00".repeat(20)));
+    for (field, value) in [
+        ("funds/by_name/fund-0001/wallets/0/wallet", json!(address)),
+        ("funds/digests/0", json!(hash)),
+        ("funds/version", json!(77)),
+        (&format!("tokens/by_address/{token}/0/1/decimals"), json!(33)),
+        ("decoders/abis/0/name", json!("another")),
+        ("decoders/active", json!(77)),
+        ("access/signing_key/plain", json!(hash)),
+        ("chain/key", json!(hash)),
+        ("issued/hash", json!(hash)),
+    ] {
+        let mut damaged = sound.clone();
+        *damaged["genesis"].pointer_mut(&format!("/{field}")).context(field.to_owned())? = value;
+        assert_not_restored(&turn.site, damaged.to_string().as_bytes(), field)?;
+    }
+    restore(&turn.site, &turn.site.write("sound.json", &sound.to_string())?, "restored", &NoSource::new()?.url, 3)
+        .map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_is_killed_in_the_query_log_leaves_no_node_and_can_be_run_again() -> Result<()> {
+    let turn = Turn::take().await?;
+    let (site, dir) = (&turn.site, turn.site.dir.join("restored"));
+    let mut backup: Value = serde_json::from_slice(&fs::read(backup_of_0_3_0(site)?)?)?;
+    let blocks = backup.to_string().len() / 512 + 100;
+    backup["query_log"][0]["request"] = "x".repeat(blocks * 2048).into();
+    let backup = site.write("long.json", &backup.to_string())?;
+    // The kernel kills it when a file outgrows the limit.
+    let limited = format!("ulimit -c 0; ulimit -f {blocks}; exec \"$@\"");
+    let mut command = Command::new("sh");
+    command.args(["-c", &limited, "sh"]).arg(&site.binary).args(restoring(&backup, &dir, &NoSource::new()?.url, 3));
+    assert_eq!(command.output()?.status.code(), None);
+    assert!((1..=3).all(|nth| !dir.join(format!("r{nth}.toml")).exists()));
+    restore(site, &backup, "restored", &NoSource::new()?.url, 3).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_node_refuses_a_folder_that_was_written_to_found_another_cluster() -> Result<()> {
+    let turn = Turn::take().await?;
+    let (site, backup) = (&turn.site, backup_of_0_3_0(&turn.site)?);
+    let (old, new) = (
+        restore(site, &backup, "old", &NoSource::new()?.url, 3)?,
+        restore(site, &backup, "new", &NoSource::new()?.url, 3)?,
+    );
+    // As 0.3.0 wrote it, which named no cluster.
+    fs::copy(&backup, old.nodes[1].dir.join("genesis.json"))?;
+    for (stale, heir) in old.nodes.iter().zip(&new.nodes).take(2) {
+        fs::remove_dir_all(&heir.dir)?;
+        fs::rename(&stale.dir, &heir.dir)?;
+        let mut node = tokio::process::Command::new(&heir.command[0]);
+        let ended = node.args(&heir.command[1..]).kill_on_drop(true).output();
+        let output = tokio::time::timeout(Duration::from_secs(60), ended).await.context("the node started")??;
+        let refusal = String::from_utf8(output.stderr)?;
+        assert!(!output.status.success() && refusal.contains("another cluster's data"), "{refusal}");
+    }
+    Ok(())
+}
+
+async fn back_up(site: &Site, manifest: &Manifest) -> Result<PathBuf> {
+    let backup = site.dir.join("backup.json");
+    let arguments = ["backup", "--out", text(&backup)];
+    until("a whole backup", || cli(manifest, &arguments)).await?;
+    Ok(backup)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_restore_keeps_the_admin_of_the_first() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (site, source) = (&world.turn.site, world.chain.rpc().url());
+    let backup = back_up(site, &world.cluster.manifest).await?;
+    world.cluster.kill()?;
+    let first = restore(site, &backup, "first", source, 3)?;
+    let running = start_nodes(site, &first, 0)?;
+    let backup = back_up(site, &first).await?;
+    drop(running);
+
+    let second = restore(site, &backup, "second", source, 3)?;
+    let _running = start_nodes(site, &second, 0)?;
+    until("the new admin to be known", || cli(&second, &["users", "list"])).await?;
+    let users = cli_as(&second, &first.token, &["users", "list"]).await?.to_string();
+    assert!(users.contains("\"recovery\"") && users.contains("\"recovery-2\""), "{users}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_goes_where_a_link_leads_and_replaces_only_a_plain_file() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (site, admin) = (&world.turn.site, &world.cluster.manifest);
+    std::os::unix::fs::symlink("volume/kept.json", site.dir.join("backup.json"))?;
+    fs::create_dir(site.dir.join("volume"))?;
+    for _ in ["a new file", "an old one"] {
+        assert!(back_up(site, admin).await?.is_symlink());
+        assert!(fs::read_to_string(site.dir.join("volume/kept.json"))?.contains("genesis"));
+        site.write("volume/kept.json", "old")?;
+    }
+    let pipe = site.dir.join("pipe");
+    run(Command::new("mkfifo").arg(&pipe))?;
+    assert_refused(cli(admin, &["backup", "--out", text(&pipe)]).await, "not a plain file");
+    assert!(pipe.metadata()?.file_type().is_fifo());
+    Ok(())
+}
