@@ -14,6 +14,7 @@ grace even if every known voter has answered, unless the cluster is being founde
 itself, also before Raft runs. A sole voter waits for every member that it knows of.
 
 **Cost.** A start that no running members vouch for, as after a power cut, now always takes 7 s. Before, it did only if a voter was silent.
+Three nodes answered 8.0 to 8.2 s after a total restart, on a busy machine.
 
 **Tests.** `older_disks_heed_voters_that_joined_after_them_and_start_seconds_later`,
 `a_disk_from_when_there_was_one_voter_heeds_the_running_voters` and `a_sole_voter_waits_for_every_member_that_may_have_become_one`.

@@ -17,4 +17,4 @@ operator chose from one that went back.
 
 **Tests.** `a_restarted_node_stops_a_ledger_that_has_gone_back_until_an_operator_keeps_that`, and
 `disk_images_wait_for_the_last_voter_if_a_restarted_node_remembers_more_than_they_have`. The script that found the bug waits for the four
-to become ready, which they no longer do, so it was rerun without that wait.
+to become ready, which they no longer do, so it was rerun with their loss accepted, and without insisting on that. They answered nothing.

@@ -11,6 +11,6 @@ can last longer than the chain takes to come back. `/readyz` did not look at the
 **Fix.** A node with a spool is ready only if that spool has the position that the ledger gives it, and another node takes entries too.
 That also makes a node with a new disk wait until the entries that it had lost a copy of are collected, before the next disk goes.
 
-**Cost.** A node that is new, or has a new disk, is not ready while the stores are too full for a collection.
+**Cost.** The restored cluster is ready later, and answers no sooner. A node that is new, or has a new disk, is not ready while the stores are too full for a collection.
 
 **Test.** `a_node_with_a_new_spool_is_ready_only_once_that_has_been_collected`.

@@ -35,7 +35,11 @@ async fn an_older_disk_loses_what_it_lacks_or_has_half_of_and_keeps_the_rest() {
 async fn a_node_that_stays_down_is_replaced_in_its_zone_and_its_return_leaves_no_surplus() {
     let mut cluster = Cluster::of(&["a1", "a2", "b1", "b2", "c1", "c2"]).await;
     let bytes = noise(1000);
-    let file = cluster.publish("a1", &bytes).await;
+    let id = cluster.publish("a1", &bytes).await.id;
+    // On a busy machine, a write may pass over a zone whose store is slow.
+    let is_spread = |file: ledger::File| file.copies.len() == 3 && zones_of(&file).len() == 3;
+    until("the file is in three zones", || is_spread(cluster.file(id))).await;
+    let file = cluster.file(id);
     let dead = nodes_of(&file)[1];
     cluster.kill(dead).await;
     cluster.list_as_down(dead);

@@ -1,6 +1,7 @@
 //! A store with a new disk says when the copies that it lost are back.
 
 use crate::cluster::{Cluster, noise, until};
+use ledger::{CopyName, Epoch};
 use std::time::Duration;
 
 #[tokio::test]
@@ -18,6 +19,9 @@ async fn a_new_disk_is_refilled_only_once_its_files_have_three_copies_even_acros
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert!(!cluster.store("n3").is_refilled());
         cluster.kill("n3").await;
+        // With a copy on its way in, the disk is not empty at the next start.
+        let unpublished = CopyName { epoch: Epoch(u64::MAX), seq: 0 };
+        std::fs::write(cluster.path(&"n3".into(), unpublished), "x").unwrap();
     }
 
     // A store that has kept its disk does not wait for another's copies.
