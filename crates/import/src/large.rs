@@ -123,5 +123,6 @@ impl Stretches<'_> {
 fn read_at(file: &File, offset: u64, len: u64) -> Result<Vec<u8>, ImportError> {
     let mut bytes = vec![0; len as usize];
     let read = file.read_exact_at(&mut bytes, offset);
-    read.map(|()| bytes).map_err(|error| ImportError::of_file(format!("the file cannot be read back: {error}")))
+    let unreadable = |error| ImportError::of_file(format!("the file cannot be read back: {error}"));
+    read.map(|()| bytes).map_err(|error| ImportError { is_unreadable: true, ..unreadable(error) })
 }

@@ -54,14 +54,16 @@ pub struct ImportError {
     /// Counted from 1, as an editor or a spreadsheet shows it. `None` if no one line is at fault.
     pub line: Option<u64>,
     pub cause: String,
+    /// The disk that it was kept on has failed, and it may be sent again as it is.
+    pub is_unreadable: bool,
 }
 
 impl ImportError {
     fn at(line: u64, cause: impl Into<String>) -> Self {
-        Self { line: Some(line), cause: cause.into() }
+        Self { line: Some(line), ..Self::of_file(cause) }
     }
 
     fn of_file(cause: impl Into<String>) -> Self {
-        Self { line: None, cause: cause.into() }
+        Self { line: None, cause: cause.into(), is_unreadable: false }
     }
 }

@@ -1,7 +1,7 @@
 //! One node's query engine: its threads, memory and admission.
 
 use crate::exact::{collecting::Collecting, distinct::CountDistinct, picking::Picking, spread::Spread, sum::Summing};
-use crate::memory::{Pool, spilling};
+use crate::memory::{Pool, spilling::Disk};
 use crate::plan::functions::{ExactPlanner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, using::SharedColumns};
 use crate::scatter::{self, Cluster, RunTask};
@@ -140,13 +140,12 @@ impl Engine {
         let quick = class("sql-quick", QUICK_NICENESS, "queries", quick, QUICK_IDLE_BYTES)?;
         let wide = class("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), WIDE_IDLE_BYTES * threads)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
-        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(spilling::disk(&config.dir)).build()?;
-        spilling::limit(&runtime.disk_manager, &config.dir, config.spill_bytes)?;
-        let disk = Arc::downgrade(&runtime.disk_manager);
-        quick.threads.handle.spawn(spilling::follow_room(disk, config.dir.clone(), config.spill_bytes));
+        let disk = Disk::new(&config.dir, config.spill_bytes)?;
+        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.clone().manager()).build()?;
+        quick.threads.handle.spawn(Disk::follow_room(Arc::downgrade(&disk)));
         let holders =
             Holders::start(ledger.clone(), store.clone(), peers.clone(), quick.threads.handle.clone(), routes);
-        let scattering = scatter::Node::new(&config, ledger.clone(), store.clone(), peers, &wide.threads, routes);
+        let scattering = scatter::Node::new(&config, ledger.clone(), store.clone(), disk, peers, &wide.threads, routes);
         let (memory, shares) = (Budget::new("memory for questions and answers", config.memory_bytes), Mutex::default());
         let engine =
             Arc::new(Self { config, quick, wide, ledger, store, holders, scattering, runtime, memory, shares });

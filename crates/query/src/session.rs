@@ -6,7 +6,7 @@ use crate::plan::{
 };
 use crate::scatter::Scattering;
 use crate::supervision::{Running, Supervisor};
-use crate::tables::{Tables, index::Index, scan::work, series::SeriesPlanner};
+use crate::tables::{Tables, calls::CallPlanner, index::Index, scan::work};
 use crate::threads::{preemptible, produce_on, run_on};
 use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, Stamp, Zone, error::invalid};
 use admission::{Held, Turn};
@@ -107,8 +107,8 @@ impl Session {
 
     /// Days begin at this zone's midnight, and a time that is written with no zone is in it.
     pub fn in_zone(mut self, zone: Zone) -> Self {
-        let series = Arc::new(SeriesPlanner(zone.clone()));
-        Arc::make_mut(&mut self.state).register_relation_planner(series).expect("a state takes any planner");
+        let calls = Arc::new(CallPlanner(zone.clone()));
+        Arc::make_mut(&mut self.state).register_relation_planner(calls).expect("a state takes any planner");
         Self { zone, ..self }
     }
 

@@ -7,6 +7,7 @@
 mod cache;
 mod calls;
 mod changes;
+mod checksums;
 mod chunks;
 mod collect;
 mod disk;
@@ -29,6 +30,7 @@ mod survey;
 mod threads;
 
 pub use cache::{Cache, cache};
+pub use checksums::Checksums;
 pub use chunks::{CHUNK_BYTES, file_hash};
 pub use disk::{block_buffer, room_on_disk};
 pub use errands::{Errand, on_holders};

@@ -41,7 +41,7 @@ pub struct BooksUpload {
 
 enum Received {
     Memory(Bytes),
-    Disk { file: Spooled, early: Mutex<Option<Early>>, _balances: Held },
+    Disk { file: Arc<Spooled>, early: Mutex<Option<Early>>, _balances: Held },
 }
 
 impl HasBooks for &BooksUpload {
@@ -50,7 +50,7 @@ impl HasBooks for &BooksUpload {
             Received::Memory(bytes) => Input::Memory(bytes).read(params, lists),
             Received::Disk { file, early, .. } => {
                 let early = early.lock().take().and_then(|early| early.result_under(lists));
-                early.unwrap_or_else(|| Input::Disk(&file.file, file.length).read(params, lists))
+                early.unwrap_or_else(|| Input::Disk(&**file, file.length()).read(params, lists))
             }
         }
     }
@@ -93,14 +93,14 @@ async fn receive(
     if declared > Some(MAX_BOOKS_BYTES as u64) {
         return Err(too_large());
     }
-    let (memory, mut file) = (node.engine.memory(&sender.name), node.export_spool.create()?);
+    let (memory, file) = (node.engine.memory(&sender.name), node.export_spool.create()?);
     let (early, progress) =
-        declared.and_then(|length| Early::start(&file.file, length, &node.ledger.view(), sender, params)).unzip();
+        declared.and_then(|length| Early::start(file.clone(), length, &node.ledger.view(), sender, params)).unzip();
     let (mut held, mut hash, mut endings) = (memory.hold(0), Sha256::new(), [0; 2]);
-    let mut write = |unwritten: &mut Vec<u8>| {
-        node.export_spool.append(&mut file, unwritten)?;
+    let write = |unwritten: &mut Vec<u8>| {
+        node.export_spool.append(&file, unwritten)?;
         unwritten.clear();
-        progress.iter().for_each(|progress| _ = progress.send(file.length));
+        progress.iter().for_each(|progress| _ = progress.send(file.length()));
         Ok::<_, ApiError>(())
     };
     let (mut bytes, mut unwritten) = (0, Vec::new());

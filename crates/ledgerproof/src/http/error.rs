@@ -136,7 +136,7 @@ impl From<HoldingsError> for ApiError {
 
 impl From<import::ImportError> for ApiError {
     fn from(error: import::ImportError) -> Self {
-        Self::invalid(error)
+        if error.is_unreadable { Self::unavailable(error) } else { Self::invalid(error) }
     }
 }
 

@@ -28,10 +28,7 @@ impl Zone {
         let hours = if text == "+00:00" { Some(0.0) } else { text.parse::<f64>().ok() };
         let name = hours.filter(|hours| hours.abs() <= MAX_HOURS).and_then(posix_name).unwrap_or_else(|| text.into());
         match TimeZone::get(&name).or_else(|_| TimeZone::posix(&name)) {
-            // Each node has a `localtime` of its own.
-            Ok(rules) if !rules.is_unknown() && !name.eq_ignore_ascii_case("localtime") => {
-                Ok(Self { name: rules.iana_name().map_or(name, String::from), rules })
-            }
+            Ok(rules) if !rules.is_unknown() => Ok(Self { name: rules.iana_name().map_or(name, String::from), rules }),
             _ => unknown(text),
         }
     }

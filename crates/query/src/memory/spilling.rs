@@ -1,34 +1,128 @@
-//! The disk that sorts and aggregates spill to, which never includes the reserve that the ledger needs.
+//! The disk that queries spill to. It never includes the reserve that the ledger needs, and all that is read back from it
+//! is checked.
 
+use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
+use futures::{Stream, stream};
 use std::path::{Path, PathBuf};
-use std::sync::Weak;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
+use std::{fs::File, io, pin::Pin, time::Duration};
+use store::Checksums;
 
 /// The spilled files that one step merges at once. With no limit, a sort's merge takes all that is free.
 const MERGED_FILES: usize = 16;
 /// How soon room that others took or gave back is noticed.
 const MEASURING_INTERVAL: Duration = Duration::from_millis(500);
+/// What a sort or an aggregate reads of a file at once.
+const READ_BYTES: usize = 128 << 10;
 
-pub(crate) fn disk(dir: &Path) -> DiskManagerBuilder {
-    DiskManagerBuilder::default()
-        .with_mode(DiskManagerMode::Directories(vec![dir.into()]))
-        .with_max_spill_merge_fan_in(MERGED_FILES)
+pub(crate) struct Disk {
+    /// It counts the bytes, and deletes the files.
+    files: Arc<DiskManager>,
+    dir: PathBuf,
+    most_bytes: u64,
 }
 
-/// Limits what is spilled to `most_bytes`, and to what `dir` has room for now. A disk that cannot tell has none.
-pub(crate) fn limit(disk: &DiskManager, dir: &Path, most_bytes: u64) -> Result<()> {
-    let used = disk.used_disk_space();
-    disk.set_max_temp_directory_size(most_bytes.min(used + store::room_on_disk(dir).unwrap_or(0)))
-}
-
-/// Keeps that limit up to date for as long as the disk is used.
-pub(crate) async fn follow_room(disk: Weak<DiskManager>, dir: PathBuf, most_bytes: u64) -> Result<()> {
-    while let Some(disk) = disk.upgrade() {
-        let dir = dir.clone();
-        store::blocking(move || limit(&disk, &dir, most_bytes)).await?;
-        tokio::time::sleep(MEASURING_INTERVAL).await;
+impl Disk {
+    pub fn new(dir: &Path, most_bytes: u64) -> Result<Arc<Self>> {
+        let files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![dir.into()])).build()?;
+        let disk = Self { files: Arc::new(files), dir: dir.into(), most_bytes };
+        disk.limit().map(|()| Arc::new(disk))
     }
-    Ok(())
+
+    /// Has DataFusion's own steps spill here.
+    pub fn manager(self: Arc<Self>) -> DiskManagerBuilder {
+        DiskManagerBuilder::default().with_temp_file_factory(self).with_max_spill_merge_fan_in(MERGED_FILES)
+    }
+
+    pub fn create(&self, purpose: &str) -> Result<Spill> {
+        Ok(Spill { file: self.files.create_tmp_file(purpose)?, sums: Arc::default() })
+    }
+
+    /// Limits what is spilled to what the folder has room for now. A disk that cannot tell has none.
+    fn limit(&self) -> Result<()> {
+        let room = self.files.used_disk_space() + store::room_on_disk(&self.dir).unwrap_or(0);
+        self.files.set_max_temp_directory_size(self.most_bytes.min(room))
+    }
+
+    /// Keeps that limit up to date for as long as the disk is used.
+    pub async fn follow_room(disk: Weak<Self>) -> Result<()> {
+        while let Some(disk) = disk.upgrade() {
+            store::blocking(move || disk.limit()).await?;
+            tokio::time::sleep(MEASURING_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+impl TempFileFactory for Disk {
+    fn create_temp_file(&self, purpose: &str) -> Result<Arc<dyn SpillFile>> {
+        Ok(Arc::new(self.create(purpose)?))
+    }
+}
+
+/// A file that is written once. It does not tell its path, so that nothing reads it unchecked.
+pub(crate) struct Spill {
+    file: Arc<dyn SpillFile>,
+    sums: Arc<Checksums>,
+}
+
+impl Spill {
+    pub fn open_reader(&self) -> io::Result<Reader> {
+        Ok(Reader { file: File::open(self.file.path().ok_or(io::ErrorKind::NotFound)?)?, sums: self.sums.clone() })
+    }
+}
+
+impl SpillFile for Spill {
+    fn size(&self) -> Option<u64> {
+        self.file.size()
+    }
+
+    fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<Bytes>> + Send>>> {
+        let next = async |(reader, offset): (Reader, u64)| {
+            let (part, reader) = store::blocking(move || (reader.read(offset, READ_BYTES), reader)).await;
+            let part = Some(part?).filter(|part| !part.is_empty());
+            Ok(part.map(|part| (offset + part.len() as u64, part)).map(|(end, part)| (part, (reader, end))))
+        };
+        Ok(Box::pin(stream::try_unfold((self.open_reader()?, 0), next)))
+    }
+
+    fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
+        Ok(Box::new(Writer { file: self.file.open_writer()?, sums: self.sums.clone() }))
+    }
+}
+
+pub(crate) struct Reader {
+    file: File,
+    sums: Arc<Checksums>,
+}
+
+impl Reader {
+    /// Fewer than `most` only at the end of what was written. It waits for the disk.
+    pub fn read(&self, offset: u64, most: usize) -> io::Result<Bytes> {
+        self.sums.read(&self.file, offset, most)
+    }
+}
+
+struct Writer {
+    file: Box<dyn SpillWriter>,
+    sums: Arc<Checksums>,
+}
+
+impl io::Write for Writer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes).inspect(|&written| self.sums.add(&bytes[..written]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl SpillWriter for Writer {
+    fn finish(&mut self) -> Result<()> {
+        self.file.finish()
+    }
 }

@@ -3,7 +3,7 @@
 //! The parser goes back after a mistake and reads the same tokens another way, at each level of nesting. Its own limit
 //! on depth also misses a run such as `interval interval ...`.
 
-use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::ast::{Expr, TrimWhereField};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -44,6 +44,25 @@ fn qualifies_interval(next: &Token) -> bool {
         || matches!(next, Token::Word(word) if [YEAR, MONTH, DAY, HOUR, MINUTE, SECOND].contains(&word.keyword))
 }
 
+/// `trim([side] [[characters] from] text [, characters])`. The parser would drop the side before a comma.
+fn trim(parser: &mut Parser) -> Result<Expr, ParserError> {
+    parser.expect_keyword_is(Keyword::TRIM).and_then(|()| parser.expect_token(&Token::LParen))?;
+    let side = parser.parse_one_of_keywords(&[Keyword::LEADING, Keyword::TRAILING, Keyword::BOTH]).map(|it| match it {
+        Keyword::LEADING => TrimWhereField::Leading,
+        Keyword::TRAILING => TrimWhereField::Trailing,
+        _ => TrimWhereField::Both,
+    });
+    let has_from = parser.parse_keyword(Keyword::FROM);
+    let first = parser.parse_expr()?;
+    let (text, characters) = if !has_from && parser.parse_keyword(Keyword::FROM) {
+        (parser.parse_expr()?, Some(first))
+    } else {
+        (first, parser.consume_token(&Token::Comma).then(|| parser.parse_expr()).transpose()?)
+    };
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::Trim { expr: text.into(), trim_where: side, trim_what: characters.map(Box::new), trim_characters: None })
+}
+
 macro_rules! as_in_postgres {
     ($($flag:ident)+) => {
         $(fn $flag(&self) -> bool { PostgreSqlDialect {}.$flag() })+
@@ -68,7 +87,13 @@ impl Dialect for Bounded {
         }
         self.depth.set(depth + 1);
         self.is_counted.set(true);
-        let operand = parser.parse_prefix();
+        let operand = match &parser.peek_tokens() {
+            [Token::Word(first), Token::LParen] if first.keyword == Keyword::TRIM => {
+                self.is_counted.set(false);
+                trim(parser)
+            }
+            _ => parser.parse_prefix(),
+        };
         self.depth.set(depth);
         Some(operand)
     }
@@ -112,6 +137,6 @@ impl Dialect for Bounded {
         supports_array_typedef_with_brackets supports_geometric_types supports_set_names
         supports_alter_column_type_using supports_notnull_operator supports_interval_options
         supports_insert_table_alias supports_create_table_like_parenthesized supports_select_wildcard_with_alias
-        supports_comma_separated_trim supports_xml_expressions supports_comment_optimizer_hint
+        supports_xml_expressions supports_comment_optimizer_hint
     }
 }

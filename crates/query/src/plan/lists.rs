@@ -1,6 +1,6 @@
 //! Arrays as PostgreSQL writes and treats them.
 
-use super::syntax::{Param, cast, literal};
+use super::syntax::{Param, cast, exact_number_info, literal};
 use super::walk::{Node, Step::Enter, Tree};
 use crate::{Mistake, NUMERIC, QueryError, error::invalid, exact::function::Exact};
 use datafusion::arrow::datatypes::DataType;
@@ -13,8 +13,8 @@ use std::borrow::Cow;
 const MAX_CASTS: usize = 3;
 const MAX_TYPE_BYTES: usize = 64;
 
-/// Writes each list that is a parameter, or `'{a,b}'`, or has quoted items, as `ARRAY[...]` with its casts on each item.
-/// DataFusion would take the whole text for one item, and read the items in its own way.
+/// Writes each list that is a parameter, or `'{a,b}'`, or has quoted items or a cast to a size, as `ARRAY[...]` with its
+/// casts on each item. DataFusion would take the whole text for one item, and read the items in its own way.
 pub fn spell_out(statement: &mut Statement, params: &[Param]) -> Result<(), QueryError> {
     statement.try_walk(|step| {
         let Enter(Node::Expr(expr)) = step else { return Ok(()) };
@@ -41,11 +41,15 @@ pub fn spell_out(statement: &mut Statement, params: &[Param]) -> Result<(), Quer
             _ if let Some(Param::Text(text)) = quoted(list) => {
                 split(&text)?.into_iter().map(|item| item.map_or(Param::Null, Param::Text)).collect()
             }
-            _ => return Ok(()),
+            _ if !types.iter().any(has_size) || position(list).is_some() || quoted(list).is_some() => return Ok(()),
+            (ast::Expr::Array(list), _) => {
+                check_casts(&types)?;
+                *written = array(list.elem.iter().map(|item| types.iter().cloned().fold(item.clone(), cast)).collect());
+                return Ok(());
+            }
+            _ => return invalid!(Unsupported: "an array cannot be cast to a size as a whole: cast its items"),
         };
-        if types.len() > MAX_CASTS || types.iter().any(|data_type| data_type.to_string().len() > MAX_TYPE_BYTES) {
-            return Err(QueryError::Limit(format!("a list may have {MAX_CASTS} casts of {MAX_TYPE_BYTES} bytes")));
-        }
+        check_casts(&types)?;
         let is_text = types.is_empty() && items.iter().any(|item| matches!(item, Param::Text(_)));
         *written = match (operator, types.last()) {
             // Text compares with other types rightly only for equality.
@@ -61,6 +65,19 @@ pub fn spell_out(statement: &mut Statement, params: &[Param]) -> Result<(), Quer
         };
         Ok(())
     })
+}
+
+fn check_casts(types: &[ast::DataType]) -> Result<(), QueryError> {
+    if types.len() > MAX_CASTS || types.iter().any(|data_type| data_type.to_string().len() > MAX_TYPE_BYTES) {
+        return Err(QueryError::Limit(format!("a list may have {MAX_CASTS} casts of {MAX_TYPE_BYTES} bytes")));
+    }
+    Ok(())
+}
+
+/// Whether a cast to this type rounds or cuts a value. DataFusion's cast of a list would not.
+fn has_size(data_type: &ast::DataType) -> bool {
+    matches!(data_type, ast::DataType::Varchar(Some(_)) | ast::DataType::CharacterVarying(Some(_)))
+        || exact_number_info(data_type).is_some_and(|size| *size != ast::ExactNumberInfo::None)
 }
 
 /// Text gets no first cast to text, so that it can still be an address. A whole number to compare with stays an integer.

@@ -30,7 +30,7 @@ mod task;
 pub(crate) use task::RunTask;
 
 use crate::tables::{count::CountFromLedger, order::ReadInOrder, scan::Source};
-use crate::{Config, QueryError, plan::finish::finished, threads::Threads};
+use crate::{Config, QueryError, memory::spilling::Disk, plan::finish::finished, threads::Threads};
 use admission::{Limits, Turns};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
@@ -57,6 +57,7 @@ const TASKS_PER_THREAD: usize = 2;
 pub(crate) struct Node {
     ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
+    disk: Arc<Disk>,
     peers: net::Peers,
     /// The node's own runtime, which has the sockets.
     pub home: Handle,
@@ -133,6 +134,7 @@ impl Node {
         config: &Config,
         ledger: Arc<dyn Ledger>,
         store: Arc<dyn Store>,
+        disk: Arc<Disk>,
         peers: net::Peers,
         workers: &Threads,
         routes: &mut net::Routes,
@@ -147,6 +149,7 @@ impl Node {
         Self {
             ledger,
             store,
+            disk,
             peers,
             home,
             workers,

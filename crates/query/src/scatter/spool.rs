@@ -2,13 +2,13 @@
 
 use super::Cluster;
 use crate::QueryError;
+use crate::memory::spilling::{Disk, Reader, Spill};
 use bytes::Bytes;
-use datafusion::execution::disk_manager::DiskManager;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::execution::spill_file::{SpillFile, SpillWriter};
 use futures::{StreamExt, stream, stream::BoxStream};
 use parking_lot::Mutex;
-use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
+use std::{io, sync::Arc};
 
 /// A spool keeps up to this fraction of a user's memory, and the next once the disk has no more room for it.
 const HELD_SHARE: usize = 64;
@@ -21,7 +21,7 @@ pub(super) struct Spool {
     memory: MemoryReservation,
     memory_bytes: usize,
     /// `None` once a write has failed, and may have left the file with any length.
-    disk: Option<Arc<DiskManager>>,
+    disk: Option<Arc<Disk>>,
     spilled: Option<Spilled>,
 }
 
@@ -32,22 +32,21 @@ enum Frame {
 
 struct Spilled {
     writer: Mutex<Box<dyn SpillWriter>>,
-    reader: File,
+    reader: Reader,
     end: u64,
-    _file: Arc<dyn SpillFile>,
+    _file: Spill,
 }
 
 impl Spilled {
-    fn create(disk: &Arc<DiskManager>) -> io::Result<Self> {
-        let file = disk.create_tmp_file("rows that wait")?;
-        let reader = File::open(file.path().ok_or(io::ErrorKind::NotFound)?)?;
-        Ok(Self { writer: Mutex::new(file.open_writer()?), reader, end: 0, _file: file })
+    fn create(disk: &Disk) -> io::Result<Self> {
+        let file = disk.create("rows that wait")?;
+        Ok(Self { writer: Mutex::new(file.open_writer()?), reader: file.open_reader()?, end: 0, _file: file })
     }
 }
 
 impl Spool {
     pub fn new(cluster: &Cluster) -> Self {
-        let (memory_bytes, disk) = (cluster.node.memory_bytes, cluster.context.runtime_env().disk_manager.clone());
+        let (memory_bytes, disk) = (cluster.node.memory_bytes, cluster.node.disk.clone());
         Self { frames: Vec::new(), memory: cluster.reservation(), memory_bytes, disk: Some(disk), spilled: None }
     }
 
@@ -73,7 +72,7 @@ impl Spool {
         Ok(())
     }
 
-    fn spill(&mut self, disk: &Arc<DiskManager>, frame: &[u8]) -> io::Result<Frame> {
+    fn spill(&mut self, disk: &Disk, frame: &[u8]) -> io::Result<Frame> {
         let spilled = match &mut self.spilled {
             Some(spilled) => spilled,
             none => none.insert(Spilled::create(disk)?),
@@ -93,18 +92,19 @@ impl Spool {
 
     /// These frames, one after another. It may wait for the disk.
     pub fn joined(&self, frames: &[usize]) -> Result<Bytes, QueryError> {
+        let frame = |nth: usize| match self.frames[nth] {
+            Frame::Held(ref frame) => Ok(frame.clone()),
+            Frame::Spilled { start, length } => {
+                let read = self.spilled.as_ref().expect("a frame was spilled").reader.read(start, length);
+                read.map_err(|error| QueryError::Unavailable(format!("spilled rows cannot be read: {error}")))
+            }
+        };
+        if let &[only] = frames {
+            return frame(only);
+        }
         let mut joined = Vec::with_capacity(frames.iter().map(|&nth| self.frame_bytes(nth)).sum());
         for &nth in frames {
-            match self.frames[nth] {
-                Frame::Held(ref frame) if frames.len() == 1 => return Ok(frame.clone()),
-                Frame::Held(ref frame) => joined.extend_from_slice(frame),
-                Frame::Spilled { start, length } => {
-                    let (file, at) = (&self.spilled.as_ref().expect("a frame was spilled").reader, joined.len());
-                    joined.resize(at + length, 0);
-                    let unreadable = |error| QueryError::Unavailable(format!("spilled rows cannot be read: {error}"));
-                    file.read_exact_at(&mut joined[at..], start).map_err(unreadable)?;
-                }
-            }
+            joined.extend_from_slice(&frame(nth)?);
         }
         Ok(joined.into())
     }

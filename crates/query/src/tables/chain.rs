@@ -30,7 +30,7 @@ impl ChainTable {
     /// With each row once for each of `legs`. Its scans must ask for the leg's number last.
     pub(super) fn in_legs(&self, legs: usize) -> Option<Self> {
         let (snapshot, table) = (self.snapshot.clone(), self.table.clone());
-        (self.legs == 1).then(|| Self { snapshot, table, schema: with_leg(&self.schema), legs })
+        (self.legs == 1).then(|| Self { snapshot, table, schema: with_leg(&self.schema, legs), legs })
     }
 
     /// Provisional `blocks` lists every record, across holes too.

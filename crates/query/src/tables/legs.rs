@@ -9,9 +9,13 @@ use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Case, Expr, LogicalPlan, LogicalPlanBuilder, TableScan, Union, ident, lit};
 use std::{collections::BTreeSet, sync::Arc};
 
-/// The last column of such a scan. No table can have one of this name.
-pub(super) const LEG: &str = "leg number";
 const MAX_LEGS: usize = 8;
+
+/// The last column of such a scan. No table can have one of this name. It holds the count because DataFusion compares
+/// scans by their names and columns alone, and runs only one of two subqueries that it takes to be the same.
+pub(super) fn leg_column(legs: usize) -> String {
+    format!("leg of {legs}")
+}
 
 /// A branch, in terms of its scan's columns.
 struct Leg<'a> {
@@ -97,10 +101,11 @@ fn shared(union: &Union) -> Result<Option<LogicalPlan>> {
 }
 
 fn by_leg(mut choices: Vec<Expr>) -> Expr {
+    let leg = ident(leg_column(choices.len()));
     let last = choices.pop().expect("a union has branches");
     if choices.iter().all(|choice| *choice == last) {
         return last;
     }
-    let branches = (0i64..).zip(choices).map(|(nth, choice)| (Box::new(ident(LEG).eq(lit(nth))), Box::new(choice)));
+    let branches = (0i64..).zip(choices).map(|(nth, choice)| (Box::new(leg.clone().eq(lit(nth))), Box::new(choice)));
     Expr::Case(Case::new(None, branches.collect(), Some(Box::new(last))))
 }

@@ -1,5 +1,6 @@
 //! The tables that one user sees at one bound.
 
+pub(crate) mod calls;
 pub(crate) mod chain;
 pub(crate) mod count;
 pub(crate) mod holders;

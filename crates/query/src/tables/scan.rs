@@ -1,6 +1,6 @@
 //! Reads pieces of segments as one table. Piece `n` goes to partition `n` modulo their number.
 
-use super::{holders::Holders, legs::LEG, pieces::Pieces};
+use super::{holders::Holders, legs::leg_column, pieces::Pieces};
 use crate::exact::{convert::strict_cast, time::instant_type};
 use crate::{QueryError, error::invalid, threads::run_on};
 use corvid::{B256, Millis, Span};
@@ -61,8 +61,8 @@ pub(crate) fn sql_schema(table: &Table) -> SchemaRef {
 }
 
 /// The columns of a scan that has several legs.
-pub(super) fn with_leg(schema: &Schema) -> SchemaRef {
-    let leg = Arc::new(Field::new(LEG, DataType::Int64, false));
+pub(super) fn with_leg(schema: &Schema, legs: usize) -> SchemaRef {
+    let leg = Arc::new(Field::new(leg_column(legs), DataType::Int64, false));
     Arc::new(Schema::new(schema.fields().iter().cloned().chain([leg]).collect::<Vec<_>>()))
 }
 
@@ -156,7 +156,7 @@ impl ScanExec {
             return invalid!("there is no table {}", reading.table);
         };
         let read_schema = Arc::new(sql_schema(&table).project(&reading.columns)?);
-        let schema = if reading.legs > 1 { with_leg(&read_schema) } else { read_schema.clone() };
+        let schema = if reading.legs > 1 { with_leg(&read_schema, reading.legs) } else { read_schema.clone() };
         let ordering = reading.order.map(|order| {
             let options = SortOptions::new(order == Order::Reversed, order == Order::Reversed);
             let keys = ["block", "tx_index", "event_index"].into_iter().map_while(|name| col(name, &schema).ok());

@@ -4,19 +4,18 @@ use crate::error::invalid;
 use crate::exact::time::{INTERVAL, WALL_TIME, added, instant_type};
 use crate::exact::{WHOLE, is_whole, zone::Zone};
 use crate::plan::times::{common_type, converted, text_of};
-use crate::plan::{exactness::exact_constant, widths::is_int4, zones::localize_expr};
+use crate::plan::{widths::is_int4, zones::localize_expr};
 use async_trait::async_trait;
 use datafusion::arrow::array::{RecordBatch, TimestampNanosecondArray};
 use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
 use datafusion::catalog::{MemTable, Session, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
-use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
-use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlanBuilder, TableType, cast, lit};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable, TableType, cast, lit};
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableFactor, TableFunctionArgs as Arguments};
 use std::sync::Arc;
 
-/// The ends and the step. [`SeriesPlanner`] may add the name of a zone.
+pub(super) const NAME: &str = "generate_series";
+/// The ends and the step. [`with_one_type`] may add the name of a zone.
 const MAX_ARGUMENTS: usize = 3;
 
 #[derive(Debug)]
@@ -79,68 +78,26 @@ fn on_calendar(args: &[Expr], zone: &Zone, schema: SchemaRef) -> Result<Option<A
     Ok(Some(Arc::new(MemTable::try_new(schema, vec![vec![rows]])?)))
 }
 
-/// Plans `generate_series` in a session's zone. DataFusion would work its arguments out by its own rules, and in UTC.
-#[derive(Debug)]
-pub(crate) struct SeriesPlanner(pub Zone);
-
-impl RelationPlanner for SeriesPlanner {
-    fn plan_relation(
-        &self,
-        relation: TableFactor,
-        context: &mut dyn RelationPlannerContext,
-    ) -> Result<RelationPlanning> {
-        const NAME: &str = "generate_series";
-        let (args, alias) = match relation {
-            TableFactor::Table { name, alias, args: Some(Arguments { args, .. }), .. }
-            | TableFactor::Function { name, alias, args, .. }
-                if name.to_string() == NAME =>
-            {
-                (args, alias)
-            }
-            other => return Ok(RelationPlanning::Original(Box::new(other))),
-        };
-        let is_short = args.len() <= MAX_ARGUMENTS;
-        let exact = |arg| match arg {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(arg)) if is_short => {
-                exact_constant(context.sql_expr_to_logical_expr(arg, &DFSchema::empty())?)
-            }
-            _ => invalid!("{NAME} takes two ends and a step"),
-        };
-        let (args, shown_as) = self.with_one_type(args.into_iter().map(exact).collect::<Result<_>>()?)?;
-        let source = context.context_provider().get_table_function_source(NAME, args)?;
-        let table = TableReference::bare(format!("{NAME}()"));
-        let mut rows = LogicalPlanBuilder::scan(table.clone(), source, None)?;
-        if let Some(to) = shown_as {
-            let value = rows.schema().columns().remove(0);
-            rows = rows.project([cast(value.clone().into(), to).alias_qualified(Some(table), value.name)])?;
-        }
-        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(rows.build()?, alias))))
-    }
-}
-
-impl SeriesPlanner {
-    /// The arguments as DataFusion takes them, and the type that PostgreSQL gives to the values, if that is another.
-    /// A series of dates is one of times with a zone.
-    fn with_one_type(&self, args: Vec<Expr>) -> Result<(Vec<Expr>, Option<DataType>)> {
-        let schema = DFSchema::empty();
-        let local = |arg| localize_expr(arg, &self.0, &schema).map(|arg| arg.data);
-        let types = args.iter().map(|arg| arg.get_type(&schema)).collect::<Result<Vec<_>>>()?;
-        let Some(common) = types.get(..2).and_then(common_type) else {
-            let narrow = args.iter().all(|arg| is_int4(arg, &[])).then_some(DataType::Int32);
-            let widened = |(arg, from)| local(if is_whole(from) { cast(arg, DataType::Int64) } else { arg });
-            let args = args.into_iter().zip(&types).map(widened).collect::<Result<_>>()?;
-            return Ok((args, types.contains(&WHOLE).then_some(WHOLE).or(narrow)));
-        };
-        let time = if common == WALL_TIME { WALL_TIME } else { instant_type() };
-        let stepped = DataType::Timestamp(TimeUnit::Nanosecond, (time != WALL_TIME).then(|| "UTC".into()));
-        let typed = |(nth, arg): (usize, Expr)| match nth {
-            0 | 1 => Ok(cast(local(converted(arg, &types[nth], &time)?)?, stepped.clone())),
-            _ => local(converted(arg, &types[nth], &INTERVAL)?),
-        };
-        let zone =
-            (time != WALL_TIME && !self.0.is_utc() && args.len() == MAX_ARGUMENTS).then(|| Ok(lit(self.0.name())));
-        Ok((args.into_iter().enumerate().map(typed).chain(zone).collect::<Result<_>>()?, Some(time)))
-    }
+/// The arguments as DataFusion takes them, and the type that PostgreSQL gives to the values, if that is another.
+/// A series of dates is one of times with a zone.
+pub(super) fn with_one_type(args: Vec<Expr>, zone: &Zone) -> Result<(Vec<Expr>, Option<DataType>)> {
+    let schema = DFSchema::empty();
+    let local = |arg| localize_expr(arg, zone, &schema).map(|arg| arg.data);
+    let types = args.iter().map(|arg| arg.get_type(&schema)).collect::<Result<Vec<_>>>()?;
+    let Some(common) = types.get(..2).and_then(common_type) else {
+        let narrow = args.iter().all(|arg| is_int4(arg, &[])).then_some(DataType::Int32);
+        let widened = |(arg, from)| local(if is_whole(from) { cast(arg, DataType::Int64) } else { arg });
+        let args = args.into_iter().zip(&types).map(widened).collect::<Result<_>>()?;
+        return Ok((args, types.contains(&WHOLE).then_some(WHOLE).or(narrow)));
+    };
+    let time = if common == WALL_TIME { WALL_TIME } else { instant_type() };
+    let stepped = DataType::Timestamp(TimeUnit::Nanosecond, (time != WALL_TIME).then(|| "UTC".into()));
+    let typed = |(nth, arg): (usize, Expr)| match nth {
+        0 | 1 => Ok(cast(local(converted(arg, &types[nth], &time)?)?, stepped.clone())),
+        _ => local(converted(arg, &types[nth], &INTERVAL)?),
+    };
+    let zone = (time != WALL_TIME && !zone.is_utc() && args.len() == MAX_ARGUMENTS).then(|| Ok(lit(zone.name())));
+    Ok((args.into_iter().enumerate().map(typed).chain(zone).collect::<Result<_>>()?, Some(time)))
 }
 
 #[derive(Debug)]

@@ -308,3 +308,42 @@ async fn letters_have_the_case_and_the_classes_that_postgres_gives_them() {
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
+
+#[tokio::test]
+async fn trim_keeps_to_its_side_however_it_is_written() {
+    let cases = [
+        ("select trim(leading 'xax', 'x'), trim(trailing 'xax', 'x'), trim(both 'xax', 'x')", "ax xa a"),
+        ("select trim(leading from 'xax', 'x'), trim(trailing 'x' from 'xax'), trim('xax', 'x')", "ax xa a"),
+        ("select '[' || trim(leading from ' a ') || trim(trailing ' b ') || trim(from ' c ') || ']'", "[a  bc]"),
+        ("select trim('xay', 'x', 'y')", "!invalid"),
+    ];
+    Cluster::new().await.expect(&cases).await
+}
+
+#[tokio::test]
+async fn a_cast_of_an_array_to_a_size_fits_each_item() {
+    let cases = [
+        ("select sum(x) from unnest(array[1.25, 2.35, null, 4]::numeric(3, 1)[]) x", "7.7"),
+        (
+            "select 1.3 = any(array[1.25]::numeric(3, 1)[]), (array[block / 4.0]::numeric(2)[])[1] from blocks where block = 7",
+            "true 2",
+        ),
+        ("select (array['abc' || 'd']::varchar(2)[])[1]", "ab"),
+        ("select array[123.4]::numeric(3, 1)[]", "!invalid"),
+        ("select array_agg(block / 4.0 order by block)::numeric(9, 1)[] from blocks", "!cast its items"),
+    ];
+    Cluster::new().await.expect(&cases).await
+}
+
+#[tokio::test]
+async fn a_limit_that_is_null_passes_no_row_beside_another_limit() {
+    let cases = [
+        "select count(*) from transfers where amount > null and amount > 5",
+        "select count(*) from transfers where tx_index >= 0 and tx_index > null::bigint",
+        "select count(*) from transfers where block_time > nullif(now(), now()) and block_time > '2020-01-01Z'",
+        "select count(*) from (select *, null::bigint low from events) e where event_index > low and event_index >= 0",
+        "select count(*) from (select * from events where topic1 > null) e where topic1 >= '0x0000000000000000000000000000000000000000000000000000000000000000'",
+        "select count(*) from (select block, null::bigint low from blocks union all select block, 600 from blocks) b where low < block and block > 3",
+    ];
+    Cluster::new().await.expect(&cases.map(|sql| (sql, "0"))).await
+}

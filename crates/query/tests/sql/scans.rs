@@ -261,3 +261,13 @@ async fn sums_of_short_terms_pass_128_bits_and_come_back() {
         ])
         .await;
 }
+
+#[tokio::test]
+async fn subqueries_that_differ_only_in_their_number_of_branches_are_each_run() {
+    let total =
+        |legs| format!("(select sum(block) from ({}) b)", vec!["select block from blocks"; legs].join(" union all "));
+    let (sql, once) = (format!("select {}, {}, {}", total(2), total(3), total(2)), W * (W + 1) / 2);
+    for cluster in [Cluster::new().await, Cluster::wide().await] {
+        cluster.expect(&[(&sql, format!("{} {} {}", 2 * once, 3 * once, 2 * once))]).await;
+    }
+}

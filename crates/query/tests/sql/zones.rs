@@ -149,3 +149,25 @@ async fn times_in_each_zone_are_those_of_postgres() {
     }
     assert!(wrong.is_empty(), "{} answers differ:\n{}", wrong.len(), wrong.join("\n"));
 }
+
+#[test]
+fn the_hosts_tz_database_changes_no_answer() {
+    // One rule for all time: six hours east.
+    let counts = [0u32, 0, 0, 0, 1, 4].map(u32::to_be_bytes).concat();
+    let rules = [&b"TZif"[..], &[0; 16], &counts, &21_600u32.to_be_bytes(), &[0, 0], b"+06\0"].concat();
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::create_dir(dir.path().join("Asia")).unwrap();
+    std::fs::write(dir.path().join("Asia/Almaty"), rules).unwrap();
+    let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+    let output = again.arg("zones::almaty_has_been_five_hours_east").env("TZDIR", dir.path()).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(printed.contains("ok. 1 passed"), "{printed}");
+}
+
+#[tokio::test]
+async fn almaty_has_been_five_hours_east_since_2024() {
+    assert_eq!("2025-06-01 12:00 Asia/Almaty".parse::<query::At>().unwrap().to_string(), "2025-06-01T07:00:00Z");
+    assert!("2025-06-01 localtime".parse::<query::At>().is_err() && Zone::new("localtime").is_err());
+    let sql = "select extract(hour from timestamptz '2025-06-01 07:00Z')";
+    assert_eq!(rows_in(&Cluster::new().await, "Asia/Almaty", sql).await.unwrap(), ["12"]);
+}

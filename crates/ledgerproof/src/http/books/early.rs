@@ -2,13 +2,14 @@
 //!
 //! The question's own lists are known only at the end. If they are others, the result is dropped, and the file is read again.
 
+use crate::http::export::Spooled;
 use crate::http::files::{FileParams, HasBooks};
 use import::{BooksFile, ImportError, Input, Lists};
 use ledger::{State, TokensVersion, User};
 use parking_lot::Mutex;
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::{fs::File, io, thread::JoinHandle};
+use std::{io, sync::Arc, thread::JoinHandle};
 use tokio::sync::Semaphore;
 
 /// Files that a node reads in this way at once. Such a file has no turn yet, and its sender may be slow.
@@ -23,14 +24,14 @@ pub struct Early {
 impl Early {
     /// Send it the length of `file` as that grows to `length`. It gives up if the sender is dropped before.
     pub fn start(
-        file: &File,
+        file: Arc<Spooled>,
         length: u64,
         view: &State,
         user: &User,
         params: FileParams,
     ) -> Option<(Self, Sender<u64>)> {
         let (permit, (progress, lengths)) = (READERS.try_acquire().ok()?, channel());
-        let file = Arriving { file: file.try_clone().ok()?, lengths: Mutex::new((0, lengths)) };
+        let file = Arriving { file, lengths: Mutex::new((0, lengths)) };
         let funds = view.funds.names(view.funds.version).map(|(name, _)| name.to_owned());
         let funds: Vec<String> = funds.filter(|name| user.may_see(name)).collect();
         let (names, tokens) = (funds.clone(), view.tokens.clone());
@@ -53,7 +54,7 @@ impl Early {
 
 /// A file whose reads wait for their bytes.
 struct Arriving {
-    file: File,
+    file: Arc<Spooled>,
     /// The last that was heard, and those to come.
     lengths: Mutex<(u64, Receiver<u64>)>,
 }
@@ -85,13 +86,14 @@ mod tests {
             User { name: "ann".into(), role: ledger::Role::Analyst, funds: None, token_hash: Default::default() },
         );
         let lists = Lists { funds: &[], tokens: &view.tokens, tokens_version: view.tokens.version };
+        let spool = crate::http::export::Spool::new(std::env::temp_dir());
         let read = |sent: usize, lists| {
-            let file = tempfile::tempfile().unwrap();
+            let file = spool.create().unwrap();
             let (early, progress) =
-                Early::start(&file, text.len() as u64, &view, &user, FileParams::default()).unwrap();
-            for (offset, part) in (0..).step_by(100_000).zip(text.as_bytes()[..sent].chunks(100_000)) {
-                file.write_all_at(part, offset).unwrap();
-                progress.send(offset + part.len() as u64).unwrap();
+                Early::start(file.clone(), text.len() as u64, &view, &user, FileParams::default()).unwrap();
+            for part in text.as_bytes()[..sent].chunks(100_000) {
+                spool.append(&file, part).unwrap();
+                progress.send(file.length()).unwrap();
             }
             drop(progress);
             early.result_under(lists)

@@ -2,14 +2,13 @@
 
 use super::Parts;
 use crate::http::error::{ApiError, Result};
-use bytes::BytesMut;
 use futures::{StreamExt, TryStreamExt, stream};
-use std::os::unix::fs::FileExt;
+use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::fs::File;
-use tokio::io::AsyncReadExt;
+use std::{fs::File, io, os::unix::fs::FileExt};
+use store::Checksums;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::block_in_place;
 
@@ -29,9 +28,28 @@ pub struct Spool {
 
 /// A file that keeps its room until it is dropped.
 pub struct Spooled {
-    pub file: std::fs::File,
-    pub length: u64,
-    room: Vec<OwnedSemaphorePermit>,
+    file: File,
+    sums: Checksums,
+    room: Mutex<Vec<OwnedSemaphorePermit>>,
+}
+
+impl Spooled {
+    pub fn length(&self) -> u64 {
+        self.sums.length()
+    }
+}
+
+/// Reads are checked, and only [`Spool::append`] writes.
+impl FileExt for Spooled {
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+        let read = self.sums.read(&self.file, offset, bytes.len())?;
+        bytes[..read.len()].copy_from_slice(&read);
+        Ok(read.len())
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 }
 
 impl Spool {
@@ -40,43 +58,43 @@ impl Spool {
     }
 
     /// An empty file.
-    pub fn create(&self) -> Result<Spooled> {
+    pub fn create(&self) -> Result<Arc<Spooled>> {
         let file = block_in_place(|| tempfile::tempfile_in(&self.dir)).map_err(disk_failure)?;
-        Ok(Spooled { file, length: 0, room: Vec::new() })
+        Ok(Arc::new(Spooled { file, sums: Checksums::default(), room: Mutex::default() }))
     }
 
-    /// The part can be read on return. The file's own position stays at its start.
-    pub fn append(&self, spooled: &mut Spooled, part: &[u8]) -> Result<()> {
+    /// The part can be read on return.
+    pub fn append(&self, spooled: &Spooled, part: &[u8]) -> Result<()> {
         let taken = u32::try_from(part.len()).ok().map(|bytes| self.room.clone().try_acquire_many_owned(bytes));
-        spooled.room.push(taken.and_then(|taken| taken.ok()).ok_or_else(too_large)?);
+        spooled.room.lock().push(taken.and_then(|taken| taken.ok()).ok_or_else(too_large)?);
         let write = || match store::room_on_disk(&self.dir)? < part.len() as u64 {
-            true => Err(std::io::ErrorKind::StorageFull.into()),
-            false => spooled.file.write_all_at(part, spooled.length),
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => spooled.file.write_all_at(part, spooled.length()),
         };
         block_in_place(write).map_err(disk_failure)?;
-        spooled.length += part.len() as u64;
+        spooled.sums.add(part);
         Ok(())
     }
 
     /// Reads `parts` to their end, and gives the same bytes again, with their number.
     pub(super) async fn hold(&self, mut parts: Parts) -> Result<(Parts, u64)> {
-        let mut spooled = self.create()?;
+        let spooled = self.create()?;
         while let Some(part) = parts.try_next().await? {
-            self.append(&mut spooled, &part)?;
+            self.append(&spooled, &part)?;
         }
-        let Spooled { file, length, room } = spooled;
-        let mut file = File::from_std(file);
+        let length = spooled.length();
 
         // In a task, because a reply's body is not polled while its client reads nothing.
         let (sender, mut receiver) = mpsc::channel(1);
         let sending = tokio::spawn(tokio::time::timeout(SENDING_TIME, async move {
-            let _room = room;
-            loop {
-                let mut part = BytesMut::with_capacity(PART_BYTES);
-                if file.read_buf(&mut part).await? == 0 || sender.send(part.freeze()).await.is_err() {
-                    return Ok::<_, std::io::Error>(());
+            for offset in (0..length).step_by(PART_BYTES) {
+                let spooled = spooled.clone();
+                let part = store::blocking(move || spooled.sums.read(&spooled.file, offset, PART_BYTES)).await?;
+                if sender.send(part).await.is_err() {
+                    break;
                 }
             }
+            Ok(())
         }));
         let failure = stream::once(sending).filter_map(async |ended| match ended {
             Ok(Ok(read)) => read.err().map(|error| Err(disk_failure(error))),
@@ -87,7 +105,7 @@ impl Spool {
     }
 }
 
-fn disk_failure(error: std::io::Error) -> ApiError {
+fn disk_failure(error: io::Error) -> ApiError {
     ApiError::unavailable(format!("this node's disk cannot hold the file until it is whole: {error}"))
 }
 
@@ -113,5 +131,21 @@ mod tests {
         let (held, length) = spool.hold(parts(2)).await.unwrap();
         assert_eq!((held.try_collect::<Vec<_>>().await.unwrap().concat(), length), (b"abcdabcd".to_vec(), 8));
         assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_file_that_the_disk_damages_is_not_sent() {
+        let dir = tempfile::tempdir().unwrap();
+        let (spool, folder) = (Spool::new(dir.path().into()), dir.path().canonicalize().unwrap());
+        let damage = async move {
+            let open = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+            for path in open.filter(|path| path.read_link().is_ok_and(|file| file.starts_with(&folder))) {
+                File::options().write(true).open(path).unwrap().write_all_at(b"9", 0).unwrap();
+            }
+            Ok(Bytes::from_static(b" tokens"))
+        };
+        let parts = stream::iter([Ok(Bytes::from_static(b"100"))]).chain(stream::once(damage));
+        let (held, _) = spool.hold(parts.boxed()).await.unwrap();
+        assert_eq!(held.try_collect::<Vec<_>>().await.unwrap_err().code, "unavailable");
     }
 }
