@@ -3,6 +3,8 @@
 //! The ignored tests need psql, Python with psycopg 3, asyncpg, pandas and SQLAlchemy, and Java with the JDBC driver:
 //! `docs/internals/testing.md` lists the packages.
 
+#[path = "postgres/parameters.rs"]
+mod parameters;
 #[expect(dead_code, reason = "these tests need no load and no judge")]
 #[path = "end_to_end/world.rs"]
 mod world;
@@ -324,7 +326,8 @@ async fn lists_keep_the_type_of_their_items() -> Result<()> {
         ("95.5 < ANY($1::numeric[])", Type::UNKNOWN, Text("{9,100}"), "true"),
         ("95.5::float8 < ANY($1)", Type::FLOAT8_ARRAY, Text("{9,100}"), "true"),
         ("DATE '2020-01-01' = ANY($1)", Type::TIMESTAMPTZ_ARRAY, Text("{2020-01-01T10:00:00Z}"), "false"),
-        ("95 >= ALL($1)", Type::UNKNOWN, Text("{9,100}"), "42P18"),
+        ("95 >= ALL($1)", Type::UNKNOWN, Text("{9,100}"), "false"),
+        ("95 >= ALL($1)", Type::TEXT_ARRAY, Text("{9,100}"), "42P18"),
         ("(SELECT x / 2 FROM unnest($1) t(x)) = 2.5", Type::NUMERIC_ARRAY, Text("{5}"), "true"),
         ("(SELECT sum(x) / 2 FROM unnest($1::numeric[]) t(x)) = 2.5", Type::UNKNOWN, Text("{5,NULL}"), "true"),
         ("(SELECT count(x / 2) FROM unnest($1::numeric[]) t(x)) = 0", Type::UNKNOWN, Text("{}"), "true"),

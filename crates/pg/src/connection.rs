@@ -10,6 +10,7 @@ use crate::settings::{REPORTED, Settings, TIME_ZONE};
 use crate::statement::{self, Statement};
 use crate::transaction::Transaction;
 use crate::wire::{Bind, Formats, MAX_MESSAGE_BYTES, Reader, Request, Target, Writer};
+use datafusion::sql::sqlparser::ast;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus as Status};
@@ -181,7 +182,7 @@ impl Connection {
         match request {
             Request::Query(sql) => self.query(sql.into()).await,
             Request::Parse { name, sql, types } => self.parse(name, sql.into(), &types),
-            Request::Bind(bind) => self.bind(bind),
+            Request::Bind(bind) => self.bind(bind).await,
             Request::Describe(Target::Statement(name)) => self.describe_statement(&name).await,
             Request::Describe(Target::Portal(name)) => {
                 let portal = self.take_portal(&name)?;
@@ -249,18 +250,27 @@ impl Connection {
         if !statements.is_empty() {
             return Err(Error::invalid("42601", "only one statement can be prepared at a time"));
         }
-        let query = match &mut statement {
-            Statement::Query(query) | Statement::Declare { query, .. } => Some(&mut **query),
-            _ => None,
-        };
-        let parameters = params::declare(query, types);
+        let parameters = params::declare(query_of(&mut statement), types);
         self.prepared.insert(name, Prepared { sql, statement, parameters, columns: None, heard: Heard::default() });
         self.writer.send(ParseComplete::new())
     }
 
-    fn bind(&mut self, Bind { portal, statement, formats, values, result_formats }: Bind) -> Result<()> {
-        let prepared = self.prepared.get(&statement).ok_or_else(|| not_prepared(&statement))?;
+    /// Gives a statement's parameters the types that were not declared, when it is first used.
+    async fn infer_types(&mut self, name: &str) -> Result<()> {
+        let prepared = self.prepared.get_mut(name).ok_or_else(|| not_prepared(name))?;
         self.request = Some(prepared.sql.clone());
+        let is_typed = prepared.parameters.iter().all(Parameter::has_type);
+        let Some(query) = query_of(&mut prepared.statement).filter(|_| !is_typed).cloned() else { return Ok(()) };
+        let declared = prepared.parameters.iter().map(Parameter::declared).collect();
+        let found = self.parameter_types(query, declared).await?;
+        let parameters = self.prepared.get_mut(name).into_iter().flat_map(|prepared| &mut prepared.parameters);
+        parameters.zip(found).for_each(|(parameter, found)| parameter.infer(found));
+        Ok(())
+    }
+
+    async fn bind(&mut self, Bind { portal, statement, formats, values, result_formats }: Bind) -> Result<()> {
+        self.infer_types(&statement).await?;
+        let prepared = self.prepared.get(&statement).ok_or_else(|| not_prepared(&statement))?;
         if portal.is_empty() {
             self.portals.remove("");
         }
@@ -269,10 +279,12 @@ impl Connection {
         } else if !portal.is_empty() && self.portals.len() >= MAX_OPEN {
             return Err(Error::limit(format_args!("a connection may have {MAX_OPEN} portals open")));
         }
-        let values = params::decode(&prepared.parameters, &formats, values)?;
+        let (mut statement, mut parameters) = (prepared.statement.clone(), prepared.parameters.clone());
+        let values = params::decode(&mut parameters, &formats, values)?;
+        query_of(&mut statement).into_iter().for_each(|query| params::cast_uses(query, &parameters));
         let request =
             if values.is_empty() { prepared.sql.clone() } else { format!("{} -- {values:?}", prepared.sql).into() };
-        let (promised, stage) = (prepared.columns.clone(), Stage::Bound(prepared.statement.clone(), values));
+        let (promised, stage) = (prepared.columns.clone(), Stage::Bound(statement, values));
         let (heard, suspended) = (prepared.heard.clone(), Suspended::default());
         self.portals.insert(portal, Portal { request, formats: result_formats, promised, heard, stage, suspended });
         self.writer.send(BindComplete::new())
@@ -302,21 +314,18 @@ impl Connection {
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
+        self.infer_types(name).await?;
         let prepared = self.prepared.get(name).ok_or_else(|| not_prepared(name))?;
         let (mut statement, mut parameters) = (prepared.statement.clone(), prepared.parameters.clone());
-        self.request = Some(prepared.sql.clone());
-        let (mut planned, mut columns) = (Vec::new(), self.fixed_columns(&statement)?);
+        let mut columns = self.fixed_columns(&statement)?;
         let gives_rows = matches!(statement, Statement::Query(_));
-        if let Statement::Query(query) | Statement::Declare { query, .. } = &mut statement {
+        if let Some(query) = query_of(&mut statement) {
+            params::cast_uses(query, &parameters);
             params::stand_in(query, &parameters);
-            let description = self.describe_query((**query).clone()).await?;
-            (planned, columns) =
-                (description.parameters, Some(rows::columns(&description.columns)?).filter(|_| gives_rows));
+            let described = self.describe_query(query.clone()).await?;
+            columns = Some(rows::columns(&described)?).filter(|_| gives_rows);
         }
-        let infer = |(nth, parameter): (usize, &mut Parameter)| {
-            parameter.infer(planned.get(nth).and_then(Option::as_ref)).oid()
-        };
-        self.writer.send(ParameterDescription::new(parameters.iter_mut().enumerate().map(infer).collect()))?;
+        self.writer.send(ParameterDescription::new(parameters.iter_mut().map(Parameter::tell).collect()))?;
         if let Some(prepared) = self.prepared.get_mut(name) {
             (prepared.parameters, prepared.columns) = (parameters, columns.clone());
         }
@@ -328,6 +337,14 @@ impl Connection {
             Some(columns) => self.writer.send(rows::description(&columns, formats)),
             None => self.writer.send(NoData::new()),
         }
+    }
+}
+
+/// The part of a statement that may have parameters.
+fn query_of(statement: &mut Statement) -> Option<&mut ast::Statement> {
+    match statement {
+        Statement::Query(query) | Statement::Declare { query, .. } => Some(query),
+        _ => None,
     }
 }
 

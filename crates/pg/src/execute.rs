@@ -7,10 +7,11 @@ use crate::params::check_copies;
 use crate::rows::{Columns, Rows};
 use crate::statement::Statement;
 use crate::transaction::describe;
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::Statement as Ast;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{EmptyQueryResponse, TransactionStatus as Status};
-use query::{Description, Param, Session, Stamp};
+use query::{Param, ParamType, Session, Stamp};
 
 /// A statement whose rows are on their way.
 pub struct Started {
@@ -116,7 +117,15 @@ impl Connection {
         Ok((session, has_bound))
     }
 
-    pub async fn describe_query(&mut self, mut query: Ast) -> Result<Description> {
+    pub async fn parameter_types(
+        &mut self,
+        mut query: Ast,
+        declared: Vec<Option<ParamType>>,
+    ) -> Result<Vec<Option<ParamType>>> {
+        Ok(self.session(&mut query, None).await?.0.parameter_types(query, declared).await?)
+    }
+
+    pub async fn describe_query(&mut self, mut query: Ast) -> Result<SchemaRef> {
         Ok(self.session(&mut query, None).await?.0.describe(query).await?)
     }
 

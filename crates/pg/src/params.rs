@@ -1,17 +1,17 @@
 //! A statement's parameters: their types, and their values in text or binary.
 
-use crate::cells::{EPOCH_MICROS, type_of};
+use crate::cells::EPOCH_MICROS;
 use crate::error::{Error, Result};
 use crate::wire::{self, Formats};
 use crate::{numeric, settings};
 use bytes::{Buf, Bytes};
-use datafusion::arrow::datatypes::DataType;
-use datafusion::sql::sqlparser::ast::{self, CastKind, ExactNumberInfo, Expr, Statement, TimezoneInfo, Value};
+use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, Statement, TableFactor, Value};
 use fallible_iterator::FallibleIterator;
 use pgwire::api::Type;
 use postgres_types::Kind;
 use query::lists::{self, position};
-use query::{Param, walk::Tree};
+use query::walk::{Node, Step::*, Tree};
+use query::{Param, ParamType};
 
 /// Each type of array that a column's values can be listed in. Any other column's is `text[]`.
 pub const ARRAYS: [Type; 12] = [
@@ -32,7 +32,11 @@ pub const ARRAYS: [Type; 12] = [
 #[derive(Clone, Default)]
 pub struct Parameter {
     /// As the client declared it, or as it was told.
-    pub kind: Option<Type>,
+    kind: Option<Type>,
+    /// What its uses make of it, if it was not declared.
+    inferred: Option<ParamType>,
+    /// The first type narrower than `bigint` that it is cast to.
+    narrowed: Option<Type>,
     /// It stands in `ANY(..)` or `ALL(..)`.
     is_list: bool,
 }
@@ -64,84 +68,109 @@ pub fn cast(expr: &mut Expr, data_type: ast::DataType) {
     *expr = Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr.clone()), data_type, array: false, format: None };
 }
 
-/// The type that `$1::type` gives a parameter. Those left out are taken as text.
-fn written_type(data_type: &ast::DataType) -> Option<Type> {
+/// Each type that a parameter can be declared with and the engine tells from text. The first for one is what a client is told.
+const TYPES: [(Type, ParamType); 14] = [
+    (Type::TEXT, ParamType::Text),
+    (Type::BOOL, ParamType::Boolean),
+    (Type::INT8, ParamType::Bigint),
+    (Type::INT4, ParamType::Integer),
+    (Type::INT2, ParamType::Integer),
+    (Type::OID, ParamType::Integer),
+    (Type::NUMERIC, ParamType::Numeric),
+    (Type::FLOAT8, ParamType::Float),
+    (Type::FLOAT4, ParamType::Float),
+    (Type::DATE, ParamType::Date),
+    (Type::TIMESTAMP, ParamType::Timestamp),
+    (Type::TIMESTAMPTZ, ParamType::Timestamptz),
+    (Type::TIME, ParamType::Time),
+    (Type::INTERVAL, ParamType::Interval),
+];
+
+fn declared_type(kind: &Type) -> ParamType {
+    match kind.kind() {
+        Kind::Array(item) => ParamType::Array(declared_type(item).into()),
+        _ => TYPES.into_iter().find(|(own, _)| own == kind).map_or(ParamType::Text, |(_, it)| it),
+    }
+}
+
+/// Every integer is sent as a `bigint`, as every column of integers is.
+fn sent_as(inferred: &ParamType) -> Type {
+    match inferred {
+        ParamType::Array(item) => array_of(&sent_as(item)).unwrap_or(Type::TEXT_ARRAY),
+        ParamType::Integer => Type::INT8,
+        _ => TYPES.into_iter().find(|(_, own)| own == inferred).map_or(Type::TEXT, |(kind, _)| kind),
+    }
+}
+
+fn narrow_type(data_type: &ast::DataType) -> Option<Type> {
     use ast::DataType::*;
-    Some(match data_type {
-        SmallInt(_) | Int2(_) => Type::INT2,
-        Int(_) | Integer(_) | Int4(_) => Type::INT4,
-        BigInt(_) | Int8(_) => Type::INT8,
-        Numeric(_) | Decimal(_) => Type::NUMERIC,
-        DoublePrecision | Float8 => Type::FLOAT8,
-        Bool | Boolean => Type::BOOL,
-        Date => Type::DATE,
-        Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TIMESTAMPTZ,
-        Timestamp(..) => Type::TIMESTAMP,
-        Interval { fields: None, .. } => Type::INTERVAL,
-        Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) if **item == Text => Type::TEXT_ARRAY,
-        _ if data_type.to_string().eq_ignore_ascii_case("oid[]") => Type::OID_ARRAY,
-        Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => return array_of(&written_type(item)?),
-        _ => return None,
-    })
+    match data_type {
+        SmallInt(_) | Int2(_) => Some(Type::INT2),
+        Int(_) | Integer(_) | Int4(_) => Some(Type::INT4),
+        Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => array_of(&narrow_type(item)?),
+        _ => None,
+    }
 }
 
 fn array_of(item: &Type) -> Option<Type> {
     ARRAYS.into_iter().find(|array| matches!(array.kind(), Kind::Array(own) if own == item))
 }
 
-/// The cast that gives a value its type, if it travels as a quoted literal.
-fn needed_cast(kind: &Type) -> Option<ast::DataType> {
-    use ast::DataType::*;
-    Some(match (kind, kind.kind()) {
-        (&Type::NUMERIC, _) => Numeric(ExactNumberInfo::None),
-        (&Type::FLOAT4 | &Type::FLOAT8, _) => DoublePrecision,
-        (&Type::TIMESTAMPTZ, _) => Timestamp(None, TimezoneInfo::Tz),
-        (&Type::TIMESTAMP, _) => Timestamp(None, TimezoneInfo::None),
-        (&Type::DATE, _) => Date,
-        (&Type::TIME, _) => Time(None, TimezoneInfo::None),
-        (&Type::INTERVAL, _) => Interval { fields: None, precision: None },
-        (&Type::BYTEA, _) => Bytea,
-        (_, Kind::Array(item)) => Array(ast::ArrayElemTypeDef::SquareBracket(needed_cast(item)?.into(), None)),
-        _ => return None,
-    })
-}
-
-/// Finds the parameters. Those whose values will travel as quoted literals are cast to their declared types.
+/// Finds the parameters.
 pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
     let kind = |&oid| Type::from_oid(oid).filter(|kind| *kind != Type::UNKNOWN);
-    let mut parameters: Vec<_> = oids.iter().map(|oid| Parameter { kind: kind(oid), is_list: false }).collect();
+    let mut parameters: Vec<_> = oids.iter().map(|oid| Parameter { kind: kind(oid), ..Parameter::default() }).collect();
     let Some(query) = query else { return parameters };
-    query.each_expr(|expr| {
-        if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr
-            && let Some(nth) = position(lists::uncast(right).0)
-        {
-            parameters[nth].is_list = true;
+    query.each_expr(|expr| match expr {
+        Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if let Some(nth) = position(lists::uncast(right).0) => {
+            parameters[nth].is_list = true
         }
-        if let Expr::Cast { expr: operand, data_type, .. } = expr
-            && let Some(nth) = position(operand)
-        {
-            parameters[nth].kind = parameters[nth].kind.take().or_else(|| written_type(data_type));
+        Expr::Cast { expr: operand, data_type, .. } if let Some(nth) = position(operand) => {
+            let Parameter { kind, narrowed, .. } = &mut parameters[nth];
+            // The engine never sees this type.
+            if data_type.to_string().eq_ignore_ascii_case("oid[]") {
+                kind.get_or_insert(Type::OID_ARRAY);
+            }
+            *narrowed = narrowed.take().or_else(|| narrow_type(data_type));
         }
-        let Some(nth) = position(expr) else { return };
-        parameters.resize(parameters.len().max(nth + 1), Parameter::default());
-        // A small literal would be an `integer`.
-        let widened = |kind: &Type| (*kind == Type::INT8).then_some(ast::DataType::BigInt(None));
-        if let Some(data_type) = parameters[nth].kind.as_ref().and_then(|kind| needed_cast(kind).or(widened(kind))) {
-            cast(expr, data_type);
-        }
+        _ if let Some(nth) = position(expr) => parameters.resize(parameters.len().max(nth + 1), Parameter::default()),
+        _ => {}
     });
-    // The planner infers no type for these.
-    if let Statement::Query(query) = query
-        && let Some(ast::LimitClause::LimitOffset { limit, offset, .. }) = &query.limit_clause
-    {
-        for nth in limit.iter().chain(offset.iter().map(|offset| &offset.value)).filter_map(position) {
-            parameters[nth].kind.get_or_insert(Type::INT8);
-        }
-    }
     parameters
 }
 
-/// Rewrites a query to be planned without values, so that the planner sees declared types and infers those of lists.
+/// Casts each use of a parameter to the parameter's one type, since its value will be written as a literal.
+pub fn cast_uses(query: &mut Statement, parameters: &[Parameter]) {
+    // A balance function reads its own notation, in which a date is the end of that day.
+    let mut in_balances = false;
+    query.walk(|step| match step {
+        Enter(Node::Relation(TableFactor::Table { name, args: Some(_), .. } | TableFactor::Function { name, .. })) => {
+            let name = name.0.last().and_then(|name| name.as_ident()).map(query::normalized);
+            in_balances = name.is_some_and(|name| query::is_index_function(&name))
+        }
+        Leave(Node::Relation(_)) => in_balances = false,
+        Leave(Node::Expr(expr)) if let Some(parameter) = position(expr).and_then(|nth| parameters.get(nth)) => {
+            let needed = match &parameter.inferred {
+                Some(inferred) => inferred.cast().filter(|_| !in_balances),
+                None => parameter.kind.as_ref().and_then(declared_cast),
+            };
+            needed.into_iter().for_each(|data_type| cast(expr, data_type))
+        }
+        _ => {}
+    });
+}
+
+fn declared_cast(kind: &Type) -> Option<ast::DataType> {
+    match *kind {
+        Type::BYTEA => Some(ast::DataType::Bytea),
+        Type::BYTEA_ARRAY => {
+            Some(ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(ast::DataType::Bytea.into(), None)))
+        }
+        _ => declared_type(kind).cast(),
+    }
+}
+
+/// Rewrites a query to be planned without values, so that the planner sees the types that have no cast.
 pub fn stand_in(query: &mut Statement, parameters: &[Parameter]) {
     query.each_expr(|expr| match expr {
         Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right }
@@ -156,35 +185,69 @@ pub fn stand_in(query: &mut Statement, parameters: &[Parameter]) {
         {
             **list = lists::uncast(list).0.clone();
         }
-        _ => match position(expr).and_then(|nth| parameters.get(nth)?.kind.as_ref()) {
-            Some(&Type::INT2 | &Type::INT4 | &Type::INT8 | &Type::OID) => cast(expr, ast::DataType::BigInt(None)),
-            Some(&Type::BOOL) => cast(expr, ast::DataType::Boolean),
+        _ => match position(expr).and_then(|nth| parameters.get(nth)).map(Parameter::kind) {
+            Some(Type::INT2 | Type::INT4 | Type::INT8 | Type::OID) => cast(expr, ast::DataType::BigInt(None)),
+            Some(Type::BOOL) => cast(expr, ast::DataType::Boolean),
             _ => {}
         },
     });
 }
 
 impl Parameter {
-    /// Settles the type, given what the planner made of it.
-    pub fn infer(&mut self, planned: Option<&DataType>) -> &Type {
-        let element = planned.map_or(Type::TEXT, |planned| type_of(planned).0);
-        self.kind.get_or_insert(if self.is_list { array_of(&element).unwrap_or(Type::TEXT_ARRAY) } else { element })
+    pub fn declared(&self) -> Option<ParamType> {
+        self.kind.as_ref().map(declared_type)
+    }
+
+    pub fn infer(&mut self, found: Option<ParamType>) {
+        if self.kind.is_none() {
+            let text = if self.is_list { ParamType::Array(ParamType::Text.into()) } else { ParamType::Text };
+            self.inferred = Some(found.unwrap_or(text));
+        }
+    }
+
+    pub fn has_type(&self) -> bool {
+        self.kind.is_some() || self.inferred.is_some()
+    }
+
+    /// The type that its value is sent as.
+    fn kind(&self) -> Type {
+        let inferred = self.inferred.as_ref().unwrap_or(&ParamType::Text);
+        let narrowed = || self.narrowed.clone().filter(|kind| declared_type(kind) == *inferred);
+        self.kind.clone().or_else(narrowed).unwrap_or_else(|| sent_as(inferred))
+    }
+
+    /// The OID of its type, which its values must have from now on.
+    pub fn tell(&mut self) -> u32 {
+        self.kind.insert(self.kind()).oid()
+    }
+
+    /// PostgreSQL would refuse the fraction in `10 * $1`. A client that has heard of no type gets its exact answer.
+    fn admit_fractions(&mut self) -> bool {
+        let widened = match &self.inferred {
+            _ if self.kind.is_some() || self.narrowed.is_some() => return false,
+            Some(ParamType::Integer | ParamType::Bigint) => ParamType::Numeric,
+            Some(list) if sent_as(list) == Type::INT8_ARRAY => ParamType::Array(ParamType::Numeric.into()),
+            _ => return false,
+        };
+        self.inferred = Some(widened);
+        true
     }
 }
 
-pub fn decode(parameters: &[Parameter], formats: &Formats, values: Vec<Option<Bytes>>) -> Result<Vec<Param>> {
+/// `parameters` get the types that they have with these values.
+pub fn decode(parameters: &mut [Parameter], formats: &Formats, values: Vec<Option<Bytes>>) -> Result<Vec<Param>> {
     formats.check(values.len())?;
     if values.len() != parameters.len() {
         let (given, wanted) = (values.len(), parameters.len());
         return Err(Error::protocol(format_args!("{given} values were given for {wanted} parameters")));
     }
-    let decode = |(nth, (value, parameter)): (usize, (Option<Bytes>, &Parameter))| {
-        let kind = parameter.kind.clone().unwrap_or(if parameter.is_list { Type::TEXT_ARRAY } else { Type::TEXT });
-        match value {
-            None => Ok(Param::Null),
-            Some(bytes) if formats.is_binary(nth) => from_binary(&bytes, &kind),
-            Some(bytes) => from_text(wire::utf8(&bytes)?, &kind),
-        }
+    let decode = |(nth, (value, parameter)): (usize, (Option<Bytes>, &mut Parameter))| match value {
+        None => Ok(Param::Null),
+        Some(bytes) if formats.is_binary(nth) => from_binary(&bytes, &parameter.kind()),
+        Some(bytes) => match from_text(wire::utf8(&bytes)?, &parameter.kind()) {
+            Err(_) if parameter.admit_fractions() => from_text(wire::utf8(&bytes)?, &parameter.kind()),
+            read => read,
+        },
     };
     values.into_iter().zip(parameters).enumerate().map(decode).collect()
 }
@@ -201,6 +264,8 @@ fn from_text(text: &str, kind: &Type) -> Result<Param> {
             Param::Number(text.trim().parse::<i64>().map_err(|_| wrong())?.to_string())
         }
         (&Type::NUMERIC, _) => Param::Number(text.trim().into()),
+        // A `real` has the same value as when it is sent in binary.
+        (&Type::FLOAT4, _) => Param::Text(f64::from(text.trim().parse::<f32>().map_err(|_| wrong())?).to_string()),
         _ => Param::Text(text.into()),
     })
 }
@@ -221,12 +286,16 @@ fn from_binary(mut bytes: &[u8], kind: &Type) -> Result<Param> {
         (&Type::INT4, _) => bytes.try_get_i32()?.to_string(),
         (&Type::INT8, _) => bytes.try_get_i64()?.to_string(),
         (&Type::OID, _) => bytes.try_get_u32()?.to_string(),
-        (&Type::FLOAT4, _) => f64::from(bytes.try_get_f32()?).to_string(),
+        (&Type::FLOAT4, _) => bytes.try_get_f32()?.to_string(),
         (&Type::FLOAT8, _) => bytes.try_get_f64()?.to_string(),
         (&Type::TIMESTAMPTZ, _) => time(bytes.try_get_i64()?)?.to_string(),
         (&Type::TIMESTAMP, _) => query::postgres_time(time(bytes.try_get_i64()?)?, None),
         (&Type::DATE, _) => {
             time(i64::from(bytes.try_get_i32()?).saturating_mul(86_400_000_000))?.strftime("%F").to_string()
+        }
+        (&Type::TIME, _) => {
+            let since_midnight = jiff::SignedDuration::from_micros(bytes.try_get_i64()?);
+            jiff::civil::Time::MIN.checked_add(since_midnight).map_err(|_| wrong())?.to_string()
         }
         (&Type::INTERVAL, _) => {
             let (micros, days, months) = (bytes.try_get_i64()?, bytes.try_get_i32()?, bytes.try_get_i32()?);

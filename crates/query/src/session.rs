@@ -8,10 +8,12 @@ use crate::scatter::Scattering;
 use crate::supervision::{Running, Supervisor};
 use crate::tables::{Tables, calls::CallPlanner, index::Index, scan::work};
 use crate::threads::{preemptible, produce_on, run_on};
-use crate::{Answer, CATALOG, Engine, Extra, Param, QueryError, SCHEMA, Snapshot, Stamp, Zone, error::invalid};
+use crate::{
+    Answer, CATALOG, Engine, Extra, Param, ParamType, QueryError, SCHEMA, Snapshot, Stamp, Zone, error::invalid,
+};
 use admission::{Held, Turn};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
-use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList, SchemaProvider,
 };
@@ -56,14 +58,6 @@ impl From<Statement> for Sql {
     fn from(statement: Statement) -> Self {
         Self::Parsed(Box::new(statement))
     }
-}
-
-/// What a statement takes and gives.
-#[derive(Clone, Debug)]
-pub struct Description {
-    pub columns: SchemaRef,
-    /// The type of `$1` and so on, where the statement shows it.
-    pub parameters: Vec<Option<DataType>>,
 }
 
 struct Planned {
@@ -134,19 +128,30 @@ impl Session {
         self.catalog.register_schema(name, schema).expect("a catalog in memory takes any schema");
     }
 
-    /// Plans a statement without reading any data.
-    pub async fn describe(&self, sql: impl Into<Sql>) -> Result<Description, QueryError> {
+    /// The types of `$1` and so on, given those that are declared. One has none if none of its uses asks for one.
+    pub async fn parameter_types(
+        &self,
+        sql: impl Into<Sql>,
+        declared: Vec<Option<ParamType>>,
+    ) -> Result<Vec<Option<ParamType>>, QueryError> {
+        let (state, sql) = (self.state.clone(), sql.into());
+        let inferring = async move {
+            let mut statement = sql.statement()?;
+            crate::supported::syntax::check(&mut statement)?;
+            binder::bind(&mut statement, &state).await?;
+            parameters::infer(&mut statement, &state, declared).await
+        };
+        Ok(self.in_turn(&self.engine.quick, &self.supervisor(), inferring).await?.1)
+    }
+
+    /// A statement's columns, found without reading any data.
+    pub async fn describe(&self, sql: impl Into<Sql>) -> Result<SchemaRef, QueryError> {
         let (session, sql) = (self.clone(), sql.into());
         let describing = async move {
             let mut statement = sql.statement()?;
             crate::supported::syntax::check(&mut statement)?;
             let (plan, _memory) = session.parse(statement, None).await?;
-            let mut types = plan.get_parameter_types()?;
-            let plan = session.coerce(exactness::make_exact(plan)?)?;
-            parameters::complete(&plan, &mut types)?;
-            let count = types.keys().filter_map(|name| name.strip_prefix('$')?.parse::<u16>().ok()).max().unwrap_or(0);
-            let parameters = (1..=count).map(|nth| types.get(&format!("${nth}")).cloned().flatten()).collect();
-            Ok(Description { columns: shown(plan.schema().as_arrow()), parameters })
+            Ok(shown(session.coerce(exactness::make_exact(plan)?)?.schema().as_arrow()))
         };
         Ok(self.in_turn(&self.engine.quick, &self.supervisor(), describing).await?.1)
     }

@@ -1,7 +1,7 @@
 //! From SQL text to a logical plan that is read-only, exact and within its bound.
 //!
-//! `parsing` reads a statement, `binder` resolves its names, `syntax` prepares the rest of it, and `functions` lets
-//! DataFusion's planner accept our types.
+//! `parsing` reads a statement, `binder` resolves its names, `parameters` types `$1` and so on, `syntax` prepares the
+//! rest of it, and `functions` lets DataFusion's planner accept our types.
 //! `exactness` gives every operation on them its exact form with the types that `coercion` chooses, and `limits`
 //! refuses constants past the watermark. `size`, `expansion` and `budget` bound a statement. `ties` makes its rows the
 //! same in every run, `rules` lists the optimisations, `narrowing` finds filters for the scans of a wide query, and

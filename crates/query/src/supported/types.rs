@@ -173,7 +173,7 @@ impl<'a> Operand<'a> {
     }
 }
 
-fn kind(data_type: &DataType) -> Option<Kind> {
+pub(crate) fn kind(data_type: &DataType) -> Option<Kind> {
     Some(match data_type {
         &ADDRESS => Kind::Address,
         &HASH => Kind::Hash,

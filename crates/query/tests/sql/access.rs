@@ -183,15 +183,16 @@ async fn statements_are_described_and_then_run_with_parameters() {
     let session = cluster.engine().session(cluster.engine().pin(Ask::default()).await.unwrap(), &user(None));
     let sql = "select sum(amount) * $1, count(*) from transfers where token = $2 and amount < $3 and block <= $4 and sender = any($5) limit $6";
     let described = session.describe(sql).await.unwrap();
-    assert_eq!(described.columns.field(0).data_type(), &query::NUMERIC);
-    assert_eq!(described.parameters[1..3], [Some(query::ADDRESS), Some(query::NUMERIC)]);
+    assert_eq!(described.field(0).data_type(), &query::NUMERIC);
+    use query::ParamType::{Array, Bigint, Float, Numeric, Text};
+    let types = session.parameter_types(sql, vec![None; 6]).await.unwrap();
+    assert_eq!(types, [Numeric, Text, Numeric, Bigint, Array(Text.into()), Bigint].map(Some));
     // asyncpg cuts the fraction off a number that it is told to send as an integer.
     let ratio = "select token from transfers where block < $1 group by 1 having sum(block) / count(*) > $2
         and $3 in (select case when block > 0 then block else 0.5 end from blocks)
         and max(case when block > 0 then block else 0.5::float8 end) > $4";
-    let types: Vec<_> = session.describe(ratio).await.unwrap().parameters;
-    let types: Vec<_> = types.iter().map(|it| it.as_ref().map(query::type_name)).collect();
-    assert_eq!(types, ["bigint", "numeric", "numeric", "double precision"].map(Some));
+    let types = session.parameter_types(ratio, vec![None; 4]).await.unwrap();
+    assert_eq!(types, [Bigint, Numeric, Numeric, Float].map(Some));
     let text = |text: &str| Param::Text(text.into());
     let params = |block| {
         vec![

@@ -113,3 +113,21 @@ async fn movements_go_by_their_position() {
     ];
     with_balances(|_| {}).await.expect(&cases).await;
 }
+
+#[tokio::test]
+async fn a_moment_that_is_worked_out_follows_the_zone() {
+    let (cluster, zone) = (with_balances(|_| {}).await, "Asia/Tokyo");
+    let session = cluster.engine().session(cluster.engine().pin(Default::default()).await.unwrap(), &user(None));
+    let session = session.in_zone(query::Zone::new(zone).unwrap());
+    let (instant, wall) = (time(100, 0), time(100, 0).in_tz(zone).unwrap().datetime());
+    for moment in [
+        format!("timestamptz '{wall}'::text"),
+        format!("(timestamptz '{instant}' at time zone '{zone}')::text || ' {zone}'"),
+        format!("to_char(timestamptz '{instant}', 'YYYY-MM-DD HH24:MI:SS.MS') || ' {zone}'"),
+        format!("timestamp '{wall}Z'::text || ' {zone}'"),
+    ] {
+        let sql = format!("select distinct block from fund_balances('alpha', {moment})");
+        let answer = to_json(session.run(&*sql, Vec::new()).await.unwrap()).await.unwrap();
+        assert_eq!(answer["rows"], serde_json::json!([[100]]), "{sql}");
+    }
+}

@@ -219,3 +219,49 @@ async fn a_long_answer_has_each_row_once_though_its_nodes_are_lost_midway() {
     }
     assert_eq!((rows, cluster.nodes.len()), (expected, 1));
 }
+
+/// Flips a bit of each file under `dir` that has not had one flipped.
+fn damage(dir: &std::path::Path, damaged: &mut std::collections::HashSet<std::path::PathBuf>) {
+    use std::os::unix::fs::FileExt;
+    for path in std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        let mut byte = [0];
+        match std::fs::File::options().read(true).write(true).open(&path) {
+            Ok(file) if file.read_exact_at(&mut byte, 50_000).is_ok() && damaged.insert(path.clone()) => {
+                file.write_all_at(&[byte[0] ^ 1], 50_000).unwrap()
+            }
+            Ok(_) => {}
+            Err(_) => damage(&path, damaged),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_spilled_rows_gives_no_wrong_answer() {
+    let rows = "(select md5(concat(tx_hash, event_index, value)) m from events, generate_series(1, 30) value) e";
+    let total = "select sum(('0x' || m)::bytea::numeric) from";
+    let shuffled = format!("{total} (select m from {rows} group by m) g");
+    let sorted = format!("{total} (select m, row_number() over (order by m) n from {rows}) s where n > 0");
+    let dirs = std::sync::Mutex::new(Vec::new());
+    let small = |config: &mut Config| {
+        (config.memory_bytes, config.wide_rows) = (24 << 20, 0);
+        dirs.lock().unwrap().push(config.dir.clone());
+    };
+    let cluster = Cluster::empty(None, small).await.filled().await;
+    let (dirs, right) = (dirs.into_inner().unwrap(), cluster.rows(&format!("{total} {rows}")).await);
+    for sql in [shuffled, sorted] {
+        let mut damaged = Default::default();
+        let damaging = async {
+            loop {
+                dirs.iter().for_each(|dir| damage(dir, &mut damaged));
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+        };
+        let answer =
+            tokio::select! { answer = cluster.ask(&sql, Default::default()) => answer, never = damaging => never };
+        assert!(!damaged.is_empty(), "nothing was spilled: {sql}: {answer:?}");
+        match answer {
+            Ok(answer) => assert_eq!(answer["rows"], right, "{sql}"),
+            Err(error) => assert_eq!(error.code(), "unavailable", "{sql}: {error}"),
+        }
+    }
+}
