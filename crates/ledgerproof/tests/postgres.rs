@@ -530,6 +530,10 @@ async fn catalogue_answers_as_postgres_does(session: &Session) -> Result<()> {
         ("SELECT has_table_privilege('funds', 'SELECT'), has_table_privilege('admin', 'funds', 'INSERT')", "t|f"),
         ("SELECT bool_and(current_setting(name) IS NOT DISTINCT FROM setting) FROM pg_settings", "t"),
         (r#"SELECT '\102'::"char", 'é'::"char", '\'::"char""#, r"B|\303|\"),
+        ("SELECT 'funds'::regclass, to_regtype('int8'), 'public'::regnamespace::oid", "funds|bigint|2200"),
+        ("SELECT quote_ident('user'), quote_ident('time'), quote_ident('block')", "\"user\"|\"time\"|block"),
+        ("SELECT 1 FROM pg_inherits ORDER BY count(*)", "1"),
+        ("SELECT 1e15::float8, 0.00001::float8, 1e14::float8 FROM pg_database", "1e+15|1e-05|100000000000000"),
         ("SELECT pg_size_pretty(1024), quote_ident('from'), 'abc'::\"char\"", "1024 bytes|\"from\"|a"),
     ] {
         assert_eq!(session.rows(sql).await?.join(" "), wanted, "{sql}");

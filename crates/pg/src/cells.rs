@@ -73,7 +73,9 @@ pub fn cells(column: &ArrayRef, kind: &Type, is_binary: bool, zone: &Zone) -> Re
         (&Type::INT8, true) => each::<Int64Type>(column, |value, out| out.put_i64(value)),
         (&Type::NUMERIC, true) => Ok(written(text(column)?.iter(), |text, out| numeric::encode(text.as_bytes(), out))),
         (&Type::FLOAT8, true) => each::<Float64Type>(column, |value, out| out.put_f64(value)),
-        (&Type::FLOAT8, false) => each::<Float64Type>(column, write_float),
+        (&Type::FLOAT8, false) => {
+            each::<Float64Type>(column, |value, out| out.extend(query::postgres_float(value).bytes()))
+        }
         (&Type::DATE, true) => each::<Date32Type>(column, |days, out| out.put_i32(days.saturating_sub(EPOCH_DAYS))),
         (&Type::DATE, false) => {
             Ok(written(text(&cast(column, &DataType::Date32)?)?.iter(), |date, out| out.extend(with_era(date).bytes())))
@@ -114,11 +116,6 @@ fn written<T>(values: impl Iterator<Item = Option<T>>, mut write: impl FnMut(T, 
 
 fn each<T: ArrowPrimitiveType>(column: &ArrayRef, write: impl FnMut(T::Native, &mut Vec<u8>)) -> Result<BinaryArray> {
     Ok(written(cast(column, &T::DATA_TYPE)?.as_primitive::<T>().iter(), write))
-}
-
-fn write_float(value: f64, out: &mut Vec<u8>) {
-    let text = format!("{value:?}");
-    out.extend(text.strip_suffix(".0").unwrap_or(&text).replace("inf", "Infinity").bytes());
 }
 
 fn write_interval(span: IntervalMonthDayNano, is_binary: bool, out: &mut Vec<u8>) {

@@ -156,6 +156,14 @@ pub fn cast_uses(query: &mut Statement, parameters: &[Parameter]) {
             };
             needed.into_iter().for_each(|data_type| cast(expr, data_type))
         }
+        // The engine reads a list's items by their first cast.
+        Leave(Node::Expr(Expr::Cast { expr: list, data_type: written @ ast::DataType::Array(_), .. }))
+            if let Expr::Cast { expr: parameter, data_type, .. } = &**list
+                && data_type == written
+                && position(parameter).is_some() =>
+        {
+            *list = parameter.clone()
+        }
         _ => {}
     });
 }

@@ -30,7 +30,7 @@ pub use bound::{Ask, Bound, Stamp};
 pub use engine::{Config, Engine};
 pub use error::{Mistake, QueryError};
 pub use exact::interval::{intervals, postgres_interval};
-pub use exact::{ADDRESS, HASH, NUMERIC, time::postgres_time, zone::Zone};
+pub use exact::{ADDRESS, HASH, NUMERIC, float::postgres_float, time::postgres_time, zone::Zone};
 pub use gaps::{GapCursor, GapPage, GapRow, gaps};
 pub use plan::{lists, names::normalized, parameters::Type as ParamType, parsing::parse, syntax::Param, walk};
 pub use render::{Answer, Csv, csv_cell, text, type_name};

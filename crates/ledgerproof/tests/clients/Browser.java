@@ -79,7 +79,7 @@ public class Browser {
         connection.setAutoCommit(false);
         connection.createStatement().execute("SET ledgerproof.at = " + block);
         try (PreparedStatement transfers = connection.prepareStatement("SELECT amount FROM transfers WHERE sender <> ?")) {
-            transfers.setString(1, "0x" + "Ab".repeat(20));
+            transfers.setString(1, "0x" + "AB".repeat(20));
             transfers.setFetchSize(100);
             ResultSet rows = transfers.executeQuery();
             expect("numeric", rows.getMetaData().getColumnTypeName(1));

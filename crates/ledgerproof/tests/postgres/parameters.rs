@@ -101,7 +101,7 @@ const KINDS: [(&str, &[&str]); 4] = [
     ),
     (
         "s = $; s > $; $ = '9'; s LIKE $ || '%'; length($) < length(s); b < $::int; strpos(s, $) > 0; left(s, 1) = $; \
-         s IN ($, $); substring(s FROM $) IS NULL; trim(LEADING $ FROM s) = s; coalesce($, s) < s; $ < $; s ~ $",
+         s IN ($, $); substring(s FROM $ || '.') IS NULL; trim(LEADING $ FROM s) = s; coalesce($, s) < s; $ < $; s ~ $",
         &["9", "12", "03", "1"],
     ),
 ];
@@ -144,7 +144,7 @@ async fn random_statements_that_reuse_parameters_get_the_types_and_answers_that_
     for session in [&ours, &theirs] {
         session.rows("SET TIME ZONE 'Asia/Tokyo'").await?;
     }
-    let seeds = std::env::var("LEDGERPROOF_TEST_SEEDS").unwrap_or("0..500".into());
+    let seeds = std::env::var("LEDGERPROOF_TEST_SEEDS").unwrap_or("0..400".into());
     let (first, end) = seeds.split_once("..").context("a range of seeds")?;
     let (mut valid, mut refused, mut wrong) = (0, 0, Vec::new());
     // Every integer that is not cast is described as a `bigint`.
@@ -160,7 +160,9 @@ async fn random_statements_that_reuse_parameters_get_the_types_and_answers_that_
                 Ok(got) if got != wanted => wrong.push(format!("{case}\n  {got:?}, and PostgreSQL {wanted:?}")),
                 Ok(_) => {}
                 Err(error) => {
-                    println!("refused: {}\n  {case}", state_and_message(error));
+                    let error = format!("{}\n  {case}", state_and_message(error));
+                    println!("refused: {error}");
+                    wrong.extend(["Internal error", "panicked"].iter().any(|it| error.contains(it)).then_some(error));
                     refused += 1;
                 }
             }

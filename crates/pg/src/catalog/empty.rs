@@ -143,7 +143,7 @@ pub fn fold_select(select: &mut Select) {
 }
 
 /// Replaces each aggregate with its value over no rows, and returns whether there was one.
-fn total_nothing(items: &mut Vec<SelectItem>) -> bool {
+fn total_nothing(items: &mut impl Tree) -> bool {
     let mut is_found = false;
     // An aggregate in a subquery belongs to that.
     items.each_own_expr(|expr| {
@@ -162,6 +162,16 @@ fn total_nothing(items: &mut Vec<SelectItem>) -> bool {
 /// Whether `select` gives a row for each that it reads.
 pub fn is_ungrouped(select: &Select) -> bool {
     select.group_by == no_groups() && select.having.is_none() && !total_nothing(&mut select.projection.clone())
+}
+
+/// An aggregate in `ORDER BY` makes a total of its `SELECT`, which then has one row whatever it reads.
+pub fn keep_total(query: &mut Query) {
+    if let SetExpr::Select(select) = &mut *query.body
+        && is_ungrouped(select)
+        && query.order_by.clone().is_some_and(|mut order| total_nothing(&mut order))
+    {
+        select.having = Some(Expr::value(Value::Boolean(true)));
+    }
 }
 
 pub fn fold_query(query: &mut Query) {

@@ -11,6 +11,19 @@ use query::walk::Tree;
 /// These give the name of the user. Plain `user` is left out, since it would silently hide a column of that name.
 pub const USER: [&str; 3] = ["current_user", "session_user", "current_role"];
 
+/// Those that `pg_get_keywords()` of PostgreSQL 15 does not list as unreserved.
+const POSTGRES_KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between bigint \
+    binary bit boolean both case cast char character check coalesce collate collation column concurrently constraint \
+    create cross current_catalog current_date current_role current_schema current_time current_timestamp \
+    current_user dec decimal default deferrable desc distinct do else end except exists extract false fetch float \
+    for foreign freeze from full grant greatest group grouping having ilike in initially inner inout int integer \
+    intersect interval into is isnull join lateral leading least left like limit localtime localtimestamp national \
+    natural nchar none normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay \
+    placing position precision primary real references returning right row select session_user setof similar \
+    smallint some substring symmetric table tablesample then time timestamp to trailing treat trim true union unique \
+    user using values varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists \
+    xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
+
 pub fn is_keyword(name: &str) -> bool {
     USER.contains(&name) || matches!(name, "current_schema" | "current_catalog")
 }
@@ -27,6 +40,7 @@ pub fn definition(name: &str) -> Option<String> {
         "quote_ident" => {
             let reserved = RESERVED_FOR_COLUMN_ALIAS.iter().chain(RESERVED_FOR_TABLE_ALIAS);
             let reserved = reserved.map(|word| format!("{word:?}|").to_lowercase()).collect::<String>();
+            let reserved = reserved + &POSTGRES_KEYWORDS.replace(' ', "|") + "|";
             let is_odd = format!("(?s)^(?:{reserved}[^a-z_].*|.*[^a-z0-9_].*|)$");
             return Some(format!(r#"regexp_replace(replace($1, '"', '""'), '{is_odd}', '"\&"')"#));
         }

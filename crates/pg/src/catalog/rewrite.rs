@@ -7,7 +7,7 @@ use crate::server::Backend;
 use crate::settings::Settings;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
-    Ident, ObjectName, OrderByExpr, Query, Select, SelectItem, Statement, TableAlias, TableFactor, Value,
+    Ident, ObjectName, OrderByExpr, Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor, Value,
 };
 use query::walk::{Node, Step, Step::*, Tree};
 use query::{lists::array, normalized};
@@ -35,6 +35,7 @@ pub struct Rewritten {
 
 pub fn rewrite(statement: &mut Statement, backend: &Backend, settings: &Settings) -> Result<Rewritten> {
     asyncpg::answer(statement);
+    show_names(statement);
     let mut survey = Survey::default();
     statement.walk(|step| survey.visit(step));
     if survey.system_tables > MAX_SYSTEM_TABLES {
@@ -118,6 +119,7 @@ impl Rewriter<'_> {
     fn visit(&mut self, step: Step) -> Result<()> {
         let has_system_table = self.survey.system_tables > 0;
         match step {
+            Enter(Node::Query(query)) if has_system_table => empty::keep_total(query),
             Enter(Node::Select(select)) => keep_names(select),
             Leave(Node::Select(select)) if has_system_table => empty::fold_select(select),
             Leave(Node::Query(query)) if has_system_table => empty::fold_query(query),
@@ -253,16 +255,42 @@ fn arguments(call: &Expr) -> Vec<&Expr> {
     plain.collect()
 }
 
+/// The `reg` type of the OID that `expr` makes of a written name, and what PostgreSQL calls such a result.
+fn reg_type(expr: &Expr) -> Option<(DataType, Ident)> {
+    let written = match expr {
+        Expr::Cast { expr, data_type, .. } if is_written(expr) => data_type.to_string().to_lowercase(),
+        call => called(call)?,
+    };
+    let name = written.trim_start_matches("pg_catalog.");
+    let reg_type = Some(name.trim_start_matches("to_"))
+        .filter(|it| it.starts_with("reg") && functions::cast(it, false).is_some())?;
+    Some((DataType::Custom(Ident::new(reg_type).into(), Vec::new()), Ident::new(name)))
+}
+
 /// A written name becomes an OID, so as text, as in `'blocks'::regclass::text`, it has to be named again.
 fn name_again(expr: &mut Expr) {
-    let Expr::Cast { expr: operand, data_type: DataType::Text | DataType::Varchar(_), .. } = expr else { return };
-    let reg_type = match &**operand {
-        Expr::Cast { expr, data_type, .. } if is_written(expr) => data_type.to_string().to_lowercase(),
-        call => called(call).unwrap_or_default(),
-    };
-    let reg_type = reg_type.trim_start_matches("pg_catalog.").trim_start_matches("to_");
-    if reg_type.starts_with("reg") && functions::cast(reg_type, false).is_some() {
-        cast(operand, DataType::Custom(Ident::new(reg_type).into(), Vec::new()));
+    if let Expr::Cast { expr: operand, data_type: DataType::Text | DataType::Varchar(_), .. } = expr
+        && let Some((reg_type, _)) = reg_type(operand)
+    {
+        cast(operand, reg_type);
+    }
+}
+
+/// Likewise where the client is shown it.
+fn show_names(statement: &mut Statement) {
+    let Statement::Query(query) = statement else { return };
+    let SetExpr::Select(select) = &mut *query.body else { return };
+    for item in &mut select.projection {
+        let (expr, alias) = match &*item {
+            SelectItem::UnnamedExpr(expr) => (expr, None),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias.clone())),
+            _ => continue,
+        };
+        if let Some((_, name)) = reg_type(expr) {
+            let mut expr = expr.clone();
+            cast(&mut expr, DataType::Text);
+            *item = SelectItem::ExprWithAlias { expr, alias: alias.unwrap_or(name) };
+        }
     }
 }
 

@@ -39,16 +39,17 @@ pub(crate) fn sure_digits(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
 }
 
 /// The fewest digits that read back as the same float, with an exponent if it is very large or small.
+pub fn postgres_float(value: f64) -> String {
+    let (plain, scientific) = (-4..f64::DIGITS as i32, format!("{value:e}"));
+    match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse().ok()?))) {
+        None => scientific.replace("inf", "Infinity"),
+        Some((digits, exponent)) if !plain.contains(&exponent) => format!("{digits}e{exponent:+03}"),
+        _ => value.to_string(),
+    }
+}
+
 pub(crate) fn to_text(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
-    let plain = -4..f64::DIGITS as i32;
-    texts(values, |value| {
-        let scientific = format!("{value:e}");
-        match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse().ok()?))) {
-            None => scientific.replace("inf", "Infinity"),
-            Some((digits, exponent)) if !plain.contains(&exponent) => format!("{digits}e{exponent:+03}"),
-            _ => value.to_string(),
-        }
-    })
+    texts(values, postgres_float)
 }
 
 fn doubles(values: &ArrayRef) -> Result<Float64Array, QueryError> {

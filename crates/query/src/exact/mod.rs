@@ -4,7 +4,7 @@ pub(crate) mod arithmetic;
 pub(crate) mod collecting;
 pub(crate) mod convert;
 pub(crate) mod distinct;
-mod float;
+pub(crate) mod float;
 pub(crate) mod function;
 pub(crate) mod interval;
 pub(crate) mod letters;

@@ -10,7 +10,7 @@ use crate::{fences::derive_no_orders, tables::legs::with_shared_scans};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use std::sync::Arc;
 
 pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
@@ -32,7 +32,7 @@ pub(super) fn rewritten(plan: LogicalPlan, rewrite: &mut Rewrite) -> Result<Logi
     Ok(plan.transform_up_with_subqueries(in_step)?.data)
 }
 
-/// Puts a kernel of ours in place of one that is far slower on the chain's types. Refuses a subquery that has none.
+/// Puts a kernel of ours in place of one that fails or is far slower on the chain's types. Refuses a subquery that has none.
 fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     match &mut expr {
         Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => invalid!("{UNSUPPORTED_SUBQUERY}"),
@@ -65,6 +65,13 @@ fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         {
             (call.func, call.params.args) = (Arc::new(Summing::Shifted(places).into()), vec![amount.clone()]);
             Ok(Transformed::yes(expr))
+        }
+        // DataFusion fails as it estimates how many rows pass a filter on such a sum.
+        Expr::BinaryExpr(sum)
+            if matches!(sum.op, Operator::Plus | Operator::Minus)
+                && [&sum.left, &sum.right].iter().any(|it| matches!(it.get_type(schema), Ok(DataType::Date32))) =>
+        {
+            Ok(Transformed::yes(Exact::Hidden.call(vec![expr])))
         }
         Expr::ScalarFunction(call) if let Some(by_runs) = ByRuns::of(&call.func) => {
             call.func = Arc::new(Exact::ByRuns(by_runs).into());

@@ -241,14 +241,15 @@ async fn damage_to_spilled_rows_gives_no_wrong_answer() {
     let total = "select sum(('0x' || m)::bytea::numeric) from";
     let shuffled = format!("{total} (select m from {rows} group by m) g");
     let sorted = format!("{total} (select m, row_number() over (order by m) n from {rows}) s where n > 0");
-    let dirs = std::sync::Mutex::new(Vec::new());
-    let small = |config: &mut Config| {
-        (config.memory_bytes, config.wide_rows) = (24 << 20, 0);
-        dirs.lock().unwrap().push(config.dir.clone());
-    };
-    let cluster = Cluster::empty(None, small).await.filled().await;
-    let (dirs, right) = (dirs.into_inner().unwrap(), cluster.rows(&format!("{total} {rows}")).await);
-    for sql in [shuffled, sorted] {
+    // The shuffle's rows wait in spools, and the sort spills by itself.
+    for (sql, wide_rows) in [(shuffled, 0), (sorted, u64::MAX)] {
+        let dirs = std::sync::Mutex::new(Vec::new());
+        let small = |config: &mut Config| {
+            (config.memory_bytes, config.wide_rows, config.quick_time) = (32 << 20, wide_rows, config.time_limit);
+            dirs.lock().unwrap().push(config.dir.clone());
+        };
+        let cluster = Cluster::empty(None, small).await.filled().await;
+        let dirs = dirs.into_inner().unwrap();
         let mut damaged = Default::default();
         let damaging = async {
             loop {
@@ -260,7 +261,7 @@ async fn damage_to_spilled_rows_gives_no_wrong_answer() {
             tokio::select! { answer = cluster.ask(&sql, Default::default()) => answer, never = damaging => never };
         assert!(!damaged.is_empty(), "nothing was spilled: {sql}: {answer:?}");
         match answer {
-            Ok(answer) => assert_eq!(answer["rows"], right, "{sql}"),
+            Ok(answer) => assert_eq!(answer["rows"], cluster.rows(&format!("{total} {rows}")).await, "{sql}"),
             Err(error) => assert_eq!(error.code(), "unavailable", "{sql}: {error}"),
         }
     }
