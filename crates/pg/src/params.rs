@@ -150,17 +150,13 @@ pub fn cast_uses(query: &mut Statement, parameters: &[Parameter]) {
         }
         Leave(Node::Relation(_)) => in_balances = false,
         Leave(Node::Expr(expr)) if let Some(parameter) = position(expr).and_then(|nth| parameters.get(nth)) => {
-            let needed = match &parameter.inferred {
-                Some(inferred) => inferred.cast().filter(|_| !in_balances),
-                None => parameter.kind.as_ref().and_then(declared_cast),
-            };
+            let needed = parameter.cast().filter(|_| !in_balances || parameter.inferred.is_none());
             needed.into_iter().for_each(|data_type| cast(expr, data_type))
         }
         // The engine reads a list's items by their first cast.
         Leave(Node::Expr(Expr::Cast { expr: list, data_type: written @ ast::DataType::Array(_), .. }))
-            if let Expr::Cast { expr: parameter, data_type, .. } = &**list
-                && data_type == written
-                && position(parameter).is_some() =>
+            if let Expr::Cast { expr: parameter, .. } = &**list
+                && position(parameter).and_then(|nth| parameters.get(nth)?.cast()).as_ref() == Some(written) =>
         {
             *list = parameter.clone()
         }
@@ -222,6 +218,10 @@ impl Parameter {
         let inferred = self.inferred.as_ref().unwrap_or(&ParamType::Text);
         let narrowed = || self.narrowed.clone().filter(|kind| declared_type(kind) == *inferred);
         self.kind.clone().or_else(narrowed).unwrap_or_else(|| sent_as(inferred))
+    }
+
+    fn cast(&self) -> Option<ast::DataType> {
+        self.inferred.as_ref().map_or_else(|| declared_cast(self.kind.as_ref()?), ParamType::cast)
     }
 
     /// The OID of its type, which its values must have from now on.

@@ -71,7 +71,7 @@ fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             if matches!(sum.op, Operator::Plus | Operator::Minus)
                 && [&sum.left, &sum.right].iter().any(|it| matches!(it.get_type(schema), Ok(DataType::Date32))) =>
         {
-            Ok(Transformed::yes(Exact::Hidden.call(vec![expr])))
+            Ok(Transformed::yes(Exact::Unordered.call(vec![expr])))
         }
         Expr::ScalarFunction(call) if let Some(by_runs) = ByRuns::of(&call.func) => {
             call.func = Arc::new(Exact::ByRuns(by_runs).into());

@@ -2,8 +2,8 @@
 
 use super::names::own_name_of;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result};
-use datafusion::logical_expr::{Expr, LogicalPlan, Window, binary_expr};
+use datafusion::common::{Column, Result, ScalarValue};
+use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Window, binary_expr, lit};
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
@@ -33,7 +33,7 @@ impl OptimizerRule for PushFiltersToTotals {
                 Ok(Transformed::no(plan))
             }
             LogicalPlan::Window(step) if has_key_named_as_column(step)? => Ok(Transformed::no(plan)),
-            _ => constants_last(plan)?.transform_data(|plan| PushDownFilter::new().rewrite(plan, config)),
+            _ => with_plain_limits(plan)?.transform_data(|plan| PushDownFilter::new().rewrite(plan, config)),
         }
     }
 }
@@ -54,12 +54,20 @@ fn has_key_named_as_column(step: &Window) -> Result<bool> {
     })
 }
 
-/// Turns `1 = x` round in a run of filters. The pushdown merges them, and would take `1 = x and x = 1` for false.
-fn constants_last(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+/// Turns `1 = x` round in a run of filters, and makes `x > NULL` unknown. The pushdown merges them. It would take
+/// `1 = x and x = 1` for false, and drop `x > NULL` as the weaker of two limits.
+fn with_plain_limits(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if !matches!(plan, LogicalPlan::Filter(_)) {
         return Ok(Transformed::no(plan));
     }
+    let is_null = |operand: &Expr| operand.as_literal().is_some_and(ScalarValue::is_null);
     let turn = |expr| match expr {
+        Expr::BinaryExpr(test)
+            if matches!(test.op, Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq)
+                && (is_null(&test.left) || is_null(&test.right)) =>
+        {
+            Ok(Transformed::yes(lit(ScalarValue::Boolean(None))))
+        }
         Expr::BinaryExpr(test)
             if test.left.as_literal().is_some()
                 && test.right.as_literal().is_none()
@@ -69,7 +77,7 @@ fn constants_last(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         }
         other => Ok(Transformed::no(other)),
     };
-    plan.map_expressions(|expr| expr.transform_up(turn))?.transform_data(|plan| plan.map_children(constants_last))
+    plan.map_expressions(|expr| expr.transform_up(turn))?.transform_data(|plan| plan.map_children(with_plain_limits))
 }
 
 /// DataFusion's reordering of inner joins, kept from plans with a key made of several columns. If those came from two

@@ -341,3 +341,16 @@ async fn rows_are_filtered_by_arithmetic_on_dates() {
     let cases = [(format!("{days} d > '2025-04-01'"), "2"), (format!("{days} d - date '2025-03-26' < 2"), "3")];
     Cluster::new().await.expect(&cases).await
 }
+
+#[tokio::test]
+async fn a_limit_that_is_null_passes_no_row_beside_another_limit() {
+    let cases = [
+        "select count(*) from transfers where amount > null and amount > 5",
+        "select count(*) from transfers where tx_index >= 0 and tx_index > null::bigint",
+        "select count(*) from transfers where block_time > nullif(now(), now()) and block_time > '2020-01-01'",
+        "select count(*) from (select *, null::bigint low from events) e where event_index > low and event_index >= 0",
+        "select count(*) from (select * from events where topic1 > null) e where topic1 >= '0x0000000000000000000000000000000000000000000000000000000000000000'",
+        "select count(*) from (select block, null::bigint low from blocks union all select block, block from blocks) b where low < block and block > 3",
+    ];
+    Cluster::new().await.expect(&cases.map(|sql| (sql, "0"))).await
+}
