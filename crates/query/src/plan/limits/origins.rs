@@ -298,6 +298,11 @@ impl Walk<'_> {
         let names_end = forms::joins_parts(expr)
             && operands.iter().flatten().any(Origin::is_read)
             && (has_list || forms::has_later_part(&with_constants()?));
+        // A constant that comes from other rows is NULL where those are missing.
+        let mut defaults = args.iter().zip(&operands).skip_while(|(arg, _)| is_constant(arg)).skip(1);
+        let is_raised = is_raised
+            || name == "coalesce"
+                && defaults.any(|(_, default)| constant(default).is_some_and(|it| self.ends_later(it)));
         if forms::is_search(expr) {
             self.search(&operands[0], &operands[1]);
         }

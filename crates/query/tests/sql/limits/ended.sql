@@ -61,7 +61,8 @@ select * from (select block, row_number() over (order by block) as n from blocks
 select count(*) from approvals a join transfers t on t.sender = a.owner and t.block_time between a.block_time and a.block_time + interval '1 hour' {|and t.block <= 511}
 select count(*) from transfers join funds on wallet = recipient and block < from_block + 100 {|and block <= 511}
 select count(*) from blocks a join blocks b on b.block = a.block + 1 where b.time - a.time > interval '1 minute' {|and a.block <= 511 and b.block <= 511}
-select count(*) from blocks where block <= coalesce(400, 999999, block) and time < coalesce(timestamptz '2025-12-25', time)
+select count(*) from blocks where block <= coalesce(400, block) and time < coalesce(timestamptz '2025-12-25', time)
+with p(last) as (select 400) select count(*) from blocks, p where block <= coalesce(last, 999999999)
 with p(last) as (select 400) select count(*) from blocks, p where block <= case when last is null then block else last end
 select count(*) from transfers join funds on wallet = sender where block < coalesce(to_block, 600) {|and block <= 511}
 select count(substring(time::text from '^2025-12-24')) from blocks {|where time < '2025-12-25'}

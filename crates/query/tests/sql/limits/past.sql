@@ -94,6 +94,10 @@ select count(*) from transfers join funds on wallet = sender where block < coale
 select count(*) from transfers join funds on wallet = sender where block < case when to_block is not null then 600 else block end
 select count(*) from transfers join funds on wallet = sender where block < coalesce(to_block, 600)
 select count(*) from blocks where time < coalesce((select min(block_time) from undecoded), '2026-04-01')
+select count(*) from blocks where to_char(time, 'YYYY-MM') <= coalesce((select fund from funds where false), '2026-04')
+select count(*) from blocks where block <= coalesce((select 5 where false), 600)
+with p(name, last) as (values ('a', date '2025-12-24'), ('b', date '2025-12-25')) select count(*) from blocks where time < coalesce((select last from p where name = 'c'), '2026-04-01')
+with p(last) as (select 5) select count(*) from blocks left join p on false where block <= coalesce(last, 50000, block)
 select count(*) from (select block, lead(block, 1, 600) over (order by block) as next from undecoded) u join blocks b on b.block < next
 
 -- Ends of periods that are made from data
