@@ -1,6 +1,7 @@
 //! Rare forms of SQL. Each gets PostgreSQL's answer or a refusal that names it, and none an internal error.
 
 use crate::fixture::*;
+use serde_json::json;
 
 async fn expect_everywhere(cases: &[(&str, &str)]) {
     Cluster::new().await.expect(cases).await;
@@ -23,9 +24,11 @@ async fn windows_are_ordered_by_times_of_day_and_by_differences() {
 #[tokio::test]
 async fn distinct_rows_are_counted_beside_other_totals() {
     let cluster = Cluster::empty(None, |config| config.memory_bytes = 64 << 20).await.filled().await;
-    let pairs = cluster.rows("select count(*) from (select distinct sender, recipient from transfers) p").await;
+    let rows = "transfers, generate_series(1, 20) s(n)";
+    let pairs = cluster.rows(&format!("select count(*) from (select distinct sender, n from {rows}) p")).await;
+    let beside = format!("select count(distinct (sender, n)), count(distinct n) from {rows}");
     let cases = [
-        ("select count(distinct (sender, recipient)), count(*) > 0 from transfers", format!("{} true", pairs[0][0])),
+        (&*beside, format!("{} 20", pairs[0][0])),
         (
             "select count(distinct (a, b)), count(*) from (values (1, null), (null, 1), (1, null), (null, null)) v(a, b)",
             "3 4".into(),
@@ -96,4 +99,17 @@ async fn a_recursive_step_gives_no_wider_numbers_than_its_first_rows_have() {
         ),
     ];
     Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn a_rank_beside_an_integer_is_a_bigint() {
+    let (cluster, ranks) = (Cluster::new().await, "(select row_number() over () r from funds) f");
+    for (sql, rows) in [
+        (format!("select r from {ranks} union all select -5 order by 1"), json!([[-5], [1], [2]])),
+        (format!("select coalesce(nullif(r, 2), -1) from {ranks} order by r"), json!([[1], [-1]])),
+        (format!("select case when r > 1 then r else 0 end from {ranks} order by r"), json!([[0], [2]])),
+        (format!("select lag(r, 1, -1) over (order by r) from {ranks} order by r"), json!([[-1], [1]])),
+    ] {
+        assert_eq!(cluster.rows(&sql).await, rows, "{sql}");
+    }
 }

@@ -279,6 +279,18 @@ async fn a_list_keeps_its_order_beside_other_rows() {
 }
 
 #[tokio::test]
+async fn the_time_of_day_does_not_rise_with_the_time() {
+    let sorted = "(select timestamptz '2025-03-01 05:00Z' + n * interval '6 hours' t
+        from generate_series(30000, 1, -1) s(n) order by 1) s";
+    let cases = [
+        (format!("select count(*) from (select t::time, count(*) from {sorted} group by 1) g"), "4"),
+        (format!("select max(r) from (select dense_rank() over (order by t::time) r from {sorted}) w"), "4"),
+        (format!("select t::time from {sorted} order by 1"), "05:00:00"),
+    ];
+    Cluster::new().await.expect(&cases).await;
+}
+
+#[tokio::test]
 async fn nested_limits_over_unions_are_planned_in_time() {
     let nest = |form: &str| (0..14).fold("select 1 n".to_owned(), |rows, _| form.replace("ROWS", &rows));
     let cases = [
