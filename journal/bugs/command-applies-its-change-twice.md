@@ -20,5 +20,5 @@ at random moments, and for a minute.
 it does so. A node that wakes from a pause cannot tell that request from a new one, nor that its client has lost interest, and makes it.
 A client that hangs up or sends the header is safe.
 
-**Tests.** `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `many_commands_about_one_list_at_once_all_succeed` and
+**Tests.** `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `a_command_keeps_trying_while_other_changes_come_first` and
 `a_repeat_succeeds_while_its_change_stands_and_not_over_a_correction`.

@@ -9,5 +9,6 @@ rotated. The backup then came, with the new key.
 
 **Fix.** Before each part of a reply, the first included, the node [looks for a revocation](cursor-outlives-revocation.md) in its newest
 view, which is no older than the backup's. I began to add a second check to the handler before I saw that this one leaves it nothing to catch.
+A later test found that whole replies to SQL were left out, and they now end too.
 
 **Test.** `a_removed_admin_gets_no_more_of_a_reply_that_has_begun`, which fails on 0.3.0.

@@ -185,8 +185,8 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     let Some(Admitted { user, in_use, open, .. }) = pass.0.lock().take() else { return response };
     let bytes = response.body().size_hint().exact();
     let unread = node.engine.memory(&user.name).hold(bytes.map_or(STREAM_BYTES, |bytes| bytes as usize));
-    // The log and backups are streamed. An admin's other replies stand, since one may bring that admin's new token.
-    let is_revocable = is_question || (is_other && bytes.is_none());
+    // The engine ends its own streams. An admin's whole replies stand, since one may bring that admin's new token.
+    let is_revocable = is_question || is_other == bytes.is_none();
     let revocable = (is_revocable && response.status().is_success()).then_some((node, user));
     response
         .map(|body| Body::new(Reply { body, rest: Bytes::new(), revocable, sending, in_use, _held: [open, unread] }))

@@ -3,12 +3,13 @@
 use crate::operations::{assert_refused, cli, cli_as, text};
 use crate::world::{SMALL_CHAIN, World};
 use anyhow::{Context, Result};
-use axum::http::{StatusCode, header::LOCATION};
+use axum::http::StatusCode;
+use axum::http::header::{LOCATION, RETRY_AFTER};
 use futures::future::{BoxFuture, try_join_all};
 use harness::client::Client;
 use serde_json::{Value, json};
 use std::process::Output;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -142,14 +143,19 @@ async fn a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction() -
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn many_commands_about_one_list_at_once_all_succeed() -> Result<()> {
-    let world = World::certified(SMALL_CHAIN).await?;
-    let import = async |nth| {
-        let file = format!("token,symbol,decimals\n{},T{nth},18\n", wallet(nth));
-        let file = world.turn.site.write(&format!("{nth}.csv"), &file)?;
-        cli(&world.cluster.manifest, &["tokens", "import", text(&file)]).await
+async fn a_command_keeps_trying_while_other_changes_come_first() -> Result<()> {
+    let (listener, attempts) = (TcpListener::bind("127.0.0.1:0").await?, Arc::new(AtomicUsize::new(0)));
+    let url = format!("http://{}", listener.local_addr()?);
+    let change = async move || match attempts.fetch_add(1, SeqCst) {
+        ..7 => (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, "1")], "{}"),
+        _ => (StatusCode::OK, [(RETRY_AFTER, "1")], "{}"),
     };
-    try_join_all((1..=64).map(import)).await.map(drop)
+    let node = axum::Router::new().route("/v1/keys", axum::routing::post(change)).fallback(async || "ok");
+    let server = tokio::spawn(axum::serve(listener, node).into_future());
+    let output = command_at(&url, "token", &["keys", "rotate"]).await?;
+    server.abort();
+    assert!(output.status.success(), "{output:?}");
+    Ok(())
 }
 
 /// How many of the files, which are sent to different nodes at once, are taken.
