@@ -6,14 +6,17 @@
 
 **Cause.** The books were narrowed to the fund before their funds were checked.
 
-**What was weighed.** Letting the rows of a registered but hidden fund pass would keep that analyst's files accepted. But she
-could then learn which funds exist by trying names. Refusing only names close to the fund's own would miss other
-misspellings, and refuse `Oak II` beside `Oak I`.
+**What was weighed.** Letting only the rows of registered funds pass would tell an analyst who is limited to some funds which
+others exist. The first fix therefore refused all her books that had other funds, which 0.3.0 had read rightly. That was wrong too.
 
-**Fix.** Every fund in the file is checked first, and the refusal now has the line.
+**Fix.** Every fund in the file is checked first, and the refusal has the line. For a limited analyst the check goes by the names
+alone, in `import/src/books/others.rs`: one within two slips of the fund's is refused, unless it is another of a series, as `Oak II`
+is. The others are counted in the reply, which names the five most alike.
 
-**Cost.** An analyst who is limited to some funds can no longer send books that also have other funds, even with `--fund`.
+**Cost.** For such an analyst, a true fund with a very similar name is refused, and a name that is mistyped beyond recognition is
+only reported.
 
-**Test.** `a_misspelt_fund_or_a_mistyped_address_is_refused_in_any_question` and
-`only_certified_blocks_and_permitted_funds_are_signed_and_every_request_is_logged`. Both failed before the fix, the first at
-an earlier check of addresses. The second used to expect that a hidden fund's rows pass.
+**Test.** `a_misspelt_fund_or_a_mistyped_address_is_refused_in_any_question`, which failed before the fix at an earlier check of
+addresses. For the analyst: `only_certified_blocks_and_permitted_funds_are_signed_and_every_request_is_logged`,
+`an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about`, and the browser test "a limited analyst's books may have
+other funds", which was seen to fail with the first fix.

@@ -210,7 +210,8 @@ async fn only_a_node_with_the_wrapping_key_can_sign_and_no_data_folder_has_the_s
 async fn only_certified_blocks_and_permitted_funds_are_signed_and_every_request_is_logged() -> Result<()> {
     let world = World::start().await?;
     let user: Value = serde_json::from_str(&world.run(0, "users add ann --fund fund-0002 --format json")?)?;
-    let ann = world.client().with_token(user["token"].as_str().unwrap());
+    let token = user["token"].as_str().unwrap();
+    let ann = world.client().with_token(token);
     let cases = [
         ("certificate?fund=fund-0002&format=html", ""),
         ("certificate?fund=fund-0001", "forbidden"),
@@ -230,13 +231,16 @@ async fn only_certified_blocks_and_permitted_funds_are_signed_and_every_request_
     assert_eq!(ann.get("/v1/certificate?fund=fund-0002&provisional=true", &[]).await?.error_code(), "invalid");
     let books = format!("fund,token,amount\nfund-0001,0x{0},1\nfund-0002,0x{0},1\n", "ab".repeat(20)).into_bytes();
     assert_eq!(ann.upload("/v1/certificate", &[], books.clone()).await?.error_code(), "forbidden");
-    // Another fund's row and a misspelt one get the same refusal, so it tells her nothing of what is registered.
-    let of_own_fund = async |books: String| ann.upload("/v1/certificate?fund=fund-0002", &[], books.into()).await;
+    // She is told the same of a registered fund and of one that is not, so she learns nothing of the list.
     let books = String::from_utf8(books)?;
-    for other in ["fund-0001", "fund-002"] {
-        assert_eq!(of_own_fund(books.replace("fund-0001", other)).await?.error_code(), "forbidden");
+    for other in ["fund-0001", "fund-9001"] {
+        world.site.write("mixed.csv", &books.replace("fund-0001", other))?;
+        let line = format!("certify fund-0002 --books mixed.csv --out {other}.json --token {token}");
+        world.says(0, &line, &format!("not compared (1). The most like this one: [\"{other}\"]"))?;
     }
-    let own = of_own_fund(format!("fund,token,amount\nfund-0002,0x{},1", "ab".repeat(20))).await?.ok()?.to_string();
+    let of_own_fund = async |books: String| ann.upload("/v1/certificate?fund=fund-0002", &[], books.into()).await;
+    assert_eq!(of_own_fund(books.replace("fund-0001", "fund-002")).await?.error_code(), "invalid");
+    let own = of_own_fund(books).await?.ok()?.to_string();
     assert!(own.contains("fund-0002") && !own.contains("fund-0001") && !own.contains("fund-0003"));
     until("the query log", || async {
         let log = world.run(0, "log --user ann --format json")?;

@@ -5,6 +5,7 @@
 
 mod amounts;
 mod lists;
+mod others;
 mod titles;
 mod totals;
 mod unit;
@@ -48,6 +49,8 @@ pub struct BooksFile {
     pub as_of_heading: AsOfHeading,
     /// The first line of each fund that is not in the lists.
     pub unlisted_funds: BTreeMap<String, u64>,
+    /// Those that were taken for other funds than the one asked about, the most like it first.
+    pub skipped_funds: Vec<String>,
     /// The unit that the amounts were taken to be in, if the user did not state it.
     pub assumed_unit: Option<Unit>,
     pub titles: crate::TitleLines,
@@ -132,7 +135,8 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let assumed_unit = shared.amounts.assumed_unit();
     let [.., as_of_heading] = header.texts(&header.row).map(AsOfHeading::of);
     let as_of = shared.as_of.into_inner().filter(|as_of| !as_of.is_empty());
-    Ok(BooksFile { books, as_of, as_of_heading, unlisted_funds, assumed_unit, titles: header.title_lines() })
+    let (titles, skipped_funds) = (header.title_lines(), Vec::new());
+    Ok(BooksFile { books, as_of, as_of_heading, unlisted_funds, skipped_funds, assumed_unit, titles })
 }
 
 /// What all readers of a file must agree on.

@@ -256,6 +256,21 @@ fn a_row_of_books_above_the_header_is_refused_and_a_title_is_not() {
 }
 
 #[test]
+fn an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about() {
+    let skipped = |asked: &str, other: &str| {
+        let mut file = books(format!("fund,token,amount\nYew,GOLD,7\n{other},GOLD,1\nAlder and Birch,GOLD,2"))?;
+        file.skip_unlisted_beside(asked).map(|()| file.skipped_funds)
+    };
+    let slips = [("Oak Income", "Oak Incme"), ("Oak Income", "Oka Icnome"), ("Oak I", "Oak 1"), ("Oak I", "Oak l")];
+    for (asked, other) in slips.into_iter().chain([("Oak I", "Oak"), ("fund-0002", "fund-002"), ("Oak I", "#WORD!")]) {
+        assert_refused(skipped(asked, other), 3, "may be meant for");
+    }
+    for (asked, other) in [("Oak I", "Oak II"), ("fund-0002", "fund-0001"), ("Class A", "Class B"), ("Oak", "Elm")] {
+        assert_eq!(skipped(asked, other).unwrap(), [other, "Alder and Birch"]);
+    }
+}
+
+#[test]
 fn a_title_that_scales_the_amounts_is_refused() {
     for title in ["Amounts in thousands", ",,(in MILLIONS)", "USD '000", "All figures in 000s", "Betr\u{e4}ge in Tsd."]
     {

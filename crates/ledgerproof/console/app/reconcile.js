@@ -75,7 +75,13 @@ function breaks({ answer, headers, params, body }, signal) {
 /** @type {(headers: Headers) => Child[]} What the node left out of the file. */
 function unread(headers) {
   const lines = headers.get("skipped-lines");
-  return [lines && notice("warning", `These lines stand above the header, and were not read: ${lines}.`)];
+  const funds = new URLSearchParams(headers.get("skipped-funds") ?? "");
+  const others = `Not compared: ${plural(Number(funds.get("count")), "other fund")} in the file`;
+  return [
+    lines && notice("warning", `These lines stand above the header, and were not read: ${lines}.`),
+    funds.has("count") &&
+      notice("warning", others, `The most like this one: ${visible(funds.getAll("fund").join(", "))}.`),
+  ];
 }
 
 /** @type {(keyof Stamp)[]} What a reconciliation rests on, beside its file. */

@@ -295,6 +295,21 @@ test("the lines of a file that were not read are named", async () => {
   await user.sees("These lines stand above the header, and were not read: 1, 3.");
 });
 
+test("a limited analyst's books may have other funds, which are named", async () => {
+  const { token } = await demo.api("users/ana", JSON.stringify({ role: "analyst", funds: ["known"] }), "PUT");
+  await user.visit(`token=${token}`);
+  await user.sees("limited to 1 fund");
+  try {
+    await reconcile(`${books(700)}\nwide,BIG,5\nÅs & Co,BIG,5`, "/fund?fund=known&tab=reconcile&at=120");
+    await user.sees("The books agree with the chain");
+    await user.sees("Not compared: 2 other funds in the file");
+    await user.sees("wide, Ås & Co");
+  } finally {
+    await user.visit(`token=${demo.token}`);
+    await page.locator(".user").getByText("admin").waitFor();
+  }
+});
+
 test("with books that have as_of, the unexplained mark keeps their bound", async () => {
   await reconcile(`fund,token,amount,as of block\nknown,${KEPT},701,121`, "/reconcile");
   await user.follow("List this token’s unexplained events");

@@ -1,6 +1,6 @@
 //! Calls whichever of several nodes can answer.
 
-use crate::http::{LEDGER_REVISION, MAX_BODY_BYTES, SKIPPED_LINES};
+use crate::http::{LEDGER_REVISION, MAX_BODY_BYTES, SKIPPED_FUNDS, SKIPPED_LINES};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
@@ -232,6 +232,7 @@ impl Client {
                 "the file",
                 response.headers().get(SKIPPED_LINES).and_then(|it| it.to_str().ok()),
             );
+            response.headers().get(SKIPPED_FUNDS).inspect(|funds| note_skipped_funds(funds));
             return Ok(response);
         }
         if let Some(place) = response.headers().get(LOCATION).filter(|_| status.is_redirection()) {
@@ -274,4 +275,14 @@ fn below(base: &Url, path: impl IntoIterator<Item = impl AsRef<str>>) -> Url {
     let mut url = base.clone();
     url.path_segments_mut().expect("an http URL has a path").pop_if_empty().extend(path);
     url
+}
+
+fn note_skipped_funds(header: &HeaderValue) {
+    let (count, names): (Vec<_>, Vec<_>) =
+        form_urlencoded::parse(header.as_bytes()).partition(|(key, _)| key == "count");
+    let [count, names] = [count, names].map(|pairs| pairs.into_iter().map(|(_, value)| value).collect::<Vec<_>>());
+    eprintln!(
+        "note: other funds in the file were not compared ({}). The most like this one: {names:?}",
+        count.concat()
+    );
 }

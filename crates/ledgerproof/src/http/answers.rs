@@ -5,7 +5,7 @@ use super::ahead::Ahead;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::export::Export;
-use super::files::{FileParams, WithFileParams, dated_in_unit, with_titles};
+use super::files::{FileParams, Unread, WithFileParams, dated_in_unit};
 use super::logging::{Entry, bounded};
 use super::parts::{self, JSON};
 use super::question::Question;
@@ -136,13 +136,13 @@ async fn sql(
     if let Some(books) = &books {
         entry.rename(with_file(books_options.noted_on(&sql), books));
     }
-    let mut titles = import::TitleLines::default();
+    let mut unread = Unread::default();
     let ask = Ask { at, provisional: provisional.unwrap_or(false), ..Ask::default() };
     let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
     let (ask, books) =
         match books.map(|file| books_options.books(&caller, ask, None, import::Input::Memory(&file))).transpose()? {
             Some(file) => {
-                titles = file.titles.clone();
+                unread = Unread::of(&file);
                 (dated_in_unit(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?))
             }
             None => (ask, None),
@@ -151,13 +151,13 @@ async fn sql(
     let stamp = answer.bound;
     let (content_type, parts) = match format {
         Format::Json => {
-            return Ok(with_titles(&titles, bounded(stamp, ([(CONTENT_TYPE, JSON)], answer.json().await?))));
+            return Ok(unread.noted_on(bounded(stamp, ([(CONTENT_TYPE, JSON)], answer.json().await?))));
         }
         Format::Csv => ("text/csv; charset=utf-8", answer.csv()),
         Format::Parquet => ("application/vnd.apache.parquet", answer.parquet()),
     };
     let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
-    Ok(with_titles(&titles, bounded(stamp, export.send(content_type))))
+    Ok(unread.noted_on(bounded(stamp, export.send(content_type))))
 }
 
 fn books_table(books: Books) -> Result<Extra> {
@@ -315,7 +315,7 @@ async fn reconcile(
     let caller = &upload.caller;
     entry.rename(with_sha256(uri, upload.sha256));
     let read = question.books(caller, &params, &upload)?;
-    let titles = read.titles.clone();
+    let unread = Unread::of(&read);
     let (bound, result) = question.reconcile(&node, caller, read).await?;
-    block_in_place(|| stamped(&bound, result)).map(|reply| with_titles(&titles, reply))
+    block_in_place(|| stamped(&bound, result)).map(|reply| unread.noted_on(reply))
 }

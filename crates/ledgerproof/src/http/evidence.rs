@@ -7,7 +7,7 @@ use super::App;
 use super::answers::with_sha256;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
-use super::files::{FileParams, WithFileParams, with_titles};
+use super::files::{FileParams, Unread, WithFileParams};
 use super::logging::Entry;
 use super::question::Question;
 use super::request::{Caller, Params};
@@ -147,12 +147,12 @@ async fn certify_books(
         return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
     };
     let read = question.books(caller, &params, &upload)?;
-    let (books, titles) = (block_in_place(|| report::KeptBooks::of(&read.books)), read.titles.clone());
+    let (books, unread) = (block_in_place(|| report::KeptBooks::of(&read.books)), Unread::of(&read));
     let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
     let (bound, result) = question.reconcile(&node, caller, read).await?;
     let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, books, result));
     let reply = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
-    Ok(with_titles(&titles, reply))
+    Ok(unread.noted_on(reply))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -17,7 +17,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 
-/// How many of a file's funds are named when the one that was asked about is not among them.
+/// How many of a file's other funds a reply names.
 const FUNDS_IN_A_HINT: usize = 5;
 
 #[derive(Debug, Default, PartialEq, Deserialize, IntoParams, ToSchema)]
@@ -82,8 +82,8 @@ impl FileParams {
         std::iter::once(request.to_owned()).chain(said).collect()
     }
 
-    /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one. Each fund in the
-    /// file is registered, and the caller may see it.
+    /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one. Each fund that
+    /// is left is registered, and the caller may see it.
     pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: impl HasBooks) -> Result<BooksFile> {
         let view = &caller.view;
         let version = ask.funds_version.unwrap_or(view.funds.version);
@@ -98,8 +98,11 @@ impl FileParams {
             Ok::<_, ApiError>(view.funds.since(name, version).map(drop).ok_or_else(unknown)?)
         };
         fund.map(check).transpose()?;
-        // A misspelt fund's rows would be lost, and a total under a label such as `Total` would be counted twice. To let
-        // only a hidden fund's rows pass would tell the caller which funds there are.
+        // To let only a registered fund's rows pass would tell a limited caller which funds there are.
+        if let Some(fund) = fund.filter(|_| caller.user.funds.is_some()) {
+            file.skip_unlisted_beside(fund)?;
+        }
+        // A misspelt fund's rows would be lost, and a total under a label such as `Total` would be counted twice.
         if let Some((name, line)) = file.unlisted_funds.iter().min_by_key(|&(_, line)| line) {
             check(name).map_err(|mut error| {
                 error.message.insert_str(0, &format!("line {line}: "));
@@ -123,6 +126,29 @@ impl FileParams {
 /// A reply that says which lines of the request's file were not read.
 pub fn with_titles(titles: &TitleLines, reply: impl IntoResponse) -> Response {
     (titles.listed().map(|lines| [(super::SKIPPED_LINES, lines)]), reply).into_response()
+}
+
+/// What was left out of a books file.
+#[derive(Default)]
+pub struct Unread {
+    titles: TitleLines,
+    /// The header's value.
+    funds: Option<String>,
+}
+
+impl Unread {
+    pub fn of(file: &BooksFile) -> Self {
+        let funds = (!file.skipped_funds.is_empty()).then(|| {
+            let named = file.skipped_funds.iter().take(FUNDS_IN_A_HINT).map(|name| ("fund", name));
+            let mut header = form_urlencoded::Serializer::new(String::new());
+            header.append_pair("count", &file.skipped_funds.len().to_string()).extend_pairs(named).finish()
+        });
+        Self { titles: file.titles.clone(), funds }
+    }
+
+    pub fn noted_on(self, reply: impl IntoResponse) -> Response {
+        with_titles(&self.titles, (self.funds.map(|funds| [(super::SKIPPED_FUNDS, funds)]), reply))
+    }
 }
 
 /// Bounds a question by the `as_of` of its books. If it has a bound of its own, they must come to the same block.

@@ -46,6 +46,8 @@ use utoipa_axum::routes;
 pub const MAX_BODY_BYTES: usize = 128 << 20;
 /// The header of a reply that lists the title rows of the file that was sent.
 pub const SKIPPED_LINES: &str = "skipped-lines";
+/// The header of a reply that has the `count` of other funds in a limited analyst's books, and some as `fund`, like a query string.
+pub const SKIPPED_FUNDS: &str = "skipped-funds";
 /// The header in which `/v1/me` gives the ledger's revision. A change that repeats it cannot undo one made after that.
 pub const LEDGER_REVISION: &str = "ledger-revision";
 

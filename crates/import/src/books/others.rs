@@ -1,0 +1,52 @@
+//! Books with the rows of funds that their reader may not see, and so cannot tell from misspelt ones by the list.
+
+use super::BooksFile;
+use crate::ImportError;
+use crate::cell::quoted;
+use crate::names::plain;
+use crate::stand_ins::may_be_stand_in;
+
+const NUMERALS: [&str; 20] = [
+    "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix", "x", "xi", "xii", "xiii", "xiv", "xv", "xvi", "xvii",
+    "xviii", "xix", "xx",
+];
+
+impl BooksFile {
+    /// Takes the unlisted funds for others than `fund`, unless one may be a slip for it.
+    pub fn skip_unlisted_beside(&mut self, fund: &str) -> Result<(), ImportError> {
+        let slips = self.unlisted_funds.iter().filter(|(name, _)| may_be_stand_in(name) || may_be_misspelt(name, fund));
+        if let Some((name, &line)) = slips.min_by_key(|&(_, line)| line) {
+            let cause =
+                format!("fund {} may be meant for {}: correct it, or remove its rows", quoted(name), quoted(fund));
+            return Err(ImportError::at(line, cause));
+        }
+        self.skipped_funds = std::mem::take(&mut self.unlisted_funds).into_keys().collect();
+        let fund = plain(fund);
+        self.skipped_funds.sort_by_cached_key(|name| strsim::osa_distance(&plain(name), &fund));
+        Ok(())
+    }
+}
+
+/// Whether one or two slips of the fingers part the names. `Oak II` beside `Oak I`, or `fund-12` beside `fund-13`, is another fund.
+fn may_be_misspelt(name: &str, fund: &str) -> bool {
+    let ((name, its_place), (fund, own_place)) = (in_series(name), in_series(fund));
+    let slips = if fund.chars().count() < 6 { 1 } else { 2 };
+    (its_place.is_none() || own_place.is_none() || its_place == own_place)
+        && strsim::osa_distance(&name, &fund) <= slips
+}
+
+/// The plain name without a closing number, Roman numeral or single letter, and that in one form.
+fn in_series(name: &str) -> (String, Option<String>) {
+    let before_digits = name.trim_end_matches(|c: char| c.is_ascii_digit());
+    if before_digits.len() < name.len() {
+        return (plain(before_digits), Some(name[before_digits.len()..].trim_start_matches('0').into()));
+    }
+    let (stem, last) = name.rsplit_once([' ', '-', '_']).unwrap_or((name, ""));
+    match NUMERALS.iter().position(|numeral| numeral.eq_ignore_ascii_case(last)) {
+        Some(nth) => (plain(stem), Some((nth + 1).to_string())),
+        None if last.len() == 1 && last.bytes().all(|byte| byte.is_ascii_uppercase()) => {
+            (plain(stem), Some(last.into()))
+        }
+        None => (plain(name), None),
+    }
+}
