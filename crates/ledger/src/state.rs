@@ -59,8 +59,7 @@ pub struct State {
     pub(crate) fence: Fence,
     pub(crate) former_holders: FormerHolders,
     pub salvage: Salvage,
-    /// Those of the request that is being applied.
-    #[serde(skip)]
+    /// Those of the request that is being applied, or else of the last one.
     pub(crate) rules: Rules,
 }
 
@@ -308,7 +307,7 @@ impl State {
         ended.into_iter().for_each(|epoch| self.revoke(epoch));
     }
 
-    fn discard_index(&mut self, span: Span, is_doubted: impl Fn(FileId) -> bool) {
+    pub(crate) fn discard_index(&mut self, span: Span, is_doubted: impl Fn(FileId) -> bool) {
         self.revoke_where(|lease| matches!(lease.task, Task::Index(task) if task.span().overlaps(span)));
         let dropped = self.index.discard(span, is_doubted, &mut self.log);
         self.files.unlist(dropped, self.revision);

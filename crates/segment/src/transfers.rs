@@ -2,7 +2,8 @@
 
 use crate::decode::types::address;
 use crate::events::Page;
-use corvid::{Address, Height, Position, U256, body::Event, token::Form};
+use corvid::body::{Event, MAX_TOPICS};
+use corvid::{Address, Height, Position, U256, token::Form};
 use std::ops::Range;
 
 /// Transfers whose addresses are dense IDs, so that an address is looked up about once for each page that has it.
@@ -109,8 +110,8 @@ pub struct Irregular {
 pub struct Undecoded {
     pub position: Position,
     pub contract: Address,
-    /// Those of `topic1` to `topic3` that are a well-padded address.
-    pub parties: [Option<Address>; 3],
+    /// Those of its topics that are a well-padded address. An anonymous event's first may be.
+    pub parties: [Option<Address>; MAX_TOPICS],
 }
 
 impl Transfers {
@@ -151,7 +152,7 @@ impl Transfers {
     #[inline]
     pub(crate) fn add_other(&mut self, position: Position, event: &Event<'_>, is_skipped: bool) {
         if is_skipped {
-            let parties = [1, 2, 3].map(|nth| event.topics.get(nth).and_then(address).map(Address::from));
+            let parties = std::array::from_fn(|nth| event.topics.get(nth).and_then(address).map(Address::from));
             self.undecoded.push(Undecoded { position, contract: event.contract.into(), parties });
         }
         let (Some(form), start) = (event.form(), self.names.len()) else { return };

@@ -43,7 +43,7 @@ pub fn transfers<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Vec<Transfe
 /// The events through some block that one decoder version does not explain.
 pub struct Skipped {
     block: Height,
-    /// Each one's block, and its topics after the first.
+    /// Each one's block, and its topics.
     events: Vec<(Height, Vec<[u8; 32]>)>,
     pub contracts: BTreeSet<Address>,
 }
@@ -53,7 +53,7 @@ impl Skipped {
         let (mut events, mut contracts) = (Vec::new(), BTreeSet::new());
         for block in blocks {
             for event in block.events().map(Result::unwrap).filter(|event| decoder.outcome(event).reason().is_some()) {
-                events.push((block.header.height, event.topics.iter().skip(1).copied().collect()));
+                events.push((block.header.height, event.topics.to_vec()));
                 contracts.insert(Address::from(event.contract));
             }
         }

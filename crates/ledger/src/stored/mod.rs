@@ -11,6 +11,8 @@
 //! - [`State`] gets new fields at its end, which [`added_to_state`] lists. No request of 0.3.0 may change them, since
 //!   members replay its log from different snapshots.
 //! - Where a command's effect has changed, the code asks `State::rules`, and keeps the old effect for [`Rules::V0_3`].
+//!
+//! The holdings index of 0.3.0 is dropped at the first later request, since it counts undecoded events by another rule.
 
 mod convert;
 mod released;
@@ -18,6 +20,7 @@ mod released;
 mod tests;
 
 use crate::{Genesis, IndexEdition, Outcome, Refusal, Request, Revision, State};
+use corvid::{Height, Span};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -31,7 +34,7 @@ const FORMAT: u8 = 4;
 const FORMAT_OF_0_3: u8 = 3;
 
 /// Which release's effects a command has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Rules {
     V0_3,
     #[default]
@@ -51,7 +54,7 @@ impl Rules {
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.3.0.
 fn added_to_state() -> impl Serialize {
     let State { fence, former_holders, salvage, .. } = State::default();
-    (fence, former_holders, salvage)
+    (fence, former_holders, salvage, Rules::V0_3)
 }
 
 /// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.
@@ -157,9 +160,11 @@ impl Versioned {
         Ok(match (&mut self.0, current_part(request)?) {
             (Version::Current(state), Some((rules, bytes))) => {
                 let request = rules.decode(bytes, added_to_genesis())?;
-                state.rules = rules;
+                let last = std::mem::replace(&mut state.rules, rules);
                 let result = guarded(|| state.apply(request));
-                state.rules = Rules::Current;
+                if (last, rules) == (Rules::V0_3, Rules::Current) {
+                    state.discard_index(Span::new(0, Height::MAX), |_| true);
+                }
                 result
             }
             (Version::Released(state), Some(_)) => {

@@ -170,6 +170,44 @@ fn a_log_of_0_3_gives_one_state_wherever_the_snapshot_stands_and_however_it_was_
 }
 
 #[test]
+fn the_holdings_index_of_0_3_is_dropped_once_wherever_a_snapshot_stands() {
+    use crate::index::{IndexTask, IndexWork, SegmentIndex};
+    let (mut state, mut id) = (replayed(Versioned::default(), &old_log()), 1000);
+    let mut index = |state: &mut Versioned, encode: fn(&Request) -> Vec<u8>| {
+        let mut apply = |state: &mut Versioned, command| {
+            id += 1;
+            state.apply(&encode(&Request { id, command })).unwrap().unwrap()
+        };
+        let task = Some(crate::Task::Index(IndexTask::Segment(BLOCKS)));
+        let Outcome::Granted(lease) = apply(state, Command::Acquire { node: "a".into(), task }) else { panic!() };
+        let (view, own) = (state.current().unwrap(), CopyName { epoch: lease.epoch, seq: 0 });
+        let mut file = crate::File { id: own, ..crate::File::clone(view.files.get(name(1, 0)).unwrap()) };
+        file.copies.iter_mut().for_each(|copy| copy.name = own);
+        let entry = SegmentIndex { file: own, funds: FundsVersion(0), decoder: DecoderVersion(0) };
+        let work = crate::Work::Index(IndexWork::Segment(entry));
+        apply(state, Command::Commit { epoch: lease.epoch, files: vec![file], work });
+        own
+    };
+    let after_a_request = |state: &Versioned| {
+        let restarted = Versioned::decode(&postcard::to_stdvec(state).unwrap()).unwrap();
+        let mirror = state.current().unwrap().clone().into();
+        let [one, others @ ..] = [state.clone(), restarted, mirror].map(|it| replayed(it, &[new_request().encode()]));
+        assert!(others.iter().all(|other| other.current() == one.current()));
+        one
+    };
+    let has = |state: &Versioned, file| {
+        let view = state.current().unwrap();
+        [view.log.segments[&0].index.is_some(), view.files.get(file).is_some()]
+    };
+    let old = index(&mut state, |request| as_of_0_3(request, ()));
+    assert_eq!(has(&state, old), [true; 2]);
+    let mut state = after_a_request(&state);
+    assert_eq!(has(&state, old), [false; 2]);
+    let new = index(&mut state, Request::encode);
+    assert_eq!(has(&after_a_request(&state), new), [true; 2]);
+}
+
+#[test]
 fn an_old_gap_keeps_its_reason() {
     use crate::GapReason::*;
     let fixed = [NoSignedHeader, NoAnswer, Disputed, Unexamined, NotServed, NoCounts, NoFingerprints, Abridged];

@@ -172,7 +172,7 @@ fn collect(
         // A wrapped token's mints and burns do not name the zero address.
         let mut names = event.names().chain(event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]));
         if wallets.is_none() || names.any(is_wanted) {
-            let is_party = wallets.is_none() || event.topics.iter().skip(1).filter_map(address).any(is_wanted);
+            let is_party = wallets.is_none() || event.topics.iter().filter_map(address).any(is_wanted);
             found.add_other(page.position(number), &event, is_party && decoder.outcome(&event).code().is_skip());
         }
     }

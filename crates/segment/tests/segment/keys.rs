@@ -36,7 +36,7 @@ fn check(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) -> Sealed {
         let mut keys = vec![Key::Contract(event.contract.into()), Key::Transaction(event.tx_hash.into())];
         let moved = event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]);
         keys.extend(event.form().iter().flat_map(|_| event.names()).chain(moved).map(|it| Key::Address(it.into())));
-        let parties = event.topics.iter().skip(1).filter(|topic| topic[..12] == [0; 12]);
+        let parties = event.topics.iter().filter(|topic| topic[..12] == [0; 12]);
         keys.extend(parties.map(|topic| Key::Address(Address::from_word(topic.into()))));
         for key in keys.iter().filter(|_| nth < WATCHED_EVENTS) {
             if let &Key::Address(address) = key {
