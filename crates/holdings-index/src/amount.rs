@@ -42,11 +42,9 @@ impl Amount {
         if self.is_negative() { odd.wrapping_neg() } else { odd }
     }
 
-    /// `self + amount × factor`, wrapping. Unlike a digest, a checksum made of these stays the same when amounts are summed.
-    #[inline]
-    pub(crate) fn plus_product(self, amount: Amount, factor: u64) -> Self {
-        let product = amount.0.into_raw().wrapping_mul(Magnitude::from(factor));
-        Self(Wide::from_raw(self.0.into_raw().wrapping_add(product)))
+    /// For the audit, which must not overflow on whatever a wrong file holds.
+    pub(crate) fn wrapping_add(self, other: Amount) -> Self {
+        Self(self.0.wrapping_add(other.0))
     }
 
     /// The amount of one transfer. That of a sum may not fit.

@@ -1,279 +1,225 @@
 //! Checks folds and patches against what they stand for, from the stored bytes and with no cache.
 //!
-//! A patch's legs are held against the events, and every sum against the files below it. Those are checked in turn, so a
-//! wrong file is found even if it has been replaced since it was summed.
+//! A patch's legs are held against the events, and every sum against the files below it, or against the events where those
+//! lack a definition or a count. The files are checked in turn, so a wrong one is found even if it has been replaced since it
+//! was summed.
 
-use crate::definition::{Definition, Key, Name, whole_registry};
-use crate::file::Head;
-use crate::plan::{Detail, Source, Step, plan};
-use crate::posting::{Kind, Share};
+use crate::auditor::{Auditor, Unchecked, piece, verdict};
+use crate::definition::{Definition, Key, Name};
+use crate::first_blocks::Emitter;
+use crate::plan::Detail;
+use crate::posting::{Kind, Posting, Share};
 use crate::roster::{Roster, Touches};
 use crate::section::{self, Malformed, Piece};
-use crate::{Amount, IndexMismatch};
-use bytes::Bytes;
+use crate::{Amount, HoldingsError, IndexMismatch, audit_segment};
 use corvid::{Height, Span};
-use foldhash::quality::FixedState;
+use foldhash::{HashSet, quality::FixedState};
+use itertools::Itertools;
 use ledger::index::{Cohort, Fold};
 use ledger::patch::{Patch, Tile};
-use ledger::{DecoderVersion, File, FileId, State};
+use ledger::{DecoderVersion, FileId, Segment, View};
 use segment::Transfers;
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use store::{Store, StoreError, blocking};
+use store::{Store, blocking};
 
 /// Checks the patches of one sound segment, and the sums that start in it. Whatever has a lost file is passed over.
 ///
-/// `transfers` are all of the segment's, and come from `decoder`.
+/// `transfers` are all of the segment's, and come from `decoder`. If its own file counts under another version, which
+/// [`audit_segment`] could not check from those, that is checked here.
 pub async fn audit_above(
     store: &dyn Store,
-    view: &State,
+    view: &View,
     span: Span,
     (decoder, transfers): (DecoderVersion, Arc<Transfers>),
-) -> Result<Result<(), IndexMismatch>, StoreError> {
+) -> Result<Result<(), IndexMismatch>, HoldingsError> {
     let (auditor, mut sums) = (Auditor { store, view }, Vec::new());
+    let segment = view.log.segment_at(span.start).expect("the view has the segment");
+    let own_counts_agree = async {
+        let Some(index) = segment.index.clone().filter(|index| index.decoder != decoder) else { return Ok(true) };
+        let (head, transfers) =
+            (auditor.read(index.file).await?, auditor.transfers(segment, index.decoder, span).await?);
+        let (view, segment) = (view.clone(), segment.clone());
+        Ok(blocking(move || audit_segment(&view, &segment, &head.bytes, index.decoder, &transfers).is_ok()).await)
+    };
+    if !verdict(own_counts_agree.await)? {
+        return Ok(Err(IndexMismatch(span)));
+    }
     for (level, folds) in view.index.levels.iter().enumerate() {
-        let inputs = |fold: &Fold| auditor.below(level, fold.span);
-        sums.extend(
-            folds.range(span.heights()).filter_map(|(_, it)| Some((Stored::of_fold(it), inputs(it)?, Some(level)))),
-        );
+        sums.extend(folds.range(span.heights()).map(|(_, fold)| Sum::of_fold(level, fold)));
     }
     for patch in view.index.patches.iter().filter(|patch| patch.span().overlaps(span)) {
-        let is_whole = patch.span().covers(span);
-        if is_whole && !verdict(auditor.legs_agree(patch, span, decoder, transfers.clone()).await)? {
+        if !verdict(auditor.legs_agree(patch, segment, (decoder, &transfers)).await)? {
             return Ok(Err(IndexMismatch(span)));
         }
-        let stored = |tile: &Tile| Stored::of_tile(patch, tile);
         let tiles = patch.sums.iter().filter(|tile| span.contains(tile.span.start));
-        sums.extend(tiles.map(|tile| (stored(tile), patch.legs_in(tile.span).iter().map(stored).collect(), None)));
+        sums.extend(tiles.map(|tile| Sum::of_tile(patch, tile)));
     }
-    for (sum, inputs, level) in sums {
-        if !verdict(auditor.sum_agrees(&sum, &inputs, level).await)? {
+    for sum in sums {
+        if !verdict(auditor.sum_agrees(&sum).await)? {
             return Ok(Err(IndexMismatch(sum.span)));
         }
     }
     Ok(Ok(()))
 }
 
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Unchecked {
-    #[error("a file is lost")]
-    Lost,
-    #[error(transparent)]
-    Malformed(#[from] Malformed),
-    #[error(transparent)]
-    Unreadable(#[from] StoreError),
-}
-
-pub(crate) fn verdict(result: Result<bool, Unchecked>) -> Result<bool, StoreError> {
-    match result {
-        Ok(agrees) => Ok(agrees),
-        Err(Unchecked::Lost) => Ok(true),
-        Err(Unchecked::Malformed(_)) => Ok(false),
-        Err(Unchecked::Unreadable(error)) => Err(error),
-    }
-}
-
-/// A segment's file, a fold or a tile.
-struct Stored {
+/// A fold, or a sum of a patch's tiles.
+struct Sum<'a> {
     span: Span,
     cohort: Cohort,
     decoder: Option<DecoderVersion>,
-    files: Vec<FileId>,
+    /// Each under the lowest key that belongs in it.
+    files: Vec<(Key, FileId)>,
+    inputs: Inputs<'a>,
 }
 
-impl Stored {
-    fn of_fold(Fold { span, part }: &Fold) -> Self {
-        Self { span: *span, cohort: part.cohort.clone(), decoder: part.decoder, files: part.file_ids().collect() }
-    }
-
-    fn of_tile(patch: &Patch, tile: &Tile) -> Self {
-        Self { span: tile.span, cohort: patch.cohort(), decoder: Some(patch.decoder), files: vec![tile.file] }
-    }
+enum Inputs<'a> {
+    BelowLevel(usize),
+    Tiles(&'a [Tile]),
 }
 
-pub(crate) struct Auditor<'a> {
-    pub store: &'a dyn Store,
-    pub view: &'a State,
+impl<'a> Sum<'a> {
+    fn of_fold(level: usize, Fold { span, part }: &Fold) -> Self {
+        let (cohort, files) = (part.cohort.clone(), part.files.clone());
+        Self { span: *span, cohort, decoder: part.decoder, files, inputs: Inputs::BelowLevel(level) }
+    }
+
+    fn of_tile(patch: &'a Patch, &Tile { span, file }: &Tile) -> Self {
+        let (files, inputs) = (vec![(0, file)], Inputs::Tiles(patch.legs_in(span)));
+        Self { span, cohort: patch.cohort(), decoder: Some(patch.decoder), files, inputs }
+    }
 }
 
 impl Auditor<'_> {
-    /// What a fold would be made of now, if all of that is there.
-    fn below(&self, level: usize, span: Span) -> Option<Vec<Stored>> {
-        let of_segment = |block| {
-            let segment = self.view.log.segment_at(block)?;
-            let (index, span) = (segment.index.as_ref()?, Span::new(block, segment.span().end.min(span.end)));
-            Some(Stored {
-                span,
-                cohort: whole_registry(index.funds),
-                decoder: Some(index.decoder),
-                files: vec![index.file],
-            })
-        };
-        let input = |block: Height| match level.checked_sub(1) {
-            _ if block >= span.end => None,
-            Some(below) => self.view.index.levels[below].get(&block).map(|fold| Stored::of_fold(fold)),
-            None => of_segment(block),
-        };
-        let inputs: Vec<Stored> = std::iter::successors(input(span.start), |last| input(last.span.end)).collect();
-        (inputs.last()?.span.end == span.end).then_some(inputs)
-    }
-
-    fn file(&self, id: FileId) -> Result<&File, Unchecked> {
-        self.view.files.get(id).filter(|_| self.view.file_loss(id).is_none()).ok_or(Unchecked::Lost)
-    }
-
-    async fn read(&self, id: FileId) -> Result<Head, Unchecked> {
-        Ok(Head::new(self.store.read_all(self.file(id)?).await?)?)
-    }
-
-    async fn define(&self, names: Vec<Name>) -> Vec<Arc<Definition>> {
+    async fn define(&self, cohort: Cohort) -> Vec<Arc<Definition>> {
         let funds = self.view.funds.clone();
-        blocking(move || names.into_iter().filter_map(|name| Definition::new(name, &funds).map(Arc::new)).collect())
-            .await
+        let define = move || Name::members(&cohort, &funds).filter_map(|it| Definition::new(it, &funds)).collect_vec();
+        blocking(define).await.into_iter().map(Arc::new).collect()
     }
 
+    /// Checks the blocks that a patch shares with a segment.
     async fn legs_agree(
         &self,
         patch: &Patch,
-        span: Span,
-        decoder: DecoderVersion,
-        transfers: Arc<Transfers>,
+        segment: &Segment,
+        (decoder, transfers): (DecoderVersion, &Arc<Transfers>),
     ) -> Result<bool, Unchecked> {
-        let (cohort, mut heads) = (patch.cohort(), Vec::new());
-        let names = Name::members(&cohort, &self.view.funds).filter(|name| !name.lists_emitters());
-        let funds = self.define(names.collect()).await;
+        let (span, mut heads) = (locator::overlap(patch.span(), segment.span()), Vec::new());
         for tile in patch.legs_in(span) {
-            heads.push(self.read(tile.file).await?);
+            heads.push((self.read(tile.file).await?, locator::overlap(tile.span, span)));
         }
-        let (has_balances, has_counts) = (patch.series.recount.is_none(), patch.decoder == decoder);
+        let transfers = match (span, patch.decoder) == (segment.span(), decoder) {
+            true => transfers.clone(),
+            false => Arc::new(self.transfers(segment, patch.decoder, span).await?),
+        };
+        let (definitions, has_balances) = (self.define(patch.cohort()).await, patch.series.recount.is_none());
         blocking(move || {
-            let joined = |fund: &Arc<Definition>| {
-                let pieces = heads.iter().map(|head| piece(head, fund.key, span)).collect::<Result<Vec<_>, _>>()?;
-                Ok(Piece { section: section::join(&pieces, span)?, sources: span })
+            let joined = |definition: &Arc<Definition>| {
+                let pieces = heads.iter().map(|(head, sources)| piece(head, definition.key, *sources));
+                Ok(Piece { section: section::join(&pieces.collect::<Result<Vec<_>, _>>()?, span)?, sources: span })
             };
+            let (lists, funds): (Vec<_>, Vec<_>) = definitions.into_iter().partition(|it| it.name.lists_emitters());
+            let lists = lists.iter().filter(|list| list.name.share() == Share::Counts);
+            let lists = lists.map(joined).collect::<Result<Vec<_>, Malformed>>()?;
             let sections = funds.iter().map(joined).collect::<Result<Vec<_>, Malformed>>()?;
             let roster = Roster::new(funds);
             let touches = if has_balances { roster.touches(&transfers) } else { Touches::default() };
-            let is_checked = |kind| if kind == Kind::Undecoded { has_counts } else { has_balances };
-            Ok(roster.agrees(&sections, &touches)? && roster.marks_agree(&sections, &transfers, is_checked)?)
+            let is_checked = |kind| kind == Kind::Undecoded || has_balances;
+            Ok(roster.agrees(&sections, &touches)?
+                && roster.postings_agree(&sections, (&transfers, &touches), is_checked)?
+                && are_undecoded(&lists, &transfers)?)
         })
         .await
     }
 
-    /// It compares the definitions, and the counts, that the sum and all of its inputs still have in common.
-    ///
-    /// `level` is a fold's. Its lists of emitters come from the highest files below it that have them.
-    async fn sum_agrees(&self, sum: &Stored, inputs: &[Stored], level: Option<usize>) -> Result<bool, Unchecked> {
-        let (funds, span) = (&self.view.funds, sum.span);
-        let decoder = sum.decoder.filter(|_| inputs.iter().all(|input| input.decoder == sum.decoder));
-        let is_common = |name: &Name| {
-            (name.lists_emitters() || inputs.iter().all(|input| name.is_in(&input.cohort, funds)))
-                && (decoder.is_some() || name.share() != Share::Counts)
-        };
-        let definitions = self.define(Name::members(&sum.cohort, funds).filter(is_common).collect()).await;
-        let (lists, funds): (Vec<_>, Vec<_>) = definitions.into_iter().partition(|it| it.name.lists_emitters());
-        let keys: Arc<[Key]> = funds.iter().map(|fund| fund.key).collect();
-
-        let (mut totals, mut listed) = ([Amount::ZERO; 2], vec![[Vec::new(), Vec::new()]; lists.len()]);
-        for (side, stored) in [(0, sum)].into_iter().chain(inputs.iter().map(|input| (1, input))) {
-            for &file in &stored.files {
-                let (head, keys, sources) = (self.read(file).await?, keys.clone(), stored.span);
-                for (list, pieces) in lists.iter().zip(&mut listed).filter(|_| side == 0 || level.is_none()) {
-                    let section = Bytes::copy_from_slice(&piece(&head, list.key, sources)?.section);
-                    pieces[side].push(Piece { section, sources });
+    /// It goes file by file, which bounds its memory.
+    async fn sum_agrees(&self, sum: &Sum<'_>) -> Result<bool, Unchecked> {
+        let Sum { span, decoder, ref files, .. } = *sum;
+        let share = if decoder.is_some() { Share::All } else { Share::Balances };
+        let definitions = self.define(sum.cohort.clone()).await.into_iter();
+        let definitions = definitions.filter(|it| share.within(it.name.share()).is_some());
+        let file_of = |key| files[files.partition_point(|&(lowest, _)| lowest <= key) - 1].1;
+        for ((file, are_lists), definitions) in
+            definitions.into_group_map_by(|it| (file_of(it.key), it.name.lists_emitters()))
+        {
+            let of_tiles = async |tiles: &[Tile]| {
+                let mut pieces = vec![Vec::new(); definitions.len()];
+                for tile in tiles {
+                    let wanted = (0..definitions.len()).map(|nth| (nth, share, tile.span)).collect();
+                    self.add_from_file(tile.file, &definitions, wanted, &mut pieces).await?;
                 }
-                let total = blocking(move || total(&head, &keys, sources, span.end, decoder.is_some())).await?;
-                totals[side] = totals[side].plus_product(total, 1);
+                Ok::<_, Unchecked>(pieces)
+            };
+            let stored = of_tiles(&[Tile { span, file }]).await?;
+            let inputs = match sum.inputs {
+                Inputs::BelowLevel(level) => self.pieces(&definitions, decoder, span, Detail::SumsBelow(level)).await?,
+                Inputs::Tiles(tiles) => of_tiles(tiles).await?,
+            };
+            let agrees = match are_lists {
+                true => self.lists_agree(&definitions, decoder, span, [stored, inputs]).await?,
+                false => blocking(move || Ok::<_, Malformed>(totals(&stored, span)? == totals(&inputs, span)?)).await?,
+            };
+            if !agrees {
+                return Ok(false);
             }
         }
-        let mut agrees = totals[0] == totals[1];
-        let mut below = BTreeMap::<FileId, Vec<(usize, Span)>>::new();
-        for (nth, list) in lists.iter().enumerate() {
-            let Some(level) = level.filter(|_| agrees) else { break };
-            for (file, sources) in self.files_of(list, decoder.unwrap_or_default(), span, Detail::SumsBelow(level))? {
-                below.entry(file.id).or_default().push((nth, sources));
-            }
-        }
-        for (file, wanted) in below {
-            let head = self.read(file).await?;
-            for (nth, sources) in wanted {
-                let section = Bytes::copy_from_slice(&piece(&head, lists[nth].key, sources)?.section);
-                listed[nth][1].push(Piece { section, sources });
-            }
-        }
-        for (list, sides) in lists.iter().zip(listed) {
-            agrees = agrees && self.lists_agree(list, decoder.unwrap_or_default(), span, sides).await?;
-        }
-        Ok(agrees)
+        Ok(true)
     }
 
     /// Either side may leave out what earlier blocks list.
     async fn lists_agree(
         &self,
-        list: &Definition,
-        decoder: DecoderVersion,
+        lists: &[Arc<Definition>],
+        decoder: Option<DecoderVersion>,
         span: Span,
-        sides: [Vec<Piece>; 2],
+        [stored, inputs]: [Vec<Vec<Piece>>; 2],
     ) -> Result<bool, Unchecked> {
-        let agree = |earlier: Vec<Piece>| {
-            let [a, b] = sides.clone().map(|side| [side, earlier.clone()].concat());
-            blocking(move || Ok::<_, Malformed>(firsts(&a, span.start)? == firsts(&b, span.start)?))
-        };
-        if agree(Vec::new()).await? {
-            return Ok(true);
+        for (list, sides) in lists.iter().zip(stored.into_iter().zip(inputs).map(<[_; 2]>::from)) {
+            let agree = |earlier: Vec<Piece>| {
+                let [a, b] = sides.clone().map(|side| [side, earlier.clone()].concat());
+                blocking(move || Ok::<_, Malformed>(firsts(&a, span.start)? == firsts(&b, span.start)?))
+            };
+            if agree(Vec::new()).await? {
+                continue;
+            }
+            let earlier = self.pieces(std::slice::from_ref(list), decoder, Span::new(0, span.start), Detail::SUMS);
+            if !agree(earlier.await?.remove(0)).await? {
+                return Ok(false);
+            }
         }
-        let mut earlier = Vec::new();
-        for (file, sources) in self.files_of(list, decoder, Span::new(0, span.start), Detail::SUMS)? {
-            earlier.push(Piece { section: self.section(file, list.key).await?, sources });
-        }
-        Ok(agree(earlier).await?)
-    }
-
-    /// Those that a question would read a list from.
-    pub fn files_of(
-        &self,
-        list: &Definition,
-        decoder: DecoderVersion,
-        span: Span,
-        detail: Detail,
-    ) -> Result<Vec<(&File, Span)>, Unchecked> {
-        let file = |step| match step {
-            Ok(Step { source: Source::File(file), span, .. }) => Ok((self.file(file)?, span)),
-            _ => Err(Unchecked::Lost),
-        };
-        plan(self.view, list, (Share::All, decoder), span, detail).map(file).collect()
-    }
-
-    pub async fn section(&self, file: &File, key: Key) -> Result<Bytes, Unchecked> {
-        let directory_end = Head::directory_end(&self.store.read(file, 0..file.bytes.min(8)).await?)?;
-        let range = Head::new(self.store.read(file, 0..directory_end as u64).await?)?.find(key)?;
-        Ok(if range.is_empty() {
-            Bytes::new()
-        } else {
-            self.store.read(file, range.start as u64..range.end as u64).await?
-        })
+        Ok(true)
     }
 }
 
-fn piece(head: &Head, key: Key, sources: Span) -> Result<Piece, Malformed> {
-    Ok(Piece { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources })
+/// Whether each contract in some lists has an undecoded event in the block that it is listed with.
+fn are_undecoded(lists: &[Piece], transfers: &Transfers) -> Result<bool, Malformed> {
+    let events = transfers.undecoded.iter().filter(|_| !lists.is_empty());
+    let emitted: HashSet<_> = events.map(|it| (Emitter::new(&it.contract).token(), it.position.block)).collect();
+    let mut are_true = true;
+    section::merge(lists, |contract, postings| {
+        are_true &= postings.iter().all(|it| it.kind == Kind::Undecoded && emitted.contains(&(contract, it.source)));
+    })?;
+    Ok(are_true)
 }
 
-/// Adds up every amount and count, times a hash of what it is of. Summing the postings of blocks below `end` leaves it as it is.
-fn total(head: &Head, keys: &[Key], sources: Span, end: Height, has_counts: bool) -> Result<Amount, Malformed> {
-    let (hasher, mut total) = (FixedState::default(), Amount::ZERO);
-    for &key in keys {
-        section::merge(&[piece(head, key, sources)?], |token, postings| {
-            for it in postings.iter().filter(|it| has_counts || it.kind != Kind::Undecoded) {
-                let hash =
-                    |measure: u8| hasher.hash_one((key, token, it.kind, it.form, it.effective.max(end - 1), measure));
-                total = total.plus_product(it.amount, hash(0) | 1);
-                total = total.plus_product(Amount::from_small(it.count.into()), hash(1) | 1);
+/// For each definition, a hash of the amount, count and first block of all its sums. Summing the postings of `span`
+/// leaves it as it is.
+fn totals(definitions: &[Vec<Piece>], span: Span) -> Result<Vec<u64>, Malformed> {
+    let (hasher, group) = (FixedState::default(), |it: &Posting| (it.kind, it.form, it.effective.max(span.last())));
+    let total = |pieces: &Vec<Piece>| {
+        let mut total = 0u64;
+        section::merge(pieces, |token, postings| {
+            postings.sort_unstable_by_key(group);
+            for same in postings.chunk_by(|a, b| group(a) == group(b)) {
+                let amount = same.iter().fold(Amount::ZERO, |sum, it| sum.wrapping_add(it.amount));
+                let count = same.iter().fold(0i64, |sum, it| sum.wrapping_add(it.count));
+                let first = same.iter().map(|it| it.source).min();
+                total = total.wrapping_add(hasher.hash_one((token, group(&same[0]), amount, count, first)));
             }
         })?;
-    }
-    Ok(total)
+        Ok(total)
+    };
+    definitions.iter().map(total).collect()
 }
 
 /// Adds up a hash of every fact whose first block is `start` or later.

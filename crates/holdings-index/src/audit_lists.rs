@@ -1,18 +1,18 @@
 //! Checks that the lists of emitters lack nothing. A file may leave out what earlier blocks list, so none can be checked alone.
 
-use crate::audit::{Auditor, Unchecked, verdict};
+use crate::auditor::{Auditor, Unchecked, verdict};
 use crate::cpu::blocking_unless_small;
 use crate::definition::{Definition, EMITTER_SHARDS, Name};
 use crate::first_blocks::{Fact, FirstBlocks};
 use crate::plan::Detail;
-use crate::section::{self, Malformed, Piece};
-use crate::{IndexMismatch, marks};
+use crate::section::{self, Malformed};
+use crate::{HoldingsError, IndexMismatch, marks};
 use corvid::{Height, Span};
 use ledger::{DecoderVersion, State};
 use segment::Transfers;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use store::{Store, StoreError};
+use store::Store;
 use tokio::sync::Mutex;
 
 /// What the stored lists of one view were found to have. The audits of many segments share it, and read history once.
@@ -27,14 +27,14 @@ impl Listed {
     /// Checks that each of a segment's emitters is listed, with its block or an earlier one. `transfers` are all of the
     /// segment's, and come from `decoder`.
     ///
-    /// A list is passed over if some blocks have no file of it, since questions then read those blocks' events.
+    /// Where some blocks have no file of a list, it reads their events, as questions do.
     pub async fn audit(
         &self,
         store: &dyn Store,
         view: &State,
         span: Span,
         (decoder, transfers): (DecoderVersion, Arc<Transfers>),
-    ) -> Result<Result<(), IndexMismatch>, StoreError> {
+    ) -> Result<Result<(), IndexMismatch>, HoldingsError> {
         let events = transfers.rows.len() + transfers.irregular.len() + transfers.undecoded.len();
         let due = blocking_unless_small(events * size_of::<Fact>(), move || {
             let emissions = marks::emissions(&transfers).into_iter();
@@ -76,22 +76,19 @@ impl Listed {
     }
 
     async fn read(&self, auditor: &Auditor<'_>, list: Option<DecoderVersion>, span: Span) -> Result<(), Unchecked> {
-        let (view, decoder) = (auditor.view, list.unwrap_or_default());
-        for shard in 0..EMITTER_SHARDS {
-            let name = if list.is_some() { Name::UndecodedEmitters(shard) } else { Name::Emitters(shard) };
-            let definition = Definition::new(name, &view.funds).expect("every registry has the lists");
-            for (file, sources) in auditor.files_of(&definition, decoder, span, Detail::SUMS)? {
-                let (section, known) = (auditor.section(file, definition.key).await?, self.facts.clone());
-                let bytes = section.len();
-                let add = move || {
-                    let mut facts = Vec::new();
-                    section::merge(&[Piece { section, sources }], |contract, postings| {
-                        facts.extend(postings.iter().map(|it| Fact::listed(decoder, &contract, it)));
-                    })?;
-                    Ok::<_, Malformed>(known.note(&facts))
-                };
-                blocking_unless_small(bytes, add).await?;
-            }
+        let name = if list.is_some() { Name::UndecodedEmitters } else { Name::Emitters };
+        let define = |shard| Definition::new(name(shard), &auditor.view.funds).expect("every registry has the lists");
+        let shards: Vec<_> = (0..EMITTER_SHARDS).map(define).map(Arc::new).collect();
+        for piece in auditor.pieces(&shards, list, span, Detail::SUMS).await?.into_iter().flatten() {
+            let (bytes, known, decoder) = (piece.section.len(), self.facts.clone(), list.unwrap_or_default());
+            let add = move || {
+                let mut facts = Vec::new();
+                section::merge(&[piece], |contract, postings| {
+                    facts.extend(postings.iter().map(|it| Fact::listed(decoder, &contract, it)));
+                })?;
+                Ok::<_, Malformed>(known.note(&facts))
+            };
+            blocking_unless_small(bytes, add).await?;
         }
         Ok(())
     }

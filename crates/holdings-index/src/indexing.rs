@@ -84,8 +84,8 @@ pub fn audit_segment(
     let roster = roster_of(&view.funds, index.funds);
     check(&roster, segment.span(), bytes, |sections| {
         let is_checked = |kind| kind != Kind::Undecoded || decoder == index.decoder;
-        Ok(roster.agrees(sections, &roster.touches(transfers))?
-            && roster.marks_agree(sections, transfers, is_checked)?)
+        let touches = roster.touches(transfers);
+        Ok(roster.agrees(sections, &touches)? && roster.postings_agree(sections, (transfers, &touches), is_checked)?)
     })
 }
 

@@ -10,6 +10,7 @@ pub mod agenda;
 mod amount;
 mod audit;
 mod audit_lists;
+mod auditor;
 pub mod cache;
 mod claims;
 pub mod cpu;

@@ -48,6 +48,11 @@ impl Touches<'_> {
         (start, self.claims.len() as u32)
     }
 
+    /// Gives each leg's postings, with the number of their definition and their token.
+    fn each_leg(&self, mut take: impl FnMut(u32, Address, &Posting)) {
+        self.all.iter().for_each(|touch| touch.draft(self, &mut take));
+    }
+
     #[inline]
     fn claims(&self, (start, end): Side) -> &[Claim] {
         &self.claims[start as usize..end as usize]
@@ -108,7 +113,7 @@ impl Roster {
     ) -> Vec<Bytes> {
         let marks = self.marks(transfers, earlier);
         let mut drafts = Drafts::new(span.start, self.definitions.len(), 2 * touches.all.len() + marks.len());
-        touches.all.iter().for_each(|touch| touch.draft(touches, &mut drafts));
+        touches.each_leg(|definition, token, posting| drafts.push(definition, token, posting));
         marks.iter().for_each(|(token, definition, posting)| drafts.push(*definition, *token, posting));
         drafts.sections()
     }
@@ -164,18 +169,18 @@ impl Roster {
         Ok(difference == 0)
     }
 
-    /// Whether written sections have just the marks that `transfers` call for, of the kinds that are checked.
-    pub fn marks_agree(
+    /// Whether written sections have just the postings that the transfers call for, of the kinds that are checked.
+    pub fn postings_agree(
         &self,
         sections: &[Piece],
-        transfers: &Transfers,
+        (transfers, touches): (&Transfers, &Touches<'_>),
         is_checked: impl Fn(Kind) -> bool,
     ) -> Result<bool, Malformed> {
         let mut written = Vec::new();
         for (definition, piece) in (0..).zip(sections) {
             section::merge(std::slice::from_ref(piece), |token, postings| {
-                let counts = postings.iter().filter(|posting| posting.kind.is_count() && is_checked(posting.kind));
-                written.extend(counts.map(|&posting| (token, definition, posting)));
+                let checked = postings.iter().filter(|posting| is_checked(posting.kind));
+                written.extend(checked.map(|&posting| (token, definition, posting)));
             })?;
         }
         written.sort_unstable();
@@ -185,13 +190,15 @@ impl Roster {
             let is_optional = self.definitions[definition as usize].name.lists_emitters();
             is_checked(kind) && (!is_optional || written.binary_search(mark).is_ok())
         };
-        Ok(self.marks(transfers, None).into_iter().filter(is_due).sorted_unstable().eq(written.iter().copied()))
+        let mut due = self.marks(transfers, None);
+        touches.each_leg(|definition, token, posting| due.push((token, definition, *posting)));
+        Ok(due.into_iter().filter(is_due).sorted_unstable().eq(written.iter().copied()))
     }
 }
 
 impl Touch<'_> {
     /// A leg counts from when its wallet is owned, and is taken back out when the wallet leaves.
-    fn draft(&self, touches: &Touches<'_>, drafts: &mut Drafts) {
+    fn draft(&self, touches: &Touches<'_>, take: &mut impl FnMut(u32, Address, &Posting)) {
         let (Touch { token, form, block, .. }, amount) = (self, Amount::from(*self.amount));
         let (form, block, [sender, recipient]) =
             (*form, *block, [self.sender, self.recipient].map(|side| touches.claims(side)));
@@ -199,7 +206,7 @@ impl Touch<'_> {
             for &Claim { definition, blocks, .. } in claims.iter().filter(|claim| block < claim.blocks.end) {
                 let mut draft = |kind, effective, is_negated: bool| {
                     let (amount, count) = if is_negated { (-amount, -1) } else { (amount, 1) };
-                    drafts.push(definition, **token, &Posting { kind, form, source: block, effective, amount, count })
+                    take(definition, **token, &Posting { kind, form, source: block, effective, amount, count })
                 };
                 let is_internal =
                     opposite.iter().any(|other| other.definition == definition && other.blocks.contains(block));

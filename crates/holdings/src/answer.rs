@@ -30,6 +30,12 @@ pub struct Marks {
     pub unexplained: bool,
 }
 
+impl Marks {
+    pub(crate) fn any(self) -> bool {
+        self.undecoded || self.unexplained
+    }
+}
+
 /// The events through the bound that may have moved a balance, and are in none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Warnings {

@@ -1,9 +1,13 @@
 //! Pages of a fund's balances, wallet by wallet. Each wallet is looked up as any address is.
 
-use crate::{AsOf, BalancesPage, Cursor, Holdings, HoldingsError, Subject, WalletHolding, WalletsPage};
+use crate::sheet::Rows;
+use crate::{
+    AsOf, BalancesPage, Cursor, Holdings, HoldingsError, Marks, Subject, WalletHolding, WalletsPage, Warnings,
+};
 use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// A page is cut short after this many, to bound its time.
@@ -12,7 +16,7 @@ const WALLETS_AT_ONCE: usize = 8;
 
 impl Holdings {
     /// Up to `limit` balances of the wallets that a fund owns at the bound, from [`Cursor::first_by_wallet`] or from a
-    /// page's `next`. A page may be short and not the last.
+    /// page's `next`. A page may be short and not the last. The pages' warnings add up.
     pub async fn holdings_by_wallet(
         self: &Arc<Self>,
         as_of: &AsOf,
@@ -23,7 +27,8 @@ impl Holdings {
         let unknown = || HoldingsError::UnknownFund { name: fund.clone(), version: as_of.funds };
         let (_, stakes) = as_of.view.funds.get(fund, as_of.funds).ok_or_else(unknown)?;
         let owned = stakes.iter().filter(|stake| stake.covers(as_of.block)).map(|stake| stake.wallet);
-        let mut wallets = owned.filter(|wallet| *wallet >= from.0).sorted_unstable().dedup();
+        let owned = owned.sorted_unstable().dedup().collect_vec();
+        let mut wallets = owned.iter().copied().filter(|wallet| *wallet >= from.0);
         let starts =
             wallets.by_ref().take(MAX_PAGE_WALLETS).map(|it| if it == from.0 { from } else { (it, Address::ZERO) });
         let look_ups = starts.map(|start| self.of_wallet(as_of, start, cursor.token, limit).boxed()).collect_vec();
@@ -41,11 +46,51 @@ impl Holdings {
             Ok((rows, wallets.next().map(|wallet| (wallet, Address::ZERO))))
         };
         let fund = Subject::Fund(fund.clone());
-        let ((holdings, next), mut warnings) = futures::try_join!(rows, self.wallets_warnings(as_of, &fund))?;
-        let tokens = holdings.iter().map(|row| &row.holding).unique_by(|holding| holding.token);
-        tokens.for_each(|holding| warnings.count_token(holding.label.marks));
+        let ((holdings, next), (mut warnings, of_fund)) =
+            futures::try_join!(rows, self.marked_holdings(as_of, &fund, cursor))?;
+        // A token that the fund holds is in some wallet. One whose balances cancel out is counted where it first appears.
+        of_fund.values().filter(|_| cursor.is_first()).for_each(|&marks| warnings.count_token(marks));
+        let others = holdings.iter().map(|row| (row.holding.token, row.holding.label.marks));
+        let others = others.filter(|(token, marks)| marks.any() && !of_fund.contains_key(token));
+        for (token, marks) in others.unique_by(|(token, _)| *token).collect_vec() {
+            let earlier = &owned[..owned.partition_point(|&wallet| (wallet, token) < from)];
+            if !self.is_held_by_any(as_of, earlier, token).await? {
+                warnings.count_token(marks);
+            }
+        }
         let next = next.map(|(wallet, token)| cursor.at(wallet, token));
         Ok(WalletsPage { holdings, next: next.map(|cursor| cursor.to_string()), warnings })
+    }
+
+    /// The page's share of the events that name the fund's wallets, and the listed tokens that the fund holds with a mark.
+    async fn marked_holdings(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        fund: &Subject,
+        cursor: &Cursor,
+    ) -> Result<(Warnings, BTreeMap<Address, Marks>), HoldingsError> {
+        let marked = |rows: Rows| rows.map(|row| (row.token, row.label.marks)).filter(|it| it.1.any()).collect_vec();
+        let mut parts = self.holdings_in_parts(as_of, fund, marked).await?;
+        let (mut warnings, mut tokens) = (Warnings::default(), BTreeMap::new());
+        while let Some((marked, theirs)) = parts.try_next().await? {
+            tokens.extend(marked.into_iter().filter(|(token, _)| cursor.token.is_none_or(|only| only == *token)));
+            if cursor.is_first() {
+                warnings.add_wallets(&theirs);
+            }
+        }
+        Ok((warnings, tokens))
+    }
+
+    async fn is_held_by_any(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        wallets: &[Address],
+        token: Address,
+    ) -> Result<bool, HoldingsError> {
+        // The nearest wallets were looked up for the last page, and are remembered.
+        let look_ups = wallets.iter().rev().map(|&it| self.of_wallet(as_of, (it, token), Some(token), 1).boxed());
+        let found = stream::iter(look_ups.collect_vec()).buffered(WALLETS_AT_ONCE);
+        found.try_any(|(rows, _)| std::future::ready(!rows.is_empty())).await
     }
 
     /// Up to `limit` of a wallet's balances from a token on, and where the others start.

@@ -103,6 +103,11 @@ impl Cursor {
         Self { list: Some(list), ..self }
     }
 
+    pub(crate) fn is_first(&self) -> bool {
+        (self.from_block, self.skip, self.from_wallet, self.from_token)
+            == (self.period_start, 0, Address::ZERO, Address::ZERO)
+    }
+
     /// Whose wallets it lists, and from which wallet and token on.
     pub(crate) fn place_by_wallet(
         &self,

@@ -6,11 +6,12 @@ use crate::parts::Asked;
 use crate::pick::Picking;
 use crate::times::{self, Times};
 use crate::tokens::Tokens;
-use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Movement, MovementKind, Movements};
+use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Marks, Movement, MovementKind, Movements};
 use corvid::{Address, Height, Position, Span, U256};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
 use holdings_index::definition::Definition;
+use holdings_index::plan::Detail;
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::{Malformed, Piece};
 use itertools::Itertools;
@@ -82,6 +83,8 @@ fn is_wanted(only: Option<Address>, token: Address, posting: &Posting) -> bool {
 
 impl Holdings {
     /// Up to `limit` movements, from [`Cursor::first`] or from a page's `next`. A page may be short and not the last.
+    ///
+    /// The pages' warnings add up: a token is counted on the page of its first row.
     pub async fn movements(
         self: &Arc<Self>,
         as_of: &AsOf,
@@ -92,15 +95,19 @@ impl Holdings {
         let subject =
             cursor.subject.as_ref().ok_or_else(|| HoldingsError::Invalid("name a fund or a wallet".into()))?;
         let (asked, tokens) = futures::try_join!(self.asked(as_of, subject), self.tokens(as_of))?;
-        let page = async {
+        let rows = async {
             let outline = outline(&asked, &tokens, cursor, limit).await?;
             let end = outline.span.end;
-            Ok(cursor.page(self.rows(&asked, outline, wanted).await?, wanted, end, |row| row.block))
+            Ok((self.rows(&asked, outline, wanted).await?, end))
         };
-        let ((mut movements, next), mut warnings) = futures::try_join!(page, asked.clone().wallets_warnings())?;
+        let ((rows, end), mut warnings) = futures::try_join!(rows, asked.warnings_of_page(cursor))?;
+        let given: HashSet<Address> = rows.iter().take(cursor.skip as usize).map(|row| row.token).collect();
+        let (mut movements, next) = cursor.page(rows, wanted, end, |row| row.block);
         let labels = tokens.labels(movements.iter().map(|row| row.token));
         movements.iter_mut().zip(labels).for_each(|(row, label)| row.label = label);
-        movements.iter().unique_by(|row| row.token).for_each(|row| warnings.count_token(row.label.marks));
+        let marked = movements.iter().filter(|row| row.label.marks.any() && !given.contains(&row.token));
+        let marked = marked.map(|row| (row.token, row.label.marks)).collect();
+        unmoved(&asked, &tokens, cursor, marked).await?.into_values().for_each(|marks| warnings.count_token(marks));
         Ok(Movements { movements, next, warnings })
     }
 
@@ -160,6 +167,52 @@ async fn outline(asked: &Asked, tokens: &Tokens, cursor: &Cursor, limit: usize) 
         window = legs.next(lacking, is_wanted).await?;
     }
     Ok(outline)
+}
+
+/// Those of `marked` that have no row from the start of the cursor's period up to the block that its page starts in.
+async fn unmoved(
+    asked: &Asked,
+    tokens: &Tokens,
+    cursor: &Cursor,
+    mut marked: HashMap<Address, Marks>,
+) -> Result<HashMap<Address, Marks>, HoldingsError> {
+    let earlier = Span::new(cursor.period_start.min(cursor.from_block), cursor.from_block);
+    if earlier.is_empty() {
+        return Ok(marked);
+    }
+    let mut carried = HashMap::<(Address, Kind), Amount>::default();
+    for shard in marked.keys().sorted_unstable().map(|token| asked.shard_of(token)).dedup().collect_vec() {
+        let (mut pieces, period) =
+            futures::try_join!(asked.below(shard, earlier.start), asked.gather(shard, earlier, Detail::SUMS))?;
+        pieces.extend(period);
+        let tokens = tokens.clone();
+        let sifting = blocking(move || {
+            let merged = tokens.merge(&pieces, |token, rule, postings| {
+                for posting in postings.iter().filter(|it| !it.kind.is_count() && earlier.contains(it.effective)) {
+                    if posting.kind.is_transfer() {
+                        marked.remove(&token);
+                    } else if marked.contains_key(&token) {
+                        *carried.entry((token, posting.kind)).or_default() += posting.size_under(rule);
+                    }
+                }
+            });
+            merged.map(|()| (marked, carried))
+        });
+        (marked, carried) = sifting.await?;
+    }
+    for ((token, _), sum) in carried {
+        // The rows of several blocks may add up to nothing.
+        let has_row = async || {
+            let mut first = cursor.clone();
+            (first.token, first.from_block) = (Some(token), earlier.start);
+            let rows = outline(asked, tokens, &first, 1).await?.carried;
+            Ok::<_, HoldingsError>(rows.iter().any(|((block, ..), it)| earlier.contains(*block) && !it.is_zero()))
+        };
+        if marked.contains_key(&token) && (!sum.is_zero() || has_row().await?) {
+            marked.remove(&token);
+        }
+    }
+    Ok(marked)
 }
 
 /// `None` for a transfer that only shares its block and amount with one of the outline's.

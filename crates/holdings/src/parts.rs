@@ -226,6 +226,11 @@ impl Asked {
         Ok(warnings)
     }
 
+    /// The same on the first page of a list, and none on the others.
+    pub async fn warnings_of_page(&self, cursor: &Cursor) -> Result<Warnings, HoldingsError> {
+        if cursor.is_first() { self.clone().wallets_warnings().await } else { Ok(Warnings::default()) }
+    }
+
     /// Each shard's result, in order. A few are made ahead, in tasks that end if the stream is dropped.
     pub fn by_shard<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         self,

@@ -44,14 +44,15 @@ async fn parts(service: Arc<Holdings>, as_of: AsOf, subject: Subject, list: List
         }
         List::Statement { from_block } => service.statement_in_parts(&as_of, &subject, from_block, of_lines).await?,
         List::Movements { from_block } => {
-            let first = Cursor::first(&as_of, Some(subject), from_block, None);
-            let pages = stream::try_unfold((service, as_of, Some(first)), async |(service, as_of, cursor)| {
+            let first = Cursor::first(&as_of, Some(subject.clone()), from_block, None);
+            let start = (service.clone(), as_of.clone(), Some(first));
+            let pages = stream::try_unfold(start, async |(service, as_of, cursor)| {
                 let Some(cursor) = cursor else { return Ok(None) };
                 let page = service.movements(&as_of, &cursor, MAX_PAGE_ROWS).await?;
                 let next = page.next.as_deref().map(str::parse).transpose()?;
-                Ok(Some((listed(of_movements(&page.movements), &page.warnings), (service, as_of, next))))
+                Ok(Some(((of_movements(&page.movements), page.warnings), (service, as_of, next))))
             });
-            return Ok(pages.boxed());
+            pages.boxed()
         }
     };
     let warnings = service.wallets_warnings(&as_of, &subject).await?;

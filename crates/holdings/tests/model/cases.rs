@@ -289,10 +289,16 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
         change(&mut changed.rows, nth);
         assert!(audit(&bytes, &changed).is_err());
     }
+    let mut changed = transfers.clone();
+    let is_internal = |row: &&mut segment::Transfer| {
+        [row.sender, row.recipient].map(|it| transfers.accounts[it as usize]) == [TWO; 2]
+    };
+    changed.rows.iter_mut().find(is_internal).unwrap().amount += U256::from(1);
+    assert!(audit(&bytes, &changed).is_err(), "an internal transfer changes no balance, but is in statements");
     let nth = transfers.undecoded.iter().position(|event| event.contract == TOKEN).unwrap();
     let changes: [fn(&mut Vec<segment::Undecoded>, usize); 3] = [
         |events, nth| events[nth].contract = OTHER_TOKEN,
-        |events, nth| events[nth].parties = [None; 3],
+        |events, nth| events[nth].parties = Default::default(),
         |events, nth| events.insert(nth, events[nth].clone()),
     ];
     for change in changes {
@@ -374,4 +380,66 @@ async fn what_no_file_covers_is_read_only_where_the_locator_finds_it() {
     assert_eq!((page.movements.iter().map(|row| row.block).collect(), page.next), (vec![70, 9000], None));
     let of_movements = reads();
     assert!(of_holdings < 75 && of_movements < 100, "{of_holdings} and {of_movements} reads");
+}
+
+#[tokio::test]
+async fn an_undecoded_event_counts_for_the_wallet_in_its_first_topic() {
+    let anonymous = json!({"block": 70, "address": STRANGER, "topics": [ONE.into_word()], "data": "0x"});
+    let mut world = World::new(1, &format!("{anonymous}\n"), true).await;
+    let import = |world: &World, name: &str| {
+        world.ledger.apply(Command::ImportFunds([(name.into(), vec![owns(ONE, 0, None)])].into())).unwrap()
+    };
+    import(&world, "early");
+    world.backfill(10).await;
+    import(&world, "late");
+    world.until_folded().await;
+    for subject in [fund("early"), fund("late"), Subject::Wallet(ONE)] {
+        let answer = ready(async || world.nodes[0].holdings(&world.as_of(600, FundsVersion(2)), &subject).await).await;
+        assert_eq!(answer.warnings.undecoded.wallet_events, 1, "{subject:?}");
+    }
+}
+
+/// The wallets' balances of `OTHER_TOKEN` cancel out, and so do the rows in which they join.
+#[tokio::test]
+async fn the_warnings_of_pages_of_movements_and_of_wallets_add_up() {
+    let five = U256::from(5);
+    let events = [
+        transfer(2, OTHER_TOKEN, ONE, TWO, five),
+        transfer(40, TOKEN, STRANGER, ONE, five),
+        transfer(40, TOKEN, STRANGER, TWO, five),
+        transfer(90, TOKEN, STRANGER, TWO, five),
+        transfer(200, OTHER_TOKEN, ONE, TWO, five),
+        event(300, TOKEN, STRANGER, TWO, "0x01".into()),
+        event(300, OTHER_TOKEN, STRANGER, ONE, "0x01".into()),
+    ];
+    let mut world = World::new(1, &events.concat(), true).await;
+    let funds = [("oak".into(), vec![owns(ONE, 10, None), owns(TWO, 20, None)])];
+    world.ledger.apply(Command::ImportFunds(funds.into())).unwrap();
+    world.backfill(10).await;
+    world.until_folded().await;
+    let (node, as_of) = (&world.nodes[0], at(&world, 600));
+    for (token, limit, start) in itertools::iproduct!([None, Some(TOKEN), Some(OTHER_TOKEN)], [1, 2, 3, 100], [0, 15]) {
+        let firsts = [
+            Cursor::first(&as_of, Some(fund("oak")), start, token),
+            Cursor::first_by_wallet(&as_of, "oak".into(), token),
+        ];
+        for (is_by_wallet, first) in [false, true].into_iter().zip(firsts) {
+            let (mut next, mut sum) = (Some(first), holdings::Warnings::default());
+            while let Some(cursor) = next {
+                let page = async || match is_by_wallet {
+                    true => node.holdings_by_wallet(&as_of, &cursor, limit).await.map(|it| (it.warnings, it.next)),
+                    false => node.movements(&as_of, &cursor, limit).await.map(|it| (it.warnings, it.next)),
+                };
+                let (warnings, text) = ready(page).await;
+                sum.add(&warnings);
+                next = text.map(|text| text.parse().unwrap());
+            }
+            let (holdings::Warnings { undecoded, unexplained }, tokens) = (sum, if token.is_some() { 1 } else { 2 });
+            assert_eq!(
+                [undecoded.wallet_events, unexplained.wallet_events, undecoded.tokens, unexplained.tokens],
+                [2, 2, tokens, tokens],
+                "{token:?} from {start} in pages of {limit}, by wallet: {is_by_wallet}"
+            );
+        }
+    }
 }

@@ -272,15 +272,12 @@ impl Trial {
         let skipped = self.skipped(as_of);
         let times: Vec<_> = self.world.blocks_of(as_of).iter().map(|block| block.header.time).collect();
         let (mut rows, mut next, mut nodes) = (Vec::new(), Some(first), self.world.nodes.iter().cycle());
+        let (mut warnings, mut marks) = (holdings::Warnings::default(), Vec::new());
         while let (Some(cursor), Some(node)) = (next, nodes.next()) {
             let page = ready(async || node.movements(as_of, &cursor, limit.min(holdings::MAX_PAGE_ROWS)).await).await;
             assert!(page.movements.len() <= limit);
-            check_undecoded(
-                &page.warnings.undecoded,
-                page.movements.iter().map(|row| (row.token, row.label.marks.undecoded)),
-                &skipped,
-                naive,
-            );
+            warnings.add(&page.warnings);
+            marks.extend(page.movements.iter().map(|row| (row.token, row.label.marks.undecoded)));
             rows.extend(page.movements.iter().map(|row| {
                 assert_eq!(row.time.as_millisecond() as u64, times[row.block as usize]);
                 let place = row.tx_hash.map(|hash| (row.tx_index.unwrap(), row.event_index.unwrap(), hash));
@@ -288,6 +285,7 @@ impl Trial {
             }));
             next = page.next.map(|text| text.parse().unwrap());
         }
+        check_undecoded(&warnings.undecoded, marks.into_iter(), &skipped, naive);
         rows
     }
 

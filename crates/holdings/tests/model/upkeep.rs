@@ -1,14 +1,14 @@
 //! What imports cost, and what the audit finds above a segment's own file.
 
 use crate::naive::{self, Naive};
-use crate::world::{HISTORY, Layout};
+use crate::world::{HISTORY, Layout, World};
 use crate::{FUNDS, Trial, ready};
 use corvid::{Address, Span, U256};
 use holdings::Subject;
 use ledger::index::{IndexTask, IndexWork};
 use ledger::patch::{Patch, Tile};
 use ledger::{Command, Ledger, Ownership, Task, Work};
-use segment::Transfers;
+use segment::{Decoder, Reader, Transfers, Undecoded};
 use store::{Priority, Store};
 
 fn import_one(trial: &Trial, name: &str, wallets: &[Address]) {
@@ -109,7 +109,7 @@ async fn patches_are_dropped_once_most_funds_have_changed_and_the_folds_have_the
 async fn the_audit_finds_a_fold_of_a_wrong_file_that_has_been_replaced() {
     let changes: [fn(&mut Transfers); 3] = [
         |transfers| transfers.rows.iter_mut().for_each(|row| row.amount += U256::from(1)),
-        |transfers| transfers.undecoded.iter_mut().for_each(|event| event.parties = [None; 3]),
+        |transfers| transfers.undecoded.iter_mut().for_each(|event| event.parties = Default::default()),
         |transfers| transfers.undecoded[0].contract = Address::repeat_byte(7),
     ];
     // The lowest folds have no lists of emitters.
@@ -124,6 +124,85 @@ async fn the_audit_finds_a_fold_of_a_wrong_file_that_has_been_replaced() {
         trial.world.compact(span).await;
         assert_eq!(trial.world.audit_above().await, [trial.world.view().index.levels[level][&0].span]);
     }
+}
+
+const MISINDEXED: Span = Span { start: 64, end: 6 * 64 };
+
+/// Its first fold has summed a file that was made from changed transfers.
+async fn misfolded(change: fn(&mut Transfers)) -> Trial {
+    let mut trial = folded(122, 7).await;
+    trial.world.compact(MISINDEXED).await;
+    trial.world.misindex(MISINDEXED, change).await;
+    trial.world.backfill(6).await;
+    trial.world.until_folded().await;
+    trial
+}
+
+async fn check_first_fold_fails(trial: &Trial) {
+    trial.world.compact(MISINDEXED).await;
+    assert_eq!(trial.world.audit_above().await, [trial.world.view().index.levels[0][&0].span]);
+}
+
+/// A page of movements skips the blocks before that one.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_finds_a_sum_whose_first_block_is_wrong() {
+    let trial = misfolded(|it| it.rows.iter_mut().for_each(|row| row.position.block = MISINDEXED.last())).await;
+    check_first_fold_fails(&trial).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_finds_a_wrong_sum_of_a_definition_that_has_been_replaced() {
+    let trial = misfolded(|it| it.rows.iter_mut().for_each(|row| row.amount += U256::from(1))).await;
+    import_one(&trial, "oak", &trial.wallets[..1]);
+    check_first_fold_fails(&trial).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_finds_wrong_counts_under_an_earlier_decoder_version() {
+    let trial = misfolded(|it| it.undecoded.iter_mut().for_each(|event| event.parties = Default::default())).await;
+    trial.add_abi().await;
+    assert_eq!(trial.world.audit_above().await, [MISINDEXED]);
+    check_first_fold_fails(&trial).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_finds_an_emitter_too_many_in_a_recount() {
+    let (trial, span) = (folded(125, 4).await, Span::new(0, 4 * 64));
+    trial.world.compact(span).await;
+    trial.add_abi().await;
+    trial.world.until_folded().await;
+    let (world, view) = (&trial.world, trial.world.view());
+    let recount = view.index.patches.iter().find(|patch| patch.series.recount.is_some()).unwrap();
+    let decoder = Decoder::of(&view.decoders, recount.decoder).unwrap();
+    let reader = Reader::new(&*world.store, &view, &view.log.segments[&0]);
+    let undecoded = reader.transfers(&decoder, span, None).await.unwrap().undecoded;
+    let mut transfers = Transfers { undecoded, ..Transfers::default() };
+    for failed in [vec![], vec![span]] {
+        let grant = world.grant(Some(Task::Index(IndexTask::Patch { series: recount.series, span }))).await;
+        let indexed = holdings_index::Indexer::new(&view).index(span, recount.decoder, &transfers, None).unwrap();
+        let file = grant.next_name();
+        let patch = Patch { legs: vec![Tile { span, file }], sums: Vec::new(), ..Patch::clone(recount) };
+        let files = world.store.put(vec![(file, indexed.bytes)], Priority::Bulk).await.unwrap();
+        grant.commit(files, Work::Index(IndexWork::Patch(Box::new(patch)))).await.unwrap();
+        assert_eq!(world.audit_above().await, failed);
+        let position = transfers.undecoded.last().unwrap().position;
+        transfers.undecoded.push(Undecoded {
+            position,
+            contract: Address::repeat_byte(7),
+            parties: Default::default(),
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_finds_an_omitted_emitter_though_earlier_blocks_have_no_file() {
+    let event = serde_json::json!({"block": 70, "address": Address::repeat_byte(7), "topics": [], "data": "0x"});
+    let (mut world, second) = (World::new(129, &format!("{event}\n"), false).await, Span::new(64, 128));
+    world.backfill(2).await;
+    world.lose(world.view().log.segments[&0].index.as_ref().unwrap().file);
+    assert_eq!(world.audit_lists().await, []);
+    world.misindex(second, |it| it.undecoded.retain(|event| event.contract != Address::repeat_byte(7))).await;
+    assert_eq!(world.audit_lists().await, [second]);
 }
 
 /// The chain has 20 contracts of each kind, so a later file need list few of its own.
@@ -143,7 +222,7 @@ async fn the_audit_finds_an_emitter_that_no_list_has_in_time() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_finds_a_patch_that_lacks_a_funds_legs() {
-    let trial = folded(123, 4).await;
+    let mut trial = folded(123, 4).await;
     for (name, wallets) in [("yew", &trial.wallets[..]), ("ash", &trial.wallets[..1])] {
         import_one(&trial, name, wallets);
         trial.world.until_folded().await;
@@ -158,6 +237,10 @@ async fn the_audit_finds_a_patch_that_lacks_a_funds_legs() {
     let files = world.store.put(vec![(file, bytes)], Priority::Bulk).await.unwrap();
     grant.commit(files, Work::Index(IndexWork::Patch(Box::new(wrong)))).await.unwrap();
     assert_eq!(world.audit_above().await.len(), 4);
+
+    trial.world.backfill(2).await;
+    trial.world.compact(Span::new(0, 6 * 64)).await;
+    assert_eq!(trial.world.audit_above().await.len(), 1, "the patch ends within the segment");
 }
 
 /// The recount has all blocks. Some in the middle have counts of their own, and are planned together with lost files.

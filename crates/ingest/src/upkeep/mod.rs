@@ -54,6 +54,8 @@ enum Undone {
     #[error(transparent)]
     Misindexed(#[from] holdings_index::IndexMismatch),
     #[error(transparent)]
+    Unaudited(#[from] holdings_index::HoldingsError),
+    #[error(transparent)]
     Mislocated(#[from] locator::AuditError),
     #[error(transparent)]
     Unpublished(#[from] Unpublished),

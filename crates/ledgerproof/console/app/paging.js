@@ -29,24 +29,36 @@ export const POSITION_COLUMN = {
 
 /** @typedef {{ answer: Stamp & Record<string, any>, rows: any[] }} Fetched */
 
+/** @type {(answer: Fetched["answer"], earlier: Fetched["answer"]) => void} */
+function addWarnings(answer, earlier) {
+  for (const kind of ["undecoded", "unexplained"].filter((kind) => kind in answer)) {
+    answer[kind].wallet_events += earlier[kind].wallet_events;
+    answer[kind].tokens += earlier[kind].tokens;
+  }
+}
+
 /**
  * Shows one page at a time, as `draw` draws it.
  * @param {HTMLElement} panel
- * @param {{ call: string, name: string, limit?: number, labels: string[] }} list `name` is the field with the rows.
+ * @param {{ call: string, name: string, limit?: number, labels: string[], addsUp?: boolean }} list `name` is the field with
+ *   the rows. With `addsUp`, a page shows the earlier pages' warnings too.
  * @param {Question} question
  * @param {AbortSignal} page
  * @param {(fetched: Fetched & { before: number, turns: HTMLButtonElement[] }, signal: AbortSignal) => Child} draw
  */
-function inPages(panel, { call, name, limit, labels }, question, page, draw) {
+function inPages(panel, { call, name, limit, labels, addsUp }, question, page, draw) {
   /** @type {Fetched[]} */
   const pages = [];
 
   async function fetchPage(/** @type {number} */ nth, /** @type {AbortSignal} */ signal) {
     /** @type {Params} */
     let params = nth ? { cursor: pages[nth - 1].answer.next } : question;
+    let earlier = pages[nth - 1]?.answer;
     while (!pages[nth]) {
       /** @type {Fetched["answer"]} */
       const answer = await get(call, { params: { ...params, limit }, signal });
+      if (earlier && addsUp) addWarnings(answer, earlier);
+      earlier = answer;
       if (answer[name].length || !answer.next) pages[nth] = { answer, rows: answer[name] };
       params = { cursor: answer.next };
     }
@@ -95,7 +107,7 @@ function onlyToken(stamp, { fund, wallet, token }) {
  * @param {AbortSignal} page
  */
 export function cursorPages(panel, { call, name, columns, none, file }, question, page) {
-  const list = { call, name, limit: PAGE_ROWS, labels: ["Previous", "Next"] };
+  const list = { call, name, limit: PAGE_ROWS, labels: ["Previous", "Next"], addsUp: true };
   inPages(panel, list, question, page, ({ answer, rows, before, turns }, shown) => {
     const outcome = h("div", { class: "outcome" });
     async function exportAll(/** @type {AbortSignal} */ signal) {

@@ -5,12 +5,11 @@ use super::download::mark_cut;
 use super::print::Format;
 use crate::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
 use anyhow::{Context, Result};
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdings::Warnings;
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
 use std::io::Write;
 
 const GAP_COLUMNS: &str = "block tx_index event_index kind last_block note";
@@ -18,7 +17,6 @@ const GAP_COLUMNS: &str = "block tx_index event_index kind last_block note";
 const SHOWN_MOVEMENT_COLUMNS: &str = "time block tx_index event_index kind symbol whole_amount whole_balance \
     token amount balance sender recipient tx_hash token_id";
 const EVENT_COLUMNS: &str = "block tx_index event_index token topics data tx_hash";
-const MARKS: [&str; 2] = ["undecoded", "unexplained"];
 
 pub async fn gaps(client: &Client, format: Format) -> Result<()> {
     let pages = pages(client, Call::get("gaps"), |next| Call::get("gaps").with("after", Some(next)));
@@ -43,18 +41,16 @@ async fn print_marked(
     list: &str,
     columns: &str,
 ) -> Result<()> {
-    // Each page counts only its own tokens.
-    let mut marked = MARKS.map(|_| BTreeSet::new());
-    let pages = pages.inspect_ok(|page| {
-        for (mark, marked) in MARKS.into_iter().zip(&mut marked) {
-            let rows = page[list].as_array().into_iter().flatten().filter(|row| row[mark] == true);
-            marked.extend(rows.map(|row| row["token"].to_string()));
-        }
+    let mut warnings = Warnings::default();
+    let pages = pages.map(|page| {
+        let page = page?;
+        warnings.add(&Warnings::deserialize(&page)?);
+        Ok(page)
     });
     let mut reply = read(format, pages, list, columns).await?;
-    MARKS.into_iter().zip(marked).for_each(|(mark, marked)| reply[mark]["tokens"] = json!(marked.len()));
+    (reply["undecoded"], reply["unexplained"]) = (json!(warnings.undecoded), json!(warnings.unexplained));
     print_unless_csv(format, &reply, list, columns)?;
-    format.remark_on(&Warnings::deserialize(&reply)?)
+    format.remark_on(&warnings)
 }
 
 pub async fn unexplained(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {

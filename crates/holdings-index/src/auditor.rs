@@ -1,0 +1,153 @@
+//! Reads postings for an audit: from the stored bytes, on this node, and with no cache.
+
+use crate::definition::{Definition, EMITTER_SHARDS, Key};
+use crate::file::Head;
+use crate::plan::{Detail, Source, Step, plan};
+use crate::posting::Share;
+use crate::roster::Roster;
+use crate::section::{self, Malformed, Piece};
+use crate::{HoldingsError, scan};
+use bytes::Bytes;
+use corvid::Span;
+use itertools::Itertools;
+use ledger::{DecoderVersion, File, FileId, Segment, State};
+use segment::Transfers;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use store::{Store, StoreError, blocking};
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Unchecked {
+    #[error("a file is lost")]
+    Lost,
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error(transparent)]
+    Unreadable(#[from] HoldingsError),
+}
+
+impl From<StoreError> for Unchecked {
+    fn from(error: StoreError) -> Self {
+        Self::Unreadable(error.into())
+    }
+}
+
+pub(crate) fn verdict(result: Result<bool, Unchecked>) -> Result<bool, HoldingsError> {
+    match result {
+        Ok(agrees) => Ok(agrees),
+        Err(Unchecked::Lost) => Ok(true),
+        Err(Unchecked::Malformed(_)) => Ok(false),
+        Err(Unchecked::Unreadable(error)) => Err(error),
+    }
+}
+
+/// A definition's number, and which of its postings from which blocks are wanted.
+pub(crate) type Wanted = (usize, Share, Span);
+
+pub(crate) struct Auditor<'a> {
+    pub store: &'a dyn Store,
+    pub view: &'a State,
+}
+
+impl Auditor<'_> {
+    fn file(&self, id: FileId) -> Result<&File, Unchecked> {
+        self.view.files.get(id).filter(|_| self.view.file_loss(id).is_none()).ok_or(Unchecked::Lost)
+    }
+
+    pub async fn read(&self, id: FileId) -> Result<Head, Unchecked> {
+        Ok(Head::new(self.store.read_all(self.file(id)?).await?)?)
+    }
+
+    /// All of a segment's transfers in `span`.
+    pub async fn transfers(
+        &self,
+        segment: &Segment,
+        decoder: DecoderVersion,
+        span: Span,
+    ) -> Result<Transfers, Unchecked> {
+        self.file(segment.events)?;
+        Ok(scan::transfers(self.store, self.view, segment, decoder, span, None).await?)
+    }
+
+    /// Each definition's balances over `span`, and its counts if `decoder` is given. They come from where a question would
+    /// take them, which is the stored events wherever no file has them.
+    pub async fn pieces(
+        &self,
+        definitions: &[Arc<Definition>],
+        decoder: Option<DecoderVersion>,
+        span: Span,
+        detail: Detail,
+    ) -> Result<Vec<Vec<Piece>>, Unchecked> {
+        let shares = [Some(Share::Balances), decoder.map(|_| Share::Counts)];
+        let decoder = decoder.unwrap_or(self.view.decoders.active);
+        let (mut files, mut events) = (BTreeMap::<FileId, Vec<Wanted>>::new(), BTreeMap::<Span, (_, Vec<_>)>::new());
+        for ((nth, definition), share) in definitions.iter().enumerate().cartesian_product(shares.into_iter().flatten())
+        {
+            for step in plan(self.view, definition, (share, decoder), span, detail) {
+                // Only blocks that backfill has yet to store have no step.
+                let Step { span, source, .. } = step.map_err(|_| Unchecked::Lost)?;
+                match source {
+                    Source::File(file) => files.entry(file).or_default().push((nth, share, span)),
+                    Source::Events(segment) => {
+                        events.entry(span).or_insert((segment.clone(), Vec::new())).1.push((nth, share))
+                    }
+                }
+            }
+        }
+        let mut pieces = vec![Vec::new(); definitions.len()];
+        for (file, wanted) in files {
+            self.add_from_file(file, definitions, wanted, &mut pieces).await?;
+        }
+        for (span, (segment, wanted)) in events {
+            let numbers = wanted.iter().map(|it| it.0).dedup().collect_vec();
+            let lacking = numbers.iter().map(|&nth| definitions[nth].clone()).collect();
+            let transfers = self.transfers(&segment, decoder, span).await?;
+            let sections = blocking(move || {
+                let roster = Roster::new(lacking);
+                roster.sections(span, &transfers, &roster.touches(&transfers), None)
+            });
+            let sections: BTreeMap<usize, Bytes> = numbers.into_iter().zip(sections.await).collect();
+            for (nth, share) in wanted {
+                pieces[nth].push(Piece { section: section::select(sections[&nth].clone(), share)?, sources: span });
+            }
+        }
+        Ok(pieces)
+    }
+
+    /// Adds what is `wanted` to each definition's pieces. It keeps nothing else of the file in memory.
+    pub async fn add_from_file(
+        &self,
+        id: FileId,
+        definitions: &[Arc<Definition>],
+        wanted: Vec<Wanted>,
+        pieces: &mut [Vec<Piece>],
+    ) -> Result<(), Unchecked> {
+        let (file, are_lists) = (self.file(id)?, wanted.iter().all(|it| definitions[it.0].name.lists_emitters()));
+        let head = if are_lists { self.read_lists(file).await? } else { self.read(id).await? };
+        let keys = wanted.iter().map(|it| definitions[it.0].key).collect_vec();
+        let found = blocking(move || {
+            let copy = |((nth, share, sources), key)| {
+                let section = Bytes::copy_from_slice(&section::select(piece(&head, key, sources)?.section, share)?);
+                Ok((nth, Piece { section, sources }))
+            };
+            wanted.into_iter().zip(keys).map(copy).collect::<Result<Vec<_>, Malformed>>()
+        });
+        found.await?.into_iter().for_each(|(nth, piece)| pieces[nth].push(piece));
+        Ok(())
+    }
+
+    /// The start of a file, through its lists of emitters.
+    async fn read_lists(&self, file: &File) -> Result<Head, Unchecked> {
+        let start = async |end: usize| self.store.read(file, 0..file.bytes.min(end as u64)).await;
+        let directory = Head::new(start(Head::directory_end(&start(8).await?)?).await?)?;
+        let mut end = directory.bytes.len();
+        for key in 2..2 + 2 * Key::from(EMITTER_SHARDS) {
+            end = end.max(directory.find(key)?.end);
+        }
+        Ok(Head::new(start(end).await?)?)
+    }
+}
+
+pub(crate) fn piece(head: &Head, key: Key, sources: Span) -> Result<Piece, Malformed> {
+    Ok(Piece { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources })
+}
