@@ -1,6 +1,7 @@
-//! Looks a stored segment's keys up again, as a query would.
+//! Looks a sample of a stored segment's keys up again, as a query would. `full_audit` costs more, and checks them all.
 
 use crate::format::{Entry, key_of, page_of};
+use crate::full_audit::is_lost;
 use crate::read::{Shard, by_shard};
 use crate::{Error, Locator};
 use corvid::Span;
@@ -30,17 +31,15 @@ pub enum AuditError {
 
 impl Locator {
     /// Checks that the runs which cover a segment's `pages` lead to them.
-    pub async fn audit(&self, view: &State, pages: Vec<PageKeys>) -> Result<(), AuditError> {
+    pub async fn audit_sample(&self, view: &State, pages: Vec<PageKeys>) -> Result<(), AuditError> {
         let Some((first, last)) = pages.first().zip(pages.last()) else { return Ok(()) };
         let (span, pages) = (Span::new(first.span.start, last.span.end), std::sync::Arc::new(pages));
-        // A lost run is never read, and is made again.
-        let is_there = |run: &Run| run.shards.iter().all(|&file| view.file_loss(file).is_none());
         for run in view.locator.by_id.values().filter(|run| !run.cover_in(span).is_empty()) {
             let (pages, entries) = (pages.clone(), run.checksum.entries.count);
             let sample = self.compute(move || sample(&pages, entries)).await;
             match self.audit_run(view, run, &sample).await {
                 Err(AuditError::Unchecked(Error::Malformed)) => return Err(AuditError::Missed(span)),
-                Err(AuditError::Unchecked(_)) if !is_there(run) => {}
+                Err(AuditError::Unchecked(_)) if is_lost(view, run) => {}
                 result => result?,
             }
         }

@@ -47,8 +47,13 @@ fn mixed(value: u64) -> u64 {
 }
 
 #[inline]
+pub fn hash_key(entry: Entry) -> u64 {
+    mixed(key_of(entry))
+}
+
+#[inline]
 pub fn tally_entry(tally: &mut Tally, entry: Entry) {
-    tally.add(mixed(key_of(entry)), page_of(entry));
+    tally.add(hash_key(entry), page_of(entry));
 }
 
 pub fn tally_page(tally: &mut Tally, span: Span, page: u32) {
@@ -174,6 +179,17 @@ impl Rows {
         }
         Ok(())
     }
+
+    /// The same, but an entry whose key belongs in another row is malformed, since no look-up would find it.
+    #[inline]
+    pub fn each_in_place(&self, row: u32, mut take: impl FnMut(Entry)) -> Result<(), Malformed> {
+        let mut strays = 0;
+        self.each(row, |entry| {
+            strays |= prefix(entry, self.layout.prefix_bits()) ^ row;
+            take(entry);
+        })?;
+        if strays == 0 { Ok(()) } else { Err(Malformed) }
+    }
 }
 
 fn unary_words(count: usize) -> usize {
@@ -274,13 +290,7 @@ pub fn read_back(layout: Layout, file: &Bytes) -> Result<Checksum, Malformed> {
     let bytes = slice(offset_at(&offsets, 0)?..file.len() as u64)?;
     let rows = Rows { layout, first: layout.rows().start, offsets, bytes };
     for row in layout.rows() {
-        // A look-up tries a key in its own row alone.
-        let (mut strays, mut tally) = (0, checksum.entries);
-        rows.each(row, |entry| {
-            strays |= prefix(entry, layout.prefix_bits()) ^ row;
-            tally_entry(&mut tally, entry);
-        })?;
-        checksum.entries = Some(tally).filter(|_| strays == 0).ok_or(Malformed)?;
+        rows.each_in_place(row, |entry| tally_entry(&mut checksum.entries, entry))?;
     }
     Ok(checksum)
 }

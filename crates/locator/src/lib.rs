@@ -6,6 +6,7 @@
 mod audit;
 mod batch;
 mod format;
+mod full_audit;
 mod intake;
 mod look_up;
 mod merge;
@@ -124,6 +125,7 @@ pub struct Locator {
     files: read::Files,
     answers: look_up::Answers,
     intake: intake::Intake,
+    surveys: full_audit::Surveys,
     /// The node's own runtime, which has the sockets.
     home: Handle,
     threads: rayon::ThreadPool,
@@ -145,6 +147,7 @@ impl Locator {
             files: read::Files::new(store, config.cache_bytes / 3 * 2),
             answers: look_up::answers(config.cache_bytes / 3),
             intake: intake::Intake::default(),
+            surveys: full_audit::Surveys::default(),
             home: Handle::current(),
             threads: threads.build().expect("a node can start a thread"),
             config,

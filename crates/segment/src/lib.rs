@@ -14,6 +14,7 @@ mod keys;
 mod outcomes;
 mod pages;
 mod read;
+mod recheck;
 mod records;
 mod released;
 mod seal;

@@ -6,7 +6,7 @@ use crate::events::{EventsWriter, Needs, Page, Unpacked};
 use crate::extract::Extract;
 use crate::outcomes::{self, OutcomesWriter};
 use crate::pages::{Buffers, Chunks, Content, File, Scope, Tail};
-use crate::{Damage, Decode, Decoder, PageKeys, Record, SealError, Transfers, Watch, records};
+use crate::{Damage, Decode, Decoder, PageKeys, Record, SealError, Transfers, Watch, recheck, records};
 use bytes::Bytes;
 use corvid::{Block, Checkpoint, Header, Span, VerifiedBlock};
 use ledger::{DecoderVersion, Decoding, FileId, Segment, Summary};
@@ -225,7 +225,10 @@ pub(crate) fn audit(events: &File, scope: Scope, outcomes: &[(Arc<Decoder>, Byte
         for ((decoder, _), file) in outcomes.iter().zip(&files) {
             stored.push((&**decoder, file.as_ref().map(|file| outcomes::read(&file.page(nth))).transpose()?));
         }
-        audit.page(&Page::read(&chunks, Needs::ALL)?, stored)?;
+        let page = Page::read(&chunks, Needs::ALL)?;
+        for ((decoder, _), codes) in outcomes.iter().zip(audit.page(&page, stored)?) {
+            recheck::page(decoder, &page, &codes)?;
+        }
     }
     Ok(audit)
 }

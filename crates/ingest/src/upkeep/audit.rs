@@ -63,6 +63,13 @@ impl AuditReport {
     }
 }
 
+/// How many of a segment's keys are sought in the locator. To seek them all, a node reads each run whole, once.
+#[derive(Clone, Copy)]
+enum Keys {
+    Sample,
+    All,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Audit(Vec<Span>);
 
@@ -126,7 +133,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
             let next = ahead.find(|segment| auditor(&view, segment) == Some(ingest.name())).cloned();
             cursor = next.as_ref().map_or(0, |segment| segment.span().end);
             if let Some(segment) = next {
-                ingest.audit_segment(view, segment, &Listed::default()).await;
+                ingest.audit_segment(view, segment, &Listed::default(), Keys::Sample).await;
             }
         }
         rest = (started.elapsed() * REST_FACTOR).clamp(LEAST_REST, LEAST_REST * REST_FACTOR);
@@ -150,18 +157,25 @@ impl Ingest {
             spans.iter().flat_map(|&span| view.log.segments_in(span)).cloned().collect();
         segments.dedup_by_key(|segment| segment.events);
         let listed = Listed::default();
-        let audits = stream::iter(segments).map(|segment| self.audit_segment(view.clone(), segment, &listed));
+        let audits =
+            stream::iter(segments).map(|segment| self.audit_segment(view.clone(), segment, &listed, Keys::All));
         let reports: Vec<AuditReport> = audits.buffered(self.workers.max(1)).collect().await;
         reports.into_iter().fold(AuditReport::default(), AuditReport::add)
     }
 
-    async fn audit_segment(self: &Arc<Self>, view: View, segment: Arc<Segment>, listed: &Listed) -> AuditReport {
+    async fn audit_segment(
+        self: &Arc<Self>,
+        view: View,
+        segment: Arc<Segment>,
+        listed: &Listed,
+        sought: Keys,
+    ) -> AuditReport {
         let (span, events) = (segment.span(), segment.summary.stored_events);
         let file = segment.index.as_ref().map(|index| index.file);
         let runs = view.locator.by_id.values().filter(|run| !run.cover_in(span).is_empty());
         let ends = runs.flat_map(|run| run.cover.first().into_iter().chain(run.cover.last()));
         let reach = ends.fold(span, |all, it| Span::new(all.start.min(it.start), all.end.max(it.end)));
-        let Err(error) = self.check(view, segment, listed).await else {
+        let Err(error) = self.check(view, segment, listed, sought).await else {
             return AuditReport { segments: 1, events, findings: Vec::new() };
         };
         let restore = || self.perform(Chore::Restore(span));
@@ -191,7 +205,7 @@ impl Ingest {
         Ok(())
     }
 
-    async fn check(&self, view: View, segment: Arc<Segment>, listed: &Listed) -> Result<(), Undone> {
+    async fn check(&self, view: View, segment: Arc<Segment>, listed: &Listed, sought: Keys) -> Result<(), Undone> {
         let (records, events) = (self.read(&view, segment.records).await?, self.read(&view, segment.events).await?);
         let mut outcomes = Vec::new();
         for (&version, decoding) in &segment.decodings {
@@ -208,7 +222,7 @@ impl Ingest {
             .and_then(|index| view.files.get(index.file))
             .filter(|it| it.loss(&view.nodes) != Some(Loss::Destroyed));
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
-        let (seen, span) = (view.clone(), segment.span());
+        let (seen, stored, span) = (view.clone(), segment.clone(), segment.span());
         let checking = move || {
             let Verified { transfers, keys } = segment::verify(&segment, &records, &events, &outcomes)?;
             index
@@ -217,7 +231,11 @@ impl Ingest {
         };
         let (keys, transfers) = self.cpu.computed(Class::Upkeep, checking).await?;
         // A wrong run may be why a patch is wrong, so it is looked for first.
-        OptionFuture::from(self.locator.as_ref().map(|it| it.audit(&view, keys))).await.unwrap_or(Ok(()))?;
+        match (&self.locator, sought) {
+            (Some(locator), Keys::Sample) => locator.audit_sample(&view, keys).await?,
+            (Some(locator), Keys::All) => locator.audit_fully(&view, &stored, keys).await?,
+            (None, _) => {}
+        }
         listed.audit(&*self.store, &view, span, (decoder, transfers.clone())).await??;
         Ok(holdings_index::audit_above(&*self.store, &view, span, (decoder, transfers)).await??)
     }

@@ -159,17 +159,16 @@ async fn the_keys_of_blocks_that_were_sealed_and_not_committed_cover_nothing() {
     misses_nothing(&rig, &locator, &view, 3).await;
 }
 
-#[tokio::test]
-async fn the_audit_finds_a_run_that_lacks_one_key_and_has_it_built_again() {
+/// Has the first segment's keys changed by `spoil` on their way into a run, which `check` must find and mend.
+async fn check_finds(config: Config, spoil: impl Fn(&Rig, &mut segment::Sealed)) {
     let rig = history().await;
     rig.start();
     let span = rig.certifies(1024).await.log.segments[&0].span();
-    let (mut wrong, locator) = (sealed(&rig, span), start(eager(), rig.ledger.clone(), rig.store.clone()));
-    let lacking = wrong.keys[0].fingerprints[0];
-    wrong.keys.iter_mut().for_each(|page| page.fingerprints.retain(|&it| it != lacking));
+    let (mut wrong, locator) = (sealed(&rig, span), start(config.clone(), rig.ledger.clone(), rig.store.clone()));
+    spoil(&rig, &mut wrong);
     locator.offer(&wrong.summary, &wrong.keys);
-    let is_still = |view: &State| covers(view, 1024) && view.locator.by_id.values().any(|run| run.shards.len() > 1);
-    let before = rig.until("indexed history", is_still).await;
+    let is_merged = |view: &State| config.quiet == NEVER || view.locator.by_id.values().any(|run| run.shards.len() > 1);
+    let before = rig.until("indexed history", |view| covers(view, 1024) && is_merged(view)).await;
 
     let (listener, address) = net::testing::listener().await;
     let ledger = rig.ledger.join(node("z-auditor", &address, true));
@@ -185,4 +184,50 @@ async fn the_audit_finds_a_run_that_lacks_one_key_and_has_it_built_again() {
     assert!(after.index_edition > before.index_edition);
     assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
     misses_nothing(&rig, &locator, &after, 1).await;
+}
+
+#[tokio::test]
+async fn the_audit_finds_a_run_that_lacks_one_key_and_has_it_built_again() {
+    check_finds(eager(), |_, wrong| {
+        let lacking = wrong.keys[0].fingerprints[0];
+        wrong.keys.iter_mut().for_each(|page| page.fingerprints.retain(|&it| it != lacking));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_audit_finds_one_missing_entry_among_millions() {
+    check_finds(Config { quiet: NEVER, ..eager() }, |_, wrong| {
+        let keys = &mut wrong.keys[0].fingerprints;
+        let lacking = keys[0];
+        keys.retain(|&it| it != lacking);
+        keys.extend((1..8u64 << 20).map(|nth| nth.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    })
+    .await;
+}
+
+/// Compaction leaves such a run. The key still leads to the stored page, but not to all of its blocks there.
+#[tokio::test]
+async fn the_audit_finds_a_missing_entry_in_a_run_whose_pages_are_not_the_segments() {
+    check_finds(eager(), |rig, wrong| {
+        let span = wrong.keys[0].span;
+        let middle = span.start + span.len() / 2;
+        let [mut first, second] =
+            [Span::new(span.start, middle), Span::new(middle, span.end)].map(|half| sealed(rig, half).keys.remove(0));
+        let shared = *first.fingerprints.iter().find(|it| second.fingerprints.contains(it)).unwrap();
+        first.fingerprints.retain(|&it| it != shared);
+        wrong.keys.splice(..1, [first, second]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_audit_by_sample_tries_every_key_of_a_small_run() {
+    let rig = history().await;
+    let locator = run(&rig, eager());
+    let view = rig.until("indexed history", |view| covers(view, 1024) && locator::backlog(view) == 0).await;
+    let mut keys = sealed(&rig, view.log.segments[&0].span()).keys;
+    assert_eq!(locator.audit_sample(&view, keys.clone()).await, Ok(()));
+    keys[0].fingerprints.push(Key::Transaction([7; 32].into()).fingerprint());
+    assert_eq!(locator.audit_sample(&view, keys.clone()).await, Err(locator::AuditError::Missed(keys[0].span)));
 }

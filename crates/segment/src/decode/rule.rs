@@ -17,9 +17,10 @@ pub(crate) struct Rule {
     /// Whether an earlier rule has the same signature and as many topics, and so may take its events first.
     pub is_shadowed: bool,
     pub scope: Scope,
+    /// The types of its topics after the first, and of its data.
+    pub topics: Vec<Scalar>,
+    pub data: Vec<Type>,
     indexed: Vec<bool>,
-    topics: Vec<Scalar>,
-    data: Vec<Type>,
     head_bytes: usize,
     /// Bit n is set if the nth topic must be an address.
     address_topics: u8,
@@ -169,5 +170,38 @@ fn scalar_kind(scalar: Scalar) -> Kind {
         Scalar::Int(size) => Kind::Int(u16::from(size) * 8),
         Scalar::FixedBytes(32) => Kind::Hash,
         Scalar::FixedBytes(_) | Scalar::Function => Kind::Bytes,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::pages::{Content, File};
+    use crate::{Decoder, Discrepancy, SealError, seal};
+    use corvid_sim::{Profile, Simulator};
+    use std::sync::Arc;
+
+    /// Sealing checks outcomes with the very code that made them, so it passes both faults.
+    #[test]
+    fn the_audit_finds_a_fault_in_the_check_of_an_encoding() {
+        let dir = tempfile::tempdir().unwrap();
+        let profile = Profile::parse("history_blocks = 64\nhistory_events = 6000\n[mix]\nmalformed = 10.0").unwrap();
+        let chain = Simulator::open(profile, dir.path()).unwrap();
+        let blocks: Vec<_> = chain.blocks(corvid::Span::new(0, 64)).map(Box::new).collect();
+        let audit = |spoil: fn(&mut Decoder)| {
+            let mut decoder = Decoder::new(Default::default(), []).unwrap();
+            spoil(&mut decoder);
+            let decoder = Arc::new(decoder);
+            let sealed = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
+            let scope = (&sealed.summary).into();
+            let events = File::whole(&sealed.events, Content::Events, scope).unwrap();
+            match seal::audit(&events, scope, &[(decoder, sealed.outcomes[0].file.clone())]) {
+                Ok(_) => None,
+                Err(SealError::AntiJoin { found, .. }) => Some(found),
+                Err(error) => panic!("{error}"),
+            }
+        };
+        assert_eq!(audit(|_| ()), None);
+        assert_eq!(audit(|it| it.rules[1].head_bytes *= 2), Some(Discrepancy::WronglySkipped));
+        assert_eq!(audit(|it| it.rules[0].address_topics = 0), Some(Discrepancy::WronglyDecoded));
     }
 }

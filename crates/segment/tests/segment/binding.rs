@@ -149,3 +149,13 @@ fn abis_are_found_as_compilers_and_explorers_give_them() {
         assert!(read(&file).unwrap_err().contains(cause), "{file:.100}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "it is read as an ERC-20 transfer")]
+async fn known_issue_a_bound_abi_does_not_read_a_transfer_that_indexes_its_amount_and_not_its_recipient() {
+    let mut decoders = Decoders::default();
+    add(&mut decoders, "odd", "Transfer(address indexed from, address to, uint256 indexed value)", &[0xc0]).unwrap();
+    let (decoder, logs) = (newest(&decoders), [log(crate::chain::TRANSFER, &[account(1), word(5)], &[account(2)])]);
+    assert!(table(&decoder, "transfers", &logs).await.is_empty(), "it is read as an ERC-20 transfer");
+    assert_eq!(table(&decoder, "transfer", &logs).await.len(), 1);
+}

@@ -13,10 +13,12 @@ pub fn abi(declarations: &[&str]) -> String {
     serde_json::to_string(&events).unwrap()
 }
 
-/// A table's rows for some logs, without the five columns of provenance.
+/// A table's rows for some logs, without the five columns of provenance. The audit must agree with each outcome.
 pub async fn table(decoder: &Arc<Decoder>, name: &str, logs: &[Log]) -> Vec<Vec<String>> {
     let sealed = seal(&blocks(&[vec![logs.to_vec()]]), &[], std::slice::from_ref(decoder)).unwrap();
-    rows(&Stored::new(&sealed).await, whole(decoder, name)).await.into_iter().map(|row| row[5..].to_vec()).collect()
+    let (stored, outcomes) = (Stored::new(&sealed).await, [(decoder.clone(), sealed.outcomes[0].file.clone())]);
+    segment::verify(&stored.segment, &sealed.records, &sealed.events, &outcomes).unwrap();
+    rows(&stored, whole(decoder, name)).await.into_iter().map(|row| row[5..].to_vec()).collect()
 }
 
 pub fn outcome(decoder: &Decoder, log: &Log) -> Outcome {
@@ -124,6 +126,19 @@ async fn a_later_abi_takes_only_what_is_left() {
     assert_eq!(table(&decoder, "transfer", &logs).await, [["01".repeat(20), "02".repeat(20), "ff".repeat(32)]]);
 }
 
+/// A false alarm would have the segment stored anew at every audit.
+#[tokio::test]
+async fn the_audit_and_the_decoder_agree_on_the_padding_of_every_scalar() {
+    let edges = (0..256usize).flat_map(|bit| [U256::from(1) << bit, U256::MAX << bit, U256::MAX >> bit]);
+    let words: Vec<[u8; 32]> = edges.map(|it| it.to_be_bytes()).collect();
+    for kind in "address bool function uint8 uint248 uint256 int8 int72 int256 bytes1 bytes31 bytes32".split(' ') {
+        let decoder = decoder(&[&abi(&[&format!("E({kind} indexed, {kind})")])]).unwrap();
+        let (signature, zero) = (format!("E({kind},{kind})"), [word(0)]);
+        let logs = words.iter().flat_map(|&it| [log(&signature, &[it], &zero), log(&signature, &zero, &[it])]);
+        assert!(!table(&decoder, "e", &logs.collect::<Vec<_>>()).await.is_empty(), "{kind}");
+    }
+}
+
 /// Users' queries hold these names, so no version may spell them otherwise.
 #[test]
 fn odd_names_keep_their_spelling() {
@@ -202,6 +217,7 @@ proptest! {
         for log in edited {
             let is_canonical = kind.abi_decode_params(&log.data).is_ok_and(|it| it.abi_encode_params() == log.data);
             prop_assert_eq!(outcome(&decoder, &log).reason().is_none(), is_canonical);
+            prop_assert_eq!(runtime.block_on(table(&decoder, "e", &[log])).len(), usize::from(is_canonical));
         }
     }
 }

@@ -1,0 +1,143 @@
+//! Checks every key of a stored segment against the runs, however large those are.
+//!
+//! A node reads each run once, and adds up a hash of the entries of each page. A page whose keys have the same sum lacks
+//! none. The keys of any other page are looked up one by one, since a run may name more than it need.
+
+use crate::format::{self, Entry, key_of, page_of};
+use crate::read::{Shard, by_shard};
+use crate::{AuditError, Error, Locator, Spans, overlap};
+use corvid::{Span, VerifiedBlock};
+use ledger::locator::{Run, RunId};
+use ledger::{Segment, State};
+use segment::{Decoder, PageKeys, Reader};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tokio::sync::{Mutex, OnceCell};
+
+/// The rows that are read at once: about 3 MB.
+const ROWS_AT_ONCE: u32 = 1024;
+
+/// What has been read of each listed run. Its files never change.
+pub(crate) type Surveys = parking_lot::Mutex<BTreeMap<RunId, Arc<Mutex<Survey>>>>;
+
+/// An audit that is broken off leaves it to the next.
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// Each page's blocks and number, by its first block.
+    pages: Vec<(Span, u32)>,
+    /// By page number, over the rows below `rows_read`.
+    sums: Vec<u64>,
+    rows_read: u32,
+}
+
+impl Locator {
+    /// Checks that the runs which cover a segment lead from each key to each of its blocks. `keys` are its pages'.
+    pub async fn audit_fully(&self, view: &State, segment: &Segment, keys: Vec<PageKeys>) -> Result<(), AuditError> {
+        let (span, blocks) = (segment.span(), OnceCell::new());
+        for (&id, run) in view.locator.by_id.iter().filter(|(_, run)| !run.cover_in(span).is_empty()) {
+            let is_whole = async {
+                let pages = self.survey(view, id, run, span).await?;
+                let paged = Spans::union(pages.iter().map(|&(page, ..)| overlap(page, span)).collect());
+                if !run.cover_in(span).iter().all(|&it| paged.within(it).eq([overlap(it, span)])) {
+                    return Ok(false);
+                }
+                let mut doubted = Vec::new();
+                for (page, number, sum) in pages {
+                    let due = match keys.iter().find(|it| it.span == page) {
+                        Some(same) => same.fingerprints.clone(),
+                        None => {
+                            let read = || Reader::new(&*self.files.store, view, segment).blocks();
+                            let (blocks, _) = blocks.get_or_try_init(read).await.map_err(unavailable)?;
+                            let own = blocks.iter().filter(|it| page.contains(it.header.height)).cloned().collect();
+                            self.compute(move || keys_of(own)).await?
+                        }
+                    };
+                    if due.iter().fold(0u64, |sum, &key| sum.wrapping_add(format::hash_key(key))) != sum {
+                        doubted.extend(due.into_iter().map(|key| key_of(key) | u64::from(number)));
+                    }
+                }
+                self.has_all(view, run, doubted).await
+            };
+            match is_whole.await {
+                Ok(true) => {}
+                Ok(false) | Err(Error::Malformed) => return Err(AuditError::Missed(span)),
+                Err(_) if is_lost(view, run) => {}
+                Err(error) => return Err(AuditError::Unchecked(error)),
+            }
+        }
+        Ok(())
+    }
+
+    /// The blocks, number and sum of each of a run's pages that reach into `span`.
+    async fn survey(&self, view: &State, id: RunId, run: &Run, span: Span) -> Result<Vec<(Span, u32, u64)>, Error> {
+        let survey = {
+            let mut surveys = self.surveys.lock();
+            surveys.retain(|id, _| view.locator.by_id.contains_key(id));
+            surveys.entry(id).or_default().clone()
+        };
+        let (mut survey, shape) = (survey.lock_owned().await, run.shape);
+        if survey.pages.is_empty() {
+            let spans = self.files.spans(view, shape, &run.shards, &Vec::from_iter(0..shape.pages)).await?;
+            (survey.sums, survey.pages) = (vec![0; spans.len()], spans.into_iter().zip(0..).collect());
+            survey.pages.sort_unstable();
+        }
+        while survey.rows_read < shape.shards() << shape.row_bits {
+            let shard = Shard::of(view, run, survey.rows_read >> shape.row_bits)?;
+            let numbers = survey.rows_read..shard.layout.rows().end.min(survey.rows_read + ROWS_AT_ONCE);
+            let rows = store::in_background(self.files.rows(shard, numbers.clone())).await?;
+            let adding = self.compute(move || {
+                let mut entries = Vec::new();
+                numbers.clone().try_for_each(|row| rows.each_in_place(row, |entry| entries.push(entry)))?;
+                if entries.iter().any(|&entry| page_of(entry) >= shape.pages) {
+                    return Err(Error::Malformed);
+                }
+                for entry in entries {
+                    let sum = &mut survey.sums[page_of(entry) as usize];
+                    *sum = sum.wrapping_add(format::hash_key(entry));
+                }
+                survey.rows_read = numbers.end;
+                Ok(survey)
+            });
+            survey = adding.await?;
+        }
+        let rest = &survey.pages[survey.pages.partition_point(|(page, _)| page.end <= span.start)..];
+        let within = rest.iter().take_while(|(page, _)| page.start < span.end).filter(|(page, _)| page.overlaps(span));
+        Ok(within.map(|&(page, number)| (page, number, survey.sums[number as usize])).collect())
+    }
+
+    async fn has_all(&self, view: &State, run: &Run, mut entries: Vec<Entry>) -> Result<bool, Error> {
+        let sorting = self.compute(move || {
+            entries.sort_unstable();
+            entries
+        });
+        for (shard, entries) in by_shard(run, &sorting.await) {
+            let mut keys: Vec<Entry> = entries.iter().map(|&entry| key_of(entry)).collect();
+            keys.dedup();
+            let mut found = self.files.probe(Shard::of(view, run, shard)?, &keys, usize::MAX).await?;
+            let entries = entries.to_vec();
+            let are_found = self.compute(move || {
+                found.sort_unstable();
+                entries.iter().all(|entry| found.binary_search(entry).is_ok())
+            });
+            if !are_found.await {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// A lost run is never read, and is made again.
+pub(crate) fn is_lost(view: &State, run: &Run) -> bool {
+    run.shards.iter().any(|&file| view.file_loss(file).is_some())
+}
+
+/// Compaction cuts pages anew, and a stored page does not say which of its blocks have a key.
+fn keys_of(blocks: Vec<VerifiedBlock>) -> Result<Vec<u64>, Error> {
+    let sealed = segment::seal::<Decoder>(&blocks, &[], &[]).map_err(unavailable)?;
+    Ok(sealed.keys.into_iter().flat_map(|page| page.fingerprints).collect())
+}
+
+fn unavailable(error: impl ToString) -> Error {
+    Error::Unavailable(error.to_string())
+}
