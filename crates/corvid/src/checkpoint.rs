@@ -12,6 +12,7 @@ pub const fn ends_on_checkpoint(end: Height) -> bool {
 
 /// The chain that a cluster indexes. It comes from configuration, never from the source.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Chain {
     pub id: u64,
     /// The Ed25519 public key that signs checkpoints.

@@ -86,6 +86,15 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// A container's first process ignores every signal that it does not ask for. Later threads inherit the mask.
+fn exit_on_signals() -> anyhow::Result<()> {
+    use nix::sys::signal::{SigSet, Signal};
+    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
+    signals.thread_block()?;
+    std::thread::spawn(move || signals.wait().map(|signal| std::process::exit(128 + signal as i32)));
+    Ok(())
+}
+
 /// Readies a process that serves: JSON logs on standard error, filtered by `RUST_LOG`, and room for many sockets.
 fn become_server() -> anyhow::Result<()> {
     use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
@@ -96,6 +105,7 @@ fn become_server() -> anyhow::Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
     tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter).with_writer(std::io::stderr).init();
+    exit_on_signals()?;
     let (soft, hard) = getrlimit(RLIMIT_NOFILE)?;
     Ok(setrlimit(RLIMIT_NOFILE, hard.min(OPEN_FILES).max(soft), hard)?)
 }

@@ -77,7 +77,7 @@ impl UserEntry {
         from undoing any made after this reply."))),
     ApiError,
 ))]
-async fn me(caller: Caller) -> impl IntoResponse {
+async fn me(caller: Caller, _: Params<NoParams>) -> impl IntoResponse {
     ([(LEDGER_REVISION, caller.view.revision.0)], Json(UserEntry::of(&caller.user)))
 }
 
@@ -88,7 +88,7 @@ struct UserList {
 
 /// Every user.
 #[utoipa::path(get, path = "/v1/users", responses((status = OK, body = UserList), ApiError))]
-async fn list_users(Admin(caller): Admin) -> Json<UserList> {
+async fn list_users(Admin(caller): Admin, _: Params<NoParams>) -> Json<UserList> {
     Json(UserList { users: caller.view.access.users.values().map(UserEntry::of).collect() })
 }
 
@@ -140,7 +140,12 @@ fn token_for(name: &str, given: Option<String>, access: &Access) -> Result<Strin
 
 /// Removes a user, whose token stops working at once.
 #[utoipa::path(delete, path = "/v1/users/{name}", responses((status = NO_CONTENT), ApiError))]
-async fn remove_user(State(node): App, change: Change, Path(name): Path<String>) -> Result<StatusCode> {
+async fn remove_user(
+    State(node): App,
+    change: Change,
+    Path(name): Path<String>,
+    _: Params<NoParams>,
+) -> Result<StatusCode> {
     let subjects = vec![Subject::User(name.clone())];
     change.make(&node, format!("remove the user {name}"), subjects, Command::RemoveUser(name)).await.map(no_content)
 }
@@ -168,13 +173,13 @@ impl Keys {
 
 /// The public keys that certificates are checked with.
 #[utoipa::path(get, path = "/v1/keys", responses((status = OK, body = Keys), ApiError))]
-async fn list_keys(caller: Caller) -> Json<Keys> {
+async fn list_keys(caller: Caller, _: Params<NoParams>) -> Json<Keys> {
     Keys::of(&caller.view)
 }
 
 /// Makes a new signing key.
 #[utoipa::path(post, path = "/v1/keys", responses((status = OK, body = Keys), ApiError))]
-async fn rotate_key(State(node): App, change: Change) -> Result<Json<Keys>> {
+async fn rotate_key(State(node): App, change: Change, _: Params<NoParams>) -> Result<Json<Keys>> {
     let (secret, public) =
         WrappingKey::load(&node.keys).map_err(ApiError::unavailable)?.wrap(&B256::new(rand::random()));
     let command = Command::RotateSigningKey { secret, public };
@@ -184,7 +189,12 @@ async fn rotate_key(State(node): App, change: Change) -> Result<Json<Keys>> {
 
 /// Starts moving a node's copies to the others. Status shows how many it still has.
 #[utoipa::path(put, path = "/v1/nodes/{name}/drain", responses((status = NO_CONTENT), ApiError))]
-async fn drain_node(State(node): App, change: Change, Path(name): Path<String>) -> Result<StatusCode> {
+async fn drain_node(
+    State(node): App,
+    change: Change,
+    Path(name): Path<String>,
+    _: Params<NoParams>,
+) -> Result<StatusCode> {
     let command = Command::SetDraining { node: name.as_str().into(), draining: true };
     change
         .make(&node, format!("drain {name}"), vec![Subject::Node(name.as_str().into())], command)
@@ -194,7 +204,12 @@ async fn drain_node(State(node): App, change: Change, Path(name): Path<String>) 
 
 /// Lets a drained node take copies again.
 #[utoipa::path(delete, path = "/v1/nodes/{name}/drain", responses((status = NO_CONTENT), ApiError))]
-async fn undrain_node(State(node): App, change: Change, Path(name): Path<String>) -> Result<StatusCode> {
+async fn undrain_node(
+    State(node): App,
+    change: Change,
+    Path(name): Path<String>,
+    _: Params<NoParams>,
+) -> Result<StatusCode> {
     let command = Command::SetDraining { node: name.as_str().into(), draining: false };
     change
         .make(&node, format!("stop draining {name}"), vec![Subject::Node(name.as_str().into())], command)
@@ -249,7 +264,11 @@ struct CheckReport {
 
 /// Reads every copy of every file, then recomputes every record and anti-join on a node other than the writer.
 #[utoipa::path(post, path = "/v1/check", responses((status = OK, body = CheckReport), ApiError))]
-async fn check(State(node): App, Admin(Caller { user, view }): Admin) -> Result<Json<CheckReport>> {
+async fn check(
+    State(node): App,
+    Admin(Caller { user, view }): Admin,
+    _: Params<NoParams>,
+) -> Result<Json<CheckReport>> {
     drop(view);
     note(&node, &user, "check everything".into()).await?;
     let copies = store::check(&*node.ledger, &node.peers).await?;

@@ -8,7 +8,7 @@ use super::App;
 use super::error::{ApiError, Result};
 use super::logging::bounded;
 use super::question::Question;
-use super::request::{Caller, Params};
+use super::request::{Caller, NoParams, Params};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
@@ -61,7 +61,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
 
 /// The state of every block, in a bounded number of cells, and the latest forks.
 #[utoipa::path(get, path = "/v1/console/chain", responses((status = OK, body = map::ChainMap), ApiError))]
-async fn chain(State(node): App, headers: HeaderMap) -> Result<Json<map::ChainMap>> {
+async fn chain(State(node): App, headers: HeaderMap, _: Params<NoParams>) -> Result<Json<map::ChainMap>> {
     let Caller { view, .. } = super::status::observer(&node, &headers).await?;
     Ok(Json(block_in_place(|| map::ChainMap::of(&view))))
 }
@@ -75,7 +75,7 @@ struct Table {
 
 /// The tables that SQL can read.
 #[utoipa::path(get, path = "/v1/console/tables", responses((status = OK, body = Vec<Table>), ApiError))]
-async fn tables(State(node): App, caller: Caller) -> Result<Json<Vec<Table>>> {
+async fn tables(State(node): App, caller: Caller, _: Params<NoParams>) -> Result<Json<Vec<Table>>> {
     let session = node.engine.session(node.engine.pin(Ask::default()).await?, &caller.user);
     let tables = session.tables().into_iter().map(|(name, schema)| {
         let columns = schema.fields().iter().map(|it| (it.name().clone(), query::type_name(it.data_type()).into()));

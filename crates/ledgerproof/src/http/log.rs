@@ -3,7 +3,7 @@
 use super::App;
 use super::change::note;
 use super::error::{ApiError, Result};
-use super::request::{Admin, Caller, Params};
+use super::request::{Admin, Caller, NoParams, Params};
 use crate::node::Node;
 use crate::setup::Backup;
 use axum::body::Body;
@@ -64,7 +64,7 @@ async fn query_log(State(node): App, admin: Admin, Params(selection): Params<Sel
     (status = OK, body = Object, description = "A streamed file. Its query log is whole only if `losses` is empty."),
     ApiError,
 ))]
-async fn backup(State(node): App, Admin(Caller { user, view }): Admin) -> Result<Response> {
+async fn backup(State(node): App, Admin(Caller { user, view }): Admin, _: Params<NoParams>) -> Result<Response> {
     drop(view);
     note(&node, &user, "take a backup".into()).await?;
     let reading = node.query_log.read(Filter::default(), None).await.map_err(ApiError::unavailable)?;

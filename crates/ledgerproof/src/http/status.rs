@@ -315,7 +315,7 @@ async fn watermark(caller: Caller, _: Params<NoParams>) -> Result<Json<Watermark
 
 /// Progress, nodes and leases, and why W is stalled if it is.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status), ApiError))]
-async fn status(State(node): App, headers: HeaderMap) -> Result<Json<Status>> {
+async fn status(State(node): App, headers: HeaderMap, _: Params<NoParams>) -> Result<Json<Status>> {
     Ok(Json(Status::read(&node, observer(&node, &headers).await?).await))
 }
 

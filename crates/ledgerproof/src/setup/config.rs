@@ -95,6 +95,13 @@ impl Config {
             "`segment_blocks` is from 64 to 65536"
         );
         ensure!(!self.ledger.is_empty(), "no node has the ledger role");
+        // A key that is added at the end of the file lands in this table.
+        for (name, address) in &self.ledger {
+            let is_address = address.rsplit_once(':').is_some_and(|(host, port)| {
+                port.parse::<u16>().is_ok() && !host.is_empty() && (host.starts_with('[') || !host.contains(':'))
+            });
+            ensure!(is_address, "`{name}` under [ledger] is not HOST:PORT: put other keys above the first table");
+        }
         self.source_urls().map(drop)
     }
 

@@ -70,8 +70,12 @@ impl Directory {
 
     /// Gives a node new credentials from `authority`, trusting whatever `ca.pem` holds.
     pub fn issue(&self, authority: &Authority, config: &Config) -> Result<()> {
+        self.issue_trusting(self.read_text("ca.pem")?, authority, config)
+    }
+
+    pub fn issue_trusting(&self, trusted: String, authority: &Authority, config: &Config) -> Result<()> {
         let mut credentials = authority.issue(&config.name, &[config.host.trim_matches(['[', ']']).to_owned()])?;
-        credentials.authorities = self.read_text("ca.pem")?;
+        credentials.authorities = trusted;
         credentials.save(&self.join(&config.keys))?;
         self.give_wrapping_key(config)
     }

@@ -57,6 +57,28 @@ async fn a_step_of_rotation_that_fails_is_taken_again() -> Result<()> {
     fs::rename(&config, &elsewhere)?;
     assert_refused(site, rotate, "n3.toml");
     fs::rename(elsewhere, config)?;
-    assert!(command(site, rotate)?.starts_with("Step 1 of 3"));
+    let (keys, elsewhere) = (site.dir.join("cluster/n3.keys"), site.dir.join("n3.keys"));
+    for step in [1, 2, 3, 1] {
+        fs::rename(&keys, &elsewhere)?;
+        fs::write(&keys, "in the way")?;
+        assert!(command(site, rotate).is_err());
+        fs::remove_file(&keys)?;
+        fs::rename(&elsewhere, &keys)?;
+        assert!(command(site, rotate)?.starts_with(&format!("Step {step} of 3")));
+        assert_eq!(fs::read(keys.join("ca.pem"))?, fs::read(site.dir.join("cluster/ca.pem"))?);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_key_is_refused_in_a_table_where_it_means_nothing() -> Result<()> {
+    let turn = Turn::take().await?;
+    let (site, config) = (&turn.site, turn.site.dir.join("cluster/n1.toml"));
+    command(site, INIT)?;
+    let sound = fs::read_to_string(&config)?;
+    for text in [format!("{sound}zone = \"east\"\n"), sound.replace("[chain]\n", "[chain]\nzone = \"east\"\n")] {
+        fs::write(&config, text)?;
+        assert_refused(site, "add-node --dir cluster n4=127.0.0.4:7401", "`zone`");
+    }
     Ok(())
 }

@@ -398,3 +398,36 @@ async fn metrics_and_the_api_description_are_served() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_call_refuses_a_parameter_that_it_does_not_know() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (client, http) = (world.client(), reqwest::Client::builder().no_proxy().build()?);
+    let description = client.get("/openapi.json", &[]).await?.ok()?;
+    let paths = description["paths"].as_object().context("paths")?.iter().filter(|(path, _)| path.starts_with("/v1/"));
+    let calls = Vec::from_iter(paths.flat_map(|(path, it)| it.as_object().unwrap().keys().map(move |it| (it, path))));
+    assert!(calls.len() > 25, "{calls:?}");
+    for (method, path) in calls {
+        let url = format!("{}{}?dry_run=true", client.url(), path.replace("{name}", "n3"));
+        let request = http.request(method.to_uppercase().parse()?, url).bearer_auth(&world.cluster.manifest.token);
+        let reply = request.send().await?.text().await?;
+        assert!(reply.contains("unknown field `dry_run`"), "{method} {path}: {reply:.200}");
+    }
+    Ok(())
+}
+
+/// The first process of a container gets only the signals that it has asked for, and exiting shows that it has.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_takes_the_signals_that_ask_it_to_stop() -> Result<()> {
+    use nix::sys::signal::{Signal, kill};
+    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
+    let command = &world.cluster.manifest.nodes[0].command;
+    for signal in [Signal::SIGTERM, Signal::SIGINT] {
+        let mut node = tokio::process::Command::new(&command[0]);
+        let mut node = node.args(&command[1..]).stderr(std::process::Stdio::null()).kill_on_drop(true).spawn()?;
+        until("the node to run", || world.client().get("/healthz", &[])).await?;
+        kill(nix::unistd::Pid::from_raw(node.id().context("it has ended")?.try_into()?), signal)?;
+        assert_eq!(node.wait().await?.code(), Some(128 + signal as i32));
+    }
+    Ok(())
+}
