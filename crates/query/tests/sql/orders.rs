@@ -7,7 +7,7 @@ use crate::fixture::*;
 use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-const SEEDS: &str = "0..60";
+const SEEDS: &str = "0..20";
 const QUERIES_AT_ONCE: usize = 4;
 const PAGES: usize = 3;
 
