@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use store::blocking;
+use store::{StoreError, blocking};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_BYTES: u64 = 1 << 20;
@@ -63,10 +63,24 @@ impl QueryLog {
 
     /// On return, the pieces have every entry that was recorded before the call, but for the losses returned.
     pub async fn collect(&self) -> Result<Vec<Loss>> {
+        Ok(self.round(false).await?.0)
+    }
+
+    /// The same, or if no piece can be stored, the writer holds those that it would have been.
+    pub(crate) async fn collect_or_hold(&self) -> Result<(Vec<Loss>, Writer<'_>)> {
+        match self.round(false).await {
+            Err(error) if error.is::<StoreError>() => self.round(true).await,
+            collected => collected,
+        }
+    }
+
+    async fn round(&self, holds: bool) -> Result<(Vec<Loss>, Writer<'_>)> {
         let _collecting = self.collecting.lock().await;
         for _ in 0..ATTEMPTS {
-            match self.try_round().await {
-                Ok(Some(losses)) => return Ok(losses),
+            let mut writer = Writer::new(self);
+            writer.held = holds.then(Vec::new);
+            match self.try_round(&mut writer).await {
+                Ok(Some(losses)) => return Ok((losses, writer)),
                 Err(error) if !is_taken(&error) => return Err(error),
                 _ => {}
             }
@@ -75,7 +89,7 @@ impl QueryLog {
     }
 
     /// `None` if another round came first, which may have removed files that this one expected.
-    async fn try_round(&self) -> Result<Option<Vec<Loss>>> {
+    async fn try_round(&self, writer: &mut Writer<'_>) -> Result<Option<Vec<Loss>>> {
         let (view, started) = (self.ledger.confirmed_view().await?, Timestamp::now());
         let before = view.query_log.spools.clone();
         let removed = before.by_node.keys().filter(|node| view.nodes.get(node).is_none());
@@ -89,10 +103,9 @@ impl QueryLog {
             let list = List { collected: before.by_node.get(&node.name).and_then(|spool| spool.position.clone()) };
             async move { (self.call(&node.callee(), &list).await, list.collected, node) }
         });
-        let mut writer = Writer::new(self);
         for (files, collected, node) in join_all(Vec::from_iter(lists)).await {
             let finding = match files {
-                Ok(files) => self.take(&node.callee(), collected, files, &mut writer).await?,
+                Ok(files) => self.take(&node.callee(), collected, files, writer).await?,
                 Err(_) => Finding::Silent,
             };
             findings.push((node.name, finding));
@@ -100,9 +113,13 @@ impl QueryLog {
 
         let after = coverage::advance(&before, findings, started, Timestamp::now());
         let losses = coverage::losses(&after, Timestamp::now());
-        if coverage::differs(&before, &after) {
+        let differs = coverage::differs(&before, &after);
+        if differs {
             writer.commit(Change { spools: Some(after), ..Change::default() }).await?;
-        } else if self.ledger.confirmed_view().await?.query_log.spools.round != before.round {
+        }
+        // A commit is refused if another round came first.
+        let is_checked = differs && writer.held.is_none();
+        if !is_checked && self.ledger.confirmed_view().await?.query_log.spools.round != before.round {
             return Ok(None);
         }
         Ok(Some(losses))

@@ -30,15 +30,35 @@ pub(crate) struct Frame {
     bytes: Range<u64>,
 }
 
+/// Where a piece's bytes are.
+#[derive(Clone, Copy)]
+pub(crate) enum Source<'a> {
+    Stored(&'a dyn Store, &'a File),
+    Held(&'a Bytes),
+}
+
+impl Source<'_> {
+    async fn read(self, range: Range<u64>) -> Result<Bytes> {
+        Ok(match self {
+            Self::Stored(store, file) => store.read(file, range).await?,
+            Self::Held(bytes) => bytes.slice(range.start as usize..range.end as usize),
+        })
+    }
+}
+
 impl Index {
-    pub async fn read(store: &dyn Store, file: &File, piece: &Piece) -> Result<Self> {
-        Ok(postcard::from_bytes(&store.read(file, piece.index_at..file.bytes).await?)?)
+    pub async fn read(source: Source<'_>, piece: &Piece) -> Result<Self> {
+        let end = match source {
+            Source::Stored(_, file) => file.bytes,
+            Source::Held(bytes) => bytes.len() as u64,
+        };
+        Ok(postcard::from_bytes(&source.read(piece.index_at..end).await?)?)
     }
 }
 
 impl Frame {
-    pub async fn read(&self, store: &dyn Store, file: &File) -> Result<Vec<Entry>> {
-        let frame = store.read(file, self.bytes.clone()).await?;
+    pub async fn read(&self, source: Source<'_>) -> Result<Vec<Entry>> {
+        let frame = source.read(self.bytes.clone()).await?;
         block_in_place(|| {
             let text = zstd::decode_all(&*frame)?;
             Ok(serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?)
@@ -101,8 +121,8 @@ mod tests {
         let (store, mut entries) = (MemoryStore::default(), Vec::new());
         let file =
             store.put(vec![(CopyName { epoch: Epoch(1), seq: 0 }, bytes.into())], Priority::Bulk).await?.remove(0);
-        for frame in Index::read(&store, &file, piece).await?.frames {
-            entries.extend(frame.read(&store, &file).await?);
+        for frame in Index::read(Source::Stored(&store, &file), piece).await?.frames {
+            entries.extend(frame.read(Source::Stored(&store, &file)).await?);
         }
         Ok(entries)
     }

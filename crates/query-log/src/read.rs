@@ -2,12 +2,14 @@
 
 use crate::entry::{Entry, Key, Order};
 use crate::scan::{Filter, Scan};
+use crate::writer::Writer;
 use crate::{Loss, QueryLog};
 use anyhow::Result;
 use jiff::Timestamp;
 use ledger::FileId;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use store::StoreError;
 
 /// Entries, oldest first. It holds no view, or a reader that stalls would keep every node from deleting files.
 pub struct Reading {
@@ -22,15 +24,18 @@ pub struct Reading {
 impl QueryLog {
     /// The entries that `filter` admits, or the newest `limit` of them. Those still in spools are collected first.
     pub async fn read(self: &Arc<Self>, filter: Filter, limit: Option<usize>) -> Result<Reading> {
-        let mut losses = BTreeSet::from_iter(self.collect().await?);
-        self.sort_old_pieces().await?;
+        let (losses, Writer { inherited, held, .. }) = self.collect_or_hold().await?;
+        let mut losses = BTreeSet::from_iter(losses.into_iter().chain(inherited));
+        self.sort_old_pieces().await.or_else(|error| error.downcast::<StoreError>().map(drop))?;
         let view = self.ledger.view();
         losses.extend(view.query_log.inherited.iter().cloned());
         let upgraded = view.query_log.spools.began.unwrap_or_else(Timestamp::now);
         let unsorted = view.query_log.pieces.iter().filter(|(_, piece)| piece.is_none());
-        losses.extend(unsorted.map(|(&id, _)| loss(id, None, upgraded, "no copy could be read")));
+        losses.extend(
+            unsorted.map(|(&id, _)| loss(id, None, upgraded, "it could not be read, or not be stored in order")),
+        );
         drop(view);
-        let scan = Scan { filter, ..Scan::default() };
+        let scan = Scan { filter, held: held.unwrap_or_default(), ..Scan::default() };
         let mut reading = Reading { log: self.clone(), scan, left: limit.unwrap_or(usize::MAX), found: None, losses };
         if limit.is_some() {
             reading.find_start().await;

@@ -4,11 +4,12 @@
 //! a bounded size however the pieces overlap.
 
 use crate::entry::{Entry, Key, Order, Sorted};
-use crate::piece::Index;
+use crate::piece::{Index, Source};
 use anyhow::Result;
+use bytes::Bytes;
 use jiff::Timestamp;
 use ledger::query_log::Piece;
-use ledger::{File, FileId, State};
+use ledger::{FileId, State};
 use std::collections::BTreeMap;
 use store::Store;
 
@@ -41,6 +42,8 @@ pub(crate) struct Scan {
     /// Entries up to this key have been given.
     pub after: Option<Key>,
     pub is_done: bool,
+    /// Pieces that could not be stored. They are read as well.
+    pub held: Vec<(Piece, Bytes)>,
     /// The pieces that were needed and passed over, with the reason.
     pub unreadable: BTreeMap<FileId, (Piece, String)>,
 }
@@ -80,9 +83,14 @@ impl Scan {
         for (id, piece) in pieces {
             if self.needs(&page, piece.first, piece.last) {
                 let file = view.files.get(id).expect("a view lists its pieces");
-                if let Err(error) = self.read(store, file, &piece, &mut page).await {
+                if let Err(error) = self.read(Source::Stored(store, file), &piece, &mut page).await {
                     self.unreadable.insert(id, (piece, format!("{error:#}")));
                 }
+            }
+        }
+        for (piece, bytes) in &self.held {
+            if self.needs(&page, piece.first, piece.last) {
+                self.read(Source::Held(bytes), piece, &mut page).await.expect("this process made it");
             }
         }
         let entries = page.entries.into_vec();
@@ -98,8 +106,8 @@ impl Scan {
             && page.end.is_none_or(|end| low <= end.time)
     }
 
-    async fn read(&self, store: &dyn Store, file: &File, piece: &Piece, page: &mut Page) -> Result<()> {
-        let Index { users, mut frames } = Index::read(store, file, piece).await?;
+    async fn read(&self, source: Source<'_>, piece: &Piece, page: &mut Page) -> Result<()> {
+        let Index { users, mut frames } = Index::read(source, piece).await?;
         if self.filter.user.as_ref().is_some_and(|user| !users.contains(user)) {
             return Ok(());
         }
@@ -108,7 +116,7 @@ impl Scan {
             if !self.needs(page, frame.first, frame.last) {
                 continue;
             }
-            for entry in frame.read(store, file).await? {
+            for entry in frame.read(source).await? {
                 let key = self.order.key(&entry);
                 if self.filter.admits(&entry) && self.after.is_none_or(|after| after < key) {
                     page.offer(key, entry);

@@ -3,16 +3,19 @@
 use crate::entry::{Entry, Order, Sorted};
 use crate::piece::Builder;
 use crate::{Loss, QueryLog, line};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use ledger::query_log::Change;
+use ledger::query_log::{Change, Piece};
 use ledger::{Grant, LedgerError, Refusal, Task, Work};
 use store::Priority;
 use tokio::task::block_in_place;
 
 /// Entries that are sorted at a time.
 const SORT_BYTES: usize = 16 << 20;
+
+/// Compressed pieces that one reader may hold.
+const HELD_BYTES: usize = 256 << 20;
 
 /// What became of a file's lines.
 #[derive(PartialEq)]
@@ -27,12 +30,14 @@ pub(crate) enum Lines {
 pub(crate) struct Writer<'a> {
     log: &'a QueryLog,
     entries: Sorted,
-    inherited: Vec<Loss>,
+    pub inherited: Vec<Loss>,
+    /// The pieces so far, if it is to store and commit nothing.
+    pub held: Option<Vec<(Piece, Bytes)>>,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(log: &'a QueryLog) -> Self {
-        Self { log, entries: Sorted::default(), inherited: Vec::new() }
+        Self { log, entries: Sorted::default(), inherited: Vec::new(), held: None }
     }
 
     /// Takes the lines of one file. It commits pieces on the way, which a second try only repeats.
@@ -73,6 +78,12 @@ impl<'a> Writer<'a> {
     pub async fn commit(&mut self, change: Change) -> Result<()> {
         let mut builder = Builder::default();
         block_in_place(|| builder.add(std::mem::take(&mut self.entries).into_vec()))?;
+        if let Some(held) = &mut self.held {
+            held.extend(block_in_place(|| builder.finish())?);
+            let bytes: usize = held.iter().map(|(_, bytes)| bytes.len()).sum();
+            ensure!(bytes <= HELD_BYTES, "too much of the query log waits for room in the stores");
+            return Ok(());
+        }
         self.log.commit(builder, Change { inherited: std::mem::take(&mut self.inherited), ..change }).await
     }
 }

@@ -338,6 +338,27 @@ async fn a_node_that_reaches_itself_at_another_address_is_no_second_copy() -> Re
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_log_is_read_whole_while_nothing_can_be_stored() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.ask(0, "stored").await?;
+    cluster.log(4).collect().await?;
+    cluster.store.is_full.store(true, Ordering::Relaxed);
+    cluster.ask_n0_and_n1_alone("spooled").await?;
+    assert_eq!(cluster.summary().await?, of(&["stored", "spooled"], &[]));
+    assert_eq!(cluster.read(Filter::default(), Some(1)).await?.0[0].request, "spooled");
+
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    cluster.ask(2, "late").await?;
+    assert_eq!(cluster.summary().await?, of(&["stored", "late"], &["n0", "n1"]));
+    cluster.start(0).await?;
+    cluster.start(1).await?;
+    cluster.store.is_full.store(false, Ordering::Relaxed);
+    assert_eq!(cluster.summary().await?, of(&["stored", "spooled", "late"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restart_long_after_a_node_fell_silent_is_no_loss_when_its_disk_is() -> Result<()> {
     let mut cluster = Cluster::new().await?;
     cluster.stop(1).await;
