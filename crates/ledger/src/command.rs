@@ -8,6 +8,7 @@ use crate::{
     SigningSecret, Subject, Task, Token, Tokens, TokensVersion, User,
 };
 use corvid::{Address, B256, Chain, Checkpoint, Height, Span};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -119,6 +120,9 @@ pub struct Genesis {
     /// The dispute that the earlier cluster knew of. W goes no further than `issued` then.
     #[serde(default)]
     pub conflict: Option<Conflict>,
+    /// When it was restored from a backup, whose query log some founders have in their spools.
+    #[serde(default)]
+    pub restored: Option<Timestamp>,
 }
 
 /// A piece of an encoded [`Genesis`]. Pieces may come in any order, and more than once.

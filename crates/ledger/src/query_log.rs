@@ -13,7 +13,7 @@ pub struct QueryLog {
     /// `None` for a piece that an earlier version wrote, until it has been sorted.
     pub pieces: OrdMap<FileId, Option<Piece>>,
     pub spools: Arc<Spools>,
-    /// What the backup that this cluster was restored from lacked.
+    /// What a restored cluster lacks of its predecessors' log.
     pub inherited: OrdSet<Loss>,
 }
 
@@ -80,6 +80,25 @@ pub struct Loss {
     pub error: String,
 }
 
+const UNCOLLECTED: &str = "the log that was restored from a backup has not been collected from any node";
+const RESTORE_GAP: &str = "the cluster was restored from a backup, which has nothing of this period";
+
+impl Loss {
+    /// All of a restored log, until it is in pieces. A restored ledger is founded with it.
+    pub fn uncollected(restored: Timestamp) -> Self {
+        Self { since: None, until: restored, node: None, error: UNCOLLECTED.into() }
+    }
+
+    /// The period between a backup and its restore. It follows the restored log, and so shows that all of that is there.
+    pub fn restore_gap(since: Option<Timestamp>, restored: Timestamp) -> Self {
+        Self { since: since.min(Some(restored)), until: restored, node: None, error: RESTORE_GAP.into() }
+    }
+
+    pub fn is_restore_gap(&self) -> bool {
+        self.error == RESTORE_GAP
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     pub piece: Option<(FileId, Piece)>,
@@ -101,7 +120,16 @@ impl QueryLog {
             self.spools = Arc::new(spools);
         }
         self.pieces.extend(change.piece.map(|(id, piece)| (id, Some(piece))));
-        self.inherited.extend(change.inherited);
+        self.inherit(change.inherited);
         Ok(change.replaces)
+    }
+
+    pub fn inherit(&mut self, losses: Vec<Loss>) {
+        for loss in losses {
+            if loss.is_restore_gap() {
+                self.inherited.remove(&Loss::uncollected(loss.until));
+            }
+            self.inherited.insert(loss);
+        }
     }
 }

@@ -4,7 +4,7 @@ use crate::command::{GenesisPart, require};
 use crate::fence::Fence;
 use crate::index::Index;
 use crate::locator::Runs;
-use crate::query_log::QueryLog;
+use crate::query_log::{Loss, QueryLog};
 use crate::removal::FormerHolders;
 use crate::stored::{self, Rules};
 use crate::{
@@ -136,6 +136,7 @@ impl State {
             issued: issued
                 .and_then(|issued| if issued.end() <= undisputed_end { Some(issued) } else { last_undisputed() }),
             conflict: self.log.conflict,
+            restored: None,
         })
     }
 
@@ -232,12 +233,13 @@ impl State {
             );
             return Ok(());
         }
-        let Genesis { chain, access, funds, tokens, mut decoders, issued, conflict } = genesis;
+        let Genesis { chain, access, funds, tokens, mut decoders, issued, conflict, restored } = genesis;
         decoders.newest_decoded_to = 0;
         self.founding.clear();
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
         (self.cluster, self.decoders, self.issued) = (cluster, decoders, issued);
         self.log.conflict = conflict;
+        self.query_log.inherited.extend(restored.map(Loss::uncollected));
         issued.map_or(Ok(()), |checkpoint| self.log.note_checkpoint(&chain, checkpoint))
     }
 

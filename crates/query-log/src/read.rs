@@ -1,6 +1,7 @@
 //! Reads the log for a user, with all that it may lack.
 
 use crate::entry::{Entry, Key, Order};
+use crate::replicate::WRITE_TIMEOUT;
 use crate::scan::{Filter, Scan};
 use crate::writer::Writer;
 use crate::{Loss, QueryLog};
@@ -19,16 +20,21 @@ pub struct Reading {
     /// The whole answer, if finding its start has read it already.
     found: Option<Vec<Entry>>,
     losses: BTreeSet<Loss>,
+    /// An entry with a later time may have been written too late for it.
+    pub(crate) whole_until: Timestamp,
 }
 
 impl QueryLog {
     /// The entries that `filter` admits, or the newest `limit` of them. Those still in spools are collected first.
     pub async fn read(self: &Arc<Self>, filter: Filter, limit: Option<usize>) -> Result<Reading> {
+        let whole_until = Timestamp::now() - WRITE_TIMEOUT;
         let (losses, Writer { inherited, held, .. }) = self.collect_or_hold().await?;
-        let mut losses = BTreeSet::from_iter(losses.into_iter().chain(inherited));
+        let mut losses = BTreeSet::from_iter(losses);
         self.sort_old_pieces().await.or_else(|error| error.downcast::<StoreError>().map(drop))?;
         let view = self.ledger.view();
-        losses.extend(view.query_log.inherited.iter().cloned());
+        let mut listed = view.query_log.clone();
+        listed.inherit(inherited);
+        losses.extend(listed.inherited);
         let upgraded = view.query_log.spools.began.unwrap_or_else(Timestamp::now);
         let unsorted = view.query_log.pieces.iter().filter(|(_, piece)| piece.is_none());
         losses.extend(
@@ -36,7 +42,8 @@ impl QueryLog {
         );
         drop(view);
         let scan = Scan { filter, held: held.unwrap_or_default(), ..Scan::default() };
-        let mut reading = Reading { log: self.clone(), scan, left: limit.unwrap_or(usize::MAX), found: None, losses };
+        let mut reading =
+            Reading { log: self.clone(), scan, left: limit.unwrap_or(usize::MAX), found: None, losses, whole_until };
         if limit.is_some() {
             reading.find_start().await;
         }

@@ -70,7 +70,11 @@ impl<'a> Writer<'a> {
                 self.inherited.push(Loss { since: None, until: time, node: None, error });
             }
             Ok(entry) => self.entries.insert(Order::OldestFirst.key(&entry), entry),
-            Err(_) => self.inherited.extend(serde_json::from_slice::<Loss>(text).ok()),
+            Err(_) => {
+                // The gap would stand for a restored log that is whole.
+                let counts = |loss: &Loss| *lines == Lines::Whole || !loss.is_restore_gap();
+                self.inherited.extend(serde_json::from_slice(text).ok().filter(counts));
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Command, CopyName, File, Ledger, LocalLedger, NodeInfo, Roles};
+use ledger::{Command, CopyName, File, Genesis, Ledger, LocalLedger, NodeInfo, Roles};
 use net::{Credentials, Peers, Routes, Server};
 use query_log::{Entry, Filter, Loss, QueryLog, json};
 use std::fs;
@@ -55,9 +55,13 @@ impl Cluster {
     }
 
     async fn of(size: usize) -> Result<Self> {
+        Self::founded(size, Genesis::default()).await
+    }
+
+    async fn founded(size: usize, genesis: Genesis) -> Result<Self> {
         let ledger =
             LocalLedger::new(info("store", String::new(), Roles { query: false, ledger: false, ..Roles::ALL }));
-        ledger.apply(Command::Found(Box::default()))?;
+        ledger.apply(Command::Found(genesis.into()))?;
         let store =
             Arc::new(Metered { files: MemoryStore::new(ledger.clone()), bytes_read: 0.into(), is_full: false.into() });
         let (dir, nodes) = (tempfile::tempdir()?, Vec::from_iter((0..size).map(|_| None)));
@@ -416,8 +420,37 @@ async fn removed_nodes_leave_a_loss_that_outlives_a_restore_and_log_elsewhere() 
         assert!(json::read(&text[..cut], json::QUERY_LOG, |_| Ok(())).is_err());
     }
     fs::write(&backup, text)?;
-    json::restore(&backup, &[restored.spool(0), restored.spool(1)])?;
-    assert_eq!(restored.read(Filter::default(), None).await?, cluster.read(Filter::default(), None).await?);
+    json::restore(&backup, Timestamp::now(), &[restored.spool(0), restored.spool(1)])?;
+    let (entries, mut losses) = restored.read(Filter::default(), None).await?;
+    assert_eq!(losses.extract_if(.., |loss| loss.is_restore_gap()).count(), 1);
+    assert_eq!((entries, losses), cluster.read(Filter::default(), None).await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_log_is_a_loss_until_one_copy_is_read_whole_and_its_gap_stays_one() -> Result<()> {
+    let old = Cluster::of(2).await?;
+    for question in ["first", "second"] {
+        old.ask(0, question).await?;
+    }
+    let (backup, began) = (old.dir.path().join("backup"), Timestamp::now());
+    fs::write(&backup, old.text(json::QUERY_LOG, Filter::default(), None).await?)?;
+    let now = Timestamp::now();
+
+    let new = Cluster::founded(3, Genesis { restored: Some(now), ..Genesis::default() }).await?;
+    assert_eq!(new.read(Filter::default(), None).await?, (Vec::new(), vec![Loss::uncollected(now)]));
+    json::restore(&backup, now, &[new.spool(0)])?;
+    new.alter(0, "first", |content| content.replace("first", "worst"))?;
+    let (entries, losses) = new.read(Filter::default(), None).await?;
+    assert_eq!((entries.len(), losses), (1, vec![Loss::uncollected(now)]));
+
+    json::restore(&backup, now, &[new.spool(1)])?;
+    for is_full in [true, false, false] {
+        new.store.is_full.store(is_full, Ordering::Relaxed);
+        let (entries, losses) = new.read(Filter::default(), None).await?;
+        let [Loss { since: Some(since), until, .. }] = losses[..] else { panic!("{losses:?}") };
+        assert!(entries.len() == 2 && began - SignedDuration::from_secs(6) < since && since < now && until == now);
+    }
     Ok(())
 }
 

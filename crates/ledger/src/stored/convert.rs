@@ -35,6 +35,7 @@ pub fn genesis(old: old::Genesis) -> Genesis {
         decoders: decoders(old.decoders),
         issued: old.issued,
         conflict: None,
+        restored: None,
     }
 }
 

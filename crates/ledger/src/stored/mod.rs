@@ -59,7 +59,8 @@ fn added_to_state() -> impl Serialize {
 
 /// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.
 fn added_to_genesis() -> impl Serialize {
-    Genesis::default().conflict
+    let Genesis { conflict, restored, .. } = Genesis::default();
+    (conflict, restored)
 }
 
 pub(crate) fn genesis(rules: Rules, bytes: &[u8]) -> postcard::Result<Genesis> {

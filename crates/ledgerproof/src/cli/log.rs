@@ -61,6 +61,7 @@ fn print_tables(reply: &File) -> Result<()> {
 }
 
 /// Saves the file even if it may lack entries, and then fails unless they are all from before `known_until`.
+/// Whoever restored the cluster has accepted the gap that this left.
 pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Option<Timestamp>) -> Result<()> {
     let cannot_write = || format!("cannot write {}", out.display());
     let mut file = Partial::create(out).with_context(cannot_write)?;
@@ -69,7 +70,7 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
         json::read(File::open(file.path())?, json::QUERY_LOG, |_| Ok(())).context("the reply is incomplete")?;
     Backup::read(file.path()).context("the reply is damaged")?;
     file.persist().with_context(cannot_write)?;
-    let is_new = |loss: &&Loss| known_until.is_none_or(|known| loss.until > known);
+    let is_new = |loss: &&Loss| !loss.is_restore_gap() && known_until.is_none_or(|known| loss.until > known);
     let news = Vec::from_iter(losses.iter().filter(is_new).map(describe));
     ensure!(
         news.is_empty(),

@@ -5,6 +5,7 @@ use super::wrapping::{self, WrappingKey};
 use super::{Backup, ClusterFile, Config, Directory, NodeSpec, new_token, read};
 use anyhow::{Context, Result, ensure};
 use corvid::{B256, Chain};
+use jiff::Timestamp;
 use ledger::{Genesis, SigningSecret, User};
 use net::{Authority, durable};
 use std::collections::BTreeSet;
@@ -92,12 +93,13 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     backup.genesis.access.users.insert(admin.into(), user);
     let (wrapping_key, secret) = (WrappingKey::generate(), &mut backup.genesis.access.signing_key);
     (*secret, _) = wrapping_key.wrap(&wrapping::of_backup(secret)?);
+    backup.genesis.restored = backup.file.is_some().then(Timestamp::now);
     let (genesis, checksum) = backup.without_log();
     configs.iter_mut().for_each(|config| config.genesis = Some(checksum));
 
     let authority = Authority::generate()?;
     durable::create_dir(&layout.dir).with_context(|| format!("cannot create {}", layout.dir.display()))?;
-    write_data(&dir, &configs, &genesis, backup.file.as_deref())?;
+    write_data(&dir, &configs, &genesis, backup.file.as_deref().zip(backup.genesis.restored))?;
     dir.write("authority.pem", authority.to_pem())?;
     dir.write("ca.pem", authority.certificate())?;
     wrapping_key.save(&layout.dir)?;
@@ -116,7 +118,7 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
 }
 
 /// The folders get their names only once all are whole, so a run that is killed leaves no node that could start.
-fn write_data(dir: &Directory, configs: &[Config], genesis: &[u8], backup: Option<&Path>) -> Result<()> {
+fn write_data(dir: &Directory, configs: &[Config], genesis: &[u8], backup: Option<(&Path, Timestamp)>) -> Result<()> {
     let unfinished = dir.join(UNFINISHED);
     if unfinished.try_exists()? {
         std::fs::remove_dir_all(&unfinished)?;
@@ -131,8 +133,8 @@ fn write_data(dir: &Directory, configs: &[Config], genesis: &[u8], backup: Optio
             consensus::mark_founder(&config.ledger_dir())?;
         }
     }
-    if let Some(backup) = backup {
-        query_log::json::restore(backup, &spools)?;
+    if let Some((backup, restored)) = backup {
+        query_log::json::restore(backup, restored, &spools)?;
     }
     configs.iter().try_for_each(|config| std::fs::rename(unfinished.join(&config.data), dir.join(&config.data)))?;
     std::fs::remove_dir(&unfinished)?;

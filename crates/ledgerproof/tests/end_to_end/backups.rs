@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use harness::chain::Site;
 use harness::cluster::Manifest;
 use harness::process::{free_ports, run};
-use harness::wait::until;
+use harness::wait::{require, until};
+use jiff::Timestamp;
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::FileTypeExt;
@@ -152,6 +153,38 @@ async fn a_second_restore_keeps_the_admin_of_the_first() -> Result<()> {
     until("the new admin to be known", || cli(&second, &["users", "list"])).await?;
     let users = cli_as(&second, &first.token, &["users", "list"]).await?.to_string();
     assert!(users.contains("\"recovery\"") && users.contains("\"recovery-2\""), "{users}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_log_needs_one_of_three_nodes_and_names_what_came_after_the_backup() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (site, old) = (&world.turn.site, &world.cluster.manifest);
+    cli(old, &["sql", "SELECT 'before'"]).await?;
+    let backup = back_up(site, old).await?;
+    cli(old, &["sql", "SELECT 'after'"]).await?;
+    let after = cli(old, &["log", "--limit=1"]).await?["entries"][0]["time"].take();
+    let time = |value: &Value| serde_json::from_value::<Timestamp>(value.clone());
+    world.cluster.kill()?;
+
+    for lost in [2, 3] {
+        let new = restore(site, &backup, &format!("lost-{lost}"), world.chain.rpc().url(), 3)?;
+        new.nodes[..lost].iter().try_for_each(|node| fs::remove_dir_all(node.dir.join("query-log")))?;
+        let _running = start_nodes(site, &new, 0)?;
+        let read = || async {
+            let log = cli(&new, &["log"]).await?;
+            require(lost == 3 || log["entries"].to_string().contains("'before'"), "r3 is not collected").map(|()| log)
+        };
+        let log = until("the log", read).await?;
+        let [loss] = &log["losses"].as_array().context("losses")?[..] else { panic!("{log}") };
+        assert!(time(&after)? < time(&loss["until"])?, "{loss}");
+        if lost == 2 {
+            assert!(time(&loss["since"])? < time(&after)?, "{loss}");
+            cli(&new, &["backup", "--out", text(&site.dir.join("next.json"))]).await?;
+        } else {
+            assert!(loss["since"].is_null(), "{loss}");
+        }
+    }
     Ok(())
 }
 
