@@ -591,3 +591,26 @@ async fn a_node_with_a_new_spool_is_ready_only_once_that_has_been_collected() ->
     assert!(is_ready(&cluster, 1).await && is_ready(&cluster, 3).await);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "nothing was lost")]
+async fn known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss() {
+    let mut cluster = Cluster::of(2).await.unwrap();
+    cluster.ask(0, "kept").await.unwrap();
+    cluster.restart(0, fs::remove_dir_all).await.unwrap();
+    cluster.restart(1, |_| Ok(())).await.unwrap();
+    let (requests, losses) = cluster.summary().await.unwrap();
+    assert_eq!(requests, ["kept"]);
+    assert!(losses.is_empty(), "nothing was lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is not the newest")]
+async fn known_issue_an_entry_by_a_clock_that_was_ahead_stays_the_newest() {
+    let cluster = Cluster::of(2).await.unwrap();
+    cluster.plant(0, &[entry(Timestamp::now().as_second() + 86_400, "earlier".into())]).unwrap();
+    cluster.log(1).collect().await.unwrap();
+    cluster.ask(1, "later").await.unwrap();
+    let (newest, _) = cluster.read(Filter::default(), Some(1)).await.unwrap();
+    assert_eq!(newest[0].request, "later", "it is not the newest");
+}
