@@ -14,5 +14,5 @@ sync makes it doubt the earlier ones.
 then removed. In the first case the disks are the same as if a node had come back [on a recent image](recent-image-hides-lost-entries.md).
 In the second, the ledger does not know whether the two nodes shared an entry that had no third copy. Both err on the safe side.
 
-**Tests.** The fix has none of its own in the project: the tester's script was run again, and no loss was named. The first open case is
+**Tests.** `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss`, which fails without the fix. The first open case is
 `known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss`.

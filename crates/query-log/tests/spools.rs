@@ -614,3 +614,17 @@ async fn known_issue_an_entry_by_a_clock_that_was_ahead_stays_the_newest() {
     let (newest, _) = cluster.read(Filter::default(), Some(1)).await.unwrap();
     assert_eq!(newest[0].request, "later", "it is not the newest");
 }
+
+/// A node that has run out of files cannot open it either.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss() -> Result<()> {
+    let cluster = Cluster::new().await?;
+    cluster.ask(0, "first").await?;
+    let aside = |nth| cluster.spool(nth).with_extension("aside");
+    (0..5).try_for_each(|nth| fs::rename(cluster.spool(nth), aside(nth)))?;
+    cluster.ask(0, "second").await?;
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    (0..5).try_for_each(|nth| fs::rename(aside(nth), cluster.spool(nth)))?;
+    assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
+    Ok(())
+}
