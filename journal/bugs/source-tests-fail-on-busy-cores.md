@@ -10,7 +10,10 @@
 - The second demands that leaving a slow reply makes no complaint. A starved simulator is really silent for seconds, and the complaint about
   that is true.
 
-**Fix.** The rig's 120 s count from the last time that backfill stored or listed more blocks of history than ever before. That is bounded, so
-a test that is stuck still fails. The second test notes the silences that its endpoints really had, and excuses only the complaints that name those.
+**Fix.** The rig's 120 s count from the last time that backfill stored or listed more blocks of history than ever before. They end
+after 20 minutes at the latest. The second test notes the silences that its endpoints really had, and excuses only the complaints that name those.
+
+**Review.** An independent review by a model agreed that the old tests were wrong. It found the first without an outer limit, which I added, and the second
+a little looser: a silence is judged by the product's own timer, so a false one is excused too.
 
 **Tests.** The same twelve copies on one core all pass.

@@ -20,7 +20,7 @@ tip_events = [8, 16]
 funds = 2
 fork_rate = 0.0
 ";
-/// How long a goal is waited for once backfill has stopped getting further.
+/// How long a goal is waited for once backfill has stopped getting further. Ten times that is the most in all.
 const DEADLINE: Duration = Duration::from_secs(120);
 
 /// A faulty event: its block, transaction, index and kind.
@@ -139,7 +139,7 @@ impl Rig {
     }
 
     pub async fn until(&self, goal: &str, holds: impl Fn(&State) -> bool) -> View {
-        let (mut started, mut furthest) = (Instant::now(), [0; 2]);
+        let (first, mut started, mut furthest) = (Instant::now(), Instant::now(), [0; 2]);
         loop {
             let view = self.ledger.view();
             if holds(&view) {
@@ -153,7 +153,11 @@ impl Rig {
                 }
             }
             let (w, gaps) = (view.log.watermark_end(), &view.log.gaps);
-            assert!(started.elapsed() < DEADLINE, "never {goal}: W {w}, {gaps:?}, {:?}", self.problems());
+            assert!(
+                started.elapsed() < DEADLINE && first.elapsed() < 10 * DEADLINE,
+                "never {goal}: W {w}, {gaps:?}, {:?}",
+                self.problems()
+            );
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }

@@ -24,6 +24,8 @@ const CONTENTION_PATIENCE: Duration = Duration::from_secs(60);
 const NOT_READY_PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
+const IN_DOUBT: &str = "\nAn attempt whose reply was lost may have made the change: check before you repeat it.";
+
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
@@ -172,6 +174,7 @@ impl Client {
                 };
                 match attempt {
                     Ok(response) => return Ok(response),
+                    Err(Failure::Final(error)) if in_doubt.is_some() => bail!("{error}{IN_DOUBT}"),
                     Err(Failure::Final(error)) => bail!(Refused(error)),
                     Err(Failure::Passing(error, wait)) => {
                         errors.push(format!("{}: {error}", url.authority()));
@@ -187,7 +190,7 @@ impl Client {
             }
             if started.elapsed() >= patience {
                 let advice = self.advice.iter().filter(|_| patience.is_zero()).flat_map(|advice| ["\n", advice]);
-                let doubt = in_doubt.map_or("", |_| "\nThe change may have been made: check before you repeat it.");
+                let doubt = in_doubt.map_or("", |_| IN_DOUBT);
                 bail!("no node could answer\n  {}{doubt}{}", errors.join("\n  "), advice.collect::<String>());
             }
             tokio::time::sleep(pause).await;
@@ -251,7 +254,10 @@ impl Client {
             (StatusCode::SERVICE_UNAVAILABLE, _) if let Some(seconds) = retry_after => {
                 Failure::Busy(error, Duration::from_secs(seconds).min(UNAVAILABLE_PATIENCE))
             }
-            (StatusCode::SERVICE_UNAVAILABLE, _) => Failure::Passing(error, UNAVAILABLE_PATIENCE),
+            // The last two are a proxy's, and leave it open what its node did.
+            (StatusCode::SERVICE_UNAVAILABLE | StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT, _) => {
+                Failure::Passing(error, UNAVAILABLE_PATIENCE)
+            }
             _ => Failure::Final(error),
         })
     }

@@ -28,13 +28,13 @@ pub fn rotate(dir: &Directory) -> Result<String> {
         configs.iter().try_for_each(|config| dir.issue_trusting(trusted.into(), authority, config))
     };
     // The write that makes the next step due is each step's last, so one that fails is taken again.
-    let (step, effect) = if let Some(next) = next.as_ref().filter(|next| trusted.contains(&next.certificate())) {
+    let (step, effect) = if let Some(next) = next.as_ref().filter(|next| trusted.contains(next.certificate())) {
         issue_all(next, &trusted)?;
         fs::rename(dir.join(NEXT), dir.join(CURRENT))?;
         net::durable::sync_dir(&dir.join(""))?;
         (2, "nodes show certificates from the new authority")
     } else if trusted != current.certificate() {
-        issue_all(&current, &current.certificate())?;
+        issue_all(&current, current.certificate())?;
         dir.write("ca.pem", current.certificate())?;
         (3, "the old authority is no longer trusted")
     } else {

@@ -86,7 +86,9 @@ fn has_inner_join(tokens: &[TokenWithSpan]) -> bool {
 
 fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> {
     let (dialect, has_inner_join) = (Bounded::new(tokens.len()), has_inner_join(&tokens));
-    match Parser::new(&dialect).with_tokens_with_locations(tokens).parse_statements() {
+    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+    // It stops at an END after a statement, as if that closed a block.
+    match parser.parse_statements().and_then(|all| parser.expect_token(&Token::EOF).map(|_| all)) {
         _ if dialect.is_spent() => Err(too_nested()),
         Err(ParserError::RecursionLimitExceeded) => Err(too_nested()),
         Err(_) if has_inner_join => Err(Mistake::Unsupported.of("a JOIN between another and its ON needs brackets")),

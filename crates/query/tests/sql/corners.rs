@@ -113,3 +113,9 @@ async fn a_rank_beside_an_integer_is_a_bigint() {
         assert_eq!(cluster.rows(&sql).await, rows, "{sql}");
     }
 }
+
+#[tokio::test]
+async fn one_end_too_many_is_a_mistake_and_drops_no_condition() {
+    let count = |ends| format!("select count(*) from blocks where block >= case when true then 0 {ends} and block < 3");
+    Cluster::new().await.expect(&[(&*count("end"), "3"), (&*count("end end"), "!found: end")]).await;
+}

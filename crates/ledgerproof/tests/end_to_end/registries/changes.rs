@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use axum::http::header::{LOCATION, RETRY_AFTER};
 use futures::future::{BoxFuture, try_join_all};
 use harness::client::Client;
+use harness::wait::until;
 use serde_json::{Value, json};
 use std::process::Output;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -156,6 +157,43 @@ async fn a_command_keeps_trying_while_other_changes_come_first() -> Result<()> {
     server.abort();
     assert!(output.status.success(), "{output:?}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateways_error_leaves_a_change_in_doubt_and_the_next_url_is_tried() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (listener, token) = (TcpListener::bind("127.0.0.1:0").await?, &world.cluster.manifest.token);
+    let url = format!("http://{}", listener.local_addr()?);
+    let gateway = axum::Router::new().route("/v1/users/ann", axum::routing::put(async || StatusCode::BAD_GATEWAY));
+    let server = tokio::spawn(axum::serve(listener, gateway.fallback(async || "ok")).into_future());
+    let alone = command_at(&url, token, &["users", "add", "ann"]).await?;
+    assert!(String::from_utf8_lossy(&alone.stderr).contains("the user's token is lp_"), "{alone:?}");
+    let beside = command_at(&format!("{url},{}", world.client().url()), token, &["users", "add", "ann"]).await?;
+    server.abort();
+    assert!(beside.status.success(), "{beside:?}");
+    Ok(())
+}
+
+/// A node that wakes may refuse the change for another reason, so there are several tries.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the late import undid a later one")]
+async fn known_issue_a_paused_node_makes_a_change_that_names_no_revision_and_whose_client_still_waits() {
+    let world = World::certified(SMALL_CHAIN).await.unwrap();
+    let (paused, other) = (&world.cluster.nodes[0].process, &world.cluster.clients[1]);
+    let (node, token) = (world.client().url().trim_start_matches("http://"), &world.cluster.manifest.token);
+    let [old, new] = [1, 2].map(|nth| format!("fund,wallet\nOak,{}\n", wallet(nth)));
+    let head =
+        format!("POST /v1/funds HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", old.len());
+    for _ in 0..10 {
+        paused.signal("STOP").unwrap();
+        let mut connection = TcpStream::connect(node).await.unwrap();
+        connection.write_all(format!("{head}\r\n\r\n{old}").as_bytes()).await.unwrap();
+        let import = || async { other.upload("/v1/funds", &[], new.clone().into()).await?.ok() };
+        until("the later import", import).await.unwrap();
+        paused.signal("CONT").unwrap();
+        let reply = BufReader::new(connection).lines().next_line().await.unwrap();
+        assert_ne!(reply.as_deref(), Some("HTTP/1.1 200 OK"), "the late import undid a later one");
+    }
 }
 
 /// How many of the files, which are sent to different nodes at once, are taken.
