@@ -8,6 +8,9 @@ same total.
 **Cause.** Such a union becomes one scan that repeats its rows. The count of repeats was only in the table behind the scan, which
 DataFusion leaves out when it compares plans. It runs only one of two equal subqueries.
 
+**A wrong guess.** The first test passed without the fix. The binder numbers a subquery's names, and those numbers happen to tell
+the plainest pair apart. The test now has a pair with equal numbers.
+
 **Fix.** The count is in the name of the scan's last column.
 
 **Test.** `subqueries_that_differ_only_in_their_number_of_branches_are_each_run`.

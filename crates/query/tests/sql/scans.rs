@@ -264,10 +264,13 @@ async fn sums_of_short_terms_pass_128_bits_and_come_back() {
 
 #[tokio::test]
 async fn subqueries_that_differ_only_in_their_number_of_branches_are_each_run() {
-    let total =
-        |legs| format!("(select sum(block) from ({}) b)", vec!["select block from blocks"; legs].join(" union all "));
-    let (sql, once) = (format!("select {}, {}, {}", total(2), total(3), total(2)), W * (W + 1) / 2);
+    const LEG: &str = "select block from blocks";
+    let total = |legs: &[&str]| format!("(select sum(block) from ({}) b)", legs.join(" union all "));
+    // With these, both subqueries are bound with as many names, and so their names do not tell them apart.
+    let (with_unused, nested) = (format!("(with u as ({LEG}) {LEG})"), format!("select block from ({LEG}) x"));
+    let sql = format!("select {}, {}", total(&[LEG, &with_unused]), total(&[LEG, LEG, &nested]));
+    let once = W * (W + 1) / 2;
     for cluster in [Cluster::new().await, Cluster::wide().await] {
-        cluster.expect(&[(&sql, format!("{} {} {}", 2 * once, 3 * once, 2 * once))]).await;
+        cluster.expect(&[(&sql, format!("{} {}", 2 * once, 3 * once))]).await;
     }
 }
