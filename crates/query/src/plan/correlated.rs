@@ -177,12 +177,13 @@ fn check_simplified(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// Has each step below `plan` give the columns that the conditions on the outer row need, and tells which those are.
 /// DataFusion would lose them at an alias or a join. They end up under one alias, so their names must differ. The
 /// binder sees to that, but for those that stand for `EXISTS` or `IN`.
-fn carry_columns(plan: &mut LogicalPlan, is_below_results: bool) -> Result<BTreeSet<Column>> {
+fn carry_columns(plan: &mut LogicalPlan, is_below_results: bool, is_below_alias: bool) -> Result<BTreeSet<Column>> {
     let mut columns = BTreeSet::new();
     let is_below = is_below_results || matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
+    let is_aliased = is_below_alias || matches!(plan, LogicalPlan::SubqueryAlias(_));
     let carried = std::mem::take(plan).map_children(|mut input| {
         if !matches!(input, LogicalPlan::Subquery(_)) {
-            columns.extend(carry_columns(&mut input, is_below)?);
+            columns.extend(carry_columns(&mut input, is_below, is_aliased)?);
         }
         Ok(Transformed::yes(input))
     });
@@ -193,6 +194,9 @@ fn carry_columns(plan: &mut LogicalPlan, is_below_results: bool) -> Result<BTree
     };
     match plan {
         LogicalPlan::Filter(filter) => {
+            if is_below_alias {
+                on_bare_names(filter)?;
+            }
             let conditions = split_conjunction(&filter.predicate).into_iter().filter(|it| it.contains_outer());
             columns.extend(conditions.flat_map(Expr::column_refs).cloned());
         }
@@ -214,9 +218,33 @@ fn carry_columns(plan: &mut LogicalPlan, is_below_results: bool) -> Result<BTree
     Ok(columns)
 }
 
+/// Has the conditions on the outer row name copies of their columns that have no table, and so are found under any alias.
+fn on_bare_names(filter: &mut Filter) -> Result<()> {
+    let mut results: Vec<Expr> = filter.input.schema().columns().into_iter().map(Expr::Column).collect();
+    let mut copied = |part: Expr| {
+        if part.try_as_col().is_none_or(|column| column.relation.is_none()) {
+            return Ok(Transformed::no(part));
+        }
+        let name = own_name_of(&part);
+        let copy = part.alias(&name);
+        if !results.contains(&copy) {
+            results.push(copy);
+        }
+        Ok(Transformed::yes(ident(name)))
+    };
+    let mut conditions = split_conjunction_owned(filter.predicate.clone());
+    for condition in conditions.iter_mut().filter(|it| it.contains_outer()) {
+        *condition = std::mem::take(condition).transform_up(&mut copied)?.data;
+    }
+    if let Some(condition) = conjunction(conditions).filter(|it| *it != filter.predicate) {
+        *filter = Filter::try_new(condition, LogicalPlanBuilder::from(filter.input.clone()).project(results)?.build()?.into())?;
+    }
+    Ok(())
+}
+
 fn with_carried_columns(mut step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Subquery(subquery) = &mut step else { return Ok(Transformed::no(step)) };
-    let has_changed = !carry_columns(Arc::make_mut(&mut subquery.subquery), false)?.is_empty();
+    let has_changed = !carry_columns(Arc::make_mut(&mut subquery.subquery), false, false)?.is_empty();
     Ok(Transformed::new_transformed(step, has_changed))
 }
 

@@ -4,7 +4,7 @@
 //! and operators are only noted here, and [`super::exactness`] picks their final form.
 
 use super::coercion::{self, choose_among, coerce, is_constant, unify};
-use super::{floats, texts, times};
+use super::{floats, names, texts, times};
 use crate::error::invalid;
 use crate::exact::arithmetic::Operation;
 use crate::exact::function::Exact;
@@ -30,8 +30,10 @@ pub(crate) const NEGATE: &str = "negate";
 /// The function that `AT TIME ZONE` is parsed into.
 pub(crate) const TIMEZONE: &str = "timezone";
 
-/// What an `EXISTS` or `IN (select ...)` in an aggregate is wrapped in, with a number that tells it from the others.
+/// What a computed key or operand is wrapped in, with a number that tells it from others. See [`super::twins`].
 pub(crate) const NUMBERED: &str = "numbered";
+/// The function that `ARRAY[...]` is planned as.
+pub(super) const MAKE_ARRAY: &str = "make_array";
 
 /// The name of the field in a cast that the statement has, which tells it from one that DataFusion adds.
 pub(super) const WRITTEN_TYPE: &str = "written";
@@ -45,7 +47,8 @@ const BYTE_READERS: [&str; 6] = ["encode", "md5", "sha224", "sha256", "sha384", 
 
 /// DataFusion's scalar functions that are supported, and ours, each deferred.
 pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
-    let offered = functions.into_iter().filter(|function| find(&[Form::Function], function.name()).is_some());
+    let is_offered = |name: &str| name == MAKE_ARRAY || find(&[Form::Function], name).is_some();
+    let offered = functions.into_iter().filter(|function| is_offered(function.name()));
     let offered = offered.map(|function| match function.name() {
         "ceil" => Arc::new(Arc::unwrap_or_clone(function).with_aliases(["ceiling"])),
         _ => function,
@@ -231,6 +234,14 @@ impl ScalarUDFImpl for Deferred {
             Self::Zone => TIMEZONE,
             Self::Numbered => NUMBERED,
         }
+    }
+
+    /// A client sees no number.
+    fn schema_name(&self, args: &[Expr]) -> Result<String> {
+        Ok(match (self, args) {
+            (Self::Numbered, [value, Expr::Literal(nth, _)]) => names::numbered(&value.schema_name().to_string(), nth).value,
+            _ => format!("{}({})", self.name(), args.iter().map(|arg| arg.schema_name().to_string()).collect::<Vec<_>>().join(",")),
+        })
     }
 
     fn aliases(&self) -> &[String] {

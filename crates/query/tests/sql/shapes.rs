@@ -355,10 +355,16 @@ async fn a_correlated_subquery_may_read_groups_and_subqueries() {
         ("select (select count(*) from @b group by k having b.k > a.k) from @a where k = 1", "!write a join"),
         ("select count(*) from @a where exists (select from (select w from @b where b.k = a.k) t where w = 7)", "2"),
         (&format!("select sum(u) from @a left join lateral ({counts}) l on true full join @c on c.k = l.k"), "400"),
+        ("select count(*), count(w) from @a left join lateral (select w from (select w from @b where b.k = a.k) t) l on true", "7 4"),
         (&format!("select count(*) from @a, lateral (select w from @b where {limits}) l"), "2"),
         ("select count(*) from ((select distinct on (k) k from (values (1)) t(k)) union select 2) t", "2"),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn a_subquery_in_values_is_refused_by_name() {
+    expect(&[("select * from (values ((select max(k) from @a)), (1)) v", "!a subquery in VALUES")]).await;
 }
 
 #[tokio::test]

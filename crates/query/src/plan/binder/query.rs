@@ -75,6 +75,13 @@ impl Binder<'_> {
                 self.set(right, None).map(|_| outputs)
             }
             SetExpr::Values(values) => {
+                let mut has_subquery = false;
+                for cell in values.rows.iter_mut().flat_map(|row| row.iter_mut()) {
+                    cell.walk(|step| has_subquery |= matches!(step, Enter(Node::Query(_))));
+                }
+                if has_subquery {
+                    return invalid!(Unsupported: "a subquery in VALUES is not supported: use SELECT and UNION ALL");
+                }
                 let mut cells = values.rows.iter_mut().flat_map(|row| row.iter_mut());
                 self.within(&mut Scope::default(), |binder| cells.try_for_each(|cell| binder.exprs(cell, &[])))?;
                 let width = values.rows.first().map_or(0, |row| row.len());
