@@ -6,7 +6,7 @@
 counted.
 
 **Cause.** A condition on a partition's key keeps or drops whole partitions, so DataFusion moves it below the window. It finds the
-key by name, and a cast has the name of its column if that has no table, as an aggregate's result or an item of `unnest` has none.
+key by name, and a cast has the name of its column if that has no table, as an aggregate's result has none.
 
 **Fix.** `plan/moves.rs` keeps a filter above a window that has a computed key with a column's name.
 [Numbers](group-by-cast-misreads-filter.md) do not reach this rule: they are gone when it runs, and only a window's result keeps

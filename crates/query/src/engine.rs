@@ -219,6 +219,8 @@ fn plain_state(runtime: RuntimeEnv) -> SessionState {
     options.execution.time_zone = Some("UTC".into());
     // PostgreSQL keeps the order of `(select ... order by x) t limit 10`, and its users count on that.
     options.sql_parser.enable_subquery_sort_elimination = false;
+    // It fails a query if only the logical plan can tell that a column has no NULL.
+    options.execution.skip_physical_aggregate_schema_check = true;
     options.optimizer.enable_dynamic_filter_pushdown = false;
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
@@ -264,7 +266,7 @@ fn exact_state(plain: SessionState) -> SessionState {
         .with_expr_planners(planners)
         .with_type_planner(Arc::new(ExactPlanner))
         .with_relation_planners(vec![Arc::new(ForgetKeys)])
-        .with_optimizer_rules(rules::logical().into_iter().flat_map(|rule| [Arc::new(CheckStopped), rule]).collect())
+        .with_optimizer_rules(rules::logical())
         .with_physical_optimizer_rules(
             rules::physical().into_iter().flat_map(|rule| [Arc::new(CheckStopped), rule]).collect(),
         )

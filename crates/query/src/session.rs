@@ -2,7 +2,8 @@
 
 use crate::engine::{QueryClass, Share};
 use crate::plan::{
-    binder, exactness, finish::finished, limits, names, narrowing::narrow, parameters, size, syntax, ties, using, zones,
+    binder, exactness, finish::finished, limits, names, narrowing::narrow, parameters, passes, size, syntax, ties,
+    using, zones,
 };
 use crate::scatter::Scattering;
 use crate::supervision::{Running, Supervisor};
@@ -280,7 +281,7 @@ impl Session {
     }
 
     fn coerce(&self, plan: LogicalPlan) -> Result<LogicalPlan, QueryError> {
-        let plan = self.state.analyzer().execute_and_check(plan, self.state.config_options(), |_, _| {})?;
+        let plan = passes::analyzed(plan, &self.state)?;
         exactness::check(&plan)?;
         Ok(plan)
     }
@@ -299,7 +300,7 @@ impl Session {
         if let Some(horizon) = self.snapshot().horizon {
             limits::check(&plan, horizon, &self.state)?;
         }
-        let logical = self.state.optimizer().optimize(ties::broken(plan)?, &*self.state, |_, _| {})?;
+        let logical = passes::optimized(ties::broken(plan)?, &self.state)?;
         let physical = self.state.query_planner().create_physical_plan(&finished(&logical)?, &*self.state).await?;
         Ok(Planned { logical, physical, is_explained, reads_clock, memory })
     }

@@ -5,9 +5,7 @@
 
 use crate::QueryError;
 use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
-use datafusion::common::{Result, config::ConfigOptions, tree_node::Transformed};
-use datafusion::logical_expr::LogicalPlan;
-use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+use datafusion::common::{Result, config::ConfigOptions};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{FutureExt, future::BoxFuture};
@@ -80,19 +78,9 @@ impl JoinSetTracer for Inherit {
     }
 }
 
-/// Stands between an optimiser's rules.
+/// Stands between the physical optimiser's rules.
 #[derive(Debug)]
 pub(crate) struct CheckStopped;
-
-impl OptimizerRule for CheckStopped {
-    fn name(&self) -> &str {
-        "CheckStopped"
-    }
-
-    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        Ok(check().map(|()| Transformed::no(plan))?)
-    }
-}
 
 impl PhysicalOptimizerRule for CheckStopped {
     fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {

@@ -3,7 +3,8 @@
 //! DataFusion makes a join of one by lifting the conditions that name the outer row to its top, and adding their
 //! columns to any grouping on the way. That is right only through certain steps, so all others are refused.
 
-use super::{lookups, names::own_name_of};
+use super::lookups;
+use super::names::{hidden, own_name_of};
 use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
 use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -157,8 +158,13 @@ pub(super) fn on_columns(filter: Filter) -> Result<LogicalPlan> {
     }
 }
 
-/// Simplifying can make a constant of a result.
+/// Type coercion can put a cast on a column that is compared, and simplifying can make a constant of a result.
 fn check_simplified(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let with_columns = |step| match step {
+        LogicalPlan::Filter(filter) => on_columns(filter).map(Transformed::yes),
+        other => Ok(Transformed::no(other)),
+    };
+    let plan = plan.transform_up_with_subqueries(with_columns)?.data;
     let check_value = |expr: &Expr| match expr {
         Expr::ScalarSubquery(value) => check(value, false).map(|()| TreeNodeRecursion::Continue),
         _ => Ok(TreeNodeRecursion::Continue),
@@ -207,6 +213,10 @@ fn carry_columns(plan: &mut LogicalPlan, is_below_results: bool, is_below_alias:
         LogicalPlan::Aggregate(total) if total.group_expr.is_empty() => columns.clear(),
         LogicalPlan::Aggregate(rows) if is_below_results => add(&mut rows.group_expr),
         LogicalPlan::Projection(results) if is_below_results => add(&mut results.expr),
+        // A cast that type coercion has put on the result has the name of its column, which may be added beside it.
+        LogicalPlan::Projection(results) if !columns.is_empty() && matches!(results.expr[..], [Expr::Cast(_)]) => {
+            results.expr[0] = results.expr[0].clone().alias(hidden("cast", 0).value)
+        }
         _ => {}
     }
     if columns.iter().map(Column::name).collect::<HashSet<_>>().len() < columns.len() {
@@ -237,7 +247,10 @@ fn on_bare_names(filter: &mut Filter) -> Result<()> {
         *condition = std::mem::take(condition).transform_up(&mut copied)?.data;
     }
     if let Some(condition) = conjunction(conditions).filter(|it| *it != filter.predicate) {
-        *filter = Filter::try_new(condition, LogicalPlanBuilder::from(filter.input.clone()).project(results)?.build()?.into())?;
+        *filter = Filter::try_new(
+            condition,
+            LogicalPlanBuilder::from(filter.input.clone()).project(results)?.build()?.into(),
+        )?;
     }
     Ok(())
 }

@@ -15,7 +15,7 @@ use super::{
 use crate::error::invalid;
 use crate::exact::{collecting::Collecting, is_hex, is_ours, time::INTERVAL};
 use crate::{memory::values::Size, supported};
-use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, WindowFunction};
@@ -120,7 +120,11 @@ fn exact_keys(keys: &mut [SortExpr], schema: &DFSchema) -> Result<()> {
 fn retyped(expr: Expr, outer: &Scope) -> Expr {
     let Expr::OuterReferenceColumn(planned, column) = expr else { return expr };
     let field = outer.iter().find_map(|input| input.schema().field_from_column(&column).ok());
-    Expr::OuterReferenceColumn(field.cloned().unwrap_or(planned), column)
+    let field = field.cloned().unwrap_or(planned);
+    // Type coercion may yet give the column the other type of text.
+    let is_text = *field.data_type() == DataType::Utf8;
+    let reference = Expr::OuterReferenceColumn(field, column);
+    if is_text { datafusion::logical_expr::cast(reference, DataType::Utf8View) } else { reference }
 }
 
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
@@ -305,16 +309,7 @@ fn exact_subquery(expr: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -
 fn exact_union(union: Union) -> Result<LogicalPlan> {
     let types = chosen_types(&union.inputs);
     let inputs = union.inputs.iter().map(|input| with_types(input, &types)).collect::<Result<_>>()?;
-    let mut plan = TypeCoercionRewriter::coerce_union(Union::try_new_with_loose_types(inputs)?)?;
-    // A union keeps what it first said of NULL, and `DISTINCT ON` becomes an aggregate whose results all allow it.
-    if plan.exists(|step| Ok(matches!(step, LogicalPlan::Distinct(Distinct::On(_)))))?
-        && let LogicalPlan::Union(Union { schema, .. }) = &mut plan
-    {
-        let nullable =
-            schema.iter().map(|(table, field)| (table.cloned(), Field::clone(field).with_nullable(true).into()));
-        *schema = Arc::new(DFSchema::new_with_metadata(nullable.collect(), Default::default())?);
-    }
-    Ok(plan)
+    TypeCoercionRewriter::coerce_union(Union::try_new_with_loose_types(inputs)?)
 }
 
 fn exact_window(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {

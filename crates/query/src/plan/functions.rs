@@ -239,8 +239,14 @@ impl ScalarUDFImpl for Deferred {
     /// A client sees no number.
     fn schema_name(&self, args: &[Expr]) -> Result<String> {
         Ok(match (self, args) {
-            (Self::Numbered, [value, Expr::Literal(nth, _)]) => names::numbered(&value.schema_name().to_string(), nth).value,
-            _ => format!("{}({})", self.name(), args.iter().map(|arg| arg.schema_name().to_string()).collect::<Vec<_>>().join(",")),
+            (Self::Numbered, [value, Expr::Literal(nth, _)]) => {
+                names::numbered(&value.schema_name().to_string(), nth).value
+            }
+            _ => format!(
+                "{}({})",
+                self.name(),
+                args.iter().map(|arg| arg.schema_name().to_string()).collect::<Vec<_>>().join(",")
+            ),
         })
     }
 

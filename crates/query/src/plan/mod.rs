@@ -36,6 +36,7 @@ pub(crate) mod narrowing;
 pub(crate) mod numerics;
 pub(crate) mod parameters;
 pub(crate) mod parsing;
+pub(crate) mod passes;
 mod postponing;
 mod refusals;
 mod repeats;

@@ -4,7 +4,7 @@
 //! subqueries, so `time::date` has the name of `time`. Here each computed expression that such a name is made of gets a
 //! number, which changes no value. Equal expressions get the same number, however they are spelt.
 
-use super::functions::NUMBERED;
+use super::functions::{MAKE_ARRAY, NUMBERED};
 use super::names::{call, name_of, normalized};
 use super::syntax::{Param, cast, literal};
 use super::walk::{Node, Step, Step::*, Tree};
@@ -178,6 +178,8 @@ fn respell(expr: &mut Expr) {
             *kind = CastKind::Cast;
             respell_type(data_type)
         }
+        // DataFusion plans the items of `ARRAY[...]` with no CTE and no outer row in sight.
+        Expr::Array(list) if !list.elem.is_empty() => *expr = call(MAKE_ARRAY, std::mem::take(&mut list.elem)),
         Expr::Function(Function { name, .. }) => respell_name(name),
         Expr::Substring { special, shorthand, .. } => (*special, *shorthand) = (false, false),
         Expr::Value(value) if let Value::EscapedStringLiteral(text) = &value.value => {

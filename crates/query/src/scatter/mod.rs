@@ -111,7 +111,7 @@ impl Scattering {
 
     /// `plan` must have its types settled already.
     pub fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        self.state.optimizer().optimize(plan, &self.state, |_, _| {})
+        crate::plan::passes::optimized(plan, &self.state)
     }
 
     /// Runs all stages but the last, and gives what is left to run here.

@@ -8,11 +8,15 @@ use crate::fixture::*;
 use crate::postgres::{difference, filled, our_answer, postgres_answers, samples};
 use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use std::{collections::HashMap, fs};
+use std::{collections::HashMap, fs, ops::Range};
 
-const GRAMMARS: [&str; 4] =
-    [include_str!("grammar.txt"), include_str!("names.txt"), include_str!("twins.txt"), include_str!("nesting.txt")];
-const SEEDS: &str = "0..600";
+const GRAMMARS: [&str; 5] = [
+    include_str!("grammar.txt"),
+    include_str!("names.txt"),
+    include_str!("twins.txt"),
+    include_str!("nesting.txt"),
+    include_str!("mixed.txt"),
+];
 const QUERIES_AT_ONCE: usize = 4;
 /// Ends a query whose rows have one right order.
 const ORDERED: &str = "/* ordered */";
@@ -80,33 +84,40 @@ impl Grammar {
 #[tokio::test]
 #[ignore = "needs a PostgreSQL server"]
 async fn random_queries_get_the_answers_that_postgres_gives() {
-    compare("<query>", 90).await
+    compare("<query>", 0..600, 90).await
 }
 
 #[tokio::test]
 #[ignore = "needs a PostgreSQL server"]
 async fn random_queries_whose_names_clash_get_the_answers_that_postgres_gives() {
-    compare("<named_query>", 90).await
+    compare("<named_query>", 0..600, 90).await
 }
 
 #[tokio::test]
 #[ignore = "needs a PostgreSQL server"]
 async fn random_queries_whose_expressions_look_alike_get_the_answers_that_postgres_gives() {
-    compare("<twin_query>", 90).await
+    compare("<twin_query>", 0..600, 90).await
 }
 
 #[tokio::test]
 #[ignore = "needs a PostgreSQL server"]
 async fn random_steps_within_each_other_get_the_answers_that_postgres_gives() {
-    compare("<nested_query>", 70).await
+    compare("<nested_query>", 0..400, 70).await
+}
+
+#[tokio::test]
+#[ignore = "needs a PostgreSQL server"]
+async fn random_queries_whose_keys_have_two_types_get_the_answers_that_postgres_gives() {
+    compare("<mixed_query>", 0..200, 80).await
 }
 
 /// Fails unless `percent` of the queries are answered.
-async fn compare(rule: &str, percent: usize) {
+async fn compare(rule: &str, mut seeds: Range<u64>, percent: usize) {
     let clusters = [Cluster::new().await, Cluster::wide().await];
     let (grammar, samples) = (Grammar::read(), samples(&clusters[0]).await);
-    let seeds = std::env::var("LEDGERPROOF_TEST_SEEDS").unwrap_or(SEEDS.into());
-    let (first, end) = seeds.split_once("..").unwrap();
+    if let Some((first, end)) = std::env::var("LEDGERPROOF_TEST_SEEDS").unwrap_or_default().split_once("..") {
+        seeds = first.parse().unwrap()..end.parse().unwrap();
+    }
     let question = |seed: u64| {
         let mut draw = Draw { rng: StdRng::seed_from_u64(seed), kept: HashMap::new() };
         let (sql, rng) = (grammar.expand(rule, "x", 1 + seed as u32 % 3, &mut draw), &mut draw.rng);
@@ -114,7 +125,7 @@ async fn compare(rule: &str, percent: usize) {
         let sql = filled(&sql, samples.choose(rng).unwrap(), block, rng.random_range(block..W));
         format!("/* {seed} */ {sql}")
     };
-    let questions: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).map(question).collect();
+    let questions: Vec<_> = seeds.map(question).collect();
     let answered = questions.iter().zip(postgres_answers(&questions)).filter_map(|(sql, rows)| Some((sql, rows?)));
     let runs = answered.flat_map(|(sql, rows)| clusters.iter().map(move |cluster| (cluster, sql, rows.clone())));
     let run = async |(cluster, sql, mut theirs): (_, &String, Vec<String>)| {

@@ -363,13 +363,45 @@ async fn a_correlated_subquery_may_read_groups_and_subqueries() {
 }
 
 #[tokio::test]
+async fn a_correlated_subquery_may_compare_two_widths_of_a_type() {
+    let texts = "(select k, right(k::text || '', 1) s, reverse('2') t, k::int i from @a)";
+    let chosen = format!("(select case when k > 2 then t else k::text end c from {texts} x) z");
+    expect(&[
+        (&format!("select sum((select count(*) from {texts} y where y.i = b.k)) from @b"), "5"),
+        (&format!("select sum((select count(*) from {texts} y where y.t = z.c)) from {chosen}"), "15"),
+        (&format!("select count(*) from @b where k::text in (select t from {texts} y where y.t = b.k::text)"), "2"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn a_subquery_in_values_is_refused_by_name() {
     expect(&[("select * from (values ((select max(k) from @a)), (1)) v", "!a subquery in VALUES")]).await;
 }
 
 #[tokio::test]
+async fn the_items_of_an_array_see_ctes_and_the_outer_row() {
+    expect(&[
+        ("with blocks as (select 7 block) select (array[(select max(block) from blocks)])[1]", "7"),
+        ("select count(*) from @a where exists (select from @b where b.k > all (array[a.k, 3]))", "3"),
+    ])
+    .await;
+}
+
+/// Before each subquery was checked only once, this would have taken days.
+#[tokio::test]
+async fn a_chain_of_subqueries_is_planned_in_the_time_that_a_query_has() {
+    let chain = |hop: &str| {
+        let hops = (1..=40).map(|nth| format!(", h{nth} as (select k from @a where {hop} from h{}))", nth - 1));
+        format!("with h0 as (select 4 k){} select * from h40", hops.collect::<String>())
+    };
+    expect(&[(&chain("k in (select k"), "4"), (&chain("k = (select max(k)"), "4")]).await;
+}
+
+#[tokio::test]
 async fn a_key_may_be_given_twice() {
     expect(&[
+        ("select k, v, count(*) from @a group by (k, v), k, () order by 1", "1 10 1"),
         ("select distinct on (1, 2) k + 1, k + 1, v from @a order by 1, 2, v", "2 2 10"),
         ("select distinct on (k, k) v from @a order by k desc nulls last, k", "5"),
         ("select count(*), count(k) from (select k from @a group by rollup (k, k)) t", "9 6"),

@@ -22,7 +22,8 @@ impl Binder<'_> {
     }
 
     /// A bare name means a column before it means a result.
-    pub(super) fn groupings(&mut self, groupings: &mut [Expr], results: &[Item]) -> Result<()> {
+    pub(super) fn groupings(&mut self, groupings: &mut Vec<Expr>, results: &[Item]) -> Result<()> {
+        *groupings = std::mem::take(groupings).into_iter().flat_map(keys_in_brackets).collect();
         let (mut meant, mut has_sets, mut copies) = (Vec::new(), false, Copies::default());
         for grouping in groupings {
             let (keys, is_set): (Vec<_>, _) = match &mut *grouping {
@@ -75,6 +76,15 @@ impl Binder<'_> {
             *key = Expr::IsNull(Box::new(key.clone()));
         }
         Ok(same)
+    }
+}
+
+/// In `GROUP BY`, `(a, b)` is two keys, and `()` is the one set that has none.
+fn keys_in_brackets(grouping: Expr) -> Vec<Expr> {
+    match grouping {
+        Expr::Tuple(keys) if keys.is_empty() => vec![Expr::GroupingSets(vec![keys])],
+        Expr::Tuple(keys) => keys.into_iter().flat_map(keys_in_brackets).collect(),
+        key => vec![key],
     }
 }
 
