@@ -12,6 +12,7 @@
 | `VALUES` of a date and a computed `timestamptz` had no zone | DataFusion chose the column's type | Its casts are taken back, and the type is chosen as for `coalesce` |
 | `'\102'::"char"` was a backslash | Only the first character was read | A literal is read in octal |
 | A window ordered by a time of day or a difference of times got an internal error | DataFusion has no `RANGE` over those | `GROUPS`, which is the same frame. One with an offset is refused by name |
+| An aggregate over some `CASE`s, or over a union with `DISTINCT ON`, got an internal error | DataFusion asserts that its two plans agree on which columns may be NULL, and the physical one is more cautious | The assertion is off. Rows are computed by the physical plan's types alone |
 | `count(distinct (a, b))` beside another count ran out of memory | Each row that it had seen kept its whole batch | Rows are counted as bytes |
 
 `right(x, -2147483648)` still gives no characters, as PostgreSQL's manual says. PostgreSQL 15 itself gives them all.

@@ -119,3 +119,17 @@ async fn one_end_too_many_is_a_mistake_and_drops_no_condition() {
     let count = |ends| format!("select count(*) from blocks where block >= case when true then 0 {ends} and block < 3");
     Cluster::new().await.expect(&[(&*count("end"), "3"), (&*count("end end"), "!found: end")]).await;
 }
+
+#[tokio::test]
+async fn groups_are_made_of_columns_whose_nulls_are_in_doubt() {
+    expect_everywhere(&[
+        (
+            "select count(*), sum(c) from (select case when from_block >= block then from_block else block end c
+            from blocks join funds on block % 256 = from_block) z",
+            "4 512",
+        ),
+        ("select count(*) from ((select distinct on (block / 100) block from blocks) union select 7) u", "7"),
+        ("select count(*) from blocks where block not in (select block from undecoded union all select null)", "0"),
+    ])
+    .await
+}
