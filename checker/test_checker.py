@@ -8,6 +8,7 @@ import os
 import tempfile
 import unittest
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from checker import history, judge_answers, judge_history, judge_marks
@@ -33,10 +34,18 @@ funds = 12
 extra_events = "extra.jsonl"
 """
 ROUND_S = 5.0
+MOST_ROUNDS = 60
 ENOUGH_ENTRIES = 6000
 """Counted rather than timed, so that a slow machine also asks each kind of question."""
 RARE_CHANGES = ("add_abi_again", "rotate_key", "revoke")
 """The admin draws these so seldom that a record of any fixed length may lack one."""
+PAGED_ROWS = {"holdings": "holdings", "wallets": "holdings", "statement": "lines", "unexplained": "events"}
+"""Few lists are longer than a page, so a record of any fixed length may lack a later page too."""
+
+
+def later_page(record: History, kind: str) -> Entry | None:
+    pages = (e for e in record.answers(kind) if "cursor" in e.ask and e.reply["certified"])
+    return next((e for e in pages if e.reply[PAGED_ROWS[kind]]), None)
 
 
 def add_one(row: Json, *keys: str | int) -> None:
@@ -62,6 +71,10 @@ class DoctoredRecords(unittest.TestCase):
                 load.run(ROUND_S, analysts=1)
             least = record.read_bytes().count(b"\n") + ENOUGH_ENTRIES
             while record.read_bytes().count(b"\n") < least:
+                load.run(ROUND_S, analysts=8)
+            for _ in range(MOST_ROUNDS):
+                if all(map(partial(later_page, history.load(record)), PAGED_ROWS)):
+                    break
                 load.run(ROUND_S, analysts=8)
             load.finish()
             cls.honest = history.load(record)
@@ -108,14 +121,14 @@ class DoctoredRecords(unittest.TestCase):
             )
 
     def test_a_row_repeated_in_a_later_page(self) -> None:
-        for promise, kind, rows in (
-            (judge_answers.holdings, "holdings", "holdings"),
-            (judge_answers.by_wallet, "wallets", "holdings"),
-            (judge_answers.statements, "statement", "lines"),
-            (judge_marks.unexplained, "unexplained", "events"),
+        for promise, kind in (
+            (judge_answers.holdings, "holdings"),
+            (judge_answers.by_wallet, "wallets"),
+            (judge_answers.statements, "statement"),
+            (judge_marks.unexplained, "unexplained"),
         ):
-            pages = [e for e in self.honest.answers(kind) if "cursor" in e.ask and e.reply["certified"]]
-            page = next(e for e in pages if e.reply[rows])
+            page, rows = later_page(self.honest, kind), PAGED_ROWS[kind]
+            assert page, f"the record has no later page of {kind}"
             self.caught_in(promise, page, lambda e, rows=rows: e.reply[rows].append(e.reply[rows][-1]))
             self.caught_in(judge_answers.bounds, page, lambda e: add_one(e.reply, "funds_version"))
 
