@@ -66,7 +66,8 @@ struct Planned {
     /// With one partition: splitting a plan costs more than a point query does.
     physical: Arc<dyn ExecutionPlan>,
     is_explained: bool,
-    reads_clock: bool,
+    /// Whether it reads the clock or the open gaps.
+    reads_present: bool,
     memory: Held,
 }
 
@@ -161,7 +162,7 @@ impl Session {
         let (engine, session, sql, supervisor) = (&self.engine, self.clone(), sql.into(), self.supervisor());
         let planning = async move { session.plan(sql, params).await };
         let (mut turn, planned) = self.in_turn(&engine.quick, &supervisor, planning).await?;
-        let Planned { logical, mut physical, is_explained, reads_clock, memory } = planned;
+        let Planned { logical, mut physical, is_explained, reads_present, memory } = planned;
         let is_wide = work(&physical) >= engine.config.wide_rows;
         let class = if is_wide { &engine.wide } else { &engine.quick };
         let mut columns = shown(&crate::plan::numerics::results(&logical));
@@ -191,7 +192,7 @@ impl Session {
         });
         let (json_bytes, memory) = (engine.config.json_bytes, self.share.memory.clone());
         // The same question would get other rows later.
-        let bound = Stamp { certified: self.snapshot().stamp.certified && !reads_clock, ..self.snapshot().stamp };
+        let bound = Stamp { certified: self.snapshot().stamp.certified && !reads_present, ..self.snapshot().stamp };
         Ok(Answer { bound, columns, batches, threads, json_bytes, memory })
     }
 
@@ -290,6 +291,7 @@ impl Session {
         let mut statement = sql.statement()?;
         let reads_clock = crate::supported::syntax::check(&mut statement)?;
         let (plan, memory) = self.parse(statement, Some(&params)).await?;
+        let reads_present = reads_clock || crate::tables::registries::reads_gaps(&plan)?;
         let plan = exactness::make_exact(plan)?;
         let plan = zones::localize(plan, &self.zone)?.data;
         let (plan, is_explained) = match self.coerce(plan)? {
@@ -302,7 +304,7 @@ impl Session {
         }
         let logical = passes::optimized(ties::broken(plan)?, &self.state)?;
         let physical = self.state.query_planner().create_physical_plan(&finished(&logical)?, &*self.state).await?;
-        Ok(Planned { logical, physical, is_explained, reads_clock, memory })
+        Ok(Planned { logical, physical, is_explained, reads_present, memory })
     }
 
     /// Plans a wide query again, for all threads and all nodes. Unless it is only to be explained, this runs its first stages.

@@ -327,7 +327,7 @@ test("SQL shows every digit of a fraction", async () => {
   assert.deepEqual(await page.locator("td").allTextContents(), exported.split(",").slice(0, -1));
 });
 
-for (const sql of ["select current_date, count(*) from blocks"]) {
+for (const sql of ["select current_date, count(*) from blocks", "select * from gaps"]) {
   test(`neither the screen nor a file calls this certified: ${sql}`, async () => {
     await runSql(sql);
     assert.equal(await page.locator(".verdict").textContent(), "⚠ Not certified");

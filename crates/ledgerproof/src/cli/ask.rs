@@ -3,7 +3,7 @@
 use super::client::{Call, Client};
 use super::download::download;
 use super::files::BooksOptions;
-use super::print::{Format, PROVISIONAL, READS_CLOCK, bound_note};
+use super::print::{Format, PROVISIONAL, READS_PRESENT, bound_note};
 use super::{Options, pages};
 use crate::rows::Rows;
 use anyhow::Result;
@@ -211,7 +211,7 @@ async fn sql(
     };
     let call = Call::post("sql", request.to_string());
     if format == Format::Table {
-        let uncertified = if bound.provisional { PROVISIONAL } else { READS_CLOCK };
+        let uncertified = if bound.provisional { PROVISIONAL } else { READS_PRESENT };
         return print_table(&client.send(&call).await?.bytes().await?, uncertified);
     }
     let mut out = std::io::stdout().lock();

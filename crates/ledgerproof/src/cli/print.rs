@@ -10,7 +10,7 @@ use std::io::{Write, stdout};
 
 pub const PROVISIONAL: &str = "PROVISIONAL, not certified,";
 /// No fork can change such an answer, but asking again later may.
-pub const READS_CLOCK: &str = "NOT CERTIFIED, since the query reads the clock,";
+pub const READS_PRESENT: &str = "NOT CERTIFIED, since the query reads the clock or the open gaps,";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Format {

@@ -8,8 +8,9 @@ use corvid::{Address, Height};
 use datafusion::arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::{MemTable, Session, TableProvider};
-use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::common::{Result, tree_node::TreeNodeRecursion};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{FutureExt, future::BoxFuture};
 use ledger::User;
@@ -102,6 +103,20 @@ pub(super) fn bytes<T: AsRef<[u8]>>(values: impl Iterator<Item = Option<T>>) -> 
 /// No block is ever that high, so capping keeps every comparison with one right.
 pub(super) fn integers(values: impl Iterator<Item = Option<Height>>) -> ArrayRef {
     Arc::new(values.map(|value| Some(i64::try_from(value?).unwrap_or(i64::MAX))).collect::<Int64Array>())
+}
+
+/// Whether the plan reads `gaps`, whose rows are those of the moment, whatever the bound.
+pub(crate) fn reads_gaps(plan: &LogicalPlan) -> Result<bool> {
+    let mut reads = false;
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            // A recursive query may have that name too.
+            reads |=
+                scan.table_name.table() == "gaps" && source_as_provider(&scan.source).is_ok_and(|it| it.is::<Lazy>());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(reads)
 }
 
 type Registry = fn(&Snapshot, &User, &[Expr]) -> Columns;

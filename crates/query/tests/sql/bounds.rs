@@ -235,6 +235,20 @@ async fn provisional_answers_stop_at_a_hole_but_list_every_record() {
 }
 
 #[tokio::test]
+async fn an_answer_that_reads_the_open_gaps_is_not_certified() {
+    let cluster = Cluster::new().await;
+    for (sql, is_certified) in [
+        ("select * from gaps", false),
+        ("select count(*) from blocks where block not in (select block from gaps)", false),
+        ("with open as (select kind from gaps g) select (select count(*) from open)", false),
+        ("with gaps as (select 1 as n) select * from gaps, funds", true),
+        ("with recursive gaps(n) as (select 1 union all select n + 1 from gaps where n < 3) select * from gaps", true),
+    ] {
+        assert_eq!(cluster.ask(sql, Ask::default()).await.unwrap()["certified"], is_certified, "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn filters_on_blocks_and_times_select_exactly() {
     let count = |condition: String, span| {
         (format!("select count(*), count(tx_hash) from events where {condition}"), format!("{0} {0}", events_in(span)))
